@@ -67,17 +67,24 @@ type KeyAction byte
 const (
 	ActionCertify KeyAction = 1
 	ActionRevoke  KeyAction = 2
+	// ActionEndorse lifts RevocationCommitDelay for the records that committed by KeyChange.EndorsedTimestamp. After a
+	// clock jump the first release could write such a record, and its bytes do not tell it from a forgery.
+	ActionEndorse KeyAction = 3
 )
 
 // String returns the name of the action in the API.
 func (a KeyAction) String() string {
-	if a == ActionRevoke {
+	switch a {
+	case ActionRevoke:
 		return "revoke"
+	case ActionEndorse:
+		return "endorse"
+	default:
+		return "certify"
 	}
-	return "certify"
 }
 
-// KeyChange is a statement of the root key: a certificate or a revocation. Values that this
+// KeyChange is a statement of the root key: a certificate, a revocation or an endorsement. Values that this
 // package returns have a valid signature by RootKey, which the caller compares with the key it trusts.
 type KeyChange struct {
 	Action    KeyAction
@@ -85,8 +92,10 @@ type KeyChange struct {
 	RootKey   ed25519.PublicKey
 	PublicKey ed25519.PublicKey
 	// Name identifies the holder of the key, such as a gateway.
-	Name      string
-	Signature []byte
+	Name string
+	// EndorsedTimestamp is set only with ActionEndorse. It precedes the commit of the endorsement.
+	EndorsedTimestamp uint64
+	Signature         []byte
 }
 
 // GenerateKey returns a new key from the system's random number generator.
@@ -119,6 +128,13 @@ func RevokeKey(rootKey ed25519.PrivateKey, certificate *KeyChange) *KeyChange {
 	return change.signWith(rootKey)
 }
 
+// EndorseRecords returns the statement of rootKey that the records of the key in certificate are genuine up to commitTimestamp.
+func EndorseRecords(rootKey ed25519.PrivateKey, certificate *KeyChange, commitTimestamp uint64) *KeyChange {
+	change := *certificate
+	change.Action, change.EndorsedTimestamp = ActionEndorse, commitTimestamp
+	return change.signWith(rootKey)
+}
+
 func (c *KeyChange) signWith(rootKey ed25519.PrivateKey) *KeyChange {
 	c.RootKey = GetPublicKey(rootKey)
 	c.Signature = ed25519.Sign(rootKey, c.appendStatement([]byte(keyChangeDomain)))
@@ -148,7 +164,11 @@ func (c *KeyChange) CheckCertificate(rootKey ed25519.PublicKey, purpose Purpose)
 
 func (c *KeyChange) appendStatement(buffer []byte) []byte {
 	buffer = append(append(buffer, byte(c.Action), byte(c.Purpose)), c.RootKey...)
-	return appendString(append(buffer, c.PublicKey...), c.Name)
+	buffer = appendString(append(buffer, c.PublicKey...), c.Name)
+	if c.Action == ActionEndorse {
+		buffer = binary.BigEndian.AppendUint64(buffer, c.EndorsedTimestamp)
+	}
+	return buffer
 }
 
 // AppendBody appends the canonical encoding of the change, including its signature.
@@ -156,10 +176,18 @@ func (c *KeyChange) AppendBody(buffer []byte) []byte {
 	return append(c.appendStatement(buffer), c.Signature...)
 }
 
-// ComputeKeyChangeDigest returns the request digest of action on keyID. Each key therefore has at
+// ComputeKeyChangeDigest returns the request digest of ActionCertify or ActionRevoke on keyID. Each key therefore has at
 // most one certificate and one revocation in the log.
 func ComputeKeyChangeDigest(action KeyAction, keyID KeyID) [DigestSize]byte {
 	return computeDigest(TypeKeyChange, action.String(), keyID.String())
+}
+
+// ComputeDigest returns the request digest of the change.
+func (c *KeyChange) ComputeDigest() [DigestSize]byte {
+	if c.Action == ActionEndorse {
+		return computeDigest(TypeKeyChange, c.Action.String(), fmt.Sprintf("%s %d", c.GetKeyID(), c.EndorsedTimestamp))
+	}
+	return ComputeKeyChangeDigest(c.Action, c.GetKeyID())
 }
 
 // RevokesRecordKey reports whether the change is the revocation of a key that signs records.
@@ -170,8 +198,7 @@ func (c *KeyChange) RevokesRecordKey() bool {
 // AppendStored appends the stored form of the record that puts the change into the log. If RevokesRecordKey,
 // that has Record.IsImmediate, so the caller must first stop every holder of the key from committing.
 func (c *KeyChange) AppendStored(buffer []byte, transferID uint64, caller string) []byte {
-	keyID := c.GetKeyID()
-	header := Header{KeyID: keyID, TransferID: transferID, RequestDigest: ComputeKeyChangeDigest(c.Action, keyID), Caller: caller}
+	header := Header{KeyID: c.GetKeyID(), TransferID: transferID, RequestDigest: c.ComputeDigest(), Caller: caller}
 	stored := c.AppendBody(header.appendTo(append(buffer, byte(SchemeRoot)), TypeKeyChange))
 	if c.RevokesRecordKey() {
 		stored[len(buffer)+1] = ImmediateRevocationVersion
@@ -191,13 +218,18 @@ func ParseKeyChange(data []byte) (*KeyChange, error) {
 
 func readKeyChange(input *decoder) *KeyChange {
 	change := &KeyChange{
-		Action:    KeyAction(input.readBoundedUvarint("action", uint64(ActionCertify), uint64(ActionRevoke))),
+		Action:    KeyAction(input.readBoundedUvarint("action", uint64(ActionCertify), uint64(ActionEndorse))),
 		Purpose:   Purpose(input.readBoundedUvarint("purpose", uint64(PurposeRecords), uint64(PurposeCheckpoints))),
 		RootKey:   []byte(input.readFixed("root_key", ed25519.PublicKeySize)),
 		PublicKey: []byte(input.readFixed("public_key", ed25519.PublicKeySize)),
 		Name:      input.readString("name"),
-		Signature: []byte(input.readFixed("root_signature", ed25519.SignatureSize)),
 	}
+	if change.Action == ActionEndorse {
+		if change.EndorsedTimestamp = input.readTimestamp("endorsed_timestamp"); change.Purpose != PurposeRecords {
+			input.setError("action=endorse needs purpose=records, not %s", change.Purpose)
+		}
+	}
+	change.Signature = []byte(input.readFixed("root_signature", ed25519.SignatureSize))
 	if input.err == nil && !ed25519.Verify(change.RootKey, change.appendStatement([]byte(keyChangeDomain)), change.Signature) {
 		input.setError("root_signature for key %s is invalid", change.GetKeyID())
 	}

@@ -52,8 +52,11 @@ func (l *Leaf) CheckSignature(certificate *KeyChange, cache *SignatureCache) err
 // header, which no signature covers, matches it.
 func (l *Leaf) CheckKeyChange(rootKey ed25519.PublicKey) error {
 	change := l.KeyChange
-	if l.KeyID != change.GetKeyID() || l.RequestDigest != ComputeKeyChangeDigest(change.Action, l.KeyID) {
+	if l.KeyID != change.GetKeyID() || l.RequestDigest != change.ComputeDigest() {
 		return fmt.Errorf("its header does not match the change of key %s", change.GetKeyID())
+	}
+	if change.EndorsedTimestamp >= l.CommitTimestamp {
+		return fmt.Errorf("endorsed_timestamp=%d does not precede its commit timestamp %d", change.EndorsedTimestamp, l.CommitTimestamp)
 	}
 	return change.CheckIssuer(rootKey)
 }

@@ -57,7 +57,8 @@ five years later verified. Gateways now apply the lease to the commit timestamp 
 more, because a gateway of the first release could commit until its call's deadline, which is at most that far
 away; a bound of one hour could have rejected an honest log. One honest case of that release is still rejected,
 since its bytes equal the forgery's: a majority of clocks jumping by over a day between the two timestamps of a
-transfer whose key had just been revoked.
+transfer whose key had just been revoked. Both bounds have since been replaced: see
+[immediate revocations](revoked-key-signs-valid-records.md) and [endorsements](clock-jump-invalidates-record.md).
 
 The same aim puts the root key and the tail count into the head. A gateway with another cluster's keys
 would commit a certificate that fails verification, and one with fewer tails would skip records.

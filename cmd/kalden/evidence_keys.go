@@ -67,6 +67,8 @@ func newRevokeKeyCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	rootKeyPath := addRootKeyFlag(command)
+	endorsedTimestamp := command.Flags().Uint64("endorse-until", 0,
+		"instead state that the records of a key that an earlier release revoked are genuine, up to this commit timestamp")
 	return newClientCommand(command, func(command *cobra.Command, args []string, cluster *client.Client) error {
 		keyID, err := evidence.ParseKeyID(args[0])
 		if err != nil {
@@ -90,13 +92,16 @@ func newRevokeKeyCommand() *cobra.Command {
 		if err := certificate.CheckIssuer(evidence.GetPublicKey(rootKey)); err != nil {
 			return fmt.Errorf("--root-key=%q: %w", *rootKeyPath, err)
 		}
-		request := &kaldenv1.RevokeSigningKeyRequest{Revocation: evidence.RevokeKey(rootKey, certificate).AppendBody(nil)}
-		response, err := cluster.Evidence.RevokeSigningKey(command.Context(), request)
+		change, outcome := evidence.RevokeKey(rootKey, certificate), "was revoked"
+		if command.Flags().Changed("endorse-until") {
+			change, outcome = evidence.EndorseRecords(rootKey, certificate, *endorsedTimestamp), "had its records endorsed"
+		}
+		response, err := cluster.Evidence.RevokeSigningKey(command.Context(), &kaldenv1.RevokeSigningKeyRequest{Revocation: change.AppendBody(nil)})
 		if err != nil {
 			return err
 		}
 		return printResult(command, response, func(output io.Writer) {
-			fmt.Fprintf(output, "Key %s (%q, signs %s) was revoked at %s.\n", keyID, certificate.Name, certificate.Purpose, formatTimestamp(response.CommitTimestamp))
+			fmt.Fprintf(output, "Key %s (%q, signs %s) %s at %s.\n", keyID, certificate.Name, certificate.Purpose, outcome, formatTimestamp(response.CommitTimestamp))
 		})
 	})
 }

@@ -77,6 +77,13 @@ func TestEvidenceCommands(t *testing.T) {
 	}
 
 	checkEvidenceService(t, devclustertest.OpenClient(t, cluster).Evidence)
+
+	requireKaldenFailure(t, "endorsed_timestamp=0 is outside", "evidence", "revoke-key", previousKeyIDs[0], rootKeyFlag, "--endorse-until=0")
+	requireKaldenFailure(t, "needs purpose=records", "evidence", "revoke-key", previousKeyIDs[1], rootKeyFlag, "--endorse-until="+transferID)
+	require.Contains(t, runKalden(t, "evidence", "revoke-key", previousKeyIDs[0], rootKeyFlag, "--endorse-until="+transferID), "endorsed")
+	runKalden(t, "evidence", "export", "--output", exportDirectory)
+	require.Contains(t, runKalden(t, "verify", exportDirectory, keyFlag), "7 key changes")
+	require.Equal(t, true, runKaldenJSON(t, "audit", "--no-wait")["consistent"])
 }
 
 func checkEvidenceService(t *testing.T, service kaldenv1.EvidenceClient) {

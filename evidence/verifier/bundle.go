@@ -22,6 +22,7 @@ type bundleResult struct {
 	statementEffects []statementEffect
 	effectBuffer     []evidence.Effect
 	stateRecords     []stateRecord
+	lateRecords      lateRecordSet
 }
 
 // statementEffect is an effect on Options.StatementAccountID. entry has no sequence number or running balance yet.
@@ -68,7 +69,7 @@ func newOrderError(index uint64, leaf *evidence.Leaf, previousTimestamp uint64) 
 }
 
 func (v *verification) checkRecord(index uint64, leaf *evidence.Leaf, keys keySet, result *bundleResult) error {
-	if err := v.checkAuthor(index, leaf, keys, &result.counts); err != nil {
+	if err := v.checkAuthor(index, leaf, keys, result); err != nil {
 		return err
 	}
 	if err := v.checkTimestamps(index, leaf); err != nil {
@@ -85,7 +86,7 @@ func (v *verification) checkRecord(index uint64, leaf *evidence.Leaf, keys keySe
 	return v.addEffects(index, leaf, result)
 }
 
-func (v *verification) checkAuthor(index uint64, leaf *evidence.Leaf, keys keySet, counts *Counts) error {
+func (v *verification) checkAuthor(index uint64, leaf *evidence.Leaf, keys keySet, result *bundleResult) error {
 	if leaf.KeyChange != nil {
 		return leaf.CheckKeyChange(v.RootKey)
 	}
@@ -95,11 +96,15 @@ func (v *verification) checkAuthor(index uint64, leaf *evidence.Leaf, keys keySe
 	}
 	if key.revocation != nil && key.revocationIndex < index {
 		// The sums cannot overflow in a valid log, whose commit timestamps are below 2^63.
-		if key.isImmediate || leaf.TransferID > key.revocationTimestamp+evidence.RevocationDelay ||
-			leaf.CommitTimestamp > key.revocationTimestamp+evidence.RevocationCommitDelay {
+		if key.isImmediate || leaf.TransferID > key.revocationTimestamp+evidence.RevocationDelay {
 			return fmt.Errorf("it was signed by key %s, which record %d revoked", leaf.KeyID, key.revocationIndex)
 		}
-		counts.AfterRevocationCount++
+		if leaf.CommitTimestamp > key.revocationTimestamp+evidence.RevocationCommitDelay {
+			result.lateRecords.addRecords(leaf.KeyID, lateRecords{
+				count: 1, firstIndex: index, lastIndex: index, lastTransferID: leaf.TransferID, lastCommitTimestamp: leaf.CommitTimestamp,
+			})
+		}
+		result.counts.AfterRevocationCount++
 	}
 	return leaf.CheckSignature(key.certificate, &v.signatures)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 )
 
-// keyHistory holds the first certificate and the first revocation of one key. Either may be nil.
+// keyHistory holds the first certificate and the first revocation of one key, and its widest endorsement. Each may be nil.
 type keyHistory struct {
 	certificate         *evidence.KeyChange
 	certificateIndex    uint64
@@ -18,6 +18,7 @@ type keyHistory struct {
 	revocationTimestamp uint64
 	// isImmediate is evidence.Record.IsImmediate of the revocation.
 	isImmediate bool
+	endorsement *evidence.KeyChange
 }
 
 // keySet is immutable, so that workers can share it.
@@ -55,7 +56,46 @@ func (s keySet) addKeyChange(index uint64, data []byte) {
 		key.revocation, key.revocationIndex, key.revocationTimestamp = leaf.KeyChange, index, leaf.CommitTimestamp
 		key.isImmediate = leaf.IsImmediate
 	}
+	if leaf.KeyChange.Action == evidence.ActionEndorse && !key.isEndorsed(leaf.KeyChange.EndorsedTimestamp) {
+		key.endorsement = leaf.KeyChange
+	}
 	s[leaf.KeyID] = key
+}
+
+func (k *keyHistory) isEndorsed(commitTimestamp uint64) bool {
+	return k.endorsement != nil && commitTimestamp <= k.endorsement.EndorsedTimestamp
+}
+
+// lateRecords describes the records of one key that exceed only evidence.RevocationCommitDelay.
+type lateRecords struct {
+	count, firstIndex                              uint64
+	lastIndex, lastTransferID, lastCommitTimestamp uint64
+}
+
+// lateRecordSet holds what a later endorsement must cover.
+type lateRecordSet map[evidence.KeyID]lateRecords
+
+// addRecords must be called in log order.
+func (s *lateRecordSet) addRecords(keyID evidence.KeyID, added lateRecords) {
+	if *s == nil {
+		*s = lateRecordSet{}
+	}
+	if earlier, exists := (*s)[keyID]; exists {
+		added.count, added.firstIndex = earlier.count+added.count, earlier.firstIndex
+	}
+	(*s)[keyID] = added
+}
+
+// checkEndorsements requires that s has all key changes of the log.
+func (s keySet) checkEndorsements(late lateRecordSet) error {
+	for _, keyID := range slices.Sorted(maps.Keys(late)) {
+		if key, records := s[keyID], late[keyID]; !key.isEndorsed(records.lastCommitTimestamp) {
+			return &RecordError{Index: records.lastIndex, TransferID: records.lastTransferID, Reason: fmt.Sprintf(
+				"it was signed by key %s, which record %d revoked over 25 hours before; it is the last of %d such records from record %d on, "+
+					"and no endorsement covers its commit_timestamp=%d", keyID, key.revocationIndex, records.count, records.firstIndex, records.lastCommitTimestamp)}
+		}
+	}
+	return nil
 }
 
 // checkCheckpointKey returns an error if the checkpoint's tree holds the revocation of its own key.
@@ -71,7 +111,7 @@ func (s keySet) summarizeKeys() []KeySummary {
 	summaries := make([]KeySummary, 0, len(s))
 	for _, keyID := range slices.Sorted(maps.Keys(s)) {
 		key := s[keyID]
-		change := cmp.Or(key.certificate, key.revocation)
+		change := cmp.Or(key.certificate, key.revocation, key.endorsement)
 		summaries = append(summaries, KeySummary{
 			KeyID: keyID, Name: change.Name, Purpose: change.Purpose.String(), RevocationTimestamp: key.revocationTimestamp,
 		})

@@ -36,7 +36,7 @@ type Counts struct {
 	AccountCount   uint64 `json:"account_count"`
 	KeyChangeCount uint64 `json:"key_change_count"`
 	// AfterRevocationCount counts valid records that follow the revocation of their signing key by an
-	// earlier release, within evidence.RevocationDelay.
+	// earlier release, within evidence.RevocationDelay or under an endorsement.
 	AfterRevocationCount uint64 `json:"after_revocation_count"`
 }
 

@@ -142,6 +142,9 @@ func VerifySlice(ctx context.Context, snapshot *tiles.Snapshot, options SliceOpt
 		v.emptyGroups.Put(checked.eventGroups)
 		return options.VisitLeaves(&tree, checked.leaves)
 	})
+	if err == nil {
+		err = v.keys.checkEndorsements(v.lateRecords)
+	}
 	if err == nil && options.EndBundle == tiles.CountBundles(v.checkpoint.TreeSize) {
 		err = v.checkEnd()
 	}

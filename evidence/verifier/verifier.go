@@ -121,6 +121,7 @@ type verification struct {
 	events              *partitions
 	lastCommitTimestamp uint64
 	stateRecords        []stateRecord
+	lateRecords         lateRecordSet
 }
 
 func (v *verification) openCheckpoints() (err error) {
@@ -157,6 +158,9 @@ func (v *verification) checkLog(ctx context.Context) error {
 		}
 		return v.events.writeGroups(result.eventGroups)
 	})
+	if err == nil {
+		err = v.keys.checkEndorsements(v.lateRecords)
+	}
 	if err != nil {
 		return err
 	}
@@ -210,6 +214,9 @@ func (v *verification) consumeBundle(result *bundleResult) error {
 	}
 	v.report.addBundle(result)
 	v.stateRecords = append(v.stateRecords, result.stateRecords...)
+	for keyID, records := range result.lateRecords {
+		v.lateRecords.addRecords(keyID, records)
+	}
 	if v.ReportProgress != nil {
 		v.ReportProgress(endIndex, v.checkpoint.TreeSize)
 	}

@@ -51,7 +51,7 @@ type EvidenceClient interface {
 	ListSealedRecords(ctx context.Context, in *ListSealedRecordsRequest, opts ...grpc.CallOption) (*ListSealedRecordsResponse, error)
 	// Returns the certificate of a signing key.
 	GetSigningKey(ctx context.Context, in *GetSigningKeyRequest, opts ...grpc.CallOption) (*SigningKey, error)
-	// Records the revocation of a signing key. The same request again succeeds.
+	// Records the revocation of a signing key, or the endorsement of a revoked key's late records. The same request again succeeds.
 	RevokeSigningKey(ctx context.Context, in *RevokeSigningKeyRequest, opts ...grpc.CallOption) (*RevokeSigningKeyResponse, error)
 	// Reads one page of all accounts at a snapshot.
 	ScanAccounts(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanAccountsResponse, error)
@@ -214,7 +214,7 @@ type EvidenceServer interface {
 	ListSealedRecords(context.Context, *ListSealedRecordsRequest) (*ListSealedRecordsResponse, error)
 	// Returns the certificate of a signing key.
 	GetSigningKey(context.Context, *GetSigningKeyRequest) (*SigningKey, error)
-	// Records the revocation of a signing key. The same request again succeeds.
+	// Records the revocation of a signing key, or the endorsement of a revoked key's late records. The same request again succeeds.
 	RevokeSigningKey(context.Context, *RevokeSigningKeyRequest) (*RevokeSigningKeyResponse, error)
 	// Reads one page of all accounts at a snapshot.
 	ScanAccounts(context.Context, *AuditScanRequest) (*ScanAccountsResponse, error)

@@ -68,6 +68,8 @@ func (h *Head) applyKeyChange(change *evidence.KeyChange) {
 	keyID := change.GetKeyID()
 	if change.Action == evidence.ActionCertify {
 		h.ActiveKeys[keyID] = ComputeKeyChangeFingerprint(change)
+	}
+	if change.Action != evidence.ActionRevoke {
 		return
 	}
 	delete(h.ActiveKeys, keyID)

@@ -99,6 +99,7 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 
 // RevokeKey commits revocation, or finds that it has committed before. It refuses a key of this
 // gateway, which must be replaced first, so that the last usable key cannot be revoked by mistake.
+// revocation may also be the endorsement of a revoked key's records.
 func (s *Sealer) RevokeKey(task *eventloop.Task, revocation *evidence.KeyChange, caller string, deadline time.Duration) (txn.Result, error) {
 	keyID := revocation.GetKeyID()
 	certificate, err := s.ReadCertificate(task, keyID, deadline)
@@ -108,15 +109,40 @@ func (s *Sealer) RevokeKey(task *eventloop.Task, revocation *evidence.KeyChange,
 	if err := revocation.CheckIssuer(certificate.RootKey); err != nil {
 		return txn.Result{}, fmt.Errorf("%w: revocation of %w", ErrInvalidArgument, err)
 	}
-	if revocation.Action != evidence.ActionRevoke || revocation.Purpose != certificate.Purpose {
-		return txn.Result{}, fmt.Errorf("%w: revocation has action=%s purpose=%s, expected action=revoke purpose=%s",
+	if revocation.Action == evidence.ActionCertify || revocation.Purpose != certificate.Purpose {
+		return txn.Result{}, fmt.Errorf("%w: revocation has action=%s purpose=%s, expected action=revoke or endorse, and purpose=%s",
 			ErrInvalidArgument, revocation.Action, revocation.Purpose, certificate.Purpose)
 	}
 	if keyID == s.options.RecordSigner.GetKeyID() || keyID == s.options.CheckpointSigner.GetKeyID() {
 		return txn.Result{}, fmt.Errorf("%w: key %s is in use by gateway %q: rotate the key and restart that gateway, or stop it, first",
 			ErrInvalidArgument, keyID, s.options.RecordSigner.GetCertificate().Name)
 	}
+	if revocation.Action == evidence.ActionEndorse {
+		if err := s.checkEndorsement(task, revocation, deadline); err != nil {
+			return txn.Result{}, err
+		}
+	}
 	return s.commitKeyChange(task, revocation, caller, deadline)
+}
+
+// checkEndorsement admits only an endorsement of the past, which is valid in the log and lets the key sign nothing new.
+func (s *Sealer) checkEndorsement(task *eventloop.Task, endorsement *evidence.KeyChange, deadline time.Duration) error {
+	keyID := endorsement.GetKeyID()
+	if err := s.options.Version.Require(versions.SafetyChecks); err != nil {
+		return fmt.Errorf("endorse the records of key_id=%s: %w", keyID, err)
+	}
+	timestamp, err := s.getTimestamp(task, deadline)
+	if err != nil {
+		return err
+	}
+	if endorsement.EndorsedTimestamp > timestamp {
+		return fmt.Errorf("endorsed_timestamp=%d: %w", endorsement.EndorsedTimestamp, txn.ErrFutureTimestamp)
+	}
+	revocation, err := s.lookUpKeyChange(task, evidence.ActionRevoke, keyID, deadline)
+	if err == nil && revocation.Outcome != txn.OutcomeCommitted {
+		err = fmt.Errorf("%w: key_id=%s is not revoked, so its records need no endorsement", ErrInvalidArgument, keyID)
+	}
+	return err
 }
 
 // ReadCertificate returns the committed certificate of keyID, or txn.ErrNotFound.
@@ -202,7 +228,7 @@ func (s *Sealer) commitKeyChange(task *eventloop.Task, change *evidence.KeyChang
 	return eventloop.Await(task, func(done func(txn.Result, error)) {
 		transaction := &keyTransaction{change: change, caller: caller, done: done}
 		transaction.Transaction = txn.Transaction{
-			Digest: evidence.ComputeKeyChangeDigest(change.Action, change.GetKeyID()), Fingerprint: ComputeKeyChangeFingerprint(change),
+			Digest: change.ComputeDigest(), Fingerprint: ComputeKeyChangeFingerprint(change),
 			Deadline: deadline, Handler: transaction, IsPresigned: true, CanCommit: canCommit,
 		}
 		s.options.Transactions.Execute(&transaction.Transaction)

@@ -8,6 +8,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/oracle"
@@ -98,5 +99,26 @@ func TestSigningKeyIsRevokedOnlyAfterTheUpgrade(t *testing.T) {
 	require.Zero(t, other.Sealer.GetLastHead().AnnouncedFrom)
 	other.Version.ObserveVersion(versions.SafetyChecks)
 	require.NoError(t, h.revokeKey(other, other.Sealer, target.RecordSigner))
+	h.verifyLog(other)
+}
+
+func TestOnlyPastRecordsOfARevokedKeyAreEndorsed(t *testing.T) {
+	h := newHarnessWithVersion(t, 7, 1, versions.Oldest)
+	target, other := h.Gateways[0], h.Gateways[1]
+	past := h.waitForOutcome(h.startTransfer(target, "funding", "bob"), kaldenv1.Outcome_COMMITTED).CommitTimestamp
+	endorseRecords := func(timestamp uint64) error {
+		_, err := runTask(h, other, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
+			return other.Sealer.RevokeKey(task, evidence.EndorseRecords(h.RootKey, target.RecordSigner.GetCertificate(), timestamp), "admin", deadline)
+		})
+		return err
+	}
+	require.ErrorIs(t, endorseRecords(past), versions.ErrInactive)
+	other.Version.ObserveVersion(versions.SafetyChecks)
+	require.ErrorContains(t, endorseRecords(past), "is not revoked")
+	require.NoError(t, h.revokeKey(other, other.Sealer, target.RecordSigner))
+	require.ErrorIs(t, endorseRecords(past+uint64(time.Hour)), txn.ErrFutureTimestamp)
+	for _, timestamp := range []uint64{past - 1, past, past} {
+		require.NoError(t, endorseRecords(timestamp))
+	}
 	h.verifyLog(other)
 }
