@@ -38,7 +38,7 @@ const (
 	TypeVoid          RecordType = 5
 	TypeExpiry        RecordType = 6
 	TypeAccountUpdate RecordType = 7
-	// TypeStateSecret has no body. Its Header.Salt is the secret from which all salts of statement proofs derive.
+	// TypeStateSecret has no body. Its Header.Salt is a secret from which salts of statement proofs derive.
 	TypeStateSecret RecordType = 8
 	TypeStateRoot   RecordType = 9
 )

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,13 +27,22 @@ func readStateRoot(input *decoder) *StateRoot {
 	return root
 }
 
-// ComputeStateDigest returns the request digest of a TypeStateSecret or TypeStateRoot record. A log
-// therefore has at most one secret, and one root per cutoff.
+// ComputeSecretDigest returns the request digest of a TypeStateSecret record. The secrets of a log have consecutive
+// numbers from 1. Number 0 stands for the one secret without a number, which earlier releases use for all their roots.
+func ComputeSecretDigest(number int) [DigestSize]byte {
+	if number == 0 {
+		return computeDigest(TypeStateSecret, "", "")
+	}
+	return computeDigest(TypeStateSecret, "", strconv.Itoa(number))
+}
+
+// ComputeStateDigest returns the request digest of a TypeStateSecret or TypeStateRoot record. A log therefore has one root
+// per cutoff. A secret has its number only in RequestDigest, so that is the result unless it is zero.
 func (r *Record) ComputeStateDigest() [DigestSize]byte {
 	if r.Type == TypeStateRoot {
 		return computeDigest(TypeStateRoot, "", strconv.FormatUint(r.StateRoot.CutoffTimestamp, 10))
 	}
-	return computeDigest(TypeStateSecret, "", "")
+	return cmp.Or(r.RequestDigest, ComputeSecretDigest(0))
 }
 
 // CheckStateRecord returns an error if a TypeStateSecret or TypeStateRoot record is invalid by itself.

@@ -5,6 +5,7 @@ package statetree
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"sort"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -22,8 +23,27 @@ const (
 	tagEmptySubtree
 )
 
-// Secret is the salt of the log's evidence.TypeStateSecret record.
+// Secret is the salt of an evidence.TypeStateSecret record.
 type Secret [evidence.SaltSize]byte
+
+// PeriodSecret salts the entries that committed after its predecessor's LastTimestamp, and by its own. For a numbered
+// secret that is its commit timestamp, so whoever has the secret from the log also has those entries.
+type PeriodSecret struct {
+	Secret
+	LastTimestamp uint64
+}
+
+// Secrets is sorted by LastTimestamp.
+type Secrets []PeriodSecret
+
+// FindSecret returns the secret whose period has timestamp, or nil.
+func (s Secrets) FindSecret(timestamp uint64) *PeriodSecret {
+	index := sort.Search(len(s), func(index int) bool { return s[index].LastTimestamp >= timestamp })
+	if index == len(s) {
+		return nil
+	}
+	return &s[index]
+}
 
 // deriveSalt returns the salt of the transfer ID or cutoff timestamp of an account.
 func (s *Secret) deriveSalt(tag byte, timestamp uint64, accountID string) []byte {

@@ -79,7 +79,7 @@ func (v *verification) checkRecord(index uint64, leaf *evidence.Leaf, keys keySe
 		if err := leaf.CheckStateRecord(); err != nil {
 			return err
 		}
-		result.stateRecords = append(result.stateRecords, stateRecord{leaf.Record, index})
+		result.stateRecords = append(result.stateRecords, stateRecord{leaf.Record, index, leaf.CommitTimestamp})
 	}
 	result.counts.addRecord(&leaf.Record)
 	result.events = appendRecordEvents(result.events[:0], v.postingSeed, index, leaf)

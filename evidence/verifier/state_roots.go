@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -21,10 +22,10 @@ import (
 // stateRecord is a state secret or a state root, and its index.
 type stateRecord struct {
 	evidence.Record
-	index uint64
+	index, commitTimestamp uint64
 }
 
-// stateReplay recomputes all state roots in one further pass over the log. Its partitions are subtrees.
+// stateReplay recomputes the roots of a rootGroup in one further pass over the log. Its partitions are subtrees.
 type stateReplay struct {
 	// trees has one element per root, by ascending cutoff.
 	trees           []statetree.Tree
@@ -36,10 +37,46 @@ func (v *verification) checkStateRoots(ctx context.Context, pathPrefix string) e
 	if len(v.stateRecords) == 0 || v.SkipsStateRoots {
 		return nil
 	}
-	secret, roots := v.stateRecords[0], v.stateRecords[1:]
-	if secret.Type != evidence.TypeStateSecret {
-		return &RecordError{Index: secret.index, TransferID: secret.TransferID, Reason: "it is a state root, but no state secret precedes it"}
+	var fixed, rotated rootGroup
+	for _, record := range v.stateRecords {
+		var reason string
+		switch {
+		case record.Type == evidence.TypeStateRoot && rotated.hasSecretAt(record.StateRoot.CutoffTimestamp):
+			rotated.roots = append(rotated.roots, record)
+		case record.Type == evidence.TypeStateRoot && fixed.secrets != nil:
+			fixed.roots = append(fixed.roots, record)
+		case record.Type == evidence.TypeStateRoot:
+			reason = "it is a state root, but no state secret precedes it that is unnumbered or has committed at its cutoff"
+		case record.RequestDigest == evidence.ComputeSecretDigest(0):
+			fixed.secrets = statetree.Secrets{{Secret: record.Salt, LastTimestamp: math.MaxUint64}}
+		case record.RequestDigest == evidence.ComputeSecretDigest(len(rotated.secrets)+1):
+			rotated.secrets = append(rotated.secrets, statetree.PeriodSecret{Secret: record.Salt, LastTimestamp: record.commitTimestamp})
+		default:
+			reason = fmt.Sprintf("request_digest=%x is not that of state secret %d", record.RequestDigest, len(rotated.secrets)+1)
+		}
+		if reason != "" {
+			return &RecordError{Index: record.index, TransferID: record.TransferID, Reason: reason}
+		}
 	}
+	if err := v.checkRootGroup(ctx, pathPrefix+"-fixed", fixed); err != nil {
+		return err
+	}
+	return v.checkRootGroup(ctx, pathPrefix, rotated)
+}
+
+// rootGroup has the roots whose entries have the same salts.
+type rootGroup struct {
+	secrets statetree.Secrets
+	roots   []stateRecord
+}
+
+func (g *rootGroup) hasSecretAt(commitTimestamp uint64) bool {
+	secret := g.secrets.FindSecret(commitTimestamp)
+	return secret != nil && secret.LastTimestamp == commitTimestamp
+}
+
+func (v *verification) checkRootGroup(ctx context.Context, pathPrefix string, group rootGroup) error {
+	roots := group.roots
 	if len(roots) == 0 {
 		return nil
 	}
@@ -48,10 +85,11 @@ func (v *verification) checkStateRoots(ctx context.Context, pathPrefix string) e
 	})
 	replay := stateReplay{maxAccountCount: cmp.Or(v.maxPartitionKeys, defaultMaxPartitionKeys)}
 	for _, root := range roots {
-		replay.trees = append(replay.trees, statetree.Tree{Secret: secret.Salt, CutoffTimestamp: root.StateRoot.CutoffTimestamp})
+		cutoff := root.StateRoot.CutoffTimestamp
+		replay.trees = append(replay.trees, statetree.Tree{Secret: group.secrets.FindSecret(cutoff).Secret, CutoffTimestamp: cutoff})
 	}
 	children, err := replay.hashChildren(ctx, pathPrefix, 0, min(runtime.GOMAXPROCS(0), maxReplayWorkerCount), func(events *partitions) error {
-		return v.writeStateEvents(ctx, events, &replay.trees[0].Secret, roots[len(roots)-1].index)
+		return v.writeStateEvents(ctx, events, group.secrets, roots[len(roots)-1].index)
 	})
 	if err != nil {
 		return err
@@ -62,19 +100,19 @@ func (v *verification) checkStateRoots(ctx context.Context, pathPrefix string) e
 				"its state root is not that of the records up to cutoff_timestamp=%d, so statement proofs against it may be false", root.StateRoot.CutoffTimestamp)}
 		}
 	}
-	v.report.StateRootCount = len(roots)
+	v.report.StateRootCount += len(roots)
 	return nil
 }
 
 // writeStateEvents writes the openings and entries of the bundles up to that of lastIndex. The key of an event is the account
 // ID. Its value is the commit timestamp, and then the currency or the amount and the hash of the details.
-func (v *verification) writeStateEvents(ctx context.Context, events *partitions, secret *statetree.Secret, lastIndex uint64) error {
+func (v *verification) writeStateEvents(ctx context.Context, events *partitions, secrets statetree.Secrets, lastIndex uint64) error {
 	return tiles.RunPipeline(ctx, 0, lastIndex/evidence.BundleSize+1, runtime.GOMAXPROCS(0), func(bundleIndex uint64) func() (*eventGroups, error) {
 		return func() (*eventGroups, error) {
 			leaves, err := tiles.ReadLeaves(v.store, tiles.GetBundle(bundleIndex, v.checkpoint.TreeSize))
 			var buffer []byte
 			for index := 0; index < len(leaves) && err == nil; index++ {
-				buffer, err = appendStateEvents(buffer, leaves[index], secret)
+				buffer, err = appendStateEvents(buffer, leaves[index], secrets)
 			}
 			groups := v.emptyGroups.Get().(*eventGroups)
 			events.groupEvents(groups, buffer)
@@ -86,10 +124,14 @@ func (v *verification) writeStateEvents(ctx context.Context, events *partitions,
 	})
 }
 
-func appendStateEvents(buffer, data []byte, secret *statetree.Secret) ([]byte, error) {
+func appendStateEvents(buffer, data []byte, secrets statetree.Secrets) ([]byte, error) {
 	leaf, err := evidence.ParseLeaf(data)
 	if err != nil || leaf.Type != evidence.TypeOpening && leaf.Type != evidence.TypeTransfer {
 		return buffer, err
+	}
+	secret := secrets.FindSecret(leaf.CommitTimestamp)
+	if secret == nil {
+		return buffer, nil // No root covers the record.
 	}
 	effects, err := leaf.ComputeEffects(make([]evidence.Effect, 0, 2))
 	for _, effect := range effects {

@@ -8,7 +8,29 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/internal/testlog"
+	"github.com/kalden/kalden/evidence/statetree"
 )
+
+func TestRootsOfNumberedSecretsFollowThoseOfAnEarlierRelease(t *testing.T) {
+	log := testlog.New()
+	log.AddStateSecret()
+	log.AddTransfer("funding", "alice", 1)
+	log.AddStateRoot(log.ComputeState(t))
+	late := log.ComputeState(t)
+	var secrets statetree.Secrets
+	for number := 1; number <= 4; number++ {
+		log.AddTransfer("funding", "alice", 1)
+		secrets = append(secrets, log.AddNumberedSecret(number))
+		state := log.ComputeSaltedState(t, secrets)
+		if log.AddTransfer("funding", "bob", 1); number != 2 {
+			log.AddStateRoot(state)
+		}
+	}
+	log.AddStateRoot(late)
+	report, err := VerifyExport(t.Context(), log.Export(t), Options{RootKey: log.GetRootKey()})
+	require.NoError(t, err)
+	require.Equal(t, 5, report.StateRootCount)
+}
 
 func TestStateRootsAreRecomputed(t *testing.T) {
 	log := testlog.New()
@@ -49,6 +71,14 @@ func TestFalseStateRootsFail(t *testing.T) {
 		"second root":      {func(log *testlog.Log, state *testlog.State) { log.AddStateRoot(state) }, "already applied"},
 		"second secret":    {func(log *testlog.Log, _ *testlog.State) { log.AddStateSecret() }, "already applied"},
 		"no secret":        {func(log *testlog.Log, _ *testlog.State) { log.Leaves = append(log.Leaves[:4], log.Leaves[5:]...) }, "no state secret precedes it"},
+		"skipped number":   {func(log *testlog.Log, _ *testlog.State) { log.AddNumberedSecret(2) }, "is not that of state secret 1"},
+		"unnumbered secret at the cutoff of a numbered one": {func(log *testlog.Log, state *testlog.State) {
+			state.CutoffTimestamp = log.AddNumberedSecret(1).LastTimestamp
+		}, falseRootMessage},
+		"newest secret for an earlier entry": {func(log *testlog.Log, state *testlog.State) {
+			log.AddNumberedSecret(1)
+			*state = *log.ComputeSaltedState(t, statetree.Secrets{log.AddNumberedSecret(2)})
+		}, falseRootMessage},
 		"other digest": {func(log *testlog.Log, state *testlog.State) {
 			log.AddRecord(evidence.Record{Type: evidence.TypeStateRoot, StateRoot: &evidence.StateRoot{CutoffTimestamp: state.CutoffTimestamp}})
 		}, "is not that of its state_root"},

@@ -34,9 +34,21 @@ func (l *Log) AddStateSecret() {
 	l.AddStateRecord(evidence.Record{Type: evidence.TypeStateSecret, Header: evidence.Header{Salt: Secret}})
 }
 
-// ComputeState returns the state after all leaves.
+// AddNumberedSecret commits a secret that depends on number, and returns it.
+func (l *Log) AddNumberedSecret(number int) statetree.PeriodSecret {
+	secret := statetree.Secret{1, byte(number)}
+	l.AddStateRecord(evidence.Record{Type: evidence.TypeStateSecret, Header: evidence.Header{RequestDigest: evidence.ComputeSecretDigest(number), Salt: secret}})
+	return statetree.PeriodSecret{Secret: secret, LastTimestamp: l.Timestamp}
+}
+
+// ComputeState returns the state after all leaves, under Secret.
 func (l *Log) ComputeState(t testing.TB) *State {
-	state := &State{Tree: statetree.Tree{Secret: Secret, CutoffTimestamp: l.Timestamp}, Entries: map[string][]statetree.Entry{}}
+	return l.ComputeSaltedState(t, statetree.Secrets{{Secret: Secret, LastTimestamp: l.Timestamp}})
+}
+
+// ComputeSaltedState is ComputeState under secrets, which must cover all leaves.
+func (l *Log) ComputeSaltedState(t testing.TB, secrets statetree.Secrets) *State {
+	state := &State{Tree: statetree.Tree{Secret: secrets.FindSecret(l.Timestamp).Secret, CutoffTimestamp: l.Timestamp}, Entries: map[string][]statetree.Entry{}}
 	balances := map[string]int64{}
 	for _, data := range l.Leaves {
 		leaf, err := evidence.ParseLeaf(data)
@@ -48,7 +60,7 @@ func (l *Log) ComputeState(t testing.TB) *State {
 		require.NoError(t, err)
 		for _, change := range changes {
 			balances[change.AccountID] += change.Amount
-			entries, entry := state.Entries[change.AccountID], Secret.NewEntry(&leaf.Record, change.AccountID, change.Amount)
+			entries, entry := state.Entries[change.AccountID], secrets.FindSecret(leaf.CommitTimestamp).NewEntry(&leaf.Record, change.AccountID, change.Amount)
 			entry.SequenceNumber, entry.CommitTimestamp, entry.Balance = uint64(len(entries)+1), leaf.CommitTimestamp, balances[change.AccountID]
 			state.Entries[change.AccountID] = append(entries, entry)
 		}

@@ -14,7 +14,7 @@ type stateRecordCall struct {
 }
 
 // NewStateRecordCall prepares the commit of a state secret or a state root. It yields the transfer ID of record, or of an
-// equal one that has committed before. The request digest admits no second secret, and no second root for a cutoff.
+// equal one that has committed before. The request digest admits no second secret of a number, and no second root for a cutoff.
 func NewStateRecordCall(record evidence.Record) Call[uint64] {
 	call := &stateRecordCall{record: record}
 	call.prepareTransaction(call, "", record.ComputeStateDigest(), computeFingerprint(&record))

@@ -86,7 +86,7 @@ func (b *segmentBuilder) runRound(accounts []*accountBuilder, queries []txn.Stat
 	var chunks []txn.DerivedWrite
 	b.task.RunBlocking(func() {
 		for index := 0; index < len(accounts) && err == nil; index++ {
-			chunks, err = accounts[index].appendEntries(&b.tree.Secret, &pages[index], chunks)
+			chunks, err = accounts[index].appendEntries(b.root, b.tree.secrets, &pages[index], chunks)
 		}
 	})
 	if err == nil {
@@ -98,8 +98,8 @@ func (b *segmentBuilder) runRound(accounts []*accountBuilder, queries []txn.Stat
 	return err
 }
 
-func (a *accountBuilder) appendEntries(secret *statetree.Secret, page *txn.StatementPage, chunks []txn.DerivedWrite) ([]txn.DerivedWrite, error) {
-	entries, err := convertEntries(secret, a.ID, page)
+func (a *accountBuilder) appendEntries(root Root, secrets statetree.Secrets, page *txn.StatementPage, chunks []txn.DerivedWrite) ([]txn.DerivedWrite, error) {
+	entries, err := convertEntries(secrets, a.ID, page)
 	if err == nil && len(entries) == 0 {
 		err = newMismatchError(a.ID, "has entry_count=%d, but no entry with sequence_number=%d", a.entryCount, a.Entries.Size+1)
 	}
@@ -118,7 +118,7 @@ func (a *accountBuilder) appendEntries(secret *statetree.Secret, page *txn.State
 			}
 		})
 		if a.timestamp = entry.CommitTimestamp; hashes != nil {
-			chunks = append(chunks, newWrite(getChunkName(a.ID, a.Entries.Size/chunkSize-1), a.timestamp, hashes))
+			chunks = append(chunks, newWrite(getChunkName(root, a.ID, a.Entries.Size/chunkSize-1), a.timestamp, hashes))
 		}
 	}
 	return chunks, nil
@@ -148,14 +148,15 @@ func (s *store) readEntries(queries []txn.StatementQuery) ([]txn.StatementPage, 
 }
 
 // convertEntries fails if an entry contradicts its record, because a verifier computes the root from the records.
-func convertEntries(secret *statetree.Secret, accountID string, page *txn.StatementPage) ([]statetree.Entry, error) {
+// secrets must cover the entries of page.
+func convertEntries(secrets statetree.Secrets, accountID string, page *txn.StatementPage) ([]statetree.Entry, error) {
 	entries := make([]statetree.Entry, len(page.Entries))
 	for index, stored := range page.Entries {
 		_, record, err := evidence.ParseStored(page.Evidence[index].Value)
 		if err != nil {
 			return nil, fmt.Errorf("transfer_id=%d: %w", stored.StartTimestamp, err)
 		}
-		entry := secret.NewEntry(&record, accountID, record.Transfer.ComputeAmount(accountID))
+		entry := secrets.FindSecret(stored.CommitTimestamp).NewEntry(&record, accountID, record.Transfer.ComputeAmount(accountID))
 		if entry.Amount != stored.Amount || len(entry.CounterpartyAccountIDs) == 0 || page.Evidence[index].CommitTimestamp != stored.CommitTimestamp {
 			return nil, newMismatchError(accountID, "has an entry with sequence_number=%d that transfer_id=%d contradicts", stored.SequenceNumber, stored.StartTimestamp)
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -36,7 +37,11 @@ type harness struct {
 }
 
 func newHarness(t *testing.T, seed uint64) *harness {
-	h := &harness{Cluster: testcluster.Start(t, seed), t: t}
+	return newHarnessWithVersion(t, seed, versions.Latest)
+}
+
+func newHarnessWithVersion(t *testing.T, seed uint64, version versions.Version) *harness {
+	h := &harness{Cluster: testcluster.StartWithVersion(t, seed, 1, version), t: t}
 	h.gateway = h.Gateways[0]
 	h.openAccount("merchant")
 	for index := range customerCount {
@@ -93,11 +98,11 @@ func (h *harness) publishState(request proofs.Request) proofs.Root {
 func (h *harness) proveStatement(query proofs.Query) (*statetree.Header, []statetree.Entry, error) {
 	var file []byte
 	header, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (*statetree.Header, error) {
-		header, err := h.gateway.Proofs.ProveStatement(task, query, deadline)
+		header, err := h.gateway.Proofs.ProveStatement(task, &query, deadline)
 		if err != nil {
 			return nil, err
 		}
-		file, query.MaxTimestamp = statetree.AppendLine(nil, header), header.MaxTimestamp
+		file = statetree.AppendLine(nil, header)
 		for {
 			lines, err := h.gateway.Proofs.ReadLines(task, query, deadline)
 			if file, query.MinTimestamp = append(file, lines.Text...), lines.NextTimestamp; err != nil || lines.NextTimestamp == 0 {
@@ -244,7 +249,7 @@ func TestRootSurvivesGatewayFailures(t *testing.T) {
 func (h *harness) replaceSender(sender protocol.QueueingSender) {
 	h.gateway.Proofs = proofs.New(proofs.Options{
 		Loop: h.gateway.Process, Logger: slog.New(slog.DiscardHandler), Sealer: h.gateway.Sealer, Ledger: h.gateway.Ledger, Transactions: h.gateway.Transactions,
-		PacedTransactions: txn.NewClient(txn.Options{Loop: h.gateway.Process, Sender: sender, Oracle: h.gateway.Oracle}),
+		Version: h.gateway.Version, PacedTransactions: txn.NewClient(txn.Options{Loop: h.gateway.Process, Sender: sender, Oracle: h.gateway.Oracle}),
 	})
 }
 

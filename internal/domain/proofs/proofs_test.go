@@ -10,7 +10,7 @@ import (
 )
 
 // ProofRowKinds are the kinds of rows that a proof reads.
-var ProofRowKinds = []byte{kindPage, kindDirectory, kindSegment, kindChunk}
+var ProofRowKinds = []byte{kindPage, kindDirectory, kindSegment, kindRotatedChunk}
 
 // SetPendingRoot restores the head from the time at which the cluster computed its first root.
 func (s *Service) SetPendingRoot(task *eventloop.Task, root Root) error {

@@ -1,6 +1,7 @@
 package proofs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,22 +32,27 @@ type Query struct {
 	MinTimestamp, MaxTimestamp uint64
 	// IsCosigned makes the receipt of the root have a checkpoint that witnesses have cosigned.
 	IsCosigned bool
+	// IsRotated is that of the root, and selects the salts of ReadLines.
+	IsRotated bool
 }
 
 // ProveStatement returns the header of a proof against the newest root. A MaxTimestamp that is zero or in the future selects
-// its cutoff. It fails with txn.ErrNotFound if the account was not open then.
-func (s *Service) ProveStatement(task *eventloop.Task, query Query, deadline time.Duration) (*statetree.Header, error) {
+// its cutoff. It fails with txn.ErrNotFound if the account was not open then. It completes query for ReadLines.
+func (s *Service) ProveStatement(task *eventloop.Task, query *Query, deadline time.Duration) (*statetree.Header, error) {
 	rows := s.newStore(task, deadline)
-	root, err := s.selectRoot(rows, &query)
+	root, err := s.selectRoot(rows, query)
 	if err != nil {
 		return nil, err
 	}
-	tree := &statetree.Tree{Secret: *s.secret, CutoffTimestamp: root.CutoffTimestamp}
+	tree, err := s.loadTree(rows, root)
+	if err != nil {
+		return nil, err
+	}
 	account, path, err := readAccountPath(rows, tree, root, query.AccountID)
 	if err != nil {
 		return nil, err
 	}
-	period, leafHashes, err := readBoundaries(rows, tree, query)
+	period, leafHashes, err := readBoundaries(rows, tree, *query)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +62,7 @@ func (s *Service) ProveStatement(task *eventloop.Task, query Query, deadline tim
 			sealer.ErrInvalidArgument, account.ID, ledger.FormatTimestamp(next.CommitTimestamp))
 	}
 	header, err := tree.NewHeader(account, period, func(subtrees []statetree.Subtree) ([]tlog.Hash, error) {
-		return readSubtrees(rows, account.ID, subtrees, leafHashes)
+		return readSubtrees(rows, root, account.ID, subtrees, leafHashes)
 	})
 	if err != nil {
 		return nil, err
@@ -75,15 +81,15 @@ func (s *Service) ProveStatement(task *eventloop.Task, query Query, deadline tim
 }
 
 func (s *Service) selectRoot(rows *store, query *Query) (Root, error) {
-	if err := s.loadSecret(rows); err != nil {
-		return Root{}, err
-	}
 	head, err := s.readHead(rows)
 	if err != nil {
 		return Root{}, err
 	}
 	cutoff := head.Newest.CutoffTimestamp
-	if cutoff == 0 {
+	if query.IsRotated = head.Newest.IsRotated; cutoff == 0 {
+		if hasSecret, err := rows.hasSecret(); !hasSecret {
+			return Root{}, cmp.Or(err, fmt.Errorf("%w yet: wait until after midnight in UTC, or run `kalden evidence publish-state`", ErrNoRoot))
+		}
 		return Root{}, fmt.Errorf("%w: this cluster is still computing its first; `kalden evidence publish-state` shows the progress", ErrRootUnavailable)
 	}
 	timestamp, err := rows.getTimestamp()
@@ -97,7 +103,7 @@ func (s *Service) selectRoot(rows *store, query *Query) (Root, error) {
 	return head.Newest, err
 }
 
-func readAccountPath(rows *store, tree *statetree.Tree, root Root, accountID string) (account *statetree.Account, path []tlog.Hash, err error) {
+func readAccountPath(rows *store, tree *saltedTree, root Root, accountID string) (account *statetree.Account, path []tlog.Hash, err error) {
 	position := statetree.ComputePosition(accountID)
 	stored, err := rows.readRows(getRowName(kindDirectory, root, position.GetBits(0, segmentLevel)), getRowName(kindPage, root, position.GetBits(0, pageLevel)))
 	if err != nil {
@@ -136,7 +142,7 @@ func readAccountPath(rows *store, tree *statetree.Tree, root Root, accountID str
 }
 
 // readBoundaries also returns, by index, the leaf hashes of the chunks of period.Previous and period.Next outside the period.
-func readBoundaries(rows *store, tree *statetree.Tree, query Query) (period statetree.Period, leafHashes map[uint64]tlog.Hash, err error) {
+func readBoundaries(rows *store, tree *saltedTree, query Query) (period statetree.Period, leafHashes map[uint64]tlog.Hash, err error) {
 	newQuery := func(minTimestamp, maxTimestamp uint64, isDescending bool, limit int) txn.StatementQuery {
 		return txn.StatementQuery{
 			AccountID: query.AccountID, Timestamp: tree.CutoffTimestamp, MinTimestamp: minTimestamp, MaxTimestamp: maxTimestamp, IsDescending: isDescending, Limit: limit,
@@ -153,7 +159,7 @@ func readBoundaries(rows *store, tree *statetree.Tree, query Query) (period stat
 	rows.task.RunBlocking(func() {
 		for index, first := range []**statetree.Entry{&period.Previous, &period.Last, &period.Next} {
 			var entries []statetree.Entry
-			if entries, err = convertEntries(&tree.Secret, query.AccountID, &pages[index]); err != nil {
+			if entries, err = convertEntries(tree.secrets, query.AccountID, &pages[index]); err != nil {
 				return
 			}
 			for entryIndex := range slices.Backward(entries) {
@@ -165,11 +171,11 @@ func readBoundaries(rows *store, tree *statetree.Tree, query Query) (period stat
 	return period, leafHashes, err
 }
 
-func readSubtrees(rows *store, accountID string, subtrees []statetree.Subtree, leafHashes map[uint64]tlog.Hash) ([]tlog.Hash, error) {
+func readSubtrees(rows *store, root Root, accountID string, subtrees []statetree.Subtree, leafHashes map[uint64]tlog.Hash) ([]tlog.Hash, error) {
 	var names [][]byte
 	for _, subtree := range subtrees {
 		if subtree.Height >= chunkHeight {
-			names = append(names, getChunkName(accountID, subtree.GetEndIndex()/chunkSize-1))
+			names = append(names, getChunkName(root, accountID, subtree.GetEndIndex()/chunkSize-1))
 		}
 	}
 	chunks, err := rows.readRows(names...)
@@ -202,10 +208,11 @@ type Lines struct {
 	NextTimestamp uint64
 }
 
-// ReadLines returns the first entries of query, whose MaxTimestamp is that of a header. They do not depend on the root.
+// ReadLines returns the first entries of query, as ProveStatement has completed it. They do not otherwise depend on the root.
 func (s *Service) ReadLines(task *eventloop.Task, query Query, deadline time.Duration) (lines Lines, err error) {
 	rows := s.newStore(task, deadline)
-	if err := s.loadSecret(rows); err != nil {
+	secrets, err := s.loadSecrets(rows, query.IsRotated, query.MaxTimestamp)
+	if err != nil {
 		return lines, err
 	}
 	page, err := callClient(rows, (*txn.Client).ReadStatementWithEvidence, txn.StatementQuery{
@@ -217,10 +224,9 @@ func (s *Service) ReadLines(task *eventloop.Task, query Query, deadline time.Dur
 	if page.Next != nil {
 		lines.NextTimestamp = page.Next.MinTimestamp
 	}
-	secret := s.secret
 	task.RunBlocking(func() {
 		var entries []statetree.Entry
-		entries, err = convertEntries(secret, query.AccountID, &page)
+		entries, err = convertEntries(secrets, query.AccountID, &page)
 		for index := range entries {
 			lines.Text = statetree.AppendLine(lines.Text, &entries[index])
 		}

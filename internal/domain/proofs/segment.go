@@ -20,7 +20,7 @@ const (
 )
 
 // buildSegments computes, in random order, the segments of root that are neither computed nor leased.
-func (s *Service) buildSegments(rows *store, tree *statetree.Tree, root Root) error {
+func (s *Service) buildSegments(rows *store, tree *saltedTree, root Root) error {
 	_, indexes, err := rows.readSegments(root)
 	s.options.Loop.GetRandom().Shuffle(len(indexes), func(left, right int) { indexes[left], indexes[right] = indexes[right], indexes[left] })
 	rows.task.Wait(func(done func()) {
@@ -45,7 +45,7 @@ func (s *Service) buildSegments(rows *store, tree *statetree.Tree, root Root) er
 // segmentBuilder computes one segment of a root from the accounts at its cutoff and the pages of the previous root.
 type segmentBuilder struct {
 	*store
-	tree  *statetree.Tree
+	tree  *saltedTree
 	root  Root
 	index uint64
 	// isResumed means that an earlier attempt may have stored pages.

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -20,6 +21,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const (
@@ -40,13 +42,14 @@ type Options struct {
 	Transactions, PacedTransactions *txn.Client
 	Sealer                          *sealer.Sealer
 	Ledger                          *ledger.Ledger
+	Version                         *versions.Tracker
 }
 
 // Service is the part of one gateway. It may be used only on the loop.
 type Service struct {
 	options Options
-	// secret is nil until it has been read.
-	secret *statetree.Secret
+	// secrets has the numbered secrets that have been read, and fixedSecret is nil or the unnumbered one.
+	secrets, fixedSecret statetree.Secrets
 	// startTimestamp is that of the first poll.
 	startTimestamp uint64
 	isPolling      bool
@@ -62,6 +65,8 @@ type Root struct {
 	RebuildTimestamp uint64 `json:"rebuild_timestamp"`
 	// Slot is 0 or 1. It selects the rows of the root, so that they stay intact while the next one is computed.
 	Slot byte `json:"slot"`
+	// IsRotated means that the cutoff is the commit timestamp of a numbered secret. It needs versions.SafetyChecks.
+	IsRotated bool `json:"is_rotated,omitempty"`
 }
 
 // Head is the replicated state of the publication.
@@ -208,12 +213,12 @@ func (s *Service) advancePublication(rows *store) error {
 	if err != nil || head.Pending.CutoffTimestamp == 0 {
 		return err
 	}
-	if err := s.loadSecret(rows); err != nil {
-		return err
-	}
 	root := head.Pending
-	tree := &statetree.Tree{Secret: *s.secret, CutoffTimestamp: root.CutoffTimestamp}
-	if err := s.buildSegments(rows, tree, root); errors.Is(err, errLostRows) {
+	tree, err := s.loadTree(rows, root)
+	if err == nil {
+		err = s.buildSegments(rows, tree, root)
+	}
+	if errors.Is(err, errLostRows) {
 		// Either the head has changed, and this write fails, or a recovery of its range has set it back.
 		return s.beginRoot(rows, &head)
 	} else if err != nil {
@@ -228,7 +233,7 @@ func (s *Service) advancePublication(rows *store) error {
 		return err
 	}
 	body := &evidence.StateRoot{CutoffTimestamp: root.CutoffTimestamp, RootHash: tree.HashSubtree(segments, segmentLevel, 0)}
-	if root.TransferID, err = s.commitRecord(rows, evidence.Record{Type: evidence.TypeStateRoot, StateRoot: body}); err != nil {
+	if root.TransferID, err = rows.commitRecord(evidence.Record{Type: evidence.TypeStateRoot, StateRoot: body}); err != nil {
 		return err
 	}
 	if head, err = s.readHead(rows); err != nil || head.Pending.CutoffTimestamp != root.CutoffTimestamp {
@@ -246,10 +251,14 @@ func (s *Service) beginRootIfDue(rows *store, head *Head) error {
 	isDue := head.RequestedTimestamp > head.Newest.CutoffTimestamp || head.RebuildTimestamp > head.Newest.RebuildTimestamp
 	if s.startTimestamp == 0 {
 		// A cluster with a secret but no head was restored, which keeps no derived row.
-		if err := s.loadSecret(rows); err != nil && !errors.Is(err, ErrNoRoot) {
+		hasSecret, err := rows.hasSecret()
+		if err == nil && head.Newest.IsRotated {
+			err = s.extendSecrets(rows, head.Newest.CutoffTimestamp) // The first proof would wait for them.
+		}
+		if err != nil {
 			return err
 		}
-		if s.secret == nil || head.version > 0 {
+		if !hasSecret || head.version > 0 {
 			s.startTimestamp = timestamp
 		} else {
 			isDue = true
@@ -258,50 +267,37 @@ func (s *Service) beginRootIfDue(rows *store, head *Head) error {
 	if !isDue && timestamp/rootInterval <= cmp.Or(head.Newest.CutoffTimestamp, s.startTimestamp)/rootInterval {
 		return nil
 	}
-	if s.secret == nil {
-		if _, err := s.commitRecord(rows, evidence.Record{Type: evidence.TypeStateSecret}); err != nil {
-			return err
-		}
-	}
 	return s.beginRoot(rows, head)
 }
 
 func (s *Service) beginRoot(rows *store, head *Head) error {
-	cutoff, err := rows.getTimestamp()
+	if err := s.extendSecrets(rows, math.MaxUint64); err != nil {
+		return err
+	}
+	// A gateway that has waited for the secret of another one's root must not add a further secret.
+	if current, err := s.readHead(rows); err != nil || current.version != head.version {
+		return cmp.Or(err, txn.ErrJournalConflict)
+	}
+	isRotated, number := len(s.secrets) > 0 || s.options.Version.IsActive(versions.SafetyChecks), 0
+	if isRotated {
+		number = len(s.secrets) + 1
+	}
+	cutoff, err := rows.commitSecret(number)
+	if err == nil && !isRotated {
+		cutoff, err = rows.getTimestamp()
+	}
 	if err != nil {
 		return err
 	}
-	head.Pending = Root{CutoffTimestamp: cutoff, RebuildTimestamp: head.RebuildTimestamp, Slot: 1 - head.Newest.Slot}
+	if isRotated && !head.Newest.IsRotated {
+		head.RebuildTimestamp = max(head.RebuildTimestamp, cutoff) // All entries get new salts.
+	}
+	head.Pending = Root{CutoffTimestamp: cutoff, RebuildTimestamp: head.RebuildTimestamp, Slot: 1 - head.Newest.Slot, IsRotated: isRotated}
 	return s.writeHead(rows, head)
 }
 
-// loadSecret sets s.secret, or fails with ErrNoRoot if the log has none.
-func (s *Service) loadSecret(rows *store) error {
-	if s.secret != nil {
-		return nil
-	}
-	result, err := eventloop.Await(rows.task, func(done func(txn.Result, error)) {
-		s.options.Transactions.LookUpRequest((&evidence.Record{Type: evidence.TypeStateSecret}).ComputeStateDigest(), rows.getDeadline(), done)
-	})
-	if err != nil {
-		return err
-	}
-	if result.Outcome != txn.OutcomeCommitted {
-		return fmt.Errorf("%w yet: wait until after midnight in UTC, or run `kalden evidence publish-state`", ErrNoRoot)
-	}
-	stored, err := rows.readEvidence([]uint64{result.StartTimestamp})
-	if err != nil {
-		return err
-	}
-	_, record, err := evidence.ParseStored(stored[0].Value)
-	if err == nil {
-		s.secret = (*statetree.Secret)(&record.Salt)
-	}
-	return err
-}
-
-func (s *Service) commitRecord(rows *store, record evidence.Record) (transferID uint64, err error) {
-	return eventloop.Await(rows.task, func(done func(uint64, error)) {
-		ledger.Run(s.options.Ledger, ledger.NewStateRecordCall(record), rows.getDeadline(), done)
+func (s *store) commitRecord(record evidence.Record) (transferID uint64, err error) {
+	return eventloop.Await(s.task, func(done func(uint64, error)) {
+		ledger.Run(s.Ledger, ledger.NewStateRecordCall(record), s.getDeadline(), done)
 	})
 }

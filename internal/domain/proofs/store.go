@@ -38,14 +38,20 @@ const (
 	kindChunk
 	// kindProgress continues with an account key and Root.RebuildTimestamp. It has the account as of its version, and all chunks up to then are stored.
 	kindProgress
+	// kindRotatedChunk is kindChunk for a root with IsRotated. The other rows of the first such root are those of a rebuild.
+	kindRotatedChunk
 )
 
 func getRowName(kind byte, root Root, index uint64) []byte {
 	return binary.BigEndian.AppendUint32([]byte{kind, root.Slot}, uint32(index))
 }
 
-func getChunkName(accountID string, chunkIndex uint64) []byte {
-	return binary.BigEndian.AppendUint64(keyspace.AppendAccountKey([]byte{kindChunk}, accountID), chunkIndex)
+func getChunkName(root Root, accountID string, chunkIndex uint64) []byte {
+	kind := kindChunk
+	if root.IsRotated {
+		kind = kindRotatedChunk
+	}
+	return binary.BigEndian.AppendUint64(keyspace.AppendAccountKey([]byte{kind}, accountID), chunkIndex)
 }
 
 func getProgressName(accountID string, root Root) []byte {

@@ -27,7 +27,7 @@ func TestStatementsOfStorageFormat1CanBeProved(t *testing.T) {
 		}
 		for index := range files {
 			query := proofs.Query{AccountID: formatFixtureAccountID(index)}
-			header, err := gateway.Proofs.ProveStatement(task, query, deadline)
+			header, err := gateway.Proofs.ProveStatement(task, &query, deadline)
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,6 +22,9 @@ import (
 
 // proofTokenFormat holds the bounds of the remaining entries. It selects nothing that its holder could not request without it.
 const proofTokenFormat = "%d-%d"
+
+// rotatedTokenSuffix follows the bounds if proofs.Query.IsRotated is set.
+const rotatedTokenSuffix = "-r"
 
 var proofsRoles = map[string]config.Role{
 	kaldenv1.Proofs_ProveStatement_FullMethodName: config.RoleRead,
@@ -59,8 +63,10 @@ func parseProofQuery(request *kaldenv1.ProveStatementRequest) (proofs.Query, err
 		query.MinTimestamp, query.MaxTimestamp = convertProofBound(period.First), convertProofBound(period.Last)
 		return query, err
 	}
-	_, _ = fmt.Sscanf(request.PageToken, proofTokenFormat, &query.MinTimestamp, &query.MaxTimestamp) // The comparison detects a failure.
-	if fmt.Sprintf(proofTokenFormat, query.MinTimestamp, query.MaxTimestamp) != request.PageToken || query.MinTimestamp == 0 || query.MinTimestamp > query.MaxTimestamp {
+	var bounds string
+	bounds, query.IsRotated = strings.CutSuffix(request.PageToken, rotatedTokenSuffix)
+	_, _ = fmt.Sscanf(bounds, proofTokenFormat, &query.MinTimestamp, &query.MaxTimestamp) // The comparison detects a failure.
+	if fmt.Sprintf(proofTokenFormat, query.MinTimestamp, query.MaxTimestamp) != bounds || query.MinTimestamp == 0 || query.MinTimestamp > query.MaxTimestamp {
 		return query, status.Errorf(codes.InvalidArgument, "page_token=%.64q was not returned by this call", request.PageToken)
 	}
 	return query, nil
@@ -74,14 +80,21 @@ func (s *proofsService) ProveStatement(ctx context.Context, request *kaldenv1.Pr
 	query.IsCosigned = request.Cosigned
 	var text []byte
 	if request.PageToken == "" {
-		prove := func(task *eventloop.Task, deadline time.Duration) (*statetree.Header, error) {
-			return s.core.Proofs.ProveStatement(task, query, deadline)
+		type proof struct {
+			header *statetree.Header
+			query  proofs.Query
 		}
-		header, err := runBulkTask(ctx, s.Server, 3*proofCost, repeatWhileCallerWaits(ctx, s.Server, prove))
+		requested := query
+		prove := func(task *eventloop.Task, deadline time.Duration) (result proof, err error) {
+			result.query = requested
+			result.header, err = s.core.Proofs.ProveStatement(task, &result.query, deadline)
+			return result, err
+		}
+		proved, err := runBulkTask(ctx, s.Server, 3*proofCost, repeatWhileCallerWaits(ctx, s.Server, prove))
 		if err != nil {
 			return nil, err
 		}
-		text, query.MaxTimestamp = statetree.AppendLine(nil, header), header.MaxTimestamp
+		text, query = statetree.AppendLine(nil, proved.header), proved.query
 	}
 	lines, err := runBulkTask(ctx, s.Server, proofs.PageSize/rowsPerCost, func(task *eventloop.Task, deadline time.Duration) (proofs.Lines, error) {
 		return s.core.Proofs.ReadLines(task, query, min(deadline, s.core.Loop.Now()+core.DefaultTimeout))
@@ -92,6 +105,9 @@ func (s *proofsService) ProveStatement(ctx context.Context, request *kaldenv1.Pr
 	response := &kaldenv1.ProveStatementResponse{Text: string(text) + string(lines.Text)}
 	if lines.NextTimestamp != 0 {
 		response.NextPageToken = fmt.Sprintf(proofTokenFormat, lines.NextTimestamp, query.MaxTimestamp)
+		if query.IsRotated {
+			response.NextPageToken += rotatedTokenSuffix
+		}
 	}
 	return response, nil
 }

@@ -119,7 +119,7 @@ func New(options Options) *Core {
 		return head.Timestamp, head.Tree.Size, core.Sealer.IsActive()
 	}})
 	core.Proofs = proofs.New(proofs.Options{
-		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, Ledger: core.Ledger,
+		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, Ledger: core.Ledger, Version: core.Version,
 		Transactions: core.Transactions, PacedTransactions: core.Transactions.NewRandomReadClient(pacer),
 	})
 	core.Health = health.StartGatewayMonitor(health.GatewayOptions{

@@ -144,6 +144,17 @@ func getPredecessorID(record *evidence.Record) uint64 {
 	return record.Transfer.Reverses
 }
 
+// findSecretNumber inverts evidence.ComputeSecretDigest, or returns 0.
+func findSecretNumber(digest mvcc.Digest) int {
+	const maxSecretCount = 1 << 24 // One a minute for 30 years.
+	for number := range maxSecretCount {
+		if evidence.ComputeSecretDigest(number) == digest {
+			return number
+		}
+	}
+	return 0
+}
+
 // addDependencies notes the earlier records that the rules of a valid log require, and that no account enforces.
 func (c *logCheck) addDependencies(record *evidence.Record) {
 	if record.Type != evidence.TypeKeyChange {
@@ -154,8 +165,12 @@ func (c *logCheck) addDependencies(record *evidence.Record) {
 		c.requiredIDs[getPredecessorID(record)] = record.TransferID
 	case record.Hold != nil:
 		c.requiredDigests[evidence.ComputeOpeningDigest(record.Hold.CreditAccountID)] = record.TransferID
+	case record.Type == evidence.TypeStateSecret:
+		if number := findSecretNumber(record.RequestDigest); number > 1 {
+			c.requiredDigests[evidence.ComputeSecretDigest(number-1)] = record.TransferID
+		}
 	case record.StateRoot != nil:
-		c.requiredDigests[(&evidence.Record{Type: evidence.TypeStateSecret}).ComputeStateDigest()] = record.TransferID
+		// Its secrets are among the records up to its cutoff.
 		if unverified := c.response.UnverifiedTimestamp; unverified != 0 && record.StateRoot.CutoffTimestamp > max(unverified, c.journal.sealedTimestamp, c.getBackupTimestamp()) {
 			c.addViolation("the state root with transfer_id=%d covers a time of which records may be lost, and no source has a checkpoint of it", record.TransferID)
 		}
@@ -187,7 +202,7 @@ func (c *logCheck) checkDependencies() error {
 		if result, err := c.lookUpRequest(digest); err != nil {
 			return err
 		} else if result.Outcome != txn.OutcomeCommitted || c.attempts[result.StartTimestamp] != nil {
-			c.addViolation("transfer_id=%d needs the certificate or the opening with request_digest=%x, which no source has", c.requiredDigests[digest], digest)
+			c.addViolation("transfer_id=%d needs the certificate, the opening or the state secret with request_digest=%x, which no source has", c.requiredDigests[digest], digest)
 		}
 	}
 	for _, prefix := range slices.SortedFunc(maps.Keys(c.chainOffsets), func(first, second chainPrefix) int { return bytes.Compare(first[:], second[:]) }) {
