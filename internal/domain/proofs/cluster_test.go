@@ -344,3 +344,51 @@ func TestPublicationContinuesAfterTheHeadIsSetBack(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
 }
+
+// countingSender counts the operations on derived rows.
+type countingSender struct {
+	protocol.QueueingSender
+	derivedCount int
+}
+
+func (s *countingSender) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	if keyspace.IsDerivedKey(operation.GetKey()) {
+		s.derivedCount++
+	}
+	s.QueueingSender.Send(kind, deadline, operation)
+}
+
+// A recovery can lose a record that no checkpoint covers.
+func TestNoRowIsComputedBeforeTheCutoffIsSealed(t *testing.T) {
+	for _, version := range []versions.Version{versions.Oldest, versions.Latest} {
+		h := newHarnessWithVersion(t, 1, version)
+		sender := &countingSender{QueueingSender: h.gateway.Router}
+		h.replaceSender(sender)
+		h.publishState(proofs.Request{})
+		h.postPayments(1)
+		_, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
+			return h.gateway.Proofs.Publish(task, proofs.Request{}, 0, deadline)
+		})
+		require.NoError(t, err)
+		sender.derivedCount = 0
+		h.gateway.Process.Post(h.gateway.Proofs.StartPolling)
+		require.True(t, h.World.RunUntil(time.Minute, func() bool { return sender.derivedCount > 0 }))
+		require.GreaterOrEqual(t, h.gateway.Sealer.GetLastHead().Timestamp, h.gateway.Proofs.GetLastHead().Pending.CutoffTimestamp)
+	}
+}
+
+func TestRebuildReplacesAPendingRootThatAlwaysFails(t *testing.T) {
+	h := newHarness(t, 1)
+	root := h.publishState(proofs.Request{})
+	_, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
+		if err := h.gateway.Proofs.AddLostEntry(task, root, "merchant"); err != nil {
+			return proofs.Publication{}, err
+		}
+		publication, err := h.gateway.Proofs.Publish(task, proofs.Request{}, h.gateway.Process.Now()+5*time.Second, deadline)
+		require.Zero(t, publication.Root)
+		return publication, err
+	})
+	require.NoError(t, err)
+	h.publishState(proofs.Request{Rebuilds: true})
+	require.Equal(t, 2, h.countVerifiedRoots())
+}

@@ -17,6 +17,13 @@ func (s *Service) SetPendingRoot(task *eventloop.Task, root Root) error {
 	return s.writeHead(s.newStore(task, 0), &Head{Pending: root, version: s.head.version})
 }
 
+// AddLostEntry replaces the page of accountID in root by one with an entry that the account lacks.
+func (s *Service) AddLostEntry(task *eventloop.Task, root Root, accountID string) error {
+	account := &statetree.Account{ID: accountID, Currency: "EUR"}
+	account.Entries.AppendSubtree(0, [32]byte{1}, nil)
+	return s.newStore(task, 0).putRows(newWrite(getRowName(kindPage, root, getPageIndex(accountID)), root.CutoffTimestamp+1, appendAccount(nil, account)))
+}
+
 func TestPositionsFollowTheAccountTable(t *testing.T) {
 	for _, accountID := range []string{"a", "alice", "account-179999999"} {
 		position := statetree.ComputePosition(accountID)

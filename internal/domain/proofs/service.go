@@ -209,11 +209,17 @@ func (s *Service) advancePublication(rows *store) error {
 	head, err := s.readHead(rows)
 	if err == nil && head.Pending.CutoffTimestamp == 0 {
 		err = s.beginRootIfDue(rows, &head)
+	} else if err == nil && head.Pending.RebuildTimestamp < head.RebuildTimestamp {
+		err = s.beginRoot(rows, &head) // The pending root may always fail on the rows that the rebuild replaces.
 	}
 	if err != nil || head.Pending.CutoffTimestamp == 0 {
 		return err
 	}
+	// No stored hash may cover a record that a recovery can lose, and a backup that has the root must have all its records.
 	root := head.Pending
+	if _, err := s.options.Sealer.WaitForRelease(rows.task, root.CutoffTimestamp, rows.getDeadline()); err != nil {
+		return err
+	}
 	tree, err := s.loadTree(rows, root)
 	if err == nil {
 		err = s.buildSegments(rows, tree, root)
@@ -226,10 +232,6 @@ func (s *Service) advancePublication(rows *store) error {
 	}
 	segments, missing, err := rows.readSegments(root)
 	if err != nil || len(missing) > 0 {
-		return err
-	}
-	// A backup that has the record of the root must have all records that it covers.
-	if _, err := s.options.Sealer.WaitForRelease(rows.task, root.CutoffTimestamp, rows.getDeadline()); err != nil {
 		return err
 	}
 	body := &evidence.StateRoot{CutoffTimestamp: root.CutoffTimestamp, RootHash: tree.HashSubtree(segments, segmentLevel, 0)}

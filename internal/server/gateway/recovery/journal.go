@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -58,6 +59,20 @@ func (r *replay) restoreJournal(attachment *sealer.Attachment) error {
 		target.steps = mvcc.AppendResetStep(nil, target.StartKey)
 	}
 	return r.flushSteps(0, ranges...)
+}
+
+// discardStateRows keeps the records of an accepted loss out of later state roots. Those under a known checkpoint are not lost.
+func (r *replay) discardStateRows() error {
+	if r.response.LossId == "" {
+		return nil
+	}
+	safeTimestamp := r.journal.sealedTimestamp
+	if r.findRange(proofs.GetHeadKey()) != nil {
+		safeTimestamp = 0 // Other ranges can have the rows of roots that this survivor has missed.
+	}
+	return r.retryCall(func(deadline time.Duration) error {
+		return r.Proofs.DiscardRowsAfter(r.task, r.client, safeTimestamp, deadline)
+	})
 }
 
 // completeJournal seals the log up to now, so that its head is not older than any that a gateway has seen.

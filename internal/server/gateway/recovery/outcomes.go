@@ -78,7 +78,7 @@ func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 		return err
 	}
 	return runPhases(
-		r.storeDecisions, r.verifyRollbacks, func() error { return r.verifyRanges(s.listRanges(keyspace.TableRequest)) },
+		r.discardStateRows, r.storeDecisions, r.verifyRollbacks, func() error { return r.verifyRanges(s.listRanges(keyspace.TableRequest)) },
 		// From here on no source can add an outcome: the accounts could not take one before those that they have.
 		func() error { return r.markReplayed(deciding) },
 		r.replayCommits, func() error { return r.restoreJournal(attachment) }, func() error { return r.markReplayed(s.ranges) },
