@@ -3,6 +3,8 @@
 package witness
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -158,6 +160,24 @@ func (g *group) isSatisfied(witnessNames []string) bool {
 
 // IsQuorum reports whether cosignatures of the named witnesses would make a quorum.
 func (p *Policy) IsQuorum(witnessNames []string) bool { return p.quorum.isSatisfied(witnessNames) }
+
+// ComputeDigest returns a hash of the keys and thresholds that decide a quorum. Names in the policy, URLs and the order of lines do not change it.
+func (p *Policy) ComputeDigest() []byte { return p.hashGroup(p.quorum) }
+
+func (p *Policy) hashGroup(hashed *group) []byte {
+	input := fmt.Appendf(nil, "%d", hashed.threshold)
+	if index := slices.IndexFunc(p.Witnesses, func(listed Witness) bool { return listed.Name == hashed.name }); index >= 0 {
+		listed := &p.Witnesses[index]
+		input = fmt.Appendf(input, " %q %d %x", listed.Verifier.Name(), listed.Verifier.KeyHash(), listed.publicKey)
+	}
+	var memberHashes [][]byte
+	for _, member := range hashed.members {
+		memberHashes = append(memberHashes, p.hashGroup(member))
+	}
+	slices.SortFunc(memberHashes, bytes.Compare)
+	digest := sha256.Sum256(fmt.Appendf(input, " %x", memberHashes))
+	return digest[:]
+}
 
 // Cosignature is a witness's statement that, at Time, a tree was the largest that it had seen, and extended all others.
 type Cosignature struct {

@@ -42,6 +42,19 @@ func (c cosigner) getSignatureLine(t *testing.T, checkpoint []byte) string {
 	return string(signed[len(text)+2:])
 }
 
+func TestPolicyDigestDependsOnlyOnKeysAndThresholds(t *testing.T) {
+	keys := []any{newCosigner(t, "a").key, newCosigner(t, "b").key, newCosigner(t, "b").key}
+	computeDigest := func(format string) []byte {
+		policy, err := witness.ParsePolicy(fmt.Sprintf(format, keys...))
+		require.NoError(t, err)
+		return policy.ComputeDigest()
+	}
+	digest := computeDigest("witness a %[1]s\nwitness b %[2]s\ngroup g any a b\nquorum g")
+	require.Equal(t, digest, computeDigest("# A comment\nwitness b %[2]s https://b.example\nwitness a %[1]s\ngroup h 1 b a\nquorum h"))
+	require.NotEqual(t, digest, computeDigest("witness a %[1]s\nwitness b %[3]s\ngroup g any a b\nquorum g"))
+	require.NotEqual(t, digest, computeDigest("witness a %[1]s\nwitness b %[2]s\ngroup g all a b\nquorum g"))
+}
+
 func TestQuorumOfNestedGroups(t *testing.T) {
 	log := testlog.New()
 	checkpoint, text, lines := log.SignCheckpoint(), "# A comment\r\nlog ignored\n\n", map[string]string{}

@@ -214,7 +214,9 @@ type ReportCosigningRequest struct {
 	// All witnesses of the policy, from 1 to 32.
 	Witnesses []*WitnessStatus `protobuf:"bytes,1,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// A released checkpoint with the cosignatures of a quorum, or empty. An older one than the stored one is ignored.
-	Checkpoint    string `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint string `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// At most 32 bytes that change with the policy's keys and thresholds. Such a change drops the stored checkpoint, as does one of the names.
+	PolicyDigest  []byte `protobuf:"bytes,3,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *ReportCosigningRequest) GetCheckpoint() string {
 		return x.Checkpoint
 	}
 	return ""
+}
+
+func (x *ReportCosigningRequest) GetPolicyDigest() []byte {
+	if x != nil {
+		return x.PolicyDigest
+	}
+	return nil
 }
 
 type ReportCosigningResponse struct {
@@ -388,12 +397,13 @@ const file_kalden_v1_cosigning_proto_rawDesc = "" +
 	"\x0fCosigningStatus\x126\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x18.kalden.v1.WitnessStatusR\twitnesses\x12\x1b\n" +
 	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\x12\x15\n" +
-	"\x06lag_ms\x18\x03 \x01(\rR\x05lagMs\"p\n" +
+	"\x06lag_ms\x18\x03 \x01(\rR\x05lagMs\"\x95\x01\n" +
 	"\x16ReportCosigningRequest\x126\n" +
 	"\twitnesses\x18\x01 \x03(\v2\x18.kalden.v1.WitnessStatusR\twitnesses\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\tR\n" +
-	"checkpoint\"\x19\n" +
+	"checkpoint\x12#\n" +
+	"\rpolicy_digest\x18\x03 \x01(\fR\fpolicyDigest\"\x19\n" +
 	"\x17ReportCosigningResponse\"\x18\n" +
 	"\x16DetachWitnessesRequest\"\x19\n" +
 	"\x17DetachWitnessesResponse2\xfd\x03\n" +

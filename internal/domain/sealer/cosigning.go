@@ -1,6 +1,8 @@
 package sealer
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -40,6 +42,8 @@ type Cosigning struct {
 	Witnesses []WitnessState `json:"witnesses"`
 	// Release is the newest checkpoint with a quorum of cosignatures, or zero.
 	Release Release `json:"release"`
+	// PolicyDigest is that of the report that has stored Release. It is empty if an earlier release has sent or stored that report.
+	PolicyDigest []byte `json:"policy_digest,omitempty"`
 	// FirstTimestamp is that of the log's head at the first report.
 	FirstTimestamp uint64 `json:"first_timestamp"`
 
@@ -141,6 +145,9 @@ func validateReport(request *kaldenv1.ReportCosigningRequest, head *Head) error 
 			return fmt.Errorf("witnesses[%d].timestamp=%d is ahead of the log", index, reported.Timestamp)
 		}
 	}
+	if len(request.PolicyDigest) > sha256.Size {
+		return fmt.Errorf("policy_digest has %d bytes, more than %d", len(request.PolicyDigest), sha256.Size)
+	}
 	if len(request.Checkpoint) > maxCosignedCheckpointBytes {
 		return fmt.Errorf("checkpoint has %d bytes, more than %d", len(request.Checkpoint), maxCosignedCheckpointBytes)
 	}
@@ -185,8 +192,9 @@ func (s *Sealer) ReportCosigning(task *eventloop.Task, request *kaldenv1.ReportC
 		isSamePolicy := len(current.Witnesses) == len(request.Witnesses) && !slices.ContainsFunc(current.Witnesses, func(stored WitnessState) bool {
 			return !slices.ContainsFunc(request.Witnesses, func(reported *kaldenv1.WitnessStatus) bool { return reported.Name == stored.Name })
 		})
+		isSamePolicy = isSamePolicy && (len(request.PolicyDigest) == 0 || bytes.Equal(request.PolicyDigest, current.PolicyDigest))
 		if release.Timestamp > current.Release.Timestamp || !isSamePolicy {
-			current.Release = release
+			current.Release, current.PolicyDigest = release, request.PolicyDigest
 		}
 		current.Witnesses = mergeWitnesses(current.Witnesses, request.Witnesses, head.Timestamp)
 	})

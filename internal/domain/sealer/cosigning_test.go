@@ -43,3 +43,25 @@ func TestCheckpointOfFormerWitnessesIsNotServed(t *testing.T) {
 		require.ErrorIs(t, err, sealer.ErrWitnessesBehind)
 	}
 }
+
+func TestCheckpointOfAFormerPolicyWithTheSameNamesIsNotServed(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	gateway := h.Gateways[0]
+	reportAndRead := func(policyDigest string, checkpoint []byte) error {
+		_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
+			_, err := gateway.Sealer.ReportCosigning(task, &kaldenv1.ReportCosigningRequest{
+				Witnesses: []*kaldenv1.WitnessStatus{{Name: "auditor"}}, Checkpoint: string(checkpoint), PolicyDigest: []byte(policyDigest),
+			}, deadline)
+			require.NoError(t, err)
+			return gateway.Sealer.WaitForCosigned(task, 0, deadline)
+		})
+		return err
+	}
+	release, err := runTask(h, gateway, gateway.Sealer.WaitForCurrentRelease)
+	require.NoError(t, err)
+	for _, former := range []string{"", "former"} {
+		require.NoError(t, reportAndRead(former, release.SignedCheckpoint))
+		require.NoError(t, reportAndRead(former, nil))
+		require.ErrorIs(t, reportAndRead("current", nil), sealer.ErrWitnessesBehind)
+	}
+}

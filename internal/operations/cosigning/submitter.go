@@ -113,11 +113,16 @@ func (s *Submitter) RunRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	report := &kaldenv1.ReportCosigningRequest{Checkpoint: string(s.collectCosignatures(ctx, current))}
+	report := &kaldenv1.ReportCosigningRequest{Checkpoint: string(s.collectCosignatures(ctx, current)), PolicyDigest: s.Policy.ComputeDigest()}
 	for _, peer := range s.peers {
 		report.Witnesses = append(report.Witnesses, peer.status)
 	}
-	if _, err := s.Service.ReportCosigning(ctx, report); err != nil {
+	_, err = s.Service.ReportCosigning(ctx, report)
+	if err != nil && strings.Contains(err.Error(), "has the unknown field number") {
+		report.PolicyDigest = nil // The gateway runs an earlier release.
+		_, err = s.Service.ReportCosigning(ctx, report)
+	}
+	if err != nil {
 		return fmt.Errorf("report cosignatures: %w", err)
 	}
 	return nil
