@@ -42,3 +42,16 @@ func TestImportPostsNoRowOfAnotherFileAgain(t *testing.T) {
 	requireKaldenFailure(t, "line 6: another file has imported this row", append(buildArgs("UTC", "dmy", rent, fee+"another", fee), "--import-id=history")...)
 	require.Equal(t, "317", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 }
+
+func TestContinuedImportChecksFundsAfterAnotherImportsDebit(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(rows ...string) []string {
+		return []string{"import", clusterFlag, writeTemporaryFile(t, importHeader+"bank,EUR,true,,,,,\nshop,EUR,,,,,,\n"+strings.Join(rows, "\n"))}
+	}
+	deposit := ",EUR,,bank,shop,1000,2019-01-01T00:00:00Z,"
+	runKalden(t, buildArgs(deposit)...)
+	runKalden(t, buildArgs(",EUR,,shop,bank,950,2019-01-02T00:00:00Z,")...)
+	requireKaldenFailure(t, `line 5: account "shop" would fall to balance=-1`, buildArgs(deposit, ",EUR,,shop,bank,51,2019-01-03T00:00:00Z,")...)
+	runKalden(t, buildArgs(deposit, ",EUR,,shop,bank,50,2019-01-03T00:00:00Z,")...)
+}

@@ -31,11 +31,10 @@ type account struct {
 	firstLine, lastLine int
 	firstTime, lastTime time.Time
 	// change is the sum of its entries. lowestChange is the lowest negative sum after a debit, at lowestLine.
+	// skipCommittedLines limits them to the new rows.
 	change, lowestChange int64
 	lowestLine           int
-	// committedChange is the sum of the entries that an earlier run has imported, the last of them at committedLine,
-	// and at committedIndex of the import.
-	committedChange               int64
+	// The last entry that an earlier run has imported is at committedLine, and at committedIndex of the import.
 	committedLine, committedIndex int
 	exists                        bool
 }
@@ -125,12 +124,16 @@ func (i *importer) addTransfer(next record) error {
 		if entry.Amount > 0 && changed.change > math.MaxInt64-entry.Amount || entry.Amount < 0 && changed.change < math.MinInt64-entry.Amount {
 			return fmt.Errorf("the balance of account %q would overflow 64 bits", changed.id)
 		}
-		changed.lastLine, changed.lastTime, changed.change = next.line, next.time, changed.change+entry.Amount
-		if changed.change < changed.lowestChange {
-			changed.lowestChange, changed.lowestLine = changed.change, next.line
-		}
+		changed.lastLine, changed.lastTime = next.line, next.time
+		changed.addChange(entry.Amount, next.line)
 	}
 	return nil
+}
+
+func (a *account) addChange(amount int64, line int) {
+	if a.change += amount; a.change < a.lowestChange {
+		a.lowestChange, a.lowestLine = a.change, line
+	}
 }
 
 // checkLedger starts again if it has found faults while the calls of a killed run were still committing.
@@ -158,15 +161,22 @@ func (i *importer) checkLedger(ctx context.Context) error {
 	}
 }
 
-// skipCommittedLines finds the first transfer of each account that this run would post.
+// skipCommittedLines finds the first transfer of each account that this run would post, and their lowest sum.
 func (i *importer) skipCommittedLines(ctx context.Context) error {
 	if i.report.ExistingTransferCount == 0 || i.report.ExistingTransferCount == i.report.TransferCount {
 		return nil
 	}
+	for _, changed := range i.accounts {
+		changed.change, changed.lowestChange, changed.lowestLine = 0, 0, 0
+	}
 	return i.readRecords(ctx, "finding the new rows", func(next record) bool {
-		for _, posting := range next.transfer.GetPostings() {
-			for _, changed := range [...]*account{i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]} {
-				if changed.firstLine <= changed.committedLine && next.line > changed.committedLine {
+		if next.transfer == nil {
+			return true
+		}
+		entries, _ := convertTransfer(next.transfer).ComputeEntries(nil) // checkFile has reported any error.
+		for _, entry := range entries {
+			if changed := i.accounts[entry.AccountID]; next.line > changed.committedLine {
+				if changed.addChange(entry.Amount, next.line); changed.firstLine <= changed.committedLine {
 					changed.firstLine, changed.firstTime = next.line, next.time
 				}
 			}
@@ -280,7 +290,7 @@ func (a *account) checkFunds(existing *kaldenv1.Account) *LineError {
 	if existing != nil {
 		allowNegative, limit = existing.AllowNegative, existing.OverdraftLimit
 	}
-	if balance := existing.GetBalance() - a.committedChange + a.lowestChange; a.lowestLine > a.committedLine && !allowNegative && balance < -limit {
+	if balance := existing.GetBalance() + a.lowestChange; a.lowestLine > a.committedLine && !allowNegative && balance < -limit {
 		return newLineError(a.lowestLine, "account %q would fall to balance=%d with overdraft_limit=%d; if it did, set --allow-overdrawn", a.id, balance, limit)
 	}
 	return nil

@@ -142,6 +142,7 @@ func TestFaultNamesItsLineAndCause(t *testing.T) {
 		`line 1: "[" is not one complete JSON object`:                  "[\n{}\n]",
 		`line 2: amount occurs twice`:                                  "\n" + `{"amount": 1, "amount": 2}`,
 		`line 1: amount="12.5" must be whole minor units`:              `{"amount": 12.5}`,
+		`line 1: an amount beside several postings`:                    `{"amount": 1250, "postings": [{"id": 1}, {"id": 2}]}`,
 		`line 1: postings[0] is not a posting`:                         `{"postings": [1]}`,
 		`line 1: it has more than 1048576 bytes; expected one JSON ob`: "{" + strings.Repeat("x", maxLineBytes),
 	} {

@@ -52,6 +52,9 @@ func parseJSONLine(rows []row, text string, line int, table columnTable) ([]row,
 		return append(rows, shared), nil
 	}
 	for index, posting := range postings.Array() {
+		if index > 0 && shared.values[columnAmount] != "" {
+			return nil, errors.New("an amount beside several postings could be their sum, or that of each; give each posting its amount, or skip the list with --ignore-columns")
+		}
 		rows = append(rows, shared)
 		rows[index].continuesTransfer = index > 0
 		if nested, err := rows[index].setFields(posting, table); err != nil || nested.Exists() || !posting.IsObject() {
@@ -69,7 +72,9 @@ func parseJSONLine(rows []row, text string, line int, table columnTable) ([]row,
 func (r *row) setFields(object gjson.Result, table columnTable) (postings gjson.Result, err error) {
 	object.ForEach(func(name, value gjson.Result) bool {
 		if strings.EqualFold(name.Str, "postings") && !postings.Exists() {
-			postings = value
+			if position, err := table.findColumn(name.Str); err != nil || position != columnIgnored {
+				postings = value
+			}
 			return true
 		}
 		var position column

@@ -138,8 +138,7 @@ func (i *importer) compareTransfers(ctx context.Context) error {
 	err := i.sendBatches(ctx, "comparing with the ledger", true, func(transfer *kaldenv1.ImportedTransfer, line int) {
 		for _, posting := range transfer.Postings {
 			debited, credited := i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]
-			debited.committedLine, debited.committedChange = line, debited.committedChange-posting.Amount
-			credited.committedLine, credited.committedChange = line, credited.committedChange+posting.Amount
+			debited.committedLine, credited.committedLine = line, line
 			debited.committedIndex, credited.committedIndex = i.report.ExistingTransferCount, i.report.ExistingTransferCount
 		}
 		i.report.ExistingTransferCount++
