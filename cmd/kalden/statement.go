@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,6 +49,16 @@ func (p *periodFlags) buildProofRequest(ctx context.Context, cluster *client.Cli
 		request.To = ledger.FormatTime(committed.Last)
 	}
 	return request, err
+}
+
+// checkProofCutoff refuses a proof that ends at its root's cutoff if an entry that is booked before it was imported later.
+func checkProofCutoff(ctx context.Context, cluster *client.Client, accountID string, cutoffTimestamp uint64) error {
+	cutoff := time.Unix(0, int64(cutoffTimestamp))
+	committed, err := statement.FindCommitPeriod(ctx, cluster.Ledger, accountID, ledger.Period{Last: cutoff, Location: time.UTC})
+	if err == nil && committed.Last.After(cutoff) {
+		return fmt.Errorf("account %q has history that was imported after the newest state root's cutoff=%s; run `kalden evidence publish-state`", accountID, ledger.FormatTime(cutoff))
+	}
+	return err
 }
 
 func newStatementCommand() *cobra.Command {

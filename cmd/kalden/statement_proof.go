@@ -77,6 +77,11 @@ func writeStatementProof(command *cobra.Command, cluster *client.Client, request
 	if transferID != 0 && statement.Header.EntryCount == 0 {
 		return fmt.Errorf("transfer_id=%d has no posting that names account %q", transferID, request.Id)
 	}
+	if request.To == "" {
+		if err := checkProofCutoff(command.Context(), cluster, request.Id, statement.Header.MaxTimestamp); err != nil {
+			return err
+		}
+	}
 	if err := file.Sync(); err != nil {
 		return err
 	}

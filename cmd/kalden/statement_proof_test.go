@@ -60,6 +60,8 @@ func checkStatementProofsAcrossRestore(t *testing.T, restore restoreFunction) {
 	require.Contains(t, runKalden(t, "verify", writeTemporaryFile(t, "\ufeff"+strings.ReplaceAll(proof, "\n", "\r\n")), keyFlag), "+5000")
 	requireKaldenFailure(t, "NOT VERIFIED", "verify", writeTemporaryFile(t, strings.Replace(proof, `"funding"`, `"employer"`, 1)), keyFlag)
 	requireKaldenFailure(t, "publish-state", "statement", clusterFlag, "alice", "--to", lateTime, "--proof", proofPath)
+	runKalden(t, "import", clusterFlag, writeTemporaryFile(t, buildHistory(4)))
+	requireKaldenFailure(t, "imported after the newest state root", "statement", clusterFlag, "shop", "--proof", proofPath)
 	requireKaldenFailure(t, `account "carol"`, "statement", clusterFlag, "carol", "--proof", proofPath)
 	requireKaldenFailure(t, "has no posting that names", "statement", clusterFlag, "unused", transferFlag, "--proof", proofPath)
 	require.Equal(t, proof, readTextFile(t, proofPath))
