@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -35,13 +36,16 @@ func (c *Client) FollowFeed(ctx context.Context, request *kaldenv1.FeedRequest) 
 		// ahead holds the reads of the pages from next on, up to aheadIndex.
 		var ahead []<-chan feedResult
 		var aheadIndex uint64
-		for failureCount := 0; ; {
+		for failureCount, maxAheadCount := 0, 0; ; {
 			var result feedResult
 			if len(ahead) > 0 {
 				result, ahead = <-ahead[0], ahead[1:]
 			}
 			if result.err != nil || result.page == nil || result.page.StartCursor != next.Cursor {
+				startTime := time.Now()
 				result, ahead = <-c.startFeedRead(ctx, next), nil
+				// Concurrent pages share the link, and must arrive within half of their timeout.
+				maxAheadCount = int(min(maxReadAheadCount, c.options.Timeout/(2*time.Since(startTime)+1)))
 			}
 			if page := result.page; result.err == nil {
 				next, failureCount = &kaldenv1.FeedRequest{Cursor: page.NextCursor, PageSize: next.PageSize, Wait: true}, 0
@@ -50,7 +54,7 @@ func (c *Client) FollowFeed(ctx context.Context, request *kaldenv1.FeedRequest) 
 					if len(ahead) == 0 {
 						aheadIndex = nextIndex
 					}
-					for ; len(ahead) < maxReadAheadCount && aheadIndex < nextIndex+page.RemainingCount; aheadIndex += pageSize {
+					for ; len(ahead) < maxAheadCount && aheadIndex < nextIndex+page.RemainingCount; aheadIndex += pageSize {
 						ahead = append(ahead, c.startFeedRead(ctx, &kaldenv1.FeedRequest{StartIndex: aheadIndex, PageSize: next.PageSize}))
 					}
 				}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,4 +64,31 @@ func TestFollowFeedReadsAheadWithoutGapOrFork(t *testing.T) {
 	require.EqualValues(t, 82, nextIndex)
 	require.Equal(t, []codes.Code{codes.Unavailable, codes.FailedPrecondition}, errorCodes)
 	require.Positive(t, feed.readAheadCount.Load())
+}
+
+// slowFeed takes a third of the client's timeout for each page.
+type slowFeed struct {
+	mockFeed
+	link sync.Mutex
+}
+
+func (s *slowFeed) ReadFeed(ctx context.Context, request *kaldenv1.FeedRequest, _ ...grpc.CallOption) (*kaldenv1.FeedPage, error) {
+	s.link.Lock()
+	defer s.link.Unlock()
+	if time.Sleep(time.Second); ctx.Err() != nil {
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	return s.mockFeed.ReadFeed(ctx, request)
+}
+
+func TestFollowFeedReadsNoFurtherAheadThanItsLinkAllows(t *testing.T) {
+	t.Parallel()
+	feed := &slowFeed{mockFeed: mockFeed{forkIndex: 100}}
+	for page, err := range (&Client{Feed: feed, options: Options{Timeout: 3 * time.Second}}).FollowFeed(t.Context(), &kaldenv1.FeedRequest{PageSize: 3}) {
+		require.NoError(t, err)
+		require.LessOrEqual(t, feed.readAheadCount.Load(), int64(page.Records[0].Index/3+1))
+		if page.Records[0].Index == 15 {
+			break
+		}
+	}
 }
