@@ -42,6 +42,10 @@ type chainLink struct {
 	// isConditional means that the predecessor's commit was unconfirmed when released asked for its timestamp.
 	isConditional           bool
 	isFinished, isCommitted bool
+	// isEvaluating means that the transaction waits for other locks. The later ones then have isDeferred, and keep no
+	// lock, because it may wait for theirs too. deferred is such a transaction between two attempts.
+	isEvaluating, isDeferred bool
+	deferred                 *Transaction
 }
 
 // ChainStart locates the first transaction of a call in its chain.
@@ -119,12 +123,53 @@ func (l *chainLink) Finish(result Result) {
 
 func (l *chainLink) finishLink(isCommitted bool) {
 	l.isFinished, l.isCommitted = true, isCommitted
+	l.isEvaluating = false
+	l.resumeSuccessors()
 	l.next.releaseAttempts()
+}
+
+// deferSuccessors precedes the evaluation of a rejection.
+func (l *chainLink) deferSuccessors() {
+	l.isEvaluating = true
+	for later := l.next; later != nil && !later.isDeferred; later = later.next {
+		later.isDeferred = true
+		later.abortLockedAttempt()
+	}
+}
+
+func (l *chainLink) abortLockedAttempt() {
+	if a := l.locked; a != nil {
+		l.locked = nil
+		a.abortAttempt(nil)
+		a.finishAbort()
+	}
+}
+
+// deferRetry reports whether resumeSuccessors starts the next attempt of transaction.
+func (l *chainLink) deferRetry(transaction *Transaction) bool {
+	if l.isDeferred {
+		l.isEvaluating, l.deferred = false, transaction
+	}
+	return l.isDeferred
+}
+
+// resumeSuccessors ends the deferral of the later transactions, up to the next one that is evaluating.
+func (l *chainLink) resumeSuccessors() {
+	for ; !l.isDeferred && !l.isEvaluating && l.next != nil && l.next.isDeferred; l = l.next {
+		if l.next.isDeferred = false; l.next.deferred != nil {
+			l.next.deferred.client.options.Loop.Post(l.next.deferred.retryAttempt)
+			l.next.deferred = nil
+		}
+	}
 }
 
 // awaitPredecessor follows the last prewrite of locked.
 func (l *chainLink) awaitPredecessor(locked *attempt) {
-	l.locked = locked
+	if l.locked, l.isEvaluating = locked, false; l.isDeferred {
+		l.abortLockedAttempt()
+		return
+	}
+	l.resumeSuccessors()
 	l.releaseAttempts()
 }
 

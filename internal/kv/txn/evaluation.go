@@ -38,7 +38,9 @@ func (a *attempt) evaluateRejection() {
 		a.beginProvenRefusal()
 		return
 	}
-	a.enterState(stateEvaluating)
+	if a.enterState(stateEvaluating); a.transaction.link != nil {
+		a.transaction.link.deferSuccessors()
+	}
 	e := &evaluation{attempt: a, needsSnapshot: needsSnapshot, mayBeOutOfOrder: mayBeOutOfOrder}
 	e.waitCount++ // An answer can arrive before its call returns.
 	for index := range a.secondaries {

@@ -35,6 +35,8 @@ func (e *evidenceMutation) appendPrewrite(buffer, key []byte, holder *attempt) [
 func (a *Add) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
 	if a.Modifiers != nil {
 		modifiers := *a.Modifiers
+		// Outside a chain, imports have equal positions, and so share an account only with those of their original time.
+		modifiers.IsChained = modifiers.OriginalTime != 0
 		if link := holder.transaction.link; link != nil {
 			modifiers.IsChained, modifiers.ChainID, modifiers.ChainIndex = true, link.chainID, link.index
 		}

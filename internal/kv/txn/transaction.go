@@ -92,6 +92,9 @@ func (t *Transaction) VisitPrewrites(identity *mvcc.Attempt, visit func(key, pre
 }
 
 func (t *Transaction) retryAttempt() {
+	if t.link != nil && t.link.deferRetry(t) {
+		return
+	}
 	t.Timeline.EndPhase(t.client.options.Trace, slowtrace.PhaseConflict)
 	t.startAttempt(new(attempt))
 }
