@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -53,7 +54,8 @@ type Client struct {
 	transfers   *transferDispatcher
 	reads       *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
 	bulkReads   *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
-	// transportCredentials has one element for each of connections.
+	// unaryLimits and transportCredentials have one element for each of connections.
+	unaryLimits          []*semaphore.Weighted
 	transportCredentials []*rotatingCredentials
 	// ctx ends when Close calls stop.
 	ctx        context.Context
@@ -93,6 +95,7 @@ func New(options Options) (*Client, error) {
 			return nil, err
 		}
 		c.connections, c.transportCredentials = append(c.connections, connection), append(c.transportCredentials, transportCredentials)
+		c.unaryLimits = append(c.unaryLimits, newUnaryLimit(c.options.StreamsPerGateway))
 	}
 	c.Ledger, c.Evidence, c.Admin = kaldenv1.NewLedgerClient(c), kaldenv1.NewEvidenceClient(c), kaldenv1.NewAdminClient(c)
 	c.Feed, c.Import, c.Proofs = kaldenv1.NewFeedClient(c), kaldenv1.NewImportClient(c), kaldenv1.NewProofsClient(c)

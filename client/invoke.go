@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -86,7 +87,7 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 			s.adminCallCount.Add(adminCallCount)
 			credentials := c.transportCredentials[s.gatewayIndex]
 			presented := credentials.latest.Load()
-			lastErr = credentials.handleRejection(presented, invokeInSession(ctx, s.session.Load(), c.connections[s.gatewayIndex], method, request, response))
+			lastErr = credentials.handleRejection(presented, c.invokeInSession(ctx, s.session.Load(), s.gatewayIndex, method, request, response))
 			s.adminCallCount.Add(-adminCallCount)
 			if s.unaryBytes.Add(-requestBytes); lastErr == nil {
 				s.stuckTickCount.Store(0)
@@ -126,11 +127,27 @@ func appendEarlierError(lastErr, earlierErr error) error {
 	return status.ErrorProto(combined)
 }
 
-func invokeInSession(ctx context.Context, current *session, connection *grpc.ClientConn, method string, request, response any) error {
+// A gateway admits maxConnectionCallCount calls on a connection. Each of StreamsPerGateway needs reservedCallCount
+// of them: an online and a bulk stream for transfers and for reads, and a probe for each.
+const (
+	maxConnectionCallCount = 1024
+	reservedCallCount      = 8
+)
+
+// newUnaryLimit keeps waiting unary calls from taking the part of a connection that its streams need to open.
+func newUnaryLimit(streamCount int) *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(max(maxConnectionCallCount-reservedCallCount*streamCount, maxConnectionCallCount/8)))
+}
+
+func (c *Client) invokeInSession(ctx context.Context, current *session, gatewayIndex int, method string, request, response any) error {
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
-	err := connection.Invoke(attemptCtx, method, request, response)
+	err := status.FromContextError(c.unaryLimits[gatewayIndex].Acquire(attemptCtx, 1)).Err()
+	if err == nil {
+		defer c.unaryLimits[gatewayIndex].Release(1)
+		err = c.connections[gatewayIndex].Invoke(attemptCtx, method, request, response)
+	}
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
 		return status.Error(codes.Unavailable, status.Convert(context.Cause(current.ctx)).Message())
 	}

@@ -63,7 +63,7 @@ func (g *mockGateway) startServer(t testing.TB) *mockGateway {
 	require.NoError(t, err)
 	g.address = listener.Addr().String()
 	certificate := getTestCertificate()
-	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificate)), grpc.ForceServerCodecV2(kaldenv1.Codec{}))
+	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificate)), grpc.ForceServerCodecV2(kaldenv1.Codec{}), grpc.MaxConcurrentStreams(maxConnectionCallCount))
 	kaldenv1.RegisterLedgerServer(server, g)
 	if g.admin != nil {
 		kaldenv1.RegisterAdminServer(server, g.admin)

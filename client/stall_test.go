@@ -173,3 +173,25 @@ func TestStreamToAnOnlyAddressIsReopenedWhileItsGatewayIsNotReady(t *testing.T) 
 	waitUntil(t, func() bool { return c.transfers.streams[0].session.Load() != first })
 	requireOutcomes(t, c, 1, kaldenv1.Outcome_COMMITTED)
 }
+
+func TestWaitingUnaryCallsNeitherBlockABatchNorEndAtAnUnreadyGateway(t *testing.T) {
+	var startedCount, endedCount atomic.Int64
+	gateway := &mockGateway{answerTransfer: commitTransfer, failOpenAccount: func(ctx context.Context) error {
+		startedCount.Add(1)
+		<-ctx.Done()
+		endedCount.Add(1)
+		return ctx.Err()
+	}}
+	c := connectClient(t, Options{}, gateway.startServer(t))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for range maxConnectionCallCount {
+		go func() { _, _ = c.Ledger.OpenAccount(ctx, &kaldenv1.OpenAccountRequest{}) }()
+	}
+	waitUntil(t, func() bool { return startedCount.Load() >= maxConnectionCallCount-reservedCallCount })
+	gateway.isUnready.Store(true)
+	time.Sleep(1500 * time.Millisecond)
+	require.Zero(t, endedCount.Load())
+	gateway.isUnready.Store(false)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostTransfers(t.Context(), buildTransfers(2*maxOnlinePostingCount))[0].Outcome)
+}

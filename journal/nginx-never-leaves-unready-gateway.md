@@ -11,3 +11,5 @@
 **Test.** `TestStreamToAnOnlyAddressIsReopenedWhileItsGatewayIsNotReady`.
 
 **Cost.** Behind this nginx, an HTTP call that needs a dead range is tried on each gateway.
+
+The first version also cancelled unary calls each second, so `range recover` through a single gateway never ended; a developer found that within minutes. A unary call in flight now keeps its stream.
