@@ -23,12 +23,19 @@ func init() {
 		if err != nil {
 			return err
 		}
-		_, err = admin.SelectAcceptedWaits(status.WaitingRanges, arguments[0])
-		if err != nil && slices.ContainsFunc(status.WaitingRanges, func(wait *kaldenv1.WaitingRanges) bool { return wait.Cause == "incomplete" }) {
-			return r.recoverRanges(cluster, nil) // A repetition excludes no further store.
-		} else if err != nil {
+		lostNames, err := selectLostNames(status.WaitingRanges, arguments)
+		if err != nil {
 			return err
 		}
-		return r.recoverRanges(cluster, arguments)
+		return r.recoverRanges(cluster, lostNames)
 	}))
+}
+
+// selectLostNames omits the node in a repetition, which excludes no further store. The force of the oracle may still need the stopped gateways.
+func selectLostNames(waits []*kaldenv1.WaitingRanges, arguments []string) ([]string, error) {
+	_, err := admin.SelectAcceptedWaits(waits, arguments[0])
+	if err != nil && slices.ContainsFunc(waits, func(wait *kaldenv1.WaitingRanges) bool { return wait.Cause == "incomplete" }) {
+		return arguments[1:], nil
+	}
+	return arguments, err
 }

@@ -66,6 +66,12 @@ func runWithAcceptedLoss(t *testing.T, arguments ...string) string {
 	return runKalden(t, append(arguments, "--accept-loss", strings.TrimSpace(lossID))...)
 }
 
+func TestRepeatedAcceptanceKeepsStoppedGateways(t *testing.T) {
+	lostNames, err := selectLostNames([]*kaldenv1.WaitingRanges{{Node: "node-3", Cause: "incomplete"}}, []string{"node-2", "gateway-2"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"gateway-2"}, lostNames)
+}
+
 func TestEvidenceTailRecoversFromLaggingSurvivorAndGateways(t *testing.T) {
 	local, benchmark, clusterFlag := startRecoveryCluster(t, 9)
 	survivor, victims := findReplicas(t, local, clusterFlag, "--evidence-tail")
