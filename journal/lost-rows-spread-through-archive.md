@@ -11,7 +11,7 @@
 
 - **Put the digest into the Raft entry that advances the cursor.** Followers would scan while they apply, and an incomplete leader would stop both intact replicas for good.
 - **Continue with the majority.** The purge would erase the only evidence, while the third node's key index stays wrong.
-- **Compare replicas before each snapshot.** Not done: a range with one live replica must be rebuilt from its word. A snapshot ends at the first failed read, and `kalden audit` finds rows that were lost in any other way.
+- **Compare replicas before each snapshot.** Left out at first, and [added later](lost-rows-spread-through-snapshots.md).
 - **Ask the voters of the cached route.** It is refreshed only when its leader is wrong. Three simulation seeds of 70 never finished a pass after both followers had moved.
 - **Send each request once.** Under plain load up to half of the passes timed out, as the independent review of the fix, a model, found. A router dropped the unsent frame
   of a node that it took for idle, which other requests survive by their retries. It now keeps the frame, and repeats the request: `TestHeartbeatBeforeFlushKeepsNamedReplicaRead`, `TestLostNamedReplicaReadIsRepeated`.

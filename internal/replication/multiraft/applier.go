@@ -133,7 +133,7 @@ func (a *applier) applyControlEntry(entry *raftpb.Entry) {
 	case data[0] == entryRecoveryStage:
 		r.applyRecoveryStage(data[1:])
 	case data[0] == entryChecksum:
-		r.checksummer.applyChecksum(isOwn)
+		r.checksummer.applyChecksum(isOwn, data[1:])
 		return
 	default:
 		invariant.Failf("entry with index=%d has unknown type=%d", entry.GetIndex(), data[0])

@@ -26,6 +26,12 @@ type checksumRound struct {
 	// index is zero until the leader has applied the entry.
 	index   uint64
 	digests map[protocol.StoreID]string
+	// interrupted holds the members that were down during the round, and may have forgotten it.
+	interrupted []protocol.ReplicaID
+}
+
+func (round *checksumRound) getTimeoutTickCount() int {
+	return checksumTickCount + checksumSlowdown*(round.progressTick-round.startTick)
 }
 
 // checksummer compares the rows of a range's replicas.
@@ -33,25 +39,35 @@ type checksummer struct {
 	replica *replica
 	// checksum is the leader's comparison, which all requests share that arrive while it runs.
 	checksum *checksumRound
-	// report is the body of the latest messageChecksum.
-	report []byte
+	// report is the body of the latest messageChecksum, which is of reportIndex.
+	report      []byte
+	reportIndex uint64
+	// Until disputeEndTick the replica sends no snapshot, because no voter has confirmed its rows and some differ.
+	disputeEndTick int
 }
 
 func (c *checksummer) startChecksum(ticket ReadTicket) {
-	r := c.replica
-	if c.checksum == nil {
-		if r.raft.Propose([]byte{entryChecksum}) != nil {
-			r.answerAdmin(ticket, protocol.AdminResponse{})
-			return
-		}
-		c.checksum = &checksumRound{startTick: r.store.tickCount, progressTick: r.store.tickCount, digests: make(map[protocol.StoreID]string)}
-		r.replicator.announceCommits(2)
+	if c.beginChecksum(0) {
+		c.checksum.tickets = append(c.checksum.tickets, ticket)
+	} else {
+		c.replica.answerAdmin(ticket, protocol.AdminResponse{})
 	}
-	c.checksum.tickets = append(c.checksum.tickets, ticket)
 }
 
-// applyChecksum hashes the replica outside the loop and reports the digest to the leader.
-func (c *checksummer) applyChecksum(isOwnEntry bool) {
+// beginChecksum starts a round unless one runs, and reports whether one runs then. snapshotWeight is that
+// of a snapshot that waits for the round, or zero. It follows the type of the entry, where earlier releases ignore it.
+func (c *checksummer) beginChecksum(snapshotWeight int) bool {
+	r := c.replica
+	if c.checksum == nil && r.raft.Propose([]byte{entryChecksum, byte(snapshotWeight)}) == nil {
+		c.checksum = &checksumRound{startTick: r.store.tickCount, progressTick: r.store.tickCount, digests: make(map[protocol.StoreID]string)}
+		r.replicator.announceCommits(2)
+		r.store.scheduler.triggerStep()
+	}
+	return c.checksum != nil
+}
+
+// applyChecksum hashes the replica outside the loop and reports the digest to the leader. arguments follow the type of the entry.
+func (c *checksummer) applyChecksum(isOwnEntry bool, arguments []byte) {
 	r := c.replica
 	if isOwnEntry && c.checksum != nil && c.checksum.index == 0 {
 		c.checksum.index = r.applied.index
@@ -62,14 +78,19 @@ func (c *checksummer) applyChecksum(isOwnEntry bool) {
 	}
 	digest := sha256.New()
 	digest.Write(metadata.appendTo(nil))
-	c.hashRows(r.rows.NewSnapshot(), digest, r.applied.index, nil)
+	jobs := &r.store.verificationJobs
+	if len(arguments) > 0 && arguments[0] > 0 {
+		jobs = r.store.snapshotJobs.chooseQueue(int(arguments[0]))
+	}
+	c.hashRows(jobs, r.rows.NewSnapshot(), digest, r.applied.index, nil)
 }
 
 // hashRows adds the remaining chunks of rows to digest, and reports it for index. chunk is a buffer.
-func (c *checksummer) hashRows(rows *storage.Snapshot, digest hash.Hash, index uint64, chunk []byte) {
+func (c *checksummer) hashRows(jobs *pacedJobQueue, rows *storage.Snapshot, digest hash.Hash, index uint64, chunk []byte) {
 	r := c.replica
 	var isLast, isIntact bool
-	r.store.verificationJobs.enqueueJob(pacedJob{work: func() int {
+	isUrgent := jobs != &r.store.verificationJobs && r.isSnapshotUrgent(index)
+	jobs.enqueueJob(pacedJob{isUrgent: isUrgent, work: func() int {
 		var err error
 		chunk, isLast, err = rows.AppendChunk(chunk[:0], maxSnapshotChunkBytes)
 		isIntact = r.store.checkRead("hash rows", err)
@@ -80,13 +101,13 @@ func (c *checksummer) hashRows(rows *storage.Snapshot, digest hash.Hash, index u
 			round.progressTick = r.store.tickCount
 		}
 		if isIntact && !isLast && r.isRunning() {
-			c.hashRows(rows, digest, index, chunk)
+			c.hashRows(jobs, rows, digest, index, chunk)
 			return
 		}
-		if rows.Close(); !isIntact || !isLast {
+		if rows.Close(); !isIntact || !isLast || index < c.reportIndex {
 			return
 		}
-		c.report = digest.Sum(codec.AppendUvarint(nil, index))
+		c.report, c.reportIndex = digest.Sum(codec.AppendUvarint(nil, index)), index
 		if leader := r.membership.findMember(r.election.leaderID); leader != nil {
 			r.sendMessage(leader, messageChecksum, c.report)
 		} else {
@@ -113,7 +134,8 @@ func (c *checksummer) requestChecksums() {
 	}
 }
 
-// finishChecksum answers once every healthy member has reported, or without IsDone at the timeout.
+// finishChecksum answers once every healthy member has reported, or without IsDone at the timeout. A round
+// that only snapshots wait for ends at the first confirmation, and does not wait for an interrupted member.
 func (c *checksummer) finishChecksum() {
 	r := c.replica
 	round := c.checksum
@@ -121,13 +143,24 @@ func (c *checksummer) finishChecksum() {
 		return
 	}
 	isDone := round.digests[r.store.id] != "" && !slices.ContainsFunc(r.membership.members, func(m *member) bool {
-		return m.isUp() && !m.needsSnapshot() && round.digests[m.Store] == ""
+		return m.canReportChecksum() && round.digests[m.Store] == "" && (len(round.tickets) > 0 || !slices.Contains(round.interrupted, m.ID))
 	})
-	if isDone || r.store.tickCount-round.progressTick >= checksumTickCount+checksumSlowdown*(round.progressTick-round.startTick) {
+	isFinal := isDone || r.store.tickCount-round.progressTick >= round.getTimeoutTickCount()
+	isConfirmed := c.judgeSource(round, isFinal)
+	if isConfirmed && len(r.store.snapshotSender.outgoing) == 0 { // Otherwise the next ones start together, and share their syncs.
+		defer r.store.snapshotSender.startSnapshots()
+	}
+	if isFinal || isConfirmed && len(round.tickets) == 0 {
 		c.checksum = nil
 		for _, ticket := range round.tickets {
 			r.answerAdmin(ticket, protocol.AdminResponse{IsDone: isDone, Checksums: round.digests})
 		}
+	}
+}
+
+func (c *checksummer) recordInterruption(m *member) {
+	if round := c.checksum; round != nil && !slices.Contains(round.interrupted, m.ID) {
+		round.interrupted = append(round.interrupted, m.ID)
 	}
 }
 

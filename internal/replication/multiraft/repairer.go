@@ -45,6 +45,8 @@ type failedReplica struct {
 	hasIntactLog map[protocol.ReplicaID]bool
 	// canDiscardLog is set once those members form a quorum, or a running voter's log has reached the end of this one.
 	canDiscardLog bool
+	// isOutvoted is set after errOutvoted. The replica is never reopened, and its links outlast the repair, because the quorum could be wrong.
+	isOutvoted bool
 }
 
 // repairer takes failed replicas out of Raft, and has those with damaged rows rebuilt:
@@ -81,7 +83,10 @@ func (rp *repairer) findFailed(rangeID protocol.RangeID) *failedReplica {
 func (rp *repairer) stopReplica(r *replica, cause error) {
 	s, failed := rp.store, &failedReplica{replica: r, reopenTick: rp.store.tickCount + minRecheckTickCount, sourceTick: rp.store.tickCount}
 	failed.hasIntactLog = map[protocol.ReplicaID]bool{}
-	if errors.Is(cause, storage.ErrCorrupt) {
+	if failed.isOutvoted = errors.Is(cause, errOutvoted); failed.isOutvoted {
+		failed.state = failureDamaged
+		s.options.Logger.Error("replica differs and will be rebuilt; its rows are kept", "range_id", r.rangeID, "directory", rp.getLinkDirectory(r.rangeID, true), "error", cause)
+	} else if errors.Is(cause, storage.ErrCorrupt) {
 		failed.state = failureDamaged
 		s.options.Logger.Error("replica is damaged and will be rebuilt, unless its rows can be read again", "range_id", r.rangeID, "error", cause)
 	} else {
@@ -171,7 +176,7 @@ func (rp *repairer) removeDamage() {
 		switch isDamaged := rp.isDamaged(failed.replica.descriptor); {
 		case failed.state == failureViolated && isDamaged:
 			failed.state = failureDamaged
-		case failed.state == failureDamaged && !isDamaged && s.tickCount >= failed.reopenTick && !s.snapshotReceiver.isReceivingRange(failed.replica.rangeID):
+		case failed.state == failureDamaged && !isDamaged && !failed.isOutvoted && s.tickCount >= failed.reopenTick && !s.snapshotReceiver.isReceivingRange(failed.replica.rangeID):
 			failed.reopenReplica()
 		}
 	}
@@ -185,10 +190,13 @@ func (rp *repairer) isDamaged(descriptor *protocol.Descriptor) bool {
 }
 
 // getLinkDirectory returns the directory that keeps the sstables of a damaged replica until it is
-// rebuilt, because they may be the last copy of its intact rows.
-func (rp *repairer) getLinkDirectory(rangeID protocol.RangeID) string {
-	options := &rp.store.options
-	return options.FS.PathJoin(options.Directory, storeName, fmt.Sprintf("damaged-%d", rangeID))
+// rebuilt, because they may be the last copy of its intact rows. That of an outvoted replica is never deleted.
+func (rp *repairer) getLinkDirectory(rangeID protocol.RangeID, isOutvoted bool) string {
+	options, name := &rp.store.options, fmt.Sprintf("damaged-%d", rangeID)
+	if isOutvoted {
+		name = fmt.Sprintf("outvoted-%d", rangeID)
+	}
+	return options.FS.PathJoin(options.Directory, storeName, name)
 }
 
 // discardReplica is step 3. The last position of the log is durable first, because a replay takes it for the floor.
@@ -200,7 +208,7 @@ func (rp *repairer) discardReplica(failed *failedReplica) {
 	failed.enqueueAfterLogSync(storageJob{
 		prepare: func() {
 			// An sstable may be missing.
-			if err := s.engine.LinkSpan(rp.getLinkDirectory(r.rangeID), span.StartKey, span.EndKey); err != nil {
+			if err := s.engine.LinkSpan(rp.getLinkDirectory(r.rangeID, failed.isOutvoted), span.StartKey, span.EndKey); err != nil {
 				s.options.Logger.Warn("cannot keep the damaged rows until their snapshot is installed", "range_id", r.rangeID, "error", err)
 			}
 		},
@@ -241,7 +249,7 @@ func (rp *repairer) finishRepair(log *rangeLog) {
 	}
 	if failed != nil && failed.state == failureMissing || log.isBelowFloor() && log.getLastIndex() == 0 {
 		s.flusher.enqueueStorageJob(storageJob{prepare: func() {
-			s.checkIO("delete damaged rows", s.options.FS.RemoveAll(rp.getLinkDirectory(log.rangeID)))
+			s.checkIO("delete damaged rows", s.options.FS.RemoveAll(rp.getLinkDirectory(log.rangeID, false)))
 		}, done: func() {}})
 	}
 }

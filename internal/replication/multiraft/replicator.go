@@ -71,6 +71,8 @@ type followerState struct {
 	snapshot *outgoingSnapshot
 	// snapshotEndTick limits transfers to one per tick while the member rejects them.
 	snapshotEndTick int
+	// isSourceVerified is set once a voter has confirmed the leader's rows for the member's next snapshot.
+	isSourceVerified bool
 }
 
 func (f *followerState) needsSnapshot() bool { return f.snapshot != nil || f.missingTick != 0 }
@@ -238,7 +240,8 @@ func (rp *replicator) handleFollowerChange(m *member) {
 		rp.sendHeartbeats()
 		return
 	}
-	m.pacedIndex = 0
+	m.pacedIndex, m.isSourceVerified = 0, false
+	r.checksummer.recordInterruption(m)
 	r.membership.abandonTransfer(m)
 	r.raft.ReportUnreachable(uint64(m.ID))
 	if !r.descriptor.HasQuorum(r.membership.isUp) {

@@ -65,6 +65,10 @@ type outgoingSnapshot struct {
 	member  *member
 	// weight is zero until the size has been estimated.
 	weight int
+	// isExempt is set while the transfer may start unverified. The range had commitIndex and an uncommitted entry since commitTick.
+	isExempt    bool
+	commitIndex uint64
+	commitTick  int
 	// The remaining fields are set when the transfer starts.
 	id, index uint64
 	jobs      *pacedJobQueue
@@ -90,6 +94,7 @@ func (ss *snapshotSender) requestSnapshot(r *replica, m *member) {
 		ss.store.changed.addReplica(r)
 		r.estimateBytes(func(byteCount uint64) {
 			o.weight = min(int(2*byteCount)/ss.store.getChunkBytes()+1, maxSnapshotWeight)
+			o.updateExemption()
 			ss.startSnapshots()
 		})
 	}
@@ -99,6 +104,7 @@ func (s *Store) getChunkBytes() int { return min(maxSnapshotChunkBytes, s.option
 
 func (ss *snapshotSender) startSnapshots() {
 	s := ss.store
+	defer ss.verifySources()
 	weight := 0
 	for _, o := range ss.outgoing {
 		weight += o.weight
@@ -110,6 +116,8 @@ func (ss *snapshotSender) startSnapshots() {
 		case !o.isNeeded():
 			return true
 		case o.weight == 0 || !o.member.isUp() || o.member.snapshotEndTick == s.tickCount:
+			return false
+		case !o.member.isSourceVerified && !o.isExempt:
 			return false
 		case o.replica.applier.job != nil:
 			if len(o.replica.applier.afterRound) == 0 {
@@ -163,6 +171,10 @@ func (ss *snapshotSender) handleSnapshotReply(m *member, body []byte) {
 	ss.fillWindow()
 }
 
+func (r *replica) isSnapshotUrgent(index uint64) bool {
+	return r.log.estimateBytesAfter(index) >= r.store.options.LogBytes/urgentLogDivisor
+}
+
 func (ss *snapshotSender) readNextPart(o *outgoingSnapshot) {
 	s := ss.store
 	if o.isReading || o.hasReadAll || len(o.unanswered)+len(o.unsent) >= snapshotWindow || len(o.unsent) >= minPartCount {
@@ -171,7 +183,7 @@ func (ss *snapshotSender) readNextPart(o *outgoingSnapshot) {
 	o.isReading = true
 	chunkBytes := min(s.getChunkBytes(), ss.window.getSize()/minPartCount)
 	part, isLast, isIntact := beginSnapshotMessage(o.id, o.getSentCount()+uint64(len(o.unsent))), false, false
-	isUrgent := o.replica.log.estimateBytesAfter(o.index) >= s.options.LogBytes/urgentLogDivisor
+	isUrgent := o.replica.isSnapshotUrgent(o.index)
 	o.jobs.enqueueJob(pacedJob{isUrgent: isUrgent, work: func() int {
 		var err error
 		part, isLast, err = o.rows.AppendChunk(part, chunkBytes)
@@ -212,6 +224,7 @@ func (ss *snapshotSender) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
 	}
 	r, m := o.replica, o.member
 	m.snapshot, m.missingTick, m.snapshotEndTick = nil, 0, s.tickCount
+	m.isSourceVerified = m.isSourceVerified && !isInstalled && o.answeredCount == 0 // A rejected offer is repeated at every tick.
 	if isInstalled && r.isLeader() {
 		// The member durably holds the committed state at o.index, which is what an append
 		// response for that index asserts.
@@ -240,6 +253,9 @@ func (ss *snapshotSender) tickSnapshots() {
 				}
 			}
 		}
+	}
+	for _, o := range ss.queued {
+		o.updateExemption()
 	}
 	if ss.startSnapshots(); !ss.isSending() {
 		ss.window = congestionWindow{}

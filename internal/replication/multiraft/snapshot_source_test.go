@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -12,22 +13,105 @@ import (
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
-func TestKnownBugSnapshotDoesNotSpreadSilentlyLostRow(t *testing.T) {
-	knownbug.ExpectFailure(t, "a row that a leader has lost without an error, as under an earlier release, is missing from its snapshots", func(t *testing.T) {
-		hosts := map[*testNode]multiraft.Host{}
-		c := startClusterWithOptions(t, 1, clusterOptions{
-			nodeCount: 4, rangeCount: 1, bufferBytes: 16 << 10,
-			openMachine: func(node *testNode, host multiraft.Host) multiraft.StateMachine {
-				hosts[node] = host
-				return keySet{host}
-			},
-		})
-		key, leader, added := c.writeKeys(1)[0], c.nodes[0], c.nodes[3]
-		hosts[leader].GetRows().Delete(storage.ColumnData, key)
-		c.pollAdmin(newReplicaChange(leader, c.nodes[1], added), c.client.Now()+5*time.Second, func(protocol.AdminResponse, error) {})
-		if c.world.RunFor(5 * time.Second); hosts[added] != nil {
-			_, found := hosts[added].GetRows().Get(storage.ColumnData, key)
-			require.True(t, found, "the new replica lacks an acknowledged row")
+// lostRowCluster has one range with one acknowledged key on the first three of four nodes. The first node leads.
+type lostRowCluster struct {
+	*testCluster
+	hosts map[*testNode]multiraft.Host
+	key   []byte
+	logs  bytes.Buffer
+}
+
+func startLostRowCluster(t *testing.T) *lostRowCluster {
+	c := &lostRowCluster{hosts: map[*testNode]multiraft.Host{}}
+	c.testCluster = startClusterWithOptions(t, 1, clusterOptions{
+		nodeCount: 4, rangeCount: 1, bufferBytes: 16 << 10, logOutput: &c.logs,
+		openMachine: func(node *testNode, host multiraft.Host) multiraft.StateMachine {
+			c.hosts[node] = host
+			return keySet{host}
+		},
+	})
+	c.key = c.writeKeys(1)[0]
+	c.world.RunFor(time.Second)
+	return c
+}
+
+func (c *lostRowCluster) dropRow(node *testNode) {
+	c.hosts[node].GetRows().Delete(storage.ColumnData, c.key)
+}
+
+func (c *lostRowCluster) requireRow(nodes ...*testNode) {
+	for _, node := range nodes {
+		_, found := c.hosts[node].GetRows().Get(storage.ColumnData, c.key)
+		require.True(c.t, found, "%s lacks an acknowledged row", node.address)
+	}
+}
+
+// outdateReplica stops node, and writes until it needs a snapshot.
+func (c *lostRowCluster) outdateReplica(node *testNode) {
+	c.crashNodes(node)
+	c.writeKeysWithPrefix("", 10_000)
+}
+
+func TestSnapshotDoesNotSpreadSilentlyLostRow(t *testing.T) {
+	c := startLostRowCluster(t)
+	leader, added := c.nodes[0], c.nodes[3]
+	c.dropRow(leader)
+	c.runAdmin(newReplicaChange(leader, c.nodes[1], added))
+	c.world.RunFor(5 * time.Second)
+	c.requireRow(added, leader, c.nodes[1])
+	c.requireEqualReplicas()
+	_, err := leader.fs.Stat("/data/store/outvoted-1")
+	require.NoError(t, err)
+}
+
+func TestSnapshotDoesNotTakeRowFromLaggingFollower(t *testing.T) {
+	c := startLostRowCluster(t)
+	c.outdateReplica(c.nodes[2])
+	c.dropRow(c.nodes[0])
+	c.restartNodes(c.nodes[2])
+	c.world.RunFor(time.Minute)
+	c.requireRow(c.nodes[2])
+	require.Contains(t, c.logs.String(), "replicas have different rows")
+	c.writeKeys(1)
+
+	c.crashNodes(c.nodes[0])
+	c.world.RunFor(time.Minute)
+	c.writeKeys(1)
+	c.requireRow(c.nodes[1], c.nodes[2])
+}
+
+func TestRepairBesideDeadNodeNeedsTwoEqualReplicas(t *testing.T) {
+	for _, hasLostRow := range []bool{false, true} {
+		c := startLostRowCluster(t)
+		change := newReplicaChange(c.nodes[0], c.nodes[1], c.nodes[3])
+		if c.crashNodes(c.nodes[2]); hasLostRow {
+			c.dropRow(c.nodes[0])
+			c.pollAdmin(change, c.client.Now()+2*time.Minute, func(protocol.AdminResponse, error) {})
+			c.world.RunFor(10 * time.Second)
+			require.Nil(t, c.hosts[c.nodes[3]])
+			c.restartNodes(c.nodes[2])
+			c.world.RunFor(time.Minute)
 		}
+		c.runAdmin(change)
+		c.requireRow(c.nodes[0], c.nodes[1], c.nodes[3])
+	}
+}
+
+func TestFollowerThatHasLostRowCanBeReplaced(t *testing.T) {
+	c := startLostRowCluster(t)
+	c.dropRow(c.nodes[2])
+	c.runAdmin(newReplicaChange(c.nodes[0], c.nodes[1], c.nodes[3]))
+	c.requireRow(c.nodes[0], c.nodes[1], c.nodes[3])
+}
+
+func TestKnownBugOnlyCurrentReplicaSpreadsItsLostRow(t *testing.T) {
+	knownbug.ExpectFailure(t, "a range that has no quorum until a voter gets a snapshot cannot compare the sender with any replica", func(t *testing.T) {
+		c := startLostRowCluster(t)
+		c.outdateReplica(c.nodes[2])
+		c.dropRow(c.nodes[0])
+		c.crashNodes(c.nodes[1])
+		c.restartNodes(c.nodes[2])
+		c.world.RunFor(10 * time.Second)
+		c.requireRow(c.nodes[2])
 	})
 }

@@ -1,0 +1,94 @@
+package multiraft
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// A snapshot copies whatever its sender has lost without an error, and so could turn one incomplete replica into
+// a majority. A leader therefore sends one only after another voter has reported the same checksum as its own.
+// The exception is a range that can commit nothing, not even the checksum entry, until the member has the snapshot.
+
+// maxCommitWaitTickCount is the time without a commit after which a range counts as dependent on the snapshots of its voters.
+const maxCommitWaitTickCount = 40
+
+// errOutvoted is the failure of a replica whose rows must be replaced although they can be read.
+var errOutvoted = errors.New("the other voters form a quorum and agree on a different checksum of the rows")
+
+// verifySources starts the comparisons of the oldest queued snapshots, while earlier ones are sent.
+func (ss *snapshotSender) verifySources() {
+	weight := 0
+	for _, o := range ss.queued {
+		c := &o.replica.checksummer
+		switch {
+		case weight >= maxOutgoingWeight:
+			return
+		case o.weight == 0 || !o.isNeeded() || !o.member.isUp() || !o.replica.isLeader() || o.isExempt:
+		case o.member.isSourceVerified || !c.isDisputed() && c.beginChecksum(o.weight):
+			weight += o.weight
+		}
+	}
+}
+
+// updateExemption decides whether o may start without a comparison.
+func (o *outgoingSnapshot) updateExemption() {
+	r, tick := o.replica, o.replica.store.tickCount
+	if !o.isNeeded() {
+		return
+	}
+	if r.log.commit != o.commitIndex || r.log.commit == r.log.getLastIndex() {
+		o.commitIndex, o.commitTick = r.log.commit, tick
+	}
+	isSoleVoter := r.descriptor.HasQuorum(func(listed protocol.Replica) bool { return listed.ID == r.id })
+	// A voter can be up and yet store no entries, as when its replica is passive or stopped.
+	canCommit := tick-o.commitTick < maxCommitWaitTickCount && r.descriptor.HasQuorum(func(listed protocol.Replica) bool {
+		return listed.ID == r.id || r.membership.findMember(listed.ID).canReportChecksum()
+	})
+	o.isExempt = !r.checksummer.isDisputed() && (isSoleVoter || !r.isLeader() || !canCommit && o.member.Role != protocol.RoleLearner)
+}
+
+func (m *member) canReportChecksum() bool { return m.isUp() && !m.needsSnapshot() }
+
+func (c *checksummer) isDisputed() bool { return c.replica.store.tickCount < c.disputeEndTick }
+
+// judgeSource draws the consequences of the digests in round for the leader's snapshots, and reports whether a
+// voter has confirmed its rows. isFinal is set if no further digest is awaited.
+func (c *checksummer) judgeSource(round *checksumRound, isFinal bool) (isConfirmed bool) {
+	r, ownDigest := c.replica, round.digests[c.replica.store.id]
+	isWaiting := func(m *member) bool { return m.snapshot != nil && m.snapshot.rows == nil }
+	if ownDigest == "" || !slices.ContainsFunc(r.membership.members, isWaiting) {
+		return false
+	}
+	var otherDigests []string
+	for _, m := range r.membership.members {
+		if digest := round.digests[m.Store]; digest != "" && m.Role != protocol.RoleLearner {
+			otherDigests = append(otherDigests, digest)
+		}
+	}
+	isQuorumDigest := func(digest string) bool {
+		return r.descriptor.HasQuorum(func(listed protocol.Replica) bool { return round.digests[listed.Store] == digest })
+	}
+	switch {
+	case slices.Contains(otherDigests, ownDigest):
+		for _, m := range r.membership.members {
+			m.isSourceVerified = isWaiting(m)
+		}
+		c.disputeEndTick = 0
+		return true
+	case !isFinal || len(otherDigests) == 0:
+		return false
+	case slices.ContainsFunc(otherDigests, isQuorumDigest):
+		r.applier.runAfterRound(func() {
+			if r.isRunning() {
+				r.store.repairer.stopReplica(r, errOutvoted)
+			}
+		})
+	default:
+		r.store.options.Logger.Error("replicas have different rows and none has a quorum; the range sends no snapshot",
+			"range_id", r.rangeID, "index", round.index, "checksums", round.digests)
+	}
+	c.disputeEndTick = r.store.tickCount + round.getTimeoutTickCount()
+	return false
+}

@@ -1,0 +1,22 @@
+# One replica's lost rows spread through its snapshots
+
+- **Found by:** the independent disks test, a model, as a lead beside [the archive's case](lost-rows-spread-through-archive.md).
+- **How it showed:** a leader that had lost a row without an error gave a new replica the same hole. The intact replica was then removed, and two of three lacked the row. A lagging follower lost its own copy in the same way.
+- **Cause:** a snapshot rested on its sender alone.
+- **Fix:** the leader first runs the audit's checksum round, and sends once another voter agrees. A leader that a quorum contradicts is rebuilt, and its sstables are kept. In a tie nothing is sent. The messages are those of earlier releases.
+- **Test:** `TestSnapshotDoesNotSpreadSilentlyLostRow`, `TestSnapshotDoesNotTakeRowFromLaggingFollower`, `TestRepairBesideDeadNodeNeedsTwoEqualReplicas`.
+- **Cost:** per snapshot, one log entry and one scan of the range on each live replica, charged at a quarter of the snapshot. The scans of the next snapshots overlap the current transfers. A range whose two live replicas differ is not repaired without an operator.
+
+## What cannot be fixed
+
+With one voter down and another behind the leader's log, only the leader has rows at any index that it could send. Nothing can be compared, and an intact leader looks the same.
+Refusing would stop every such range for one dead node. `TestKnownBugOnlyCurrentReplicaSpreadsItsLostRow` shows it.
+
+## Rejected options and wrong guesses
+
+- **Compare before a learner is promoted.** It misses the lagging voter, whose rows the snapshot replaces.
+- **Hash during the transfer, and hold back its last part.** The receiver abandons a transfer that stands still, and the log must cover both durations.
+- **Wait for all voters.** A follower with lost rows could then not be replaced, and a stopped one would delay each repair by the round's timeout.
+- **Let the replica with more rows win a tie.** A lost deletion adds a row.
+- **Pace the scan like an audit.** Without budget, a catch-up of 8 MiB took 7.2 s. It is now as urgent as the snapshot would be.
+- **Start each snapshot at its confirmation.** 300 small ones then needed 34 syncs of the receiver, where the test allows 29.
