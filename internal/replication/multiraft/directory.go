@@ -15,7 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/provenance"
 )
 
-// Names within a data directory. The last three are inside storeName.
+// Names within a data directory. The last four are inside storeName.
 const (
 	manifestName      = "bootstrap.json"
 	formatPrefix      = "format-"
@@ -24,6 +24,7 @@ const (
 	storeName         = "store"
 	rowsName          = "rows"
 	logName           = "log"
+	backlogName       = "backlog"
 	retiredMarkerName = "RETIRED"
 )
 

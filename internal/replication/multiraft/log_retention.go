@@ -58,6 +58,9 @@ func (f *flusher) compactLogs() {
 			baseIndexes[demand.log] = min(baseIndexes[demand.log], demand.index)
 		}
 	}
+	for _, b := range slices.Clone(s.snapshotSender.backlogs) {
+		b.saveEntries(baseIndexes[b.replica.log])
+	}
 	for log, index := range baseIndexes {
 		log.compactTo(index)
 	}

@@ -94,7 +94,7 @@ func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err err
 	if err := s.handshake.checkAddress(); err != nil {
 		return nil, err
 	}
-	if err := directory.removeManifest(); err != nil {
+	if err := errors.Join(directory.removeManifest(), options.FS.RemoveAll(directory.getPath(storeName, backlogName))); err != nil {
 		return nil, err
 	}
 	if err := s.logWriter.replayLog(directory, stored); err != nil {

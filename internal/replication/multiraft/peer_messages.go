@@ -189,6 +189,9 @@ func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
 		return
 	}
 	r.stepRaft(message)
+	if b := m.backlog; b != nil && len(b.appends) > 0 && message.GetType() == raftpb.MsgAppResp {
+		r.runOnLoop(b.sendAppends)
+	}
 }
 
 // replayEarlyMessages delivers the messages that were waiting for rangeID.

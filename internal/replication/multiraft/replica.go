@@ -181,7 +181,9 @@ func (r *replica) routeRaftMessage(message *raftpb.Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgSnap:
-		r.runOnLoop(func() { r.store.snapshotSender.requestSnapshot(r, m) })
+		if m.backlog == nil {
+			r.runOnLoop(func() { r.store.snapshotSender.requestSnapshot(r, m) })
+		}
 		return
 	case raftpb.MsgApp:
 		if r.replicator.canOmitAppend(m, message) {

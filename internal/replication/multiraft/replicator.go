@@ -69,6 +69,8 @@ type followerState struct {
 	missingTick int
 	// snapshot is the queued or running transfer to the member.
 	snapshot *outgoingSnapshot
+	// backlog holds the entries after the member's latest snapshot that the log no longer has.
+	backlog *backlog
 	// snapshotEndTick limits transfers to one per tick while the member rejects them.
 	snapshotEndTick int
 	// isSourceVerified is set once a voter has confirmed the leader's rows for the member's next snapshot.

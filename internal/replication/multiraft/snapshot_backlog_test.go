@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,33 +10,85 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
-// The follower's link carries five times the rate of the writes, which overwrite one row.
-func TestKnownBugFollowerCatchesUpDespiteWritesDuringItsSnapshot(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range whose writes during one snapshot exceed the retained log needs snapshots without end", func(t *testing.T) {
-		const bytesPerSecond = 500_000
-		c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 32 << 10, logBytes: 32 << 10})
-		follower := c.nodes[2]
-		c.writeKeys(1)
-		c.crashNodes(follower)
-		c.writeKeysWithPrefix("", 10_000)
-		var linkIdleTime time.Duration
-		c.world.Route = func(_, to string, frame []byte) []time.Duration {
-			if to != follower.address {
-				return []time.Duration{time.Millisecond}
-			}
-			linkIdleTime = max(linkIdleTime, c.world.Now()) + time.Duration(len(frame))*time.Second/bytesPerSecond
-			return []time.Duration{linkIdleTime - c.world.Now()}
+const backlogDirectory = "/data/store/backlog"
+
+// startSlowSnapshot restarts the third node, which needs a snapshot, behind a link of bytesPerSecond that loses
+// lossRate of its frames. The writes overwrite one row at 100 kB/s.
+func startSlowSnapshot(t *testing.T, bytesPerSecond time.Duration, lossRate float64) (*testCluster, *bytes.Buffer) {
+	logs := new(bytes.Buffer)
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 32 << 10, logBytes: 32 << 10, logOutput: logs})
+	follower := c.nodes[2]
+	c.writeKeys(1)
+	c.crashNodes(follower)
+	c.writeKeysWithPrefix("", 10_000)
+	var linkIdleTime time.Duration
+	c.world.Route = func(_, to string, frame []byte) []time.Duration {
+		if to != follower.address {
+			return []time.Duration{time.Millisecond}
 		}
-		suffix := make([]byte, 1000)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(suffix)
-		key := append(c.newKey(), suffix...)
-		eventloop.Repeat(c.client, 10*time.Millisecond, func() { c.sendOperation(protocol.KindWrite, key, time.Minute, func([]byte, error) {}) })
-		c.world.RunFor(2 * time.Second)
-		c.restartNodes(follower)
-		hasCaughtUp := c.world.RunUntil(time.Minute, func() bool { return follower.store.GetAppliedIndex(1)+50 > c.nodes[0].store.GetAppliedIndex(1) })
-		require.True(t, hasCaughtUp, "snapshot_count=%d", c.countSnapshots())
-	})
+		if lossRate > 0 && c.world.GetRandom().Float64() < lossRate {
+			return nil
+		}
+		linkIdleTime = max(linkIdleTime, c.world.Now()) + time.Duration(len(frame))*time.Second/bytesPerSecond
+		return []time.Duration{linkIdleTime - c.world.Now()}
+	}
+	suffix := make([]byte, 1000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(suffix)
+	key := append(c.newKey(), suffix...)
+	eventloop.Repeat(c.client, 10*time.Millisecond, func() { c.sendOperation(protocol.KindWrite, key, time.Minute, func([]byte, error) {}) })
+	c.world.RunFor(2 * time.Second)
+	c.restartNodes(follower)
+	return c, logs
+}
+
+func (c *testCluster) requireCatchUp() {
+	hasCaughtUp := c.world.RunUntil(time.Minute, func() bool { return c.nodes[2].store.GetAppliedIndex(1)+50 > c.nodes[0].store.GetAppliedIndex(1) })
+	require.True(c.t, hasCaughtUp, "snapshot_count=%d", c.countSnapshots())
+	c.world.RunFor(2 * time.Second)
+	c.requireEqualReplicas()
+	require.Empty(c.t, c.nodes[0].listBacklogFiles())
+}
+
+func (n *testNode) listBacklogFiles() []string {
+	names, _ := n.fs.List(backlogDirectory) // The directory is created with its first file.
+	return names
+}
+
+func (c *testCluster) waitForBacklog() {
+	require.True(c.t, c.world.RunUntil(time.Minute, func() bool { return len(c.nodes[0].listBacklogFiles()) > 1 }))
+}
+
+func TestFollowerCatchesUpDespiteWritesDuringItsSnapshot(t *testing.T) {
+	for _, lossRate := range []float64{0, 0.01} {
+		c, _ := startSlowSnapshot(t, 500_000, lossRate)
+		c.requireCatchUp()
+		require.EqualValues(t, 1, c.countSnapshots())
+	}
+}
+
+func TestDamagedBacklogCostsOnlyAnotherSnapshot(t *testing.T) {
+	c, logs := startSlowSnapshot(t, 500_000, 0)
+	c.waitForBacklog()
+	file, err := c.nodes[0].fs.OpenReadWrite(backlogDirectory+"/"+c.nodes[0].listBacklogFiles()[0], "")
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), 500)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	c.requireCatchUp()
+	require.Contains(t, logs.String(), "wrong checksum")
+}
+
+func TestBacklogEndsWithItsFollowerOrItsProcess(t *testing.T) {
+	c, _ := startSlowSnapshot(t, 500_000, 0)
+	c.waitForBacklog()
+	c.crashNodes(c.nodes[2])
+	c.world.RunFor(time.Second)
+	require.Empty(t, c.nodes[0].listBacklogFiles())
+	c.restartNodes(c.nodes[2])
+	c.waitForBacklog()
+	c.crashNodes(c.nodes[0])
+	c.restartNodes(c.nodes[0])
+	require.Empty(t, c.nodes[0].listBacklogFiles())
 }

@@ -33,8 +33,8 @@ const (
 )
 
 const (
-	// A snapshot is urgent once the entries after it take 1/urgentLogDivisor of LogBytes. If the leader had to
-	// drop them, the member would need another snapshot, and under the same load another after that.
+	// A snapshot is urgent once the entries after it take 1/urgentLogDivisor of LogBytes. Those that the
+	// leader drops from memory go to a backlog, whose size is limited.
 	urgentLogDivisor      = 16
 	maxSnapshotChunkBytes = 256 << 10
 	// The weight of a snapshot is its estimated size in half chunks, from 1 to maxSnapshotWeight. A store
@@ -58,6 +58,7 @@ type snapshotSender struct {
 	store            *Store
 	queued, outgoing []*outgoingSnapshot
 	window           congestionWindow
+	backlogs         []*backlog
 }
 
 type outgoingSnapshot struct {
@@ -132,6 +133,7 @@ func (ss *snapshotSender) startSnapshots() {
 		o.id, o.index, o.rows = s.options.Loop.GetRandom().Uint64(), metadata.applied.index, o.replica.rows.NewSnapshot()
 		o.jobs = s.snapshotJobs.chooseQueue(o.weight)
 		ss.outgoing, weight = append(ss.outgoing, o), weight+o.weight
+		ss.startBacklog(o)
 		o.sendPart(metadata.appendTo(append(beginSnapshotMessage(o.id, 0), byte(o.weight))))
 		return true
 	})
@@ -149,6 +151,9 @@ func (o *outgoingSnapshot) sendPart(part []byte) {
 	}
 	o.unanswered = append(o.unanswered, sentPart{body: part, sendTime: o.replica.store.options.Loop.Now()})
 	o.replica.sendMessage(o.member, messageSnapshot, part)
+	if b := o.member.backlog; b != nil {
+		b.maxByteCount += 2 * len(part)
+	}
 }
 
 func (ss *snapshotSender) handleSnapshotReply(m *member, body []byte) {
@@ -235,18 +240,31 @@ func (ss *snapshotSender) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
 	} else if isInstalled && r.election.leaderID == 0 && r.membership.getRole() != protocol.RoleLearner {
 		r.election.restartCampaign(m.ID) // The member can now vote, and the backoff may have grown to seconds.
 	}
+	if b := m.backlog; b != nil && isInstalled {
+		b.snapshot, b.progressTick = nil, s.tickCount
+		b.sendAppends()
+	} else if b != nil {
+		b.endBacklog(nil)
+	}
 	r.raft.ReportSnapshot(uint64(m.ID), raft.SnapshotFailure) // No effect if the response sufficed.
 	r.replicator.startTicking()
 	s.changed.addReplica(r)
 }
 
+func isResendDue(idleTickCount int) bool {
+	return idleTickCount%snapshotResendTickCount == 0 && bits.OnesCount(uint(idleTickCount/snapshotResendTickCount)) == 1
+}
+
 func (ss *snapshotSender) tickSnapshots() {
+	for _, b := range slices.Clone(ss.backlogs) {
+		b.tickBacklog()
+	}
 	for _, o := range slices.Clone(ss.outgoing) {
 		switch idleTickCount := ss.store.tickCount - o.progressTick; {
 		case !o.isNeeded() || !o.member.isUp() || len(o.unanswered) > 0 && idleTickCount >= snapshotTimeoutTickCount:
 			ss.endSnapshot(o, false)
 			ss.window = congestionWindow{}
-		case idleTickCount%snapshotResendTickCount == 0 && bits.OnesCount(uint(idleTickCount/snapshotResendTickCount)) == 1:
+		case isResendDue(idleTickCount):
 			for _, part := range o.unanswered {
 				if !part.isDelivered || idleTickCount >= stagingTickCount {
 					o.replica.sendMessage(o.member, messageSnapshot, part.body)
