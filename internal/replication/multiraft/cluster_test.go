@@ -73,7 +73,8 @@ type testNode struct {
 	listedRangeIDs []protocol.RangeID
 	// areTablesUnreadable makes the reads of all sstables fail with EIO.
 	areTablesUnreadable bool
-	// A read of hungPath sends to hungReads when it starts, and again before it returns.
+	// An operation of hungKind on hungPath sends to hungReads when it starts, and again before it returns.
+	hungKind  errorfs.OpKind
 	hungReads chan struct{}
 }
 

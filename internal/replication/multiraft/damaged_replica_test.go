@@ -17,7 +17,7 @@ import (
 const hungPath = "/data/owner.json"
 
 func (n *testNode) injectReadError(operation errorfs.Op) error {
-	if operation.Kind == errorfs.OpFileReadAt && operation.Path == hungPath {
+	if operation.Kind == n.hungKind && n.hungReads != nil && operation.Path == hungPath {
 		n.hungReads <- struct{}{}
 		n.hungReads <- struct{}{}
 	}

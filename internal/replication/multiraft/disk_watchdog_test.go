@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -11,12 +13,17 @@ import (
 func (c *testCluster) startHungRead(node *testNode) (endRead func()) {
 	file, err := node.store.GetFS().Open(hungPath)
 	require.NoError(c.t, err)
-	node.hungReads = make(chan struct{})
-	ended := make(chan error)
-	go func() {
+	return c.startHungOperation(node, errorfs.OpFileReadAt, func() error {
 		_, err := file.ReadAt(make([]byte, 1), 0)
-		ended <- err
-	}()
+		return err
+	})
+}
+
+// startHungOperation returns once operation, which is of kind and uses hungPath, hangs.
+func (c *testCluster) startHungOperation(node *testNode, kind errorfs.OpKind, operation func() error) (endOperation func()) {
+	node.hungKind, node.hungReads = kind, make(chan struct{})
+	ended := make(chan error)
+	go func() { ended <- operation() }()
 	<-node.hungReads
 	return func() {
 		<-node.hungReads
@@ -60,6 +67,30 @@ func TestSilentStoreReturnsWhenItsRangesLoseTheirQuorum(t *testing.T) {
 			c.world.RunFor(time.Second)
 			keys = append(keys, c.writeKeys(1)...)
 		}
+		c.requireKeys(keys)
+	}
+}
+
+func TestHungOperationOnDirectorySilencesStore(t *testing.T) {
+	for kind, operation := range map[errorfs.OpKind]func(vfs.FS) error{
+		errorfs.OpStat: func(files vfs.FS) error {
+			_, err := files.Stat(hungPath)
+			return err
+		},
+		errorfs.OpRemove: func(files vfs.FS) error { return files.Remove(hungPath) },
+		errorfs.OpRename: func(files vfs.FS) error { return files.Rename(hungPath, hungPath+".new") },
+		errorfs.OpFileSync: func(files vfs.FS) error {
+			directory, err := files.OpenDir(hungPath)
+			if err != nil {
+				return err
+			}
+			return directory.Sync()
+		},
+	} {
+		c := startCluster(t, 3, 3)
+		keys, hung := c.writeKeys(5), c.nodes[0]
+		t.Cleanup(c.startHungOperation(hung, kind, func() error { return operation(hung.store.GetFS()) }))
+		require.True(t, c.world.RunUntil(3*time.Minute, func() bool { return !hung.store.IsHealthy() }), "kind=%v", kind)
 		c.requireKeys(keys)
 	}
 }

@@ -64,7 +64,7 @@ func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err err
 	s := newStore(options)
 	s.handshake.anchor, s.handshake.volatileAnchor = anchor, provenance.NewVolatileAnchor(options.Provenance)
 	directory := dataDirectory{options.FS, options.Directory}
-	if err := directory.createDirectory(); err != nil {
+	if err := errors.Join(options.FS.RemoveAll(directory.getPath(storeName, backlogName)), directory.createDirectory()); err != nil {
 		return nil, err
 	}
 	s.engine, err = storage.Open(storage.Options{
@@ -94,7 +94,7 @@ func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err err
 	if err := s.handshake.checkAddress(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(directory.removeManifest(), options.FS.RemoveAll(directory.getPath(storeName, backlogName))); err != nil {
+	if err := directory.removeManifest(); err != nil {
 		return nil, err
 	}
 	if err := s.logWriter.replayLog(directory, stored); err != nil {

@@ -133,6 +133,10 @@ func Open(options Options) (*Engine, error) {
 	if err := checkMarkers(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
+	staging := options.FS.PathJoin(options.Directory, stagingDirectoryName)
+	if err := removeStagedFiles(options.FS, staging); err != nil {
+		return nil, fmt.Errorf("delete staging directory=%q: %w", staging, err)
+	}
 	files := &retainingFS{FS: options.FS, isRetaining: options.RetainsFiles}
 	engine := &Engine{
 		options: options, files: files, scanSlots: make(chan struct{}, backgroundScanCount),
@@ -158,9 +162,8 @@ func Open(options Options) (*Engine, error) {
 	if err := cmp.Or(engine.checkMetadataSectors(), engine.loadRunList()); err != nil {
 		return nil, fmt.Errorf("open storage directory=%q: %w", options.Directory, errors.Join(err, database.Close()))
 	}
-	staging := options.FS.PathJoin(options.Directory, stagingDirectoryName)
-	if err := errors.Join(options.FS.RemoveAll(staging), options.FS.MkdirAll(staging, 0o700)); err != nil {
-		return nil, fmt.Errorf("reset staging directory=%q: %w", staging, errors.Join(err, database.Close()))
+	if err := options.FS.MkdirAll(staging, 0o700); err != nil {
+		return nil, fmt.Errorf("create staging directory=%q: %w", staging, errors.Join(err, database.Close()))
 	}
 	if !options.IsDeterministic {
 		engine.background.Go(engine.watchCompactions)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -28,21 +29,34 @@ func checkMarkers(files vfs.FS, directory string) error {
 	return nil
 }
 
-// markerFS syncs the directory before it creates a marker. Pebble syncs it only afterwards, so a power
-// loss could keep the marker of a new manifest and lose the manifest's name.
+// markerFS syncs the directory before it creates or removes a marker. Pebble syncs it only afterwards, so a power
+// loss could keep the marker of a new manifest and lose the manifest's name, or lose both the old marker and the new one.
 type markerFS struct{ vfs.FS }
 
 func (f markerFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
-		directory, err := f.OpenDir(f.PathDir(name))
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+		if err := f.syncParent(name); err != nil {
 			return nil, err
 		}
 	}
 	return f.FS.Create(name, category)
+}
+
+func (f markerFS) Remove(name string) error {
+	if strings.HasPrefix(f.PathBase(name), "marker.") {
+		if err := f.syncParent(name); err != nil {
+			return err
+		}
+	}
+	return f.FS.Remove(name)
+}
+
+func (f markerFS) syncParent(name string) error {
+	directory, err := f.OpenDir(f.PathDir(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // retainingFS postpones the deletion of sstables and manifests. Pebble takes a damaged manifest
@@ -86,4 +100,17 @@ func (e *Engine) removeFiles(paths []string) {
 			e.options.Logger.Warn("cannot remove obsolete file", "path", path, "error", err)
 		}
 	}
+}
+
+// removeStagedFiles precedes Pebble's first write, because those files may have filled the disk. It takes
+// Pebble's lock, so that it never deletes those of a running Engine.
+func removeStagedFiles(files vfs.FS, staging string) error {
+	if _, err := files.Stat(staging); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	lock, err := pebble.LockDirectory(files.PathDir(staging), files)
+	if err != nil {
+		return err
+	}
+	return errors.Join(files.RemoveAll(staging), lock.Close())
 }

@@ -63,6 +63,7 @@ func (f *manifestFS) checkManifest() error {
 	checksum := crc32.NewIEEE()
 	file, err := f.Open(expected.path)
 	if err == nil {
+		evictPages(file) // The file is written so often that a cached copy would hide damage until the next reboot.
 		_, err = io.CopyN(checksum, file, expected.byteCount)
 		err = errors.Join(err, file.Close())
 	}
