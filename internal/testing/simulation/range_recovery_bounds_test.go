@@ -252,14 +252,19 @@ func checkRecoveryOfEarlierRelease(t *testing.T, stage protocol.RecoveryStage) {
 	c.loseDisks()
 	// That release ended its first step with an estimate, here a wrong one.
 	estimate := protocol.RangeRecovery{Stage: stage, Timestamp: paid.CommitTimestamp | 1}
-	c.runOperator(stageTimeout, func(_ *Gateway, admin placement.Client) {
-		for admin.WaitToPoll() == nil {
-			if status, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionDescribe, Key: key}); err == nil && status.Descriptor.IsIncomplete() {
-				status, _ = admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSetRecovery, Key: key, Epoch: status.Descriptor.Epoch, Recovery: estimate})
-				estimate.Timestamp -= status.Descriptor.Recovery.Timestamp
-				return
-			}
+	// The estimate must precede the command's own, so the operator watches the store: a request would wait in the router's backoff.
+	c.runOperator(stageTimeout, func(g *Gateway, admin placement.Client) {
+		var forced protocol.Route
+		for ; forced.Descriptor == nil && admin.Loop.Now() < admin.Deadline; admin.Task.Sleep(100 * time.Microsecond) {
+			c.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+				if status.IsLeader && status.Descriptor.IsIncomplete() && status.Descriptor.ContainsKey(key) {
+					forced = status.Route
+				}
+			})
 		}
+		g.Router.AddRoutes([]protocol.Route{forced})
+		status, _ := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSetRecovery, Key: key, Epoch: forced.Descriptor.Epoch, Recovery: estimate})
+		estimate.Timestamp -= status.Descriptor.Recovery.Timestamp
 	})
 	require.False(t, c.requireRecovery(false).WasReplayed, "its replay counts as an acceptance")
 	require.Zero(t, estimate.Timestamp, "the range has had the estimate")

@@ -1,0 +1,35 @@
+package multiraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// The second range keeps the stores peers, so the removed replica never doubts its idle leader.
+func TestRemovedReplicaIsDeletedByItsNoticeOrByPlacement(t *testing.T) {
+	for _, isNoticeLost := range []bool{false, true} {
+		c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 4, rangeCount: 2, bufferBytes: 16 << 10})
+		c.world.RunFor(time.Second)
+		removed := c.nodes[2]
+		removed.process.Handler = frameFilter{removed.store, func(string) (isDropped bool) {
+			removed.store.VisitRanges(func(status protocol.RangeStatus) {
+				own, _ := status.Descriptor.FindStore(removed.store.GetID())
+				isDropped = isDropped || isNoticeLost && own.Role == protocol.RoleLearner
+			})
+			return isDropped
+		}}
+		c.runAdmin(newReplicaChange(c.nodes[0], c.nodes[1], c.nodes[3]))
+		removed.process.Handler = removed.store
+		if c.world.RunFor(10 * time.Second); isNoticeLost {
+			require.Equal(t, 2, removed.store.GetReplicaCount())
+			removed.store.VisitRanges(func(status protocol.RangeStatus) { require.NotZero(t, status.Leader) })
+			c.distributeDescriptors()
+			c.world.RunFor(time.Second)
+		}
+		require.Equal(t, 1, removed.store.GetReplicaCount())
+	}
+}
