@@ -13,3 +13,4 @@
 - **Do nothing while a range needs the store.** It then stayed the leader, and its hung snapshot blocked the very rebuild that it waited for.
 - **Decide once.** The first fix stayed silent when a second node died later, which stopped the ledger. The independent review of the fix, a model, found that. A silent store now
   returns after 3 s without the heartbeats of a quorum: `TestSilentStoreReturnsWhenItsRangesLoseTheirQuorum`.
+- **Watch only opens, reads, writes and syncs of files.** A hung `stat`, removal, rename or sync of a directory blocks the same queues. All operations are now counted: `TestHungOperationOnDirectorySilencesStore`.

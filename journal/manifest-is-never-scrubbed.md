@@ -8,4 +8,6 @@
 
 ## Rejected options and wrong guesses
 
+- The first fix read through the page cache, which always holds this file, so it missed damage on the disk itself. Each pass now evicts the pages first: `TestManifestIsScrubbedFromTheDisk`.
+  Sstables are not evicted: that would cost the reads of hot rows, and their damage shows once they leave the cache.
 - Making Pebble write a new `MANIFEST` would keep the store, but it has no call for that.

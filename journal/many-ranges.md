@@ -101,7 +101,7 @@ had taken up to 90 s. There were three causes.
 | `da3987d` | A follower starts a round at 16 entries | The trials' wait for healthy replicas fell from up to 38 s to at most 4 s. The followers of a hot range had queued for 160 ms behind the sparse ones, so they stayed above the limit for lag. |
 | `dbdcd8c` | At most eight jobs per shard for followers; replicas with a backlog campaign later after a restart | The loop of a restarted node had been blocked for 200 to 400 ms at a time, and its peers counted it as down again. With the job limit, three trials logged the minimum of 12 changes of peer state, against 21. The later campaigns were not timed alone. |
 
-A range whose writes during one snapshot exceed the budget still needs the next snapshot, indefinitely: with the 43 KB log,
+Until [a later fix](endless-snapshots.md), a range whose writes during one snapshot exceeded the budget needed the next snapshot, indefinitely: with the 43 KB log,
 one range received a snapshot every 3 to 7 s until the run was stopped. On a host that was overloaded before the fault, the
 restarted node still went down and up several times.
 
