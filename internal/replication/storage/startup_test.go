@@ -16,7 +16,8 @@ func (f damageFixture) openWithInjector(t *testing.T, inject errorfs.InjectorFun
 }
 
 func TestNewMarkerIsDurableBeforeTheOldOneIsRemoved(t *testing.T) {
-	isSynced, removalCount := true, 0
+	isSynced := true
+	var wasSynced []bool
 	newDamageFixture(t).openWithInjector(t, func(operation errorfs.Op) error {
 		switch isMarker := strings.Contains(operation.Path, "marker."); {
 		case operation.Kind == errorfs.OpCreate && isMarker:
@@ -24,12 +25,11 @@ func TestNewMarkerIsDurableBeforeTheOldOneIsRemoved(t *testing.T) {
 		case operation.Kind == errorfs.OpFileSync && operation.Path == "/rows":
 			isSynced = true
 		case operation.Kind == errorfs.OpRemove && isMarker:
-			removalCount++
-			require.True(t, isSynced, "path=%q", operation.Path)
+			wasSynced = append(wasSynced, isSynced)
 		}
 		return nil
 	})
-	require.Positive(t, removalCount)
+	require.Equal(t, []bool{true}, wasSynced)
 }
 
 func TestDiskThatStagedFilesHaveFilledOpens(t *testing.T) {
