@@ -19,6 +19,8 @@ const (
 	probationFactor = 12
 	maxRelapseCount = 4
 	relapseWindow   = 30 * time.Minute
+	// A node counts as recovered after minRecoveryTime without an observation, if its score has halved.
+	minRecoveryTime = 3 * period
 )
 
 // hysteresis derives a Status, which changes rarely, from the observations of single periods.
@@ -55,10 +57,26 @@ func (h *hysteresis) addPeriod(now time.Duration, cause Cause, mayDegrade bool, 
 	}
 }
 
+// isFirstDegradationDue reports whether a cause has lasted, and no degradation has been observed within relapseWindow.
+func (h *hysteresis) isFirstDegradationDue(now time.Duration) bool {
+	return h.score >= degradedScore-outlierScore && !h.isRelapse(now)
+}
+
+func (h *hysteresis) isRelapse(now time.Duration) bool {
+	return h.lastTime != 0 && now-h.lastTime <= h.timing.Apply(relapseWindow)
+}
+
+// endHoldIfRecovered begins the probation before the hold time has passed.
+func (h *hysteresis) endHoldIfRecovered(now time.Duration) {
+	if h.status.IsDegraded() && h.score <= degradedScore/2 && now-h.lastTime >= h.timing.Apply(minRecoveryTime) {
+		h.status = Status{Severity: SeverityProbation}
+	}
+}
+
 func (h *hysteresis) recordCause(now time.Duration, cause Cause, severity Severity) {
 	if !h.status.IsDegraded() {
 		h.firstTime, h.relapseCount = now, min(h.relapseCount+1, maxRelapseCount)
-		if h.lastTime == 0 || now-h.lastTime > h.timing.Apply(relapseWindow) {
+		if !h.isRelapse(now) {
 			h.relapseCount = 0
 		}
 	}

@@ -48,6 +48,9 @@ type message struct {
 	// can send its clients away. otherGateway then has the medians of the busy ones.
 	hasHealthyGateway bool
 	otherGateway      measurements
+	// isBlocked is set by a node whose first degradation only its degraded peers prevent. It is an optional
+	// last byte, which a binary before versions.SafetyChecks ignores.
+	isBlocked bool
 }
 
 func (m *measurements) appendTo(frame []byte) []byte {
@@ -92,7 +95,11 @@ func (m *message) encodeFrame() []byte {
 		frame = codec.AppendUvarint(frame, value)
 	}
 	frame = codec.AppendUvarint(codec.AppendUvarint(frame, m.onlineMask), m.maxWriteCost)
-	return appendPeers(appendPeers(m.otherGateway.appendTo(m.appendTo(frame)), m.silentNodes), m.cutGateways)
+	frame = appendPeers(appendPeers(m.otherGateway.appendTo(m.appendTo(frame)), m.silentNodes), m.cutGateways)
+	if m.isBlocked {
+		frame = codec.AppendBool(frame, true)
+	}
+	return frame
 }
 
 func decodeFrame(frame []byte) (m message, err error) {
@@ -103,5 +110,6 @@ func decodeFrame(frame []byte) (m message, err error) {
 	m.onlineMask, m.maxWriteCost = reader.ReadUvarint(), reader.ReadUvarint()
 	m.measurements, m.otherGateway = readMeasurements(&reader), readMeasurements(&reader)
 	m.silentNodes, m.cutGateways = readPeers(&reader), readPeers(&reader)
+	m.isBlocked = reader.Len() > 0 && reader.ReadBool()
 	return m, reader.Err()
 }

@@ -47,6 +47,8 @@ type Monitor struct {
 	options    Options
 	startTime  time.Duration
 	isDraining bool
+	// isBlocked is that of message, from the latest period.
+	isBlocked bool
 	// livePeers is from the latest tick.
 	livePeers []string
 	// gateways holds the peer names of the connected gateways that have ever sent a probe.
@@ -101,7 +103,7 @@ func (m *Monitor) HandleTick() {
 		if m.isProbeDue(address) || len(reports[address]) > 0 {
 			m.sendMessage(address, message{
 				probeTime: m.Loop.Now(), isDraining: m.isDraining, silentNodes: silentNodes, cutGateways: reports[address],
-				maxWriteCost: m.options.MaxWriteCost,
+				maxWriteCost: m.options.MaxWriteCost, isBlocked: m.isBlocked,
 			})
 		}
 	}
@@ -119,7 +121,7 @@ func (m *Monitor) HandleFrame(sender string, frame []byte) {
 		}
 		return
 	}
-	answer := message{isAnswer: true, probeTime: peer.latest.probeTime, isDraining: m.isDraining, maxWriteCost: m.options.MaxWriteCost}
+	answer := message{isAnswer: true, probeTime: peer.latest.probeTime, isDraining: m.isDraining, maxWriteCost: m.options.MaxWriteCost, isBlocked: m.isBlocked}
 	for _, address := range peer.latest.silentNodes {
 		if slices.Contains(m.livePeers, address) {
 			answer.silentNodes = append(answer.silentNodes, address)
@@ -191,8 +193,14 @@ func (m *Monitor) endPeriod() {
 	}
 
 	// Only a minority may be degraded, or the load that one node sheds could evict the others in turn.
-	previous := m.GetStatus()
-	m.hysteresis.addPeriod(m.Loop.Now(), cause, 2*degradedCount < len(peers), len(m.cutGateways))
+	previous, now, mayDegrade := m.GetStatus(), m.Loop.Now(), 2*degradedCount < len(peers)
+	m.hysteresis.addPeriod(now, cause, mayDegrade, len(m.cutGateways))
+	// A node that has recovered ends its hold time for a blocked peer. It may look recovered only because that peer
+	// has its load, so each node can ask for that once in relapseWindow.
+	m.isBlocked = !mayDegrade && m.hysteresis.isFirstDegradationDue(now)
+	if slices.ContainsFunc(busyNodes, func(peer *link) bool { return peer.latest.isBlocked }) {
+		m.hysteresis.endHoldIfRecovered(now)
+	}
 	status := m.GetStatus()
 	if status.IsDegraded() && !previous.IsDegraded() {
 		m.Logger.Warn("node is degraded; handing over its leaders", "cause", status.Cause, "round_trip", m.own.roundTrip,

@@ -11,7 +11,6 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -122,15 +121,36 @@ func TestRelapseDoublesHoldTime(t *testing.T) {
 	}
 }
 
+// The load delays the node that has it, and moves on when that is degraded.
 func TestOnlyMinorityIsDegraded(t *testing.T) {
 	c := startCluster()
-	for _, address := range testAddresses[:2] {
-		c.sendDelays = map[string]time.Duration{address: 25 * time.Millisecond}
-		c.RunFor(3 * time.Second)
+	var handoverTimes []time.Duration
+	for c.Now() < 10*time.Minute {
+		index := len(handoverTimes) % len(c.nodes)
+		c.sendDelays = map[string]time.Duration{testAddresses[index]: 25 * time.Millisecond}
+		c.RunFor(10 * time.Millisecond)
+		degraded := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return !node.GetStatus().IsDegraded() })
+		require.LessOrEqual(t, len(degraded), 1, "time=%s", c.Now())
+		if slices.Contains(degraded, c.nodes[index]) {
+			require.Equal(t, CauseDelay, degraded[0].GetStatus().Cause)
+			handoverTimes = append(handoverTimes, c.Now())
+		}
 	}
+	// Only the first degradation of a node can shorten the hold time of another.
+	require.Greater(t, len(handoverTimes), 3*len(c.nodes))
+	for index := len(c.nodes); index < len(handoverTimes); index++ {
+		holdTime := minHoldTime << min((index-1)/len(c.nodes), maxRelapseCount)
+		require.GreaterOrEqual(t, handoverTimes[index]-handoverTimes[index-1], holdTime, "index=%d of handoverTimes=%v", index, handoverTimes)
+	}
+}
+
+func TestNodeThatStaysUnreachableKeepsASlowPeerFromBeingDegraded(t *testing.T) {
+	c := startCluster()
+	c.RunFor(startupTime)
+	c.reportFirstNodeUnreachable(time.Second)
+	c.sendDelays["b"] = 25 * time.Millisecond
+	c.reportFirstNodeUnreachable(10 * time.Second)
 	require.False(t, c.nodes[1].wasDegraded)
-	c.RunFor(minHoldTime)
-	require.Equal(t, CauseDelay, c.nodes[1].GetStatus().Cause)
 }
 
 func TestDrainingPeerIsNoSuccessor(t *testing.T) {
@@ -144,13 +164,12 @@ func TestDrainingPeerIsNoSuccessor(t *testing.T) {
 	}
 }
 
-func TestKnownBugRecoveredNodeDelaysTheHandoverOfASlowOne(t *testing.T) {
-	knownbug.ExpectFailure(t, "a slow node keeps its leaders until the hold time of a recovered peer has ended", func(t *testing.T) {
-		c := startCluster()
-		for _, address := range testAddresses[:2] {
-			c.sendDelays = map[string]time.Duration{address: 25 * time.Millisecond}
-			c.RunFor(2 * time.Second)
-		}
-		require.True(t, c.nodes[1].wasDegraded)
-	})
+func TestRecoveredNodeDoesNotDelayTheHandoverOfASlowOne(t *testing.T) {
+	c := startCluster()
+	for _, address := range testAddresses[:2] {
+		c.sendDelays = map[string]time.Duration{address: 25 * time.Millisecond}
+		c.RunFor(2 * time.Second)
+	}
+	require.True(t, c.nodes[1].wasDegraded)
+	require.Equal(t, SeverityProbation, c.nodes[0].GetStatus().Severity)
 }
