@@ -54,10 +54,15 @@ func adoptNewAddress(ctx context.Context, settings *config.Node, tlsConfig *tls.
 	}
 	cause := fmt.Errorf("the address has changed from %q to %q", previousAddress, settings.Address)
 	slog.Warn("retiring the store; the node rejoins as a new one", "reason", cause)
-	if err := multiraft.RetireStore(vfs.Default, settings.DataDirectory, cause); err != nil {
+	return reassignDirectory(vfs.Default, settings.DataDirectory, owner, cause)
+}
+
+// reassignDirectory retires the store first, or after a crash it would run at an address that its ranges do not list.
+func reassignDirectory(fs vfs.FS, directory string, owner provenance.Owner, cause error) error {
+	if err := multiraft.RetireStore(fs, directory, cause); err != nil {
 		return err
 	}
-	return provenance.WriteOwner(vfs.Default, settings.DataDirectory, owner)
+	return provenance.WriteOwner(fs, directory, owner)
 }
 
 // responseHandler keeps from a router the frames that peers send to a running node.

@@ -59,12 +59,20 @@ func (r *run) cutNodePower(n *Node, random *rand.Rand) {
 			// must not be recorded.
 			r.reportFailure(n.killProcess(false))
 		}
+		if r.areLostStoresReplaced() {
+			r.replacedStoreCount = len(r.lostStores)
+		}
 		r.stopNode(n, false, r.injector.DrawFaultDuration()/2, func() {
 			n.disk.files, n.poweredOffFiles = n.poweredOffFiles, nil
-			// A reboot beside a lost store would need an operator, so only the process and its unsynced writes are lost then.
-			if len(r.lostStores) == 0 {
-				r.reportFailure(n.eraseMemory())
+			// A reboot before a lost store is replaced needs an operator (TestRebootBesideLostDiskWaitsAndLosesNothing),
+			// so only the process and its unsynced writes are lost then.
+			if r.replacedStoreCount < len(r.lostStores) {
+				r.counts["power_loss_without_reboot"]++
+				return
 			}
+			r.counts["reboot"]++
+			r.counts["reboot_after_lost_store"] += min(r.replacedStoreCount, 1)
+			r.reportFailure(n.eraseMemory())
 		})
 	})
 }

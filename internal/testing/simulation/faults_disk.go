@@ -67,15 +67,20 @@ func (r *run) handleNodeFailure(n *Node, cause error) {
 
 // CanLoseDisk requires that no range still depends on a store that was lost or damaged before.
 func (t faultTarget) CanLoseDisk(node string) bool {
-	isRepaired := len(t.lostStores) == 0 || !slices.ContainsFunc(t.Nodes, func(n *Node) bool {
-		return !n.isRemoved && (n.opened == nil || slices.Contains(t.lostStores, n.Store))
+	return !t.hasUntrustedStore() && t.areLostStoresReplaced() && t.isLogRepaired() && t.areRowsRepaired() && t.findNode(node).opened != nil
+}
+
+// areLostStoresReplaced is false if some range lists a lost store, or may do so on a node that is down.
+func (r *run) areLostStoresReplaced() bool {
+	isReplaced := len(r.lostStores) == 0 || !slices.ContainsFunc(r.Nodes, func(n *Node) bool {
+		return !n.isRemoved && (n.opened == nil || slices.Contains(r.lostStores, n.Store))
 	})
-	t.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+	r.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
 		for _, member := range status.Descriptor.Replicas {
-			isRepaired = isRepaired && !slices.Contains(t.lostStores, member.Store)
+			isReplaced = isReplaced && !slices.Contains(r.lostStores, member.Store)
 		}
 	})
-	return !t.hasUntrustedStore() && isRepaired && t.isLogRepaired() && t.areRowsRepaired() && t.findNode(node).opened != nil
+	return isReplaced
 }
 
 // hasUntrustedStore reports whether some store needs all its peers after a restart, so that the loss

@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/admin"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/faults"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 const copyTestTransferCount = 3
@@ -214,6 +215,40 @@ func TestAcceptedLossEndsWaitAndExcludesAbsentStore(t *testing.T) {
 	require.NotEqual(t, abandonedStore, c.absent.Store)
 	c.postTransfers(true)
 	c.requireRepair()
+}
+
+// newRebootTest returns after a power loss of all nodes, in which absent has lost its disk. Of the others, only restored has the transfers.
+func newRebootTest(t *testing.T) *oldCopyTest {
+	c := startOldCopyCluster(t)
+	c.stopNodes(c.lagging)
+	c.postTransfers(false)
+	c.stopNodes(c.absent, c.restored)
+	c.injector.EraseDisk(c.absent.Name)
+	for _, n := range c.Nodes {
+		require.NoError(t, n.eraseMemory())
+	}
+	c.startNodes(c.Nodes...)
+	return c
+}
+
+func TestRebootBesideLostDiskWaitsAndLosesNothing(t *testing.T) {
+	c := newRebootTest(t)
+	require.Zero(t, c.countLeaders())
+	require.NoError(t, c.acceptDataLoss(c.absent.Name))
+	c.World.RunFor(recoveryDuration)
+	_, err := (&rangeLossTest{run: c.run, t: t, isIdle: true, command: recovery.Command{IsWithoutBackup: true}}).runCommand()
+	require.NoError(t, err)
+	c.World.RunFor(recoveryDuration)
+	c.postTransfers(true)
+	c.requireRepair()
+}
+
+func TestKnownBugRebootBesideLostDiskNeedsNoOperator(t *testing.T) {
+	knownbug.ExpectFailure(t, "a rebooted machine equals an old image of its disks, so its ranges wait for a voter whose disk is lost", func(t *testing.T) {
+		c := newRebootTest(t)
+		c.postTransfers(true)
+		c.requireRepair()
+	})
 }
 
 func TestLossIsNotAcceptedWithoutMajority(t *testing.T) {
