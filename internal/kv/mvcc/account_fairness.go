@@ -17,7 +17,7 @@ type overtakenAdd struct {
 	expiryTime     time.Duration
 }
 
-// observeRetry follows the prewrite of a retry that is not an update.
+// observeRetry follows the prewrite of a retry, also of an update.
 func (t *accountTable) observeRetry(target *account, firstTimestamp uint64) {
 	oldest, isKnown := t.overtakenAdds[string(target.key)]
 	if target.modified.updateCount == 0 && target.modified.barrierCount == 0 && oldest.firstTimestamp != firstTimestamp {

@@ -134,7 +134,7 @@ func (t *accountTable) admitAdd(target *account, content lockContent, modifiers 
 	found := target.getFunds()
 	found.addReservations(target.reservations, content.getFirstTimestamp())
 	status := target.checkAdd(&found, content.amount, modifiers)
-	if content.priority != 0 && !modifiers.IsUpdate() {
+	if content.priority != 0 {
 		t.observeRetry(target, content.priority)
 	}
 	switch {

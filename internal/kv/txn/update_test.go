@@ -100,3 +100,25 @@ func TestUpdatesOfManyAccountsDoNotStarveATransfer(t *testing.T) {
 		c.requireOutcome(OutcomeCommitted, g.startCall(newCall(fmt.Sprint("payout ", index), nil, adds...)))
 	}
 }
+
+func TestConcurrentUpdatesOfOneAccountDoNotStarveEachOther(t *testing.T) {
+	const clientCount = 64
+	c, g := newFundedCluster(t)
+	updateCount, finishedCount := 0, 0
+	var repeatUpdate func()
+	repeatUpdate = func() {
+		updateCount++
+		update, previousCount := newUpdate(fmt.Sprint("limit ", updateCount), "b", Modifiers{SetsMinimum: true}), finishedCount
+		update.onFinish = func() {
+			require.Equal(t, OutcomeCommitted, update.result.Outcome)
+			require.LessOrEqual(t, finishedCount-previousCount, 4*clientCount)
+			finishedCount++
+			repeatUpdate()
+		}
+		g.startCall(update)
+	}
+	for range clientCount {
+		repeatUpdate()
+	}
+	c.waitUntil(func() bool { return finishedCount >= 10*clientCount })
+}

@@ -38,7 +38,7 @@ func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
 		require.LessOrEqual(t, report.GatewayFrames, 1.15*base.GatewayFrames)
 		require.LessOrEqual(t, report.RaftFrames, 1.15*base.RaftFrames)
 		require.LessOrEqual(t, report.Entries, 1.15*base.Entries)
-		require.LessOrEqual(t, report.Syncs, min(1.15*base.Syncs, 1.15*12/9*smallest.Syncs))
+		require.LessOrEqual(t, report.Syncs, min(1.15*base.Syncs, 1.05*12/9*smallest.Syncs))
 		require.LessOrEqual(t, report.P50, 1.15*smallest.P50)
 	}
 }
