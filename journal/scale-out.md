@@ -35,7 +35,7 @@ They added the earlier growth of tails, the second announcement, and the longer 
 
 - The first tail still limits the ramp. It saturated at about 190,000/s with 20 gateways, before the 7.5 s above the threshold and the 3 s of the change had passed.
 - The run at 550,000/s **failed its verification**: each generator's balances summed to about -495.5 million, and one's to 10 billion less. That is what the `peak` run before it had paid
-  to the shared merchant (8.25 million transfers, 12% of them, 500.5 on average), and the merchant's funding. Every single balance matched. The merchant's balance was not read to confirm this.
+  to the shared merchant (8.25 million transfers, 12% of them, 500.5 on average), and the merchant's funding. Every single balance matched. A [repetition at a small scale](benchmark-sum-with-shared-merchant.md) confirmed this.
   A benchmark with a shared merchant now has accounts of its own.
 - On the ramp, the last 5 s with a p99 within 100 ms were at 300,000/s, while nine nodes were hot. No rate below 550,000/s was held for two minutes.
 
