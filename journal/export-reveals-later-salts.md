@@ -20,5 +20,5 @@ The equality of cutoff and commit timestamp tells a verifier which rule a root f
 
 **Tests.** `TestEarlierExportRevealsNoLaterSalt`, `TestUpgradeReplacesTheSaltsOfEarlierEntries`, `TestRootsOfNumberedSecretsFollowThoseOfAnEarlierRelease`, `TestFalseStateRootsFail`.
 
-**Cost.** One record per root, and its work starts about a second later. The first such root reads the whole ledger. A starting gateway reads all secrets, in two reads each.
+**Cost.** One record per root, and its work starts about a second later. The first such root reads the whole ledger. A starting gateway reads all secrets, in about four round trips each, and needs their request ranges for that.
 `verify` makes one more pass if a log has both kinds of root, and that of an earlier release rejects a log with a numbered secret. Proofs against older roots remain open to guesses.

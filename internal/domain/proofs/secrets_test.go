@@ -126,3 +126,17 @@ func TestPublicationContinuesAfterItsSecretIsLost(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 2, h.countVerifiedRoots())
 }
+
+func TestPublicationContinuesAfterTheFirstSecretIsLost(t *testing.T) {
+	for _, version := range []versions.Version{versions.Oldest, versions.Latest} {
+		h := newHarnessWithVersion(t, 4, version)
+		_, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (any, error) {
+			cutoff, err := eventloop.Await(task, func(done func(uint64, error)) { h.gateway.Transactions.GetTimestamp(deadline, done) })
+			require.NoError(t, err)
+			return nil, h.gateway.Proofs.SetPendingRoot(task, proofs.Root{CutoffTimestamp: cutoff, IsRotated: version == versions.Latest})
+		})
+		require.NoError(t, err)
+		h.publishState(proofs.Request{})
+		require.Equal(t, 1, h.countVerifiedRoots())
+	}
+}
