@@ -36,8 +36,9 @@ func TestImportPostsNoRowOfAnotherFileAgain(t *testing.T) {
 	requireKaldenFailure(t, "line 5: another file has imported this row", append(buildArgs("UTC", "dmy", rent, fee), "--import-id=history")...)
 	runKalden(t, append(buildArgs("UTC", "dmy", rent, fee+"another"), "--import-id=history")...)
 	requireKaldenFailure(t, "line 6: another file has imported this row", append(buildArgs("UTC", "dmy", rent, fee+"another", fee), "--import-id=history")...)
+	requireKaldenFailure(t, "line 4: another file has imported this row", append(buildArgs("UTC", "dmy", fee), "--import-id=further-fees")...)
 	for _, rows := range [][]string{{fee}, {fee, fee}} {
-		runKalden(t, append(buildArgs("UTC", "dmy", rows...), "--import-id=further-fees")...)
+		runKalden(t, append(buildArgs("UTC", "dmy", rows...), "--import-id=further-fees", "--allow-equal-rows")...)
 	}
 	requireKaldenFailure(t, "line 6: another file has imported this row", append(buildArgs("UTC", "dmy", rent, fee+"another", fee), "--import-id=history")...)
 	require.Equal(t, "317", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])

@@ -143,9 +143,6 @@ func (i *importer) checkLedger(ctx context.Context) error {
 			err = i.skipCommittedLines(ctx)
 		}
 		if err == nil {
-			err = i.retryCall(ctx, func() error { return i.findFirstCommit(ctx) })
-		}
-		if err == nil {
 			err = i.checkAccounts(ctx)
 		}
 		if err == nil {

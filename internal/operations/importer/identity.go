@@ -2,15 +2,12 @@ package importer
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -31,13 +28,15 @@ func computeImportID(transfer *kaldenv1.ImportedTransfer) string {
 }
 
 // allowsSameTime reports whether the first new row of checked may follow lastEntry, which has the same time.
-// It leaves the transfers that other imports have committed since the start of ImportID to checkLaterTransfers.
+// With ImportID, it leaves the comparison of the rows to checkLaterTransfers.
 func (i *importer) allowsSameTime(ctx context.Context, checked *account, lastEntry *kaldenv1.Entry) (bool, error) {
 	switch {
-	case i.report.ExistingTransferCount == 0:
-		return i.ImportID != "", nil
+	case i.AllowEqualRows:
+		return true, nil
 	case i.ImportID != "":
 		return true, i.collectLaterEntries(ctx, checked.id, lastEntry)
+	case i.report.ExistingTransferCount == 0:
+		return false, nil
 	}
 	signed, err := i.Ledger.GetEvidence(ctx, &kaldenv1.GetEvidenceRequest{TransferId: lastEntry.TransferId})
 	if err != nil {
@@ -45,25 +44,6 @@ func (i *importer) allowsSameTime(ctx context.Context, checked *account, lastEnt
 	}
 	committed, err := evidence.ParseRecord(signed.Record)
 	return committed.RequestDigest == ledger.ComputeImportDigest(i.report.ImportID, uint64(checked.committedIndex)), err
-}
-
-// findFirstCommit sets firstCommitTimestamp if ImportID continues an earlier run. Only the comparison with another body yields a transfer ID.
-func (i *importer) findFirstCommit(ctx context.Context) error {
-	if i.ImportID == "" || i.report.ExistingTransferCount == 0 {
-		return nil
-	}
-	other := proto.CloneOf(i.firstTransfer.transfer)
-	other.Reference = rand.Text()
-	response, err := i.Import.ImportTransfers(ctx, &kaldenv1.ImportTransfersRequest{ImportId: i.ImportID, Transfers: []*kaldenv1.ImportedTransfer{other}, CompareOnly: true})
-	if err != nil {
-		return err
-	}
-	if response.Failure.GetReason() != kaldenv1.Reason_REQUEST_KEY_REUSED {
-		return status.Errorf(codes.Unavailable, "line %d: %s", i.firstTransfer.line, response.Failure.GetMessage())
-	}
-	first, err := i.Ledger.GetTransfer(ctx, &kaldenv1.GetTransferRequest{TransferId: response.Failure.OriginalTransferId})
-	i.firstCommitTimestamp = first.GetCommitTimestamp()
-	return err
 }
 
 // isIndexCommitted reports whether the import with importID has any transfer at index.

@@ -31,6 +31,8 @@ type Options struct {
 	IsDryRun bool
 	// AllowOverdrawn accepts a history in which a balance falls below its account's limit.
 	AllowOverdrawn bool
+	// AllowEqualRows accepts rows at the time of another import's entries, even if they equal those.
+	AllowEqualRows bool
 	// RetryTimeout is how long a call is repeated without progress.
 	RetryTimeout time.Duration
 	// OnProgress is called from any goroutine with the state of the current stage.
@@ -54,12 +56,10 @@ type importer struct {
 	// firstTransfer and lastTransferLine are those of the file.
 	firstTransfer    record
 	lastTransferLine int
-	// firstCommitTimestamp is that of firstTransfer, or zero. ImportID does not vouch for the entries of later imports.
-	firstCommitTimestamp uint64
 	// mutex guards faults and laterEntries.
 	mutex  sync.Mutex
 	faults []*LineError
-	// laterEntries has the transfer IDs of the entries from firstCommitTimestamp on that have the time of their account's first new row.
+	// laterEntries has the transfer IDs of the entries that have the time of their account's first new row.
 	laterEntries map[entryHash][]uint64
 }
 

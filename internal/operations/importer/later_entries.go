@@ -21,12 +21,7 @@ func hashEntry(accountID string, entry *kaldenv1.Entry) entryHash {
 
 // collectLaterEntries adds an account's entries with the time of lastEntry to laterEntries, those of this import too.
 func (i *importer) collectLaterEntries(ctx context.Context, accountID string, lastEntry *kaldenv1.Entry) error {
-	if lastEntry.CommitTimestamp < i.firstCommitTimestamp {
-		return nil
-	}
-	request := &kaldenv1.ListEntriesRequest{
-		Id: accountID, Descending: true, PageSize: entryPageSize, MinTimestamp: i.firstCommitTimestamp, MaxTimestamp: lastEntry.CommitTimestamp,
-	}
+	request := &kaldenv1.ListEntriesRequest{Id: accountID, Descending: true, PageSize: entryPageSize, MaxTimestamp: lastEntry.CommitTimestamp}
 	collected := map[entryHash][]uint64{}
 	for hasMore := true; hasMore; {
 		page, err := i.Ledger.ListEntries(ctx, request)
@@ -73,7 +68,7 @@ func (i *importer) checkLaterTransfers(ctx context.Context) error {
 			case transferCount <= i.report.ExistingTransferCount:
 				i.laterEntries[hash] = transferIDs[:len(transferIDs)-1]
 			default:
-				return i.addFault(newLineError(next.line, "another file has imported this row, as transfer_id=%d; if it is not a copy, import only the new rows, under a new --import-id", transferIDs[0]))
+				return i.addFault(newLineError(next.line, "another file has imported this row, as transfer_id=%d; if it is not a copy, set --allow-equal-rows", transferIDs[0]))
 			}
 		}
 		return true
