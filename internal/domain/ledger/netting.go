@@ -40,7 +40,7 @@ func netPostings(buffer []txn.Add, postings []evidence.Posting) []txn.Add {
 		}
 		add.Amount = int64(low)
 		if high != uint64(add.Amount>>63) || add.Amount == math.MinInt64 {
-			add.Amount, add.Guard = 0, txn.OverflowGuard
+			add.Amount, add.Guard = int64(high)>>63|1, txn.OverflowGuard+add.Guard
 		}
 		netted = append(netted, add)
 	}
@@ -48,11 +48,11 @@ func netPostings(buffer []txn.Add, postings []evidence.Posting) []txn.Add {
 }
 
 // checkNetting returns an error unless adds has each account once and sums to zero. An Add with
-// txn.OverflowGuard has lost its amount, but is always refused.
+// txn.OverflowGuard has only the sign of its amount, but is always refused.
 func checkNetting(adds []txn.Add) error {
 	var sum int64
 	for index, add := range adds {
-		if add.Guard == txn.OverflowGuard {
+		if add.HasOverflow() {
 			return nil
 		}
 		if index > 0 && adds[index-1].AccountID >= add.AccountID {

@@ -40,7 +40,7 @@ func TestNettingMatchesArbitraryPrecisionSums(t *testing.T) {
 		}
 		for accountID, sum := range sums {
 			if sum.BitLen() > 63 {
-				sums[accountID], guards[accountID] = new(big.Int), txn.OverflowGuard
+				sums[accountID], guards[accountID] = big.NewInt(int64(sum.Sign())), txn.OverflowGuard+guards[accountID]
 			}
 		}
 		adds := netPostings(nil, postings)

@@ -264,3 +264,14 @@ func TestInterruptedTransferIsSettledByCancellation(t *testing.T) {
 	require.Positive(t, outcomeCounts[kaldenv1.Outcome_NOT_ATTEMPTED])
 	require.Positive(t, outcomeCounts[kaldenv1.Outcome_UNKNOWN])
 }
+
+func TestNetOverflowHidesNoReasonOfHigherPrecedence(t *testing.T) {
+	f := newFixture(t)
+	f.openAccount("bank", "EUR", true)
+	f.openAccount("euros", "EUR", false)
+	f.openAccount("dollars", "USD", false)
+	for accountID, expected := range map[string]kaldenv1.Reason{"euros": kaldenv1.Reason_BALANCE_OVERFLOW, "dollars": kaldenv1.Reason_CURRENCY_MISMATCH} {
+		posting := newPosting("bank", accountID, math.MaxInt64, "EUR")
+		require.Equal(t, expected, f.postTransfer(newTransfer(accountID, posting, posting), kaldenv1.Outcome_REFUSED).Reason)
+	}
+}

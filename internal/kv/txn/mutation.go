@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"math"
+	"strings"
 
 	"github.com/kalden/kalden/internal/kv/mvcc"
 )
@@ -47,14 +48,15 @@ func (a *Add) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
 
 func (a *Add) getAccountID() string { return a.AccountID }
 
+// HasOverflow reports whether Guard starts with OverflowGuard.
+func (a *Add) HasOverflow() bool { return strings.HasPrefix(a.Guard, OverflowGuard) }
+
 // findReason never returns ReasonOutOfOrder, which the prewrite of a retry proves.
 func (a *Add) findReason(account *Account) Reason {
 	switch m := cmp.Or(a.Modifiers, &Modifiers{}); {
 	case !account.Exists:
 		return ReasonAccountNotFound
-	case a.Guard == OverflowGuard:
-		return ReasonOverflow
-	case a.Guard != account.Guard && (a.Guard != "" || a.Modifiers == nil):
+	case strings.TrimPrefix(a.Guard, OverflowGuard) != account.Guard && (a.Guard != "" || a.Modifiers == nil):
 		return ReasonGuardMismatch
 	case account.Status == mvcc.AccountClosed:
 		return ReasonAccountClosed
@@ -64,6 +66,8 @@ func (a *Add) findReason(account *Account) Reason {
 		return 0
 	case m.IsFrozenBy(account.Status, a.Amount):
 		return ReasonAccountFrozen
+	case a.HasOverflow():
+		return ReasonOverflow
 	default:
 		return findFundsReason(account, a.Amount, m)
 	}
@@ -85,9 +89,7 @@ func (a *Add) getProvenReason(status mvcc.Status) Reason {
 	switch {
 	case status == mvcc.StatusNotFound:
 		return ReasonAccountNotFound
-	case status == mvcc.StatusGuardMismatch && a.Guard == OverflowGuard:
-		return ReasonOverflow
-	case status == mvcc.StatusGuardMismatch:
+	case status == mvcc.StatusGuardMismatch && !a.HasOverflow():
 		return ReasonGuardMismatch
 	case status == mvcc.StatusInsufficient:
 		return ReasonBelowMinimum

@@ -115,7 +115,7 @@ func (s *secondary) recordRejection(status mvcc.Status) {
 		s.reason = change.getProvenReason(status)
 	}
 	s.isContended = status == mvcc.StatusContended
-	if s.mayBeReserved = s.isContended && s.isDebit(); s.reason != 0 || s.isContended || status == mvcc.StatusRejected {
+	if s.mayBeReserved = s.isContended && s.isDebit(); s.reason != 0 || s.isContended || status == mvcc.StatusRejected || status == mvcc.StatusGuardMismatch {
 		s.state = secondaryRejected
 	}
 }

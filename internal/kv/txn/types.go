@@ -42,8 +42,8 @@ type (
 	JournalHead = mvcc.JournalHead
 )
 
-// OverflowGuard is the guard of an Add whose amount does not fit in 64 bits. No account may have it,
-// so the transaction is refused, with ReasonOverflow if the account exists.
+// OverflowGuard precedes the guard of an Add whose amount does not fit in 64 bits, and which has only its sign. No
+// account's guard may start with it, so the transaction is refused, with ReasonOverflow unless another has precedence.
 const OverflowGuard = "!"
 
 // Add changes the balance of an existing account.
