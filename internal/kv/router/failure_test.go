@@ -80,6 +80,20 @@ func TestUnavailableRangeIsProbedUntilItRecovers(t *testing.T) {
 	cluster.requireIdle(t)
 }
 
+func TestRangeWhoseRouteIsExcludedIsUnavailable(t *testing.T) {
+	cluster := newCachedCluster(t)
+	members := cluster.routes[0].Descriptor.Replicas
+	cluster.router.ExcludeStores([]protocol.StoreID{members[0].Store, members[1].Store})
+	cluster.sendOperation(protocol.KindRead, 2*time.Second, makeKey(1))
+	cluster.world.RunFor(900 * time.Millisecond)
+	require.False(t, cluster.router.IsUnavailable(makeKey(1)))
+	cluster.world.RunFor(200 * time.Millisecond)
+	require.True(t, cluster.router.IsUnavailable(makeKey(1)))
+	require.False(t, cluster.router.IsUnavailable(makeKey(2)), "no lookup has tried that key")
+	cluster.requireIdle(t)
+	require.False(t, cluster.router.IsUnavailable(makeKey(1)))
+}
+
 func TestUnavailableReportLapsesWithoutCallers(t *testing.T) {
 	cluster := newCachedCluster(t)
 	cluster.nodes[0].intercept = func(protocol.Request) bool { return true }

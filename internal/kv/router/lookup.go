@@ -47,12 +47,25 @@ func (r *Router) findNeighbor(key []byte) *cachedRange {
 	return neighbor
 }
 
+// findGap returns miss.gap for a key without a route.
+func (r *Router) findGap(key []byte) []byte {
+	if neighbor := r.findNeighbor(key); neighbor != nil {
+		return neighbor.route.Descriptor.EndKey
+	}
+	return key[:min(len(key), 1)]
+}
+
+// getLookupDuration returns how long the route of key has been sought, or 0. Another key of its gap may have a range that answers.
+func (r *Router) getLookupDuration(key []byte) time.Duration {
+	if lookup := r.missesByGap[string(r.findGap(key))]; lookup != nil && bytes.Equal(lookup.key, key) {
+		return r.loop.Now() - lookup.startTime
+	}
+	return 0
+}
+
 func (r *Router) addMiss(kind protocol.Kind, pending pendingOperation) {
 	key := pending.operation.GetKey()
-	gap := key[:min(len(key), 1)]
-	if neighbor := r.findNeighbor(key); neighbor != nil {
-		gap = neighbor.route.Descriptor.EndKey
-	}
+	gap := r.findGap(key)
 	lookup := r.missesByGap[string(gap)]
 	if lookup == nil {
 		lookup = &miss{gap: string(gap), key: bytes.Clone(key), startTime: r.loop.Now()}

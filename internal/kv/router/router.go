@@ -175,7 +175,9 @@ func (r *Router) SendLazily(deadline time.Duration, operation protocol.Operation
 func (r *Router) IsUnavailable(key []byte) bool {
 	entry := r.cache.findRange(key)
 	limit := r.timing.Apply(unavailableAfter)
-	if entry == nil || entry.getUnansweredDuration() < limit {
+	if entry == nil {
+		return r.getLookupDuration(key) >= limit
+	} else if entry.getUnansweredDuration() < limit {
 		return false
 	}
 	now := r.loop.Now()
