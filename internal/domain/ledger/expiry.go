@@ -78,8 +78,13 @@ type expirer struct {
 // StartExpiry starts the task that expires holds. It may be called before the loop runs.
 func (l *Ledger) StartExpiry(options ExpiryOptions) {
 	e := &expirer{ExpiryOptions: options, ledger: l, loop: l.transactions.GetLoop()}
+	l.expirer = e
 	e.loop.Post(func() { eventloop.Spawn(e.loop, e.runRounds) })
 }
+
+// RescanHolds forgets which holds are closed, because a range recovery can give up the records that closed them.
+// It requires StartExpiry.
+func (l *Ledger) RescanHolds() { clear(l.expirer.shards[:]) }
 
 func (e *expirer) getDeadline() time.Duration { return e.loop.Now() + e.Timing.Apply(expiryTimeout) }
 

@@ -20,6 +20,8 @@ import (
 
 // Ledger holds what calls need on the loop. It has no mutable state.
 type Ledger struct {
+	// expirer is set by StartExpiry.
+	expirer      *expirer
 	transactions *txn.Client
 	keyID        evidence.KeyID
 }

@@ -91,6 +91,7 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 	if len(s.ranges) == 0 {
 		return state, nil
 	}
+	s.Ledger.RescanHolds() // No scan of a lost range succeeds from here to its release.
 	recent := s.Transactions.ListRecentOutcomes()
 	now, err := s.prepareSupply() // Its timestamp follows those of recent, so their tails are known.
 	inheritedTimestamp := s.Transactions.GetInheritedTimestamp()
