@@ -94,6 +94,7 @@ func (r *accountRead) finishRead(account Account, err error) {
 		parent.done(Snapshot{}, err)
 	default:
 		parent.snapshot.Accounts[r.index] = account
+		r.call.client.rememberAccount(r.call.accountKey, parent.snapshot.Timestamp, &account)
 		if parent.pendingCount--; parent.pendingCount == 0 {
 			parent.done(parent.snapshot, nil)
 		}

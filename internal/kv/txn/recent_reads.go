@@ -11,6 +11,26 @@ const readSlotCount = 1 << 14
 type readSlot struct {
 	hash                      uint32
 	timestamp, otherTimestamp uint64
+	// observation is that of the key with hash.
+	observation Observation
+}
+
+// Observation is the newest state of an account that a read has returned. It tells which unanswered commits that read has shown.
+type Observation struct {
+	// Timestamp is zero if there is none.
+	Timestamp, StateHash uint64
+}
+
+// HashState covers the fields of an account that commits change, apart from EntryCount.
+func (a *Account) HashState() (hash uint64) {
+	const multiplier = 0x9e3779b97f4a7c15
+	for _, field := range [...]int64{a.Balance, a.Held, a.Minimum, int64(a.Status)} {
+		hash = (hash + uint64(field)) * multiplier
+	}
+	if a.Exists {
+		hash++
+	}
+	return hash
 }
 
 // recentReads is shared by a client and its background client.
@@ -36,13 +56,30 @@ func (c *Client) RememberScan(timestamp uint64) {
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // rememberRead must precede the answer to a read that has seen the commits of key up to timestamp.
-func (c *Client) rememberRead(key []byte, timestamp uint64) {
+func (c *Client) rememberRead(key []byte, timestamp uint64) *readSlot {
 	hash := crc32.Checksum(key, castagnoliTable)
 	slot := &c.getRecentReads().slots[hash%readSlotCount]
 	if slot.hash != hash {
 		*slot = readSlot{hash: hash, otherTimestamp: max(slot.timestamp, slot.otherTimestamp)}
 	}
 	slot.timestamp = max(slot.timestamp, timestamp)
+	return slot
+}
+
+// rememberAccount is rememberRead for a read that has returned account.
+func (c *Client) rememberAccount(key []byte, timestamp uint64, account *Account) {
+	if slot := c.rememberRead(key, timestamp); timestamp > slot.observation.Timestamp {
+		slot.observation = Observation{timestamp, account.HashState()}
+	}
+}
+
+// GetObservation returns that of the account with key.
+func (c *Client) GetObservation(key []byte) Observation {
+	hash := crc32.Checksum(key, castagnoliTable)
+	if slot := &c.getRecentReads().slots[hash%readSlotCount]; slot.hash == hash {
+		return slot.observation
+	}
+	return Observation{}
 }
 
 // MayHaveRead reports whether a read of the account, cell or record with key may have shown a commit at commitTimestamp.

@@ -797,12 +797,78 @@ func TestRecoveryOfUnansweredCommitThatLostReplicasFinished(t *testing.T) {
 			report := c.requireRecovery(sequel == "read")
 			if sequel == "read" || sequel == "nothing" {
 				require.Len(t, report.UndecidedAttempts, 1)
+			}
+			if sequel == "nothing" {
 				require.EqualValues(t, 1, c.readPayee().Balance)
 			} else {
 				require.EqualValues(t, 8, c.readPayee().Balance)
 			}
 		})
 	}
+}
+
+// Of two unanswered commits only the second has arrived, and a read has shown that.
+func TestRecoveryKeepsUnansweredCommitThatReadHasShown(t *testing.T) {
+	c := startTotalLossTest(t, 3)
+	callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"})
+	c.killNode(c.survivor, true)
+	for range c.Gateways {
+		c.postTransfer(c.Gateways[0].name, 1)
+		c.Gateways = append(c.Gateways[1:], c.Gateways[0])
+	}
+	route := c.World.Route
+	c.sendUnansweredTransfer(c.Gateways[1], "rolled-back", "carol", false)
+	c.sendUnansweredTransfer(c.Gateways[2], "committed", "payee", true)
+	readBalances := func() []int64 {
+		return []int64{callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: "carol"}).Balance, c.readPayee().Balance}
+	}
+	require.Equal(t, []int64{0, 10}, readBalances())
+	c.loseDisks()
+	c.World.Route = route
+	c.requireRecovery(true)
+	require.Equal(t, []int64{0, 10}, readBalances())
+}
+
+// dropFrames loses each frame with content whose sender's name contains sender.
+func (c *rangeLossTest) dropFrames(sender string, content []byte) {
+	route := c.World.Route
+	c.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if strings.Contains(from, sender) && bytes.Contains(frame, content) {
+			return nil
+		}
+		return route(from, to, frame)
+	}
+}
+
+// The remaining gateway has seen the hold closed, by a record that was never sealed.
+func TestHoldExpiresAgainAfterLossOfItsExpiry(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	if c.Gateways[0].Sealer.IsActive() {
+		slices.Reverse(c.Gateways)
+	}
+	remaining, lost, route := c.Gateways[0], c.Gateways[1], c.World.Route
+	hold := callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.CreateHoldRequest{
+		RequestKey: "hold", DebitAccountId: "payee", CreditAccountId: "payer", Amount: 7, Currency: "EUR", TimeoutSeconds: 1,
+	})
+	digest := evidence.ComputeExpiryDigest(hold.TransferId)
+	c.dropFrames(remaining.name, digest[:])
+	withoutTakeover := c.World.Route
+	c.dropFrames(lost.name, digest[:])
+	require.True(t, c.World.RunUntil(stageTimeout, func() bool {
+		return remaining.Sealer.GetLastHead().Timestamp > hold.CommitTimestamp+uint64(time.Second)
+	}))
+	require.EqualValues(t, 7, c.readPayee().Held)
+	c.killNode(c.survivor, true)
+	c.World.Route = withoutTakeover
+	c.dropFrames("gateway", []byte("signed_checkpoint"))
+	c.World.RunFor(15 * time.Second)
+	require.Zero(t, c.readPayee().Held)
+	lost.Process.Kill(true)
+	c.loseDisks()
+	c.World.Route, c.Gateways = route, c.Gateways[:1]
+	c.requireRecovery(true)
+	c.World.RunFor(5 * time.Second)
+	require.Zero(t, c.readPayee().Held)
 }
 
 // An attempt starts before the backup's checkpoint, and commits after it.

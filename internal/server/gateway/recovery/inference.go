@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -129,6 +130,8 @@ func (m *modelAccount) applyAdd(add txn.Add) {
 // applyEvent changes nothing unless the account admits event. It refuses only what an account range would.
 func (m *modelAccount) applyEvent(event *modelEvent) (isAdmitted bool) {
 	switch {
+	case event.observation != nil:
+		return m.HashState() == event.observation.StateHash
 	case event.opened == nil && !m.admitsAdd(event.add):
 		return false
 	case event.opened == nil:
@@ -144,21 +147,25 @@ func isClosing(add txn.Add) bool {
 }
 
 // modelEvent is what a record, or its candidate, writes to one account. An opening has only add.AccountID.
+// So has an observation, which the account refuses unless it has that state.
 type modelEvent struct {
-	add       txn.Add
-	opened    *txn.Account
-	candidate *attempt
+	add         txn.Add
+	opened      *txn.Account
+	observation *txn.Observation
+	candidate   *attempt
 }
 
 // mayEnable reports whether e, if it came first, could help account to admit refused.
-func (e *modelEvent) mayEnable(refused txn.Add, account *modelAccount) bool {
+func (e *modelEvent) mayEnable(refused *modelEvent, account *modelAccount) bool {
 	modifiers := cmp.Or(e.add.Modifiers, &txn.Modifiers{})
 	switch {
-	case e.add.AccountID != refused.AccountID:
+	case e.add.AccountID != refused.add.AccountID:
 		return false
+	case refused.observation != nil:
+		return true
 	case !account.Exists:
 		return e.opened != nil
-	case isClosing(refused) && account.Balance > 0:
+	case isClosing(refused.add) && account.Balance > 0:
 		return e.add.Amount < 0
 	}
 	return e.add.Amount > modifiers.HeldChange || modifiers.IsUpdate()
@@ -178,11 +185,11 @@ type accountModel struct {
 func listEvents(record *evidence.Record, candidate *attempt) (events []modelEvent) {
 	writes, _ := ledger.PlanRecord(record) // A key change has none.
 	if put := writes.Put; put != nil {
-		events = append(events, modelEvent{txn.Add{AccountID: strings.Clone(put.AccountID)}, &txn.Account{Exists: true, Minimum: put.Minimum}, candidate})
+		events = append(events, modelEvent{add: txn.Add{AccountID: strings.Clone(put.AccountID)}, opened: &txn.Account{Exists: true, Minimum: put.Minimum}, candidate: candidate})
 	}
 	for _, add := range writes.Adds {
 		add.AccountID, add.Guard = strings.Clone(add.AccountID), ""
-		events = append(events, modelEvent{add, nil, candidate})
+		events = append(events, modelEvent{add: add, candidate: candidate})
 	}
 	return events
 }
@@ -230,7 +237,7 @@ func (m *accountModel) searchCommits(isExcluded map[*attempt]bool) (isFound bool
 	}
 	for _, event := range m.events[:refusedIndex] {
 		next := event.candidate
-		if next == nil || m.evaluatedCount > maxEvaluatedEventCount || isExcluded[next] || m.assumed[next.digest] != nil || !event.mayEnable(m.events[refusedIndex].add, account) {
+		if next == nil || m.evaluatedCount > maxEvaluatedEventCount || isExcluded[next] || m.assumed[next.digest] != nil || !event.mayEnable(&m.events[refusedIndex], account) {
 			continue
 		}
 		digests := m.assumeCommit(next)
@@ -246,7 +253,23 @@ func (m *accountModel) searchCommits(isExcluded map[*attempt]bool) (isFound bool
 	return false
 }
 
-// assumeNeededCommits commits the undecided candidates that a later record names, or without which an account would refuse it. They stay part of the loss.
+// listObservations returns those of accounts above their watermarks, in the order of their timestamps.
+func (r *replay) listObservations(accounts map[string]*modelAccount) (events []modelEvent) {
+	for _, state := range r.sources.Gateways {
+		for _, accountID := range slices.Sorted(maps.Keys(state.Observations)) {
+			if observation, account := state.Observations[accountID], accounts[accountID]; account != nil && observation.Timestamp > account.watermark {
+				events = append(events, modelEvent{add: txn.Add{AccountID: accountID}, observation: &observation})
+			}
+		}
+	}
+	slices.SortStableFunc(events, func(first, second modelEvent) int {
+		return cmp.Compare(first.observation.Timestamp, second.observation.Timestamp)
+	})
+	return events
+}
+
+// assumeNeededCommits commits the undecided candidates that a later record names, or without which an account would refuse it or differ from a read.
+// They stay part of the loss.
 func (r *replay) assumeNeededCommits() (err error) {
 	candidates := r.listCandidates(func(next *attempt) bool { return next.isUndecided })
 	model := &accountModel{accounts: map[string]*modelAccount{}, candidates: map[uint64]*attempt{}, assumed: map[mvcc.Digest]*attempt{}}
@@ -263,7 +286,11 @@ func (r *replay) assumeNeededCommits() (err error) {
 	if err != nil || len(candidates) == 0 {
 		return err
 	}
+	observations := r.listObservations(model.accounts)
 	err = r.visitWithCandidates(candidates, func(row *mvcc.Evidence, candidate *attempt) error {
+		for ; len(observations) > 0 && observations[0].observation.Timestamp < row.CommitTimestamp; observations = observations[1:] {
+			model.events = append(model.events, observations[0])
+		}
 		_, record, err := evidence.ParseStored(row.Value)
 		if model.addEvents(&record, row.CommitTimestamp, candidate); candidate == nil {
 			model.assumeCommit(model.candidates[getPredecessorID(&record)])
@@ -273,12 +300,18 @@ func (r *replay) assumeNeededCommits() (err error) {
 	if err != nil {
 		return err
 	}
-	r.task.RunBlocking(func() { r.hasFailedSearch = !model.searchCommits(map[*attempt]bool{}) })
+	r.task.RunBlocking(func() {
+		if model.events = append(model.events, observations...); !model.searchCommits(map[*attempt]bool{}) {
+			// A read can also have shown a commit that no source has.
+			model.events, model.evaluatedCount = slices.DeleteFunc(model.events, func(event modelEvent) bool { return event.observation != nil }), 0
+			r.hasFailedSearch = !model.searchCommits(map[*attempt]bool{})
+		}
+	})
 	for _, next := range candidates {
 		if model.assumed[next.digest] == next {
 			next.isUndecided, next.mayBeAcknowledged = false, true
 			next.commitAt(next.getSentCommit())
-			r.addLossReason("a later record needs some of the commits whose calls ended UNKNOWN, and the oldest that fit are assumed")
+			r.addLossReason("a later record or read needs some of the commits whose calls ended UNKNOWN, and the oldest that fit are assumed")
 		}
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 // sources describes what a recovery has besides the survivors. Command collects it, and each step receives it as JSON.
@@ -50,6 +51,8 @@ type gatewayState struct {
 	Unanswered []mvcc.Evidence
 	// UnreadTransferIDs has those of any gateway's Unanswered that no read through this one has shown, in order.
 	UnreadTransferIDs []uint64
+	// Observations has, by account ID, what the last read of their accounts through this gateway has returned.
+	Observations map[string]txn.Observation
 	// SealedTransferIDs has those that this gateway knows to be in the log.
 	SealedTransferIDs []uint64
 	// ExclusionError tells why the gateway has not saved the excluded stores.

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 // A gateway that has had no answer to a primary commit has its record and its commit timestamp, but not its outcome.
@@ -32,16 +34,28 @@ func (s *step) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidenc
 		}
 	}
 	isUnanswered := map[uint64]bool{}
+	state.Observations = map[string]txn.Observation{}
 	for _, sender := range append(slices.Clip(s.sources.Gateways), state) {
 		for _, row := range sender.Unanswered {
 			if isUnanswered[row.StartTimestamp] = true; !s.mayHaveShown(row) {
 				state.UnreadTransferIDs = append(state.UnreadTransferIDs, row.StartTimestamp)
+			} else {
+				s.addObservations(state, row)
 			}
 		}
 	}
 	state.UnreadTransferIDs = slices.Compact(slices.Sorted(slices.Values(state.UnreadTransferIDs)))
 	state.SealedTransferIDs = slices.DeleteFunc(s.Sealer.ListRecentlySealed(), func(transferID uint64) bool { return !isUnanswered[transferID] })
 	return nil
+}
+
+func (s *step) addObservations(state *gatewayState, row mvcc.Evidence) {
+	_, record, _ := evidence.ParseStored(row.Value) // collectUnanswered reports a malformed one.
+	for _, event := range listEvents(&record, nil) {
+		if observation := s.Transactions.GetObservation(keyspace.AppendAccountKey(nil, event.add.AccountID)); observation.Timestamp >= row.CommitTimestamp {
+			state.Observations[event.add.AccountID] = observation
+		}
+	}
 }
 
 // mayHaveShown omits the complete ranges, which show such a commit themselves.
