@@ -6,7 +6,7 @@
 
 **Cause.** Only given bounds were converted from booking times to commit times. An absent end becomes the cutoff of the root.
 
-**Fix.** The command refuses if an entry that is booked before the cutoff committed after it.
+**Fix.** The command refuses if an entry that is booked before the cutoff committed after it. The first fix missed an end in the future, which also becomes the cutoff; a review by another model found that.
 
 **Test.** `TestStatementProofsAcrossARestore`.
 

@@ -77,7 +77,7 @@ func writeStatementProof(command *cobra.Command, cluster *client.Client, request
 	if transferID != 0 && statement.Header.EntryCount == 0 {
 		return fmt.Errorf("transfer_id=%d has no posting that names account %q", transferID, request.Id)
 	}
-	if request.To == "" {
+	if statement.Header.MaxTimestamp == statement.Receipt.Leaf.StateRoot.CutoffTimestamp {
 		if err := checkProofCutoff(command.Context(), cluster, request.Id, statement.Header.MaxTimestamp); err != nil {
 			return err
 		}

@@ -62,6 +62,7 @@ func checkStatementProofsAcrossRestore(t *testing.T, restore restoreFunction) {
 	requireKaldenFailure(t, "publish-state", "statement", clusterFlag, "alice", "--to", lateTime, "--proof", proofPath)
 	runKalden(t, "import", clusterFlag, writeTemporaryFile(t, buildHistory(4)))
 	requireKaldenFailure(t, "imported after the newest state root", "statement", clusterFlag, "shop", "--proof", proofPath)
+	requireKaldenFailure(t, "imported after the newest state root", "statement", clusterFlag, "shop", "--to=2200-01-01", "--proof", proofPath)
 	requireKaldenFailure(t, `account "carol"`, "statement", clusterFlag, "carol", "--proof", proofPath)
 	requireKaldenFailure(t, "has no posting that names", "statement", clusterFlag, "unused", transferFlag, "--proof", proofPath)
 	require.Equal(t, proof, readTextFile(t, proofPath))
