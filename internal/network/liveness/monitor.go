@@ -5,6 +5,7 @@ package liveness
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -24,9 +25,11 @@ type Peer struct {
 	last header
 	// challenge must be echoed by every accepted frame. It changes with the peer's incarnation, so
 	// once a frame of a restarted peer is accepted, no delayed frame of its predecessor is.
-	challenge       uint64
-	watchCount      int
+	challenge  uint64
+	watchCount int
+	// silentTickCount jumps to maxSilentTickCount at the limit, which sets hasTimedOut, and when the connection closes.
 	silentTickCount int
+	hasTimedOut     bool
 	hasSent         bool
 	isUp            bool
 	frameTime       time.Duration
@@ -43,7 +46,7 @@ func (p *Peer) GetFrameTime() time.Duration { return p.frameTime }
 // IsWatched reports whether a local replica shares its range with the peer.
 func (p *Peer) IsWatched() bool { return p.watchCount > 0 }
 
-func (p *Peer) isReceiving() bool { return p.silentTickCount < protocol.SilentHeartbeatLimit }
+func (p *Peer) isReceiving() bool { return p.silentTickCount < maxSilentTickCount }
 
 // getPace returns the pace that the peer asks for. The request of a silent peer lapses.
 func (p *Peer) getPace() pace {
@@ -58,6 +61,8 @@ type Options struct {
 	Loop   eventloop.Loop
 	Timing protocol.Timing
 	Store  protocol.StoreID
+	// Logger may be nil.
+	Logger *slog.Logger
 	// Counter is the sync counter that the store recovered from its disk.
 	Counter   uint64
 	Witnesses *Witnesses
@@ -98,6 +103,7 @@ type Monitor struct {
 	// checkTime is that of the latest checkQuietPeers.
 	checkTime     time.Duration
 	scheduleCheck func()
+	silenceLimit  silenceLimit
 }
 
 // NewMonitor returns a Monitor with no peers.
@@ -107,6 +113,7 @@ func NewMonitor(options Options) *Monitor {
 		incarnation:  options.Loop.GetRandom().Uint64() | 1,
 		counter:      options.Counter,
 		mayBeForeign: options.MayBeForeign,
+		silenceLimit: silenceLimit{tickCount: protocol.SilentHeartbeatLimit},
 		byAddress:    make(map[string]*Peer),
 		hasAnswered:  make(map[protocol.StoreID]bool),
 	}
@@ -252,7 +259,10 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 	if hasRestarted && peer.last.incarnation != 0 {
 		peer.challenge = m.newChallenge()
 		m.setUp(peer, false)
+	} else if !hasRestarted {
+		m.recordSilence(peer)
 	}
+	peer.hasTimedOut = false
 	isAnswer := incoming.echoedChallenge == peer.challenge
 	if incoming.challenge != peer.last.challenge || !isAnswer || !peer.isReceiving() || incoming.pace > peer.last.pace || incoming.isProbe {
 		m.options.SendHeartbeat(peer)
@@ -292,21 +302,23 @@ func (m *Monitor) recordAnswer(address string, store protocol.StoreID, witnessed
 // HandleDisconnect marks the peer at address as down.
 func (m *Monitor) HandleDisconnect(address string) {
 	if peer := m.byAddress[address]; peer != nil {
-		peer.silentTickCount = protocol.SilentHeartbeatLimit
+		peer.silentTickCount, peer.hasTimedOut = maxSilentTickCount, false
 		m.setUp(peer, false)
 	}
 }
 
 // Tick must be called every heartbeat interval, of which tick is the number, unless IsIdle.
 func (m *Monitor) Tick(tick int) {
+	m.reduceSilenceLimit()
 	isIdleTick := tick-m.idleTick >= protocol.IdleHeartbeatFactor
 	if isIdleTick {
 		m.idleTick = tick
 	}
 	for _, peer := range m.peers {
 		isCounted := isIdleTick || m.getPace(peer) != paceIdle
-		if isCounted {
-			if peer.silentTickCount++; !peer.isReceiving() {
+		if isCounted && peer.isReceiving() {
+			if peer.silentTickCount++; peer.silentTickCount >= m.silenceLimit.tickCount {
+				peer.silentTickCount, peer.hasTimedOut = maxSilentTickCount, peer.watchCount > 0
 				m.setUp(peer, false)
 			}
 		}
@@ -329,7 +341,7 @@ func (m *Monitor) Tick(tick int) {
 func (m *Monitor) getPeer(address string) *Peer {
 	peer := m.byAddress[address]
 	if peer == nil {
-		peer = &Peer{Address: address, challenge: m.newChallenge(), silentTickCount: protocol.SilentHeartbeatLimit}
+		peer = &Peer{Address: address, challenge: m.newChallenge(), silentTickCount: maxSilentTickCount}
 		m.byAddress[address] = peer
 		m.peers = append(m.peers, peer)
 	}

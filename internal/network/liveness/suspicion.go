@@ -53,7 +53,7 @@ func (m *Monitor) checkQuietPeers() {
 		if peer.hasMessage {
 			peer.busyEndTime = now + timing.Apply(busyDuration)
 		}
-		isProbed := peer.isUp && now < peer.busyEndTime && now >= peer.backoffEndTime
+		isProbed := peer.isUp && now < peer.busyEndTime && now >= peer.backoffEndTime && !m.silenceLimit.isRaised()
 		if peer.quietDuration += elapsed; peer.hasFrame || !isProbed {
 			peer.quietDuration, peer.probeDuration = 0, 0
 		}

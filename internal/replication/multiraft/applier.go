@@ -52,7 +52,8 @@ type applier struct {
 	// pendingVisit is the callback of a VisitBusyLeaders that found the replica in a job.
 	pendingVisit func(StateMachine)
 	// applyLagTick is the store tick at which messageApplyLag was last sent.
-	applyLagTick int
+	applyLagTick    int
+	handoverBackoff handoverBackoff
 	// bufferedBytes is the size of the replica's write-back buffer as the flusher has counted it.
 	bufferedBytes int
 	// failure is set once the state machine must not be used (failure.go). A job owns it too.

@@ -44,6 +44,8 @@ func (t *operationTimer) measureTicks(tick int) int {
 type diskWatchdog struct {
 	vfs.FS
 	reads, writes operationTimer
+	// readTickCount and writeTickCount are their results at the latest tick.
+	readTickCount, writeTickCount int
 	// isHung makes the node degraded, and isStalled makes it silent.
 	isHung, isStalled              bool
 	nextCheckTick, nextSilenceTick int
@@ -54,8 +56,8 @@ func (s *Store) GetFS() vfs.FS { return &s.diskWatchdog }
 
 // detectStall only takes the leaders from a store that some range needs for its quorum, because most of its work continues.
 func (w *diskWatchdog) detectStall(s *Store) {
-	readTickCount, writeTickCount := w.reads.measureTicks(s.tickCount), w.writes.measureTicks(s.tickCount)
-	w.isHung = readTickCount >= flushStallTickCount || writeTickCount >= flushTimeoutTickCount
+	w.readTickCount, w.writeTickCount = w.reads.measureTicks(s.tickCount), w.writes.measureTicks(s.tickCount)
+	w.isHung = w.readTickCount >= flushStallTickCount || w.writeTickCount >= flushTimeoutTickCount
 	switch {
 	case !w.isHung:
 		w.isStalled = false

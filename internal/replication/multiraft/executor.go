@@ -1,6 +1,9 @@
 package multiraft
 
-import "slices"
+import (
+	"slices"
+	"sync/atomic"
+)
 
 // maxFollowerJobCount is the number of jobs in a shard from which a follower's round waits. After a
 // restart all replicas have a backlog, and the loop would wait for a processor behind thousands of jobs.
@@ -33,6 +36,8 @@ type executionJob struct {
 	replicas  []*replica
 	costBytes int
 	startTick int
+	// hasStarted is set once a thread runs the job or an earlier one of its group.
+	hasStarted atomic.Bool
 }
 
 // shardJobs holds the jobs of a shard by state.
@@ -131,6 +136,9 @@ func (e *executor) startJobGroup(group []*executionJob) {
 		job.shard.jobs.running = append(job.shard.jobs.running, job)
 	}
 	e.store.options.Loop.Go(func() {
+		for _, job := range group {
+			job.hasStarted.Store(true)
+		}
 		for _, job := range group {
 			job.executeReplicas()
 		}

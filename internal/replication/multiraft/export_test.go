@@ -122,3 +122,12 @@ func (s *Store) GetProbeDescriptor() *protocol.Descriptor { return s.handshake.p
 func (s *Store) DropFlushedEntries(rangeID protocol.RangeID) {
 	s.logs[rangeID].compactTo(s.logs[rangeID].flushedIndex)
 }
+
+// MarkJobsStarted makes the simulated delay of the running jobs count as their execution, and not as a wait for a thread.
+func (s *Store) MarkJobsStarted() {
+	for index := range s.shards {
+		for _, job := range s.shards[index].jobs.running {
+			job.hasStarted.Store(true)
+		}
+	}
+}

@@ -52,21 +52,57 @@ func (f *flusher) transferBlockedLeaders() {
 	f.store.handOverAmong(blocked, func(string) (int, bool) { return 0, true })
 }
 
-// detectStall applies the first two limits to a round that does not end, as when a read hangs.
+// A replica hands over for a slow round at intervals that double between these bounds, because its successor may be as slow.
+const (
+	minHandoverBackoffTickCount = 200
+	maxHandoverBackoffTickCount = 3200
+)
+
+// handoverBackoff limits the handovers of one replica for slow rounds.
+type handoverBackoff struct{ endTick, tickCount int }
+
+func (b *handoverBackoff) recordHandover(tick int) {
+	if tick >= b.endTick+maxHandoverBackoffTickCount {
+		b.tickCount = 0
+	}
+	b.tickCount = min(max(2*b.tickCount, minHandoverBackoffTickCount), maxHandoverBackoffTickCount)
+	b.endTick = tick + b.tickCount
+}
+
+// detectStall applies the first two limits to a round that does not end, as when a read hangs. A round that
+// runs while no file operation hangs is only slow, which under overload all are: it does not silence the store.
 func (e *executor) detectStall() {
-	s, tickCount := e.store, 0
+	s, tickCount, isStalled := e.store, 0, false
 	for index := range s.shards {
 		if running := s.shards[index].jobs.running; len(running) > 0 {
-			tickCount = max(tickCount, s.tickCount-running[0].startTick)
+			age := s.tickCount - running[0].startTick
+			isHung := !running[0].hasStarted.Load() || max(s.diskWatchdog.readTickCount, s.diskWatchdog.writeTickCount) >= flushStallTickCount/2
+			tickCount, isStalled = max(tickCount, age), isStalled || age >= flushStallTickCount && isHung || age >= flushTimeoutTickCount
 		}
 	}
-	if tickCount >= flushStallTickCount && !e.isStalled {
+	if isStalled && !e.isStalled {
 		s.options.Logger.Warn("disk is stalled; the store is silent until a read of its rows returns")
 	}
-	if e.isStalled = tickCount >= flushStallTickCount; tickCount >= flushHandoverTickCount && !e.isStalled {
-		s.handOverAmong(slices.DeleteFunc(s.byStartKey.Values(), func(r *replica) bool {
-			job := r.applier.job
-			return r.listBits&e.paused.bit == 0 && (job == nil || s.tickCount-job.startTick < flushHandoverTickCount)
-		}), func(string) (int, bool) { return 0, true })
+	if e.isStalled = isStalled; tickCount >= flushHandoverTickCount && !isStalled {
+		e.transferSlowLeaders()
+	}
+}
+
+// transferSlowLeaders spares a leader whose snapshot a handover would end, unless a read hangs.
+func (e *executor) transferSlowLeaders() {
+	s := e.store
+	isReadHung := s.diskWatchdog.readTickCount >= flushHandoverTickCount
+	leaders := slices.DeleteFunc(s.byStartKey.Values(), func(r *replica) bool {
+		job := r.applier.job
+		isSlow := r.listBits&e.paused.bit != 0 || job != nil && s.tickCount-job.startTick >= flushHandoverTickCount
+		isSpared := s.tickCount < r.applier.handoverBackoff.endTick ||
+			slices.ContainsFunc(r.membership.members, func(m *member) bool { return m.isUp() && m.snapshot != nil })
+		return !isSlow || isSpared && !isReadHung || !r.isRunning() || r.raft.BasicStatus().LeadTransferee != 0
+	})
+	s.handOverAmong(slices.Clone(leaders), func(string) (int, bool) { return 0, true })
+	for _, r := range leaders {
+		if r.raft.BasicStatus().LeadTransferee != 0 {
+			r.applier.handoverBackoff.recordHandover(s.tickCount)
+		}
 	}
 }

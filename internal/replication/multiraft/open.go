@@ -154,7 +154,8 @@ func (s *Store) initializeRows(directory dataDirectory) (storeMetadata, error) {
 // Start opens the recovered replicas and their state machines, and begins the restart handshake.
 func (s *Store) Start() {
 	s.monitor = liveness.NewMonitor(liveness.Options{
-		Loop: s.options.Loop, Timing: s.options.Timing, Store: s.id, Counter: s.logWriter.counter, Witnesses: s.logWriter.witnesses,
+		Logger: s.options.Logger,
+		Loop:   s.options.Loop, Timing: s.options.Timing, Store: s.id, Counter: s.logWriter.counter, Witnesses: s.logWriter.witnesses,
 		SendHeartbeat: func(peer *liveness.Peer) { s.frameSender.getOutbox(0, getDestination(peer)) },
 		OnChange:      s.handlePeerChange,
 		OnSuspicion:   s.handleSuspicion,

@@ -15,7 +15,8 @@ import (
 // The reads of a round are bounded, because writes wait for the round, and executor.detectStall hands over
 // the leader if it is long. The limit starts at minRoundReadCount. It doubles, up to maxRoundReadCount, after each
 // round that reaches it within maxFastRoundDuration, before scaling. Any other round resets it.
-// A round that exceeds maxSlowRoundDuration lowers it in proportion, down to minSlowRoundReadCount.
+// A full round that exceeds maxSlowRoundDuration lowers it in proportion, down to minSlowRoundReadCount. If the rounds
+// do not get shorter in proportion, their time goes to writes or to waiting for a processor, and it rises again.
 const (
 	minRoundReadCount     = 256
 	maxRoundReadCount     = 2048
@@ -34,9 +35,13 @@ type readQueue struct {
 	roundReadCount int
 	// raisedReadLimit and loweredReadLimit are zero while the limit is minRoundReadCount.
 	raisedReadLimit, loweredReadLimit int
+	// slowReadDuration is the time per read of the round that lowered the limit from there.
+	slowReadDuration time.Duration
+	// hasQueuedAdmin is set if queued may hold an admin request.
+	hasQueuedAdmin bool
 }
 
-// readBatch holds the reads and admin requests that one quorum round confirms.
+// readBatch holds the reads, or the admin requests, that one quorum round confirms.
 type readBatch struct {
 	requests []*clientRequest
 	// sequence is zero for a provisional read and a replica read.
@@ -45,7 +50,11 @@ type readBatch struct {
 	index uint64
 }
 
-func (q *readQueue) queueRead(request *clientRequest) { q.queued = append(q.queued, request) }
+func (q *readQueue) queueRead(request *clientRequest) {
+	q.queued, q.hasQueuedAdmin = append(q.queued, request), q.hasQueuedAdmin || request.isAdmin()
+}
+
+func (c *clientRequest) isAdmin() bool { return c.Kind == protocol.KindAdmin }
 
 func (r *replica) allowsReplicaReads(operations []byte) bool {
 	reader, isReader := r.machine.(ReplicaReader)
@@ -59,23 +68,41 @@ func (q *readQueue) startReplicaRead(request *clientRequest) {
 	r.store.executor.executable.addReplica(r)
 }
 
-// requestReadIndex asks a quorum to confirm leadership for reads that have already arrived.
+// requestReadIndex asks a quorum to confirm leadership for reads that have already arrived. Admin
+// requests repair and relieve an overloaded range, so they do not wait for its backlog of reads.
 func (q *readQueue) requestReadIndex() {
-	r := q.replica
-	if !r.election.isServing || len(q.queued) == 0 || q.countQuorumRounds() >= maxReadBatchCount {
+	if !q.replica.election.isServing {
 		return
 	}
+	if q.hasQueuedAdmin {
+		adminRequests := slices.DeleteFunc(slices.Clone(q.queued), func(request *clientRequest) bool { return !request.isAdmin() })
+		q.queued, q.hasQueuedAdmin = slices.DeleteFunc(q.queued, (*clientRequest).isAdmin), false
+		if len(adminRequests) > 0 {
+			q.startQuorumRound(&adminRequests)
+		}
+	}
+	if len(q.queued) > 0 && q.countQuorumRounds() < maxReadBatchCount {
+		q.startQuorumRound(&q.queued)
+	}
+}
+
+func (q *readQueue) startQuorumRound(queue *[]*clientRequest) {
+	r := q.replica
 	q.sequence++
-	q.batches = append(q.batches, readBatch{requests: r.takeQueue(&q.queued), sequence: q.sequence})
+	q.batches = append(q.batches, readBatch{requests: r.takeQueue(queue), sequence: q.sequence})
 	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.sequence))
 }
 
 func (q *readQueue) confirmReads(state raft.ReadState) {
-	for index := range q.batches {
-		if batch := &q.batches[index]; batch.sequence == binary.BigEndian.Uint64(state.RequestCtx) {
-			batch.index = state.Index
-			q.replica.store.executor.executable.addReplica(q.replica)
-		}
+	index := slices.IndexFunc(q.batches, func(batch readBatch) bool { return batch.sequence == binary.BigEndian.Uint64(state.RequestCtx) })
+	if index < 0 {
+		return
+	}
+	q.batches[index].index = state.Index
+	q.replica.store.executor.executable.addReplica(q.replica)
+	if batch := q.batches[index]; batch.requests[0].isAdmin() {
+		firstRead := slices.IndexFunc(q.batches, func(other readBatch) bool { return other.sequence == batch.sequence || !other.requests[0].isAdmin() })
+		q.batches = slices.Insert(slices.Delete(q.batches, index, index+1), firstRead, batch)
 	}
 }
 
@@ -124,19 +151,20 @@ func (c *clientRequest) splitRead(operationCount int) (head, tail *clientRequest
 
 // updateReadLimit follows a round that took roundDuration.
 func (q *readQueue) updateReadLimit(roundDuration time.Duration) {
-	if limit := q.getReadLimit(); q.roundReadCount == limit && roundDuration < q.replica.store.options.Timing.Apply(maxFastRoundDuration) {
-		q.raisedReadLimit = min(2*limit, maxRoundReadCount)
-	} else {
-		q.raisedReadLimit = 0
-	}
-	if q.roundReadCount < minSlowRoundReadCount {
+	limit, timing := q.getReadLimit(), q.replica.store.options.Timing
+	if q.raisedReadLimit = 0; q.roundReadCount < limit {
 		return
 	}
-	maxDuration := q.replica.store.options.Timing.Apply(maxSlowRoundDuration)
-	if roundDuration > maxDuration {
-		q.loweredReadLimit = max(int(time.Duration(q.roundReadCount)*maxDuration/roundDuration/2), minSlowRoundReadCount)
-	} else if q.roundReadCount == q.loweredReadLimit && roundDuration < maxDuration/4 {
+	maxDuration, readDuration := timing.Apply(maxSlowRoundDuration), roundDuration/time.Duration(limit)
+	switch isLowered := q.loweredReadLimit != 0; {
+	case isLowered && (roundDuration < maxDuration/4 || readDuration > 2*q.slowReadDuration):
 		q.loweredReadLimit *= 2
+	case roundDuration > maxDuration:
+		if q.loweredReadLimit = max(int(maxDuration/2/readDuration), minSlowRoundReadCount); !isLowered {
+			q.slowReadDuration = readDuration
+		}
+	case roundDuration < timing.Apply(maxFastRoundDuration):
+		q.raisedReadLimit = min(2*limit, maxRoundReadCount)
 	}
 	if q.loweredReadLimit >= minRoundReadCount {
 		q.loweredReadLimit = 0
