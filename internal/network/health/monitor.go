@@ -199,8 +199,8 @@ func (m *Monitor) endPeriod() {
 	previous, now, mayDegrade := m.GetStatus(), m.Loop.Now(), 2*degradedCount < len(peers)
 	m.hysteresis.addPeriod(now, cause, mayDegrade, len(m.cutGateways))
 	// A node that has recovered ends its hold time for a blocked peer. It may look recovered only because that peer
-	// has its load, so each node can ask for that once in relapseWindow.
-	m.isBlocked = !mayDegrade && m.hysteresis.isFirstDegradationDue(now)
+	// has its load, so each node can ask for that once in relapseWindow, and never for a lack of CPU time.
+	m.isBlocked = !mayDegrade && cause != "" && cause != CauseCPU && m.hysteresis.isFirstDegradationDue(now)
 	if slices.ContainsFunc(busyNodes, func(peer *link) bool { return peer.latest.isBlocked }) {
 		m.hysteresis.endHoldIfRecovered(now)
 	}

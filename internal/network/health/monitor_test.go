@@ -144,6 +144,17 @@ func TestOnlyMinorityIsDegraded(t *testing.T) {
 	}
 }
 
+func TestStarvedNodeWaitsForTheHoldTimeOfARecoveredPeer(t *testing.T) {
+	c := startCluster()
+	c.sendDelays["b"] = 25 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	clear(c.sendDelays)
+	c.pauseFirstNode(70, 40*time.Millisecond, 3*time.Millisecond)
+	require.False(t, c.nodes[0].wasDegraded)
+	c.pauseFirstNode(int(minHoldTime/(43*time.Millisecond)), 40*time.Millisecond, 3*time.Millisecond)
+	require.Equal(t, CauseCPU, c.nodes[0].GetStatus().Cause)
+}
+
 func TestNodeThatStaysUnreachableKeepsASlowPeerFromBeingDegraded(t *testing.T) {
 	c := startCluster()
 	c.RunFor(startupTime)
