@@ -95,7 +95,8 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 	return directory.writeTopology()
 }
 
-// PlanManifests validates topology, draws the store IDs and the initial ranges from seed, and sets the default topology.Seeds.
+// PlanManifests validates topology, draws the store IDs and the initial ranges from seed, and adds the hosts of the system
+// ranges to topology.Seeds. Those of another cluster's topology may have no replica, and so could never tell a route.
 // Split keys outside the account and request tables change neither the store IDs nor the replicas of system ranges.
 func PlanManifests(topology *Topology, splitKeys [][]byte, seed uint64) ([]multiraft.Manifest, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -112,11 +113,12 @@ func PlanManifests(topology *Topology, splitKeys [][]byte, seed uint64) ([]multi
 		MinHotCopysets: topology.Settings.Placement.MinHotCopysets,
 	}
 	manifests, err := placement.PlanBootstrap(nodes, options, random)
-	if err != nil || len(topology.Seeds) > 0 {
-		return manifests, err
+	if err != nil {
+		return nil, err
 	}
+	topology.Seeds = slices.Clip(topology.Seeds)
 	for index, manifest := range manifests {
-		if HoldsSystemRange(manifest) {
+		if HoldsSystemRange(manifest) && !slices.Contains(topology.Seeds, nodes[index].Address) {
 			topology.Seeds = append(topology.Seeds, nodes[index].Address)
 		}
 	}

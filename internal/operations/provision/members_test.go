@@ -1,8 +1,10 @@
 package provision
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,5 +57,18 @@ func TestEachSuccessorOfANodeHasAHigherServerGeneration(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, settings.ServerGeneration, previousGeneration)
 		previousGeneration = settings.ServerGeneration
+	}
+}
+
+// A restore may be given the topology of the lost cluster, whose system ranges were on other nodes.
+func TestSeedsOfANewClusterIncludeItsSystemHosts(t *testing.T) {
+	topology := Topology{Gateways: []Member{{Name: "g1", Address: "g:7401"}}, Seeds: []string{"n0:7400"}}
+	for index := range 30 {
+		topology.Nodes = append(topology.Nodes, Member{Name: fmt.Sprint("n", index), Rack: fmt.Sprint("r", index%3), Address: fmt.Sprintf("n%d:7400", index)})
+	}
+	manifests, err := PlanManifests(&topology, nil, 1)
+	require.NoError(t, err)
+	for index, manifest := range manifests {
+		require.Equal(t, index == 0 || HoldsSystemRange(manifest), slices.Contains(topology.Seeds, topology.Nodes[index].Address), "index=%d", index)
 	}
 }

@@ -51,7 +51,7 @@ type Topology struct {
 	Version  int      `json:"version"`
 	Nodes    []Member `json:"nodes"`
 	Gateways []Member `json:"gateways"`
-	// Seeds defaults to the addresses of the first hosts of placement and of the oracle.
+	// Seeds of a new cluster include the addresses of the first hosts of placement and of the oracle.
 	Seeds []string `json:"seeds,omitempty"`
 	// EvidenceTailCount and RangesPerTable are those of placement.BootstrapOptions.
 	EvidenceTailCount int      `json:"evidence_tail_count,omitempty"`
