@@ -74,6 +74,28 @@ func TestStatusThatBecomesPartialAllowsNoStop(t *testing.T) {
 	require.Positive(t, status.UnderReplicatedRangeCount)
 }
 
+// silentSender lets no range answer, while the nodes answer pings.
+type silentSender struct{ protocol.Sender }
+
+func (s silentSender) Send(kind protocol.Kind, _ time.Duration, operation protocol.Operation) {
+	s.Sender.Send(kind, 0, operation)
+}
+
+func TestPartialStatusCountsEachRangeOnce(t *testing.T) {
+	cluster := testcluster.Start(t, 1)
+	cluster.World.RunFor(10 * time.Second)
+	cluster.Nodes[2].SetPaused(true)
+	cluster.World.RunFor(10 * time.Second)
+	var status *kaldenv1.ClusterStatus
+	runTask(t, cluster, 5*time.Second, func(client placement.Client) {
+		client.Sender = silentSender{client.Sender}
+		status = admin.SurveyCluster(cluster.Gateways[0].Core, client)
+	})
+	require.True(t, status.IsPartial)
+	require.Positive(t, status.UnavailableRangeCount)
+	require.Equal(t, status.RangeCount, status.UnderReplicatedRangeCount)
+}
+
 func TestSplitKeyHasALimit(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

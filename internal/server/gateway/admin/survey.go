@@ -63,7 +63,7 @@ func (s *Service) surveyCluster(client placement.Client) *survey {
 		status.NodeCount = status.LiveNodeCount + uint32(len(filterItems(result.nodes, isNodeDown)))
 		status.UnavailableRangeCount = max(status.UnavailableRangeCount, uint32(len(unavailable)))
 		// Zero would allow an operator to stop a node, and placement may have failed since its summary.
-		status.UnderReplicatedRangeCount = max(1, status.UnderReplicatedRangeCount, status.UnavailableRangeCount+uint32(len(underReplicated)))
+		status.UnderReplicatedRangeCount = max(1, status.UnderReplicatedRangeCount, status.UnavailableRangeCount, uint32(len(unavailable)+len(underReplicated)))
 	} else {
 		result.nodes, result.details = s.lists.nodes, s.lists.details
 		unavailable, underReplicated = result.details.UnavailableRanges, result.details.UnderReplicatedRanges
