@@ -10,9 +10,12 @@ It and its replacement overwrote each other's description in placement.
 **Fix.** Gateways have one too, as an attribute of their description, which replicas of the previous release store as well. Nodes get the generations with each check-in,
 and close and refuse the connections of a gateway with a lower one. It then exits, and meanwhile does not overwrite the description.
 
+A removed gateway returned in the same way. `init remove` now leaves an entry with the next generation, from cluster version 4 on. The API call does so only with `is_permanent`,
+because the previous release lets a gateway that was forgotten start again.
+
 **Rejected.** A gateway that exits when placement tells it to. After each resumption or restart it would serve until that answer, and for as long as placement is down.
 
-**Tests.** `TestReplacedGatewayThatRunsAgainExits`, `TestNodeRefusesAReplacedGatewayAlsoOnAnOpenConnection`.
+**Tests.** `TestReplacedGatewayThatRunsAgainExits`, `TestRemovedGatewayThatRunsAgainExits`, `TestNodeRefusesAReplacedGatewayAlsoOnAnOpenConnection`.
 
 **Cost.** None per transfer. The refusal begins up to 2 s after the replacement's start. A gateway of the previous release is refused only once the cluster version has risen,
-because a replacement may go back to that release. A gateway that was only removed registers again if it runs, and `kalden status` then shows its outdated credentials.
+because a replacement may go back to that release.

@@ -241,7 +241,7 @@ func (e *memberEditor) removeMembers(ctx context.Context, names []string) error 
 		return err
 	}
 	for _, name := range gatewayNames {
-		if _, err := e.cluster.Admin.RemoveGateway(ctx, &kaldenv1.RemoveGatewayRequest{Name: name}); err != nil {
+		if _, err := e.cluster.Admin.RemoveGateway(ctx, &kaldenv1.RemoveGatewayRequest{Name: name, IsPermanent: true}); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
@@ -98,5 +99,21 @@ func TestReplacedGatewayThatRunsAgainExits(t *testing.T) {
 	require.NoError(t, lost.Start())
 	waitUntil(t, "the lost server has exited", func() bool { return strings.Contains(lost.ReadLogTail(5), "kalden: this server has been replaced") })
 	require.Contains(t, runKalden(t, "processes"), "server_generation=")
+	c.waitUntilHealthy(3, 2)
+}
+
+func TestRemovedGatewayThatRunsAgainExits(t *testing.T) {
+	t.Parallel()
+	c := startServerCluster(t)
+	waitUntil(t, "the cluster version has risen", func() bool { return runKaldenJSON(t, "status")["cluster_version"] == float64(versions.Latest) })
+	removed := c.processes["gateway-2"]
+	removed.Kill()
+	runKalden(t, c.withDirectory("init", "remove", "gateway-2", "--timeout", "20s")...)
+	require.NoError(t, removed.Start())
+	waitUntil(t, "the removed server has exited", func() bool {
+		return strings.Contains(removed.ReadLogTail(5), "kalden: this server has been replaced or removed")
+	})
+	c.waitUntilHealthy(3, 1)
+	c.runAndDeploy("init", "add", "--gateway", "gateway-2,"+reserveAddress(t))
 	c.waitUntilHealthy(3, 2)
 }

@@ -272,8 +272,10 @@ func (x *ProcessDifference) GetProcesses() []string {
 }
 
 type RemoveGatewayRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// From cluster version 4 on, nodes then refuse the gateway's server. `kalden init add` can use the name again.
+	IsPermanent   bool `protobuf:"varint,2,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *RemoveGatewayRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveGatewayRequest) GetIsPermanent() bool {
+	if x != nil {
+		return x.IsPermanent
+	}
+	return false
 }
 
 type RemoveGatewayResponse struct {
@@ -376,9 +385,10 @@ const file_kalden_v1_processes_proto_rawDesc = "" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12%\n" +
 	"\x0eexpected_value\x18\x03 \x01(\tR\rexpectedValue\x12\x1c\n" +
-	"\tprocesses\x18\x04 \x03(\tR\tprocesses\"*\n" +
+	"\tprocesses\x18\x04 \x03(\tR\tprocesses\"M\n" +
 	"\x14RemoveGatewayRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\"\x17\n" +
 	"\x15RemoveGatewayResponseB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (

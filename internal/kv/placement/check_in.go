@@ -64,7 +64,8 @@ func (c Client) ListProcesses() (ProcessList, error) {
 }
 
 // RemoveGateway makes the cluster forget a gateway that has stopped. It succeeds for an unknown name.
-func (c Client) RemoveGateway(name string) error {
+// With isPermanent, and from cluster version versions.SafetyChecks on, its name then needs a higher server generation.
+func (c Client) RemoveGateway(name string, isPermanent bool) error {
 	for {
 		list, err := c.ListProcesses()
 		index := slices.IndexFunc(list.Processes, func(process ProcessStatus) bool { return process.Name == name })
@@ -77,7 +78,7 @@ func (c Client) RemoveGateway(name string) error {
 		case process.IsLive:
 			return fmt.Errorf("%w: gateway %q is running: stop it first", ErrRefused, name)
 		default:
-			removal := request{Action: actionRemoveGateway, Process: processChange{Name: name}, Revision: process.Revision}
+			removal := request{Action: actionRemoveGateway, Process: processChange{Name: name, IsPermanent: isPermanent}, Revision: process.Revision}
 			if _, err := c.executeRequest(protocol.KindWrite, removal); err != nil {
 				return err
 			}

@@ -59,6 +59,8 @@ type processChange struct {
 	Digest  uint64           `json:"digest,omitempty"`
 	Process *Process         `json:"process,omitempty"`
 	Version versions.Version `json:"version,omitempty"`
+	// IsPermanent accompanies actionRemoveGateway.
+	IsPermanent bool `json:"is_permanent,omitempty"`
 }
 
 // processTable holds the latest description of each process by name, and the cluster version.
@@ -90,6 +92,12 @@ func openProcessTable(rows *storage.Range) *processTable {
 	return table
 }
 
+func (t *processTable) writeEntry(key []byte, process Process, digest uint64) {
+	entry := processEntry{Process: process, Digest: digest, Revision: t.header.Revision + 1}
+	t.entries.Set(entry.Name, entry)
+	t.rows.Set(storage.ColumnData, key, protocol.EncodeJSON(entry))
+}
+
 // applyChange takes the revision of the named entry, or for actionRaiseVersion that of the table.
 func (t *processTable) applyChange(kind action, change processChange, expectedRevision uint64) error {
 	entry, found := t.entries.Get(change.Name)
@@ -101,9 +109,10 @@ func (t *processTable) applyChange(kind action, change processChange, expectedRe
 		if change.Process.Version < t.header.Version {
 			return fmt.Errorf("process %q has wire version=%d, below the cluster's version=%d", change.Name, change.Process.Version, t.header.Version)
 		}
-		entry = processEntry{Process: *change.Process, Digest: change.Digest, Revision: t.header.Revision + 1}
-		t.entries.Set(entry.Name, entry)
-		t.rows.Set(storage.ColumnData, key, protocol.EncodeJSON(entry))
+		t.writeEntry(key, *change.Process, change.Digest)
+	case kind == actionRemoveGateway && found && expectedRevision == entry.Revision && change.IsPermanent && t.header.Version >= versions.SafetyChecks:
+		// The entry is no member. It only makes nodes refuse the server, like a replaced one.
+		t.writeEntry(key, Process{Name: change.Name, Attributes: map[string]string{ServerGenerationAttribute: fmt.Sprint(entry.getServerGeneration() + 1)}}, 0)
 	case kind == actionRemoveGateway && found && expectedRevision == entry.Revision:
 		t.entries.Delete(change.Name)
 		t.rows.Delete(storage.ColumnData, key)

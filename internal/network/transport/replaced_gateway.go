@@ -10,7 +10,7 @@ import (
 // updates. Nodes refuse it by its server generation. A gateway has no address to contest, so its process ID carries that.
 
 // ErrReplacedGateway ends the Run of a gateway that a node has refused.
-var ErrReplacedGateway = errors.New("this server has been replaced: a gateway with its name and a higher value in server-generation.json has started")
+var ErrReplacedGateway = errors.New("this server has been replaced or removed: the name of this gateway needs a higher value in server-generation.json")
 
 func newGatewayProcessID(serverGeneration uint64) processID {
 	return processID(serverGeneration<<1 | 1)

@@ -34,7 +34,7 @@ func (s *Service) RemoveGateway(ctx context.Context, request *kaldenv1.RemoveGat
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.RemoveGatewayResponse, error) {
-		return &kaldenv1.RemoveGatewayResponse{}, client.RemoveGateway(request.Name)
+		return &kaldenv1.RemoveGatewayResponse{}, client.RemoveGateway(request.Name, request.IsPermanent)
 	})
 }
 
