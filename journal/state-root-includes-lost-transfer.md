@@ -11,6 +11,11 @@ A requested rebuild also waited for the pending root, which failed forever on th
 **Fix.** Nothing is computed before the cutoff is released. That leaves the rows of an earlier release, and a checkpoint that is lost together with its records. For those, a recovery
 with an accepted loss drops the pending root and requests a rebuild, unless a known checkpoint covers every cutoff. A rebuild now replaces a pending root.
 
-**Tests.** `TestNoRowIsComputedBeforeTheCutoffIsSealed`, `TestStateRootIsRebuiltAfterAnAcceptedLoss`, `TestRebuildReplacesAPendingRootThatAlwaysFails`.
+The review of that fix, a model, found two gaps. A running gateway of an earlier release already had the pending root in memory, and committed it after the recovery. No write to the head
+stops that, so the acceptance is now refused until such gateways are upgraded. It is not refused if the journal's survivor has missed the root, or the gateway is silent; its calls then fail within 20 s.
+That alone failed the same script: the upgraded gateway was already waiting for the release, and then used the old rows. It now reads the head again after that wait.
+And if only the newest root's record was lost, proofs answered 404 until midnight. Every accepted loss now requests a root, and proofs answer `UNAVAILABLE` until it exists.
+
+**Tests.** `TestRootThatIsDroppedBeforeItsReleaseIsNotCommitted`, `TestLossOfTheNewestRootsRecordRequestsAnother`, `TestLossWaitsForEarlierGatewaysOnlyUnderAPendingRoot`, `TestNoRowIsComputedBeforeTheCutoffIsSealed`, `TestStateRootIsRebuiltAfterAnAcceptedLoss`, `TestRebuildReplacesAPendingRootThatAlwaysFails`.
 
 **Cost.** A root's work starts about a second later, and not while an attached backup is behind. An accepted loss can cost one read of the whole ledger.

@@ -17,6 +17,13 @@ func (s *Service) SetPendingRoot(task *eventloop.Task, root Root) error {
 	return s.writeHead(s.newStore(task, 0), &Head{Pending: root, version: s.head.version})
 }
 
+// LoseNewestRecord makes the head name a record that does not exist.
+func (s *Service) LoseNewestRecord(task *eventloop.Task) error {
+	head := s.head
+	head.Newest.TransferID = head.Newest.CutoffTimestamp
+	return s.writeHead(s.newStore(task, 0), &head)
+}
+
 // AddLostEntry replaces the page of accountID in root by one with an entry that the account lacks.
 func (s *Service) AddLostEntry(task *eventloop.Task, root Root, accountID string) error {
 	account := &statetree.Account{ID: accountID, Currency: "EUR"}

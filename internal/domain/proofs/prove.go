@@ -72,7 +72,9 @@ func (s *Service) ProveStatement(task *eventloop.Task, query *Query, deadline ti
 		waitForRecord = s.options.Sealer.WaitForCosignedRecord
 	}
 	record, err := waitForRecord(task, root.TransferID, deadline)
-	if err != nil {
+	if errors.Is(err, txn.ErrNotFound) {
+		return nil, fmt.Errorf("%w: a recovery has lost the record of the newest one; `kalden evidence publish-state` shows the progress of the next", ErrRootUnavailable)
+	} else if err != nil {
 		return nil, err
 	}
 	receipt, err := s.options.Sealer.ProveRecord(task, record, deadline)

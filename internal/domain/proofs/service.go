@@ -220,6 +220,10 @@ func (s *Service) advancePublication(rows *store) error {
 	if _, err := s.options.Sealer.WaitForRelease(rows.task, root.CutoffTimestamp, rows.getDeadline()); err != nil {
 		return err
 	}
+	// A recovery drops a root with lost records before the log can be sealed up to its cutoff.
+	if head, err = s.readHead(rows); err != nil || head.Pending != root {
+		return err
+	}
 	tree, err := s.loadTree(rows, root)
 	if err == nil {
 		err = s.buildSegments(rows, tree, root)

@@ -66,13 +66,19 @@ func (r *replay) discardStateRows() error {
 	if r.response.LossId == "" {
 		return nil
 	}
-	safeTimestamp := r.journal.sealedTimestamp
+	loss, isPrepared := proofs.Loss{SafeTimestamp: r.journal.sealedTimestamp, HasEarlierGateway: len(r.sources.EarlierGateways) > 0}, false
 	if r.findRange(proofs.GetHeadKey()) != nil {
-		safeTimestamp = 0 // Other ranges can have the rows of roots that this survivor has missed.
+		loss.SafeTimestamp = 0 // Other ranges can have the rows of roots that this survivor has missed.
 	}
-	return r.retryCall(func(deadline time.Duration) error {
-		return r.Proofs.DiscardRowsAfter(r.task, r.client, safeTimestamp, deadline)
+	err := r.retryCall(func(deadline time.Duration) (err error) {
+		isPrepared, err = r.Proofs.PrepareForLoss(r.task, r.client, loss, deadline)
+		return err
 	})
+	if err == nil && !isPrepared {
+		err = fmt.Errorf("%w: a pending state root may cover a lost transfer, and the gateways %q run an earlier release, which would commit it; "+
+			"they have supplied their records, so upgrade them now, and repeat the command", ErrRefused, r.sources.EarlierGateways)
+	}
+	return err
 }
 
 // completeJournal seals the log up to now, so that its head is not older than any that a gateway has seen.

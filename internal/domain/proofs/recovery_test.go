@@ -1,0 +1,64 @@
+package proofs_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/proofs"
+)
+
+func (h *harness) prepareForLoss(loss proofs.Loss) bool {
+	isPrepared, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (bool, error) {
+		return h.gateway.Proofs.PrepareForLoss(task, h.gateway.Transactions, loss, deadline)
+	})
+	require.NoError(h.t, err)
+	return isPrepared
+}
+
+func TestLossOfTheNewestRootsRecordRequestsAnother(t *testing.T) {
+	h := newHarness(t, 1)
+	h.postPayments(1)
+	lost := h.publishState(proofs.Request{})
+	_, err := runTask(h, func(task *eventloop.Task, _ time.Duration) (any, error) {
+		return nil, h.gateway.Proofs.LoseNewestRecord(task)
+	})
+	require.NoError(t, err)
+	_, _, err = h.proveStatement(proofs.Query{AccountID: "merchant"})
+	require.ErrorIs(t, err, proofs.ErrRootUnavailable)
+
+	require.True(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: lost.CutoffTimestamp}))
+	h.gateway.Process.Post(h.gateway.Proofs.StartPolling)
+	h.World.RunFor(10 * time.Second)
+	_, _, err = h.proveStatement(proofs.Query{AccountID: "merchant"})
+	require.NoError(t, err)
+	require.Equal(t, lost.RebuildTimestamp, h.gateway.Proofs.GetLastHead().Newest.RebuildTimestamp)
+}
+
+func TestLossWaitsForEarlierGatewaysOnlyUnderAPendingRoot(t *testing.T) {
+	h := newHarness(t, 1)
+	require.True(t, h.prepareForLoss(proofs.Loss{HasEarlierGateway: true}))
+	_, err := runTask(h, func(task *eventloop.Task, _ time.Duration) (any, error) {
+		return nil, h.gateway.Proofs.SetPendingRoot(task, proofs.Root{CutoffTimestamp: 100})
+	})
+	require.NoError(t, err)
+	require.True(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: 100, HasEarlierGateway: true}))
+	require.False(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: 99, HasEarlierGateway: true}))
+	require.True(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: 99}))
+	require.True(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: 99, HasEarlierGateway: true}), "the pending root was not dropped")
+}
+
+func TestRootThatIsDroppedBeforeItsReleaseIsNotCommitted(t *testing.T) {
+	h := newHarness(t, 1)
+	h.gateway.Process.Post(h.gateway.Proofs.StartPolling)
+	_, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
+		return h.gateway.Proofs.Publish(task, proofs.Request{}, 0, deadline)
+	})
+	require.NoError(t, err)
+	require.True(t, h.World.RunUntil(time.Minute, func() bool { return h.gateway.Proofs.GetLastHead().Pending.CutoffTimestamp != 0 }))
+	require.True(t, h.prepareForLoss(proofs.Loss{}))
+	h.World.RunFor(15 * time.Second)
+	require.Equal(t, 1, h.countVerifiedRoots())
+}
