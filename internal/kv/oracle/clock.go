@@ -48,6 +48,8 @@ type ClockOptions struct {
 	Network transport.Network
 	Timing  protocol.Timing
 	Logger  *slog.Logger
+	// AreReportsRequired, if not nil, reports whether every gateway runs StartClockReports.
+	AreReportsRequired func() bool
 }
 
 // Clock is one node's copy of the ledger clock, which dates timestamps. It is an offset from the
@@ -72,6 +74,10 @@ type Clock struct {
 	offset int64
 	// samples holds the latest answer from each address.
 	samples map[string]sample
+	// peers has the addresses of the nodes that have contacted this one.
+	peers map[string]bool
+	// report has, unless its ledgerTime is zero, the time of a gateway that kept running through an outage of report.epoch.
+	report sample
 	// tickToken identifies the only timer that is still valid.
 	tickToken uint64
 }
@@ -92,7 +98,7 @@ func (s *sample) estimateTime(reading, preferred int64, uptime time.Duration) in
 
 // NewClock returns a Clock that is not set.
 func NewClock(options ClockOptions) *Clock {
-	return &Clock{options: options, samples: make(map[string]sample)}
+	return &Clock{options: options, samples: make(map[string]sample), peers: make(map[string]bool)}
 }
 
 // IsSet reports whether the node has a replica of the oracle, and the ledger clock of its latest epoch.
@@ -100,9 +106,11 @@ func (c *Clock) IsSet() bool { return c.machine != nil && c.epoch >= max(c.machi
 
 func (c *Clock) readTime() int64 { return int64(c.options.Loop.GetUptime()) + c.offset }
 
-func (c *Clock) readWallTime() int64 {
+func (c *Clock) readWallTime() int64 { return readWallTime(c.options.Loop) }
+
+func readWallTime(loop eventloop.Loop) int64 {
 	unixEpoch := time.Unix(0, 0)
-	return int64(min(max(c.options.Loop.GetWallTime().Sub(unixEpoch), 0), maxWallTime.Sub(unixEpoch)))
+	return int64(min(max(loop.GetWallTime().Sub(unixEpoch), 0), maxWallTime.Sub(unixEpoch)))
 }
 
 // scheduleTick replaces the pending tick. Ticks end when the replica is closed.
@@ -126,8 +134,12 @@ func (c *Clock) handleTick(interval time.Duration) {
 		c.slewToWallTime(interval / slewDivisor)
 		nextInterval = probeInterval
 	}
+	addresses := c.machine.listProbedPeers()
 	for _, replica := range c.machine.host.GetDescriptor().Replicas {
-		c.options.Network.Send(replica.Address, codec.AppendUint64([]byte{protocol.FrameClock}, uint64(uptime)))
+		addresses = append(addresses, replica.Address)
+	}
+	for _, address := range addresses {
+		c.options.Network.Send(address, codec.AppendUint64([]byte{protocol.FrameClock}, uint64(uptime)))
 	}
 	c.scheduleTick(c.options.Timing.Apply(nextInterval))
 	c.machine.maintainEpoch(interval)
@@ -138,7 +150,7 @@ func (c *Clock) isExpired(answer *sample, uptime time.Duration) bool {
 }
 
 // HandleFrame consumes a protocol.FrameClock from the node at address. A probe holds the time at
-// which it was sent. Its answer repeats that, and adds the epoch, the ledger time and the wall time.
+// which it was sent. Its answer repeats that, and adds the epoch, the ledger time, the wall time and any report.
 func (c *Clock) HandleFrame(address string, frame []byte) {
 	reader, uptime := codec.NewReader(frame[1:]), c.options.Loop.GetUptime()
 	answer := sample{sendTime: time.Duration(reader.ReadUint64()), receiveTime: uptime}
@@ -147,15 +159,24 @@ func (c *Clock) HandleFrame(address string, frame []byte) {
 		for _, value := range [...]uint64{c.epoch, uint64(c.readTime()), uint64(c.readWallTime())} {
 			frame = codec.AppendUint64(frame, value)
 		}
-		c.options.Network.Send(address, frame)
+		c.options.Network.Send(address, c.appendReport(frame))
 		return
 	}
 	answer.epoch, answer.ledgerTime, answer.wallTime = reader.ReadUint64(), int64(reader.ReadUint64()), int64(reader.ReadUint64())
-	roundTrip := uptime - answer.sendTime
+	report, roundTrip := c.readReport(&reader, answer), uptime-answer.sendTime
 	if reader.Finish() != nil || c.machine == nil || roundTrip < 0 || roundTrip > c.options.Timing.Apply(maxRoundTrip) {
 		return
 	}
-	c.samples[address] = answer
+	if c.peers[address] && !c.machine.hasReplicaAt(address) {
+		// A former replica's ledger clock has not been slewed.
+		if leader := c.machine.leader; leader != nil && !c.IsSet() {
+			leader.observeWallClock(address, answer)
+		}
+		return
+	}
+	if c.samples[address] = answer; report.ledgerTime != 0 && report.epoch >= c.machine.epoch && !c.hasReport() {
+		c.report = report
+	}
 	if answer.epoch > c.epoch {
 		c.copyClock(&answer)
 	}

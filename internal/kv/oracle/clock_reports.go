@@ -12,6 +12,7 @@ import (
 // To voters that have all restarted, wall clocks that agree on a wrong time look like a long outage. A gateway that kept
 // running can tell the difference: it advances its last reading of the ledger clock by its monotonic clock. It reports
 // that time only if its own wall clock confirms it, so that no single wrong clock keeps the ledger from starting.
+// Every gateway also reports its wall clock, as a witness.
 
 const (
 	// Before scaling, a gateway reads the ledger clock every clockReadInterval, or every clockReportInterval while it gets
@@ -19,12 +20,14 @@ const (
 	clockReadInterval   = 10 * time.Second
 	clockReportInterval = 250 * time.Millisecond
 	maxReportWait       = time.Second
+	// maxSilentGatewayWait replaces maxReportWait once every gateway reports.
+	maxSilentGatewayWait = 30 * time.Second
 	// maxReportError is how far the voters' wall time may be from a report. A gateway's own may be half as far.
 	maxReportError = 10 * time.Second
 )
 
-// StartClockReports reports the gateway's copy of the ledger clock while isSupported returns true.
-func (c *Client) StartClockReports(timing protocol.Timing, isSupported func() bool) {
+// StartClockReports reports the gateway's clocks while isSupported returns true. address is its host:port, or else its name.
+func (c *Client) StartClockReports(timing protocol.Timing, address string, isSupported func() bool) {
 	var readTime time.Duration
 	var previousTimestamp uint64
 	isReading := false
@@ -33,9 +36,12 @@ func (c *Client) StartClockReports(timing protocol.Timing, isSupported func() bo
 		if previousTimestamp = c.highestTimestamp; isReading || !isStalled && c.loop.Now() < readTime {
 			return
 		}
-		operation, estimate := []byte{operationReadClock}, c.EstimateClock().Time
-		if c.lastClock.Time != 0 && c.loop.GetWallTime().Sub(time.Unix(0, estimate)).Abs() < maxReportError/2 && isSupported() {
-			operation = codec.AppendUint64(operation, uint64(estimate))
+		operation, estimate, wallTime := []byte{operationReadClock}, c.EstimateClock().Time, readWallTime(c.loop)
+		if c.lastClock.Time == 0 || time.Duration(wallTime-estimate).Abs() >= maxReportError/2 {
+			estimate = 0
+		}
+		if isSupported() {
+			operation = append(codec.AppendUint64(codec.AppendUint64(operation, uint64(estimate)), uint64(wallTime)), address...)
 		}
 		isReading = true
 		c.sendClockOperation(operation, c.loop.Now()+timing.Apply(maxRoundTrip), func(status ClockStatus, err error) {
@@ -46,29 +52,70 @@ func (c *Client) StartClockReports(timing protocol.Timing, isSupported func() bo
 	})
 }
 
-// observeReport keeps the latest report for as long as the clock is not set, because its gateway may stop.
-// One that is ahead of a set clock shows that the voters' monotonic clocks have stood still, if their wall clocks confirm it.
-func (m *stateMachine) observeReport(reportedTime int64) {
-	if m.clock.IsSet() {
-		if time.Duration(reportedTime-m.clock.readTime()) > maxReportError && len(m.leader.steps) == 0 {
-			m.requestStep(stepRequest{expectedTime: reportedTime, isReport: true})
+// observeReport reads a gateway's ledger time, or zero, and its wall time as 8 bytes each, and then its address.
+// A ledger time that is ahead of a set clock shows that the voters' monotonic clocks have stood still, if their wall clocks confirm it.
+func (m *stateMachine) observeReport(reader *codec.Reader) {
+	uptime := m.clock.options.Loop.GetUptime()
+	report := sample{sendTime: uptime - m.clock.options.Timing.Apply(maxRoundTrip), receiveTime: uptime, epoch: m.epoch}
+	report.ledgerTime, report.wallTime = int64(reader.ReadUint64()), int64(reader.ReadUint64())
+	switch address := string(reader.ReadRest()); {
+	case reader.Err() != nil:
+	case !m.clock.IsSet():
+		m.leader.observeWallClock(address, report)
+		if m.leader.hasGatewayReport = true; report.ledgerTime != 0 {
+			m.clock.report = report
 		}
-	} else {
-		uptime := m.clock.options.Loop.GetUptime()
-		m.leader.report = sample{sendTime: uptime - m.clock.options.Timing.Apply(maxRoundTrip), receiveTime: uptime, ledgerTime: reportedTime}
+	case time.Duration(report.ledgerTime-m.clock.readTime()) > maxReportError && len(m.leader.steps) == 0:
+		m.requestStep(stepRequest{expectedTime: report.ledgerTime, isReport: true})
 	}
 }
 
-// checkReports returns why the clock cannot start at wallTime, after an apparent outage, or "".
-func (m *stateMachine) checkReports(wallTime int64, outage time.Duration) (unsetReason string) {
-	report, options := &m.leader.report, &m.clock.options
-	if report.ledgerTime != 0 {
+// hasReport reports whether c.report applies. It does until the clock is set, because its gateway may stop.
+func (c *Clock) hasReport() bool {
+	return c.machine != nil && !c.IsSet() && c.report.ledgerTime != 0 && c.report.epoch >= c.machine.epoch
+}
+
+// appendReport passes the report to another replica, which may be the next leader.
+func (c *Clock) appendReport(frame []byte) []byte {
+	if !c.hasReport() {
+		return frame
+	}
+	reportedTime := c.report.estimateTime(c.report.ledgerTime, 0, c.options.Loop.GetUptime())
+	return codec.AppendUint64(codec.AppendUint64(frame, c.report.epoch), uint64(reportedTime))
+}
+
+// readReport decodes what appendReport has added to answer.
+func (c *Clock) readReport(reader *codec.Reader, answer sample) sample {
+	if reader.Len() == 0 {
+		return sample{}
+	}
+	answer.epoch, answer.ledgerTime = reader.ReadUint64(), int64(reader.ReadUint64())
+	answer.sendTime -= c.options.Timing.Apply(maxRoundTrip)
+	return answer
+}
+
+func (c *Clock) areReportsRequired() bool {
+	return c.options.AreReportsRequired != nil && c.options.AreReportsRequired()
+}
+
+// checkReports returns why the clock cannot start at wallTime, after an outage that began at recordedTime, or "".
+// No transfer needs the clock before a gateway has reported. The nodes' own work gets it without one only after an
+// apparent outage that is too short to put timestamps ahead.
+func (m *stateMachine) checkReports(wallTime, recordedTime int64) (unsetReason string) {
+	report, options := &m.clock.report, &m.clock.options
+	isOutageShort := time.Duration(wallTime-recordedTime)-m.leader.unsetDuration <= maxReportError
+	switch {
+	case m.clock.hasReport():
 		if reportedTime := report.estimateTime(report.ledgerTime, wallTime, options.Loop.GetUptime()); time.Duration(wallTime-reportedTime).Abs() > maxReportError {
 			return fmt.Sprintf("the voters' wall clocks read %s, but a gateway that kept running has %s", formatTime(wallTime), formatTime(reportedTime))
 		}
+	case m.clock.areReportsRequired() && !m.leader.hasGatewayReport && (!isOutageShort || m.leader.unsetDuration < options.Timing.Apply(maxSilentGatewayWait)):
+		return "waiting for the time of a gateway"
+	default:
+		unsetReason = m.checkWitnesses(wallTime, recordedTime)
 	}
-	if outage.Abs() > maxReportError && m.leader.unsetDuration < options.Timing.Apply(maxReportWait) {
+	if unsetReason == "" && time.Duration(wallTime-recordedTime).Abs() > maxReportError && m.leader.unsetDuration < options.Timing.Apply(maxReportWait) {
 		return "waiting for gateways that may still have the ledger clock"
 	}
-	return ""
+	return unsetReason
 }

@@ -48,7 +48,9 @@ func (m *stateMachine) maintainEpoch(interval time.Duration) {
 		leader.steps = leader.steps[1:]
 	}
 	if leader.proposal == nil && !m.clock.IsSet() {
-		leader.unsetDuration += interval
+		if leader.unsetDuration += interval; leader.hasGatewayReport {
+			leader.reportedDuration += interval
+		}
 		var wallTime int64
 		if wallTime, leader.unsetReason = m.chooseTimeAfterOutage(); leader.unsetReason == "" {
 			m.proposeEpoch(wallTime)
@@ -63,10 +65,14 @@ func (m *stateMachine) chooseTimeAfterOutage() (wallTime int64, unsetReason stri
 	if !isAgreed {
 		return 0, noAgreementReason
 	}
-	if m.epoch == 0 {
-		return wallTime, "" // A new, restored or upgraded ledger has never had a ledger clock.
-	}
 	recordedTime := m.getRecordedTime()
+	switch {
+	case m.epoch == 0 && (m.limit == 0 || !m.clock.areReportsRequired()):
+		return wallTime, ""
+	case m.epoch == 0:
+		// A restored or upgraded ledger has never had a ledger clock, and its timestamps may be ahead of true time.
+		return wallTime, m.checkReports(wallTime, min(recordedTime, wallTime))
+	}
 	outage := time.Duration(wallTime - recordedTime)
 	if outage < -maxClockRegression {
 		return 0, fmt.Sprintf("the voters' wall clocks read %s, but the ledger clock had reached %s", formatTime(wallTime), formatTime(recordedTime))
@@ -75,7 +81,7 @@ func (m *stateMachine) chooseTimeAfterOutage() (wallTime int64, unsetReason stri
 	if _, silentCount := m.clock.listVoterClocks(anySendTime); silentCount > 0 && m.leader.unsetDuration < waitDuration {
 		return 0, fmt.Sprintf("waiting up to %s for voters that may still have the ledger clock", waitDuration.Round(time.Millisecond))
 	}
-	return wallTime, m.checkReports(wallTime, outage)
+	return wallTime, m.checkReports(wallTime, recordedTime)
 }
 
 // getRecordedTime returns the ledger clock as of the last raise of the limit.
@@ -151,7 +157,7 @@ func (m *stateMachine) beginEpoch(epoch uint64, clockTime int64) {
 		return
 	}
 	proposal := m.leader.proposal
-	m.clock.epoch, m.clock.offset, m.leader.proposal = epoch, proposal.offset, nil
+	m.clock.epoch, m.clock.offset, m.leader.proposal, m.leader.clockWitnesses = epoch, proposal.offset, nil, clockWitnesses{}
 	m.clock.options.Logger.Info("set the ledger clock", "epoch", epoch, "ledger_time", formatTime(clockTime), "previous_time", formatTime(previousTime))
 	for index := range m.leader.deferred {
 		m.leader.deferred[index].clockTime = 0

@@ -25,7 +25,7 @@ const (
 	operationRaiseLimit byte = 2
 	// operationBeginEpoch is a write, followed by the time and the epoch as 8 bytes each.
 	operationBeginEpoch byte = 3
-	// operationReadClock is a read. From versions.SafetyChecks on, the time that a gateway reports may follow as 8 bytes.
+	// operationReadClock is a read. From versions.SafetyChecks on, a gateway's report may follow: see observeReport.
 	operationReadClock byte = 4
 	// operationStepClock is a read, followed by the operator's time as 8 bytes.
 	operationStepClock byte = 5
@@ -111,8 +111,7 @@ type leaderState struct {
 
 	proposal *epochProposal
 	steps    []stepRequest
-	// report is zero, or the latest time from a gateway while the clock was not set.
-	report sample
+	clockWitnesses
 	// unsetReason says why no epoch has been proposed, and unsetDuration for how long.
 	unsetReason   string
 	unsetDuration time.Duration
@@ -211,8 +210,8 @@ func (m *stateMachine) Read(operation, result []byte, ticket multiraft.ReadTicke
 			return result
 		}
 	case operationReadClock:
-		if reader.Len() == 8 {
-			m.observeReport(int64(reader.ReadUint64()))
+		if reader.Len() > 0 {
+			m.observeReport(&reader)
 		}
 		if reader.Finish() == nil {
 			return m.appendClockStatus(result)

@@ -118,7 +118,10 @@ func Open(options Options) (*Node, error) {
 	n.router = router.New(router.Options{
 		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Seeds: seeds, IsBackground: true,
 	})
-	n.Clock = oracle.NewClock(oracle.ClockOptions{Loop: options.Loop, Network: options.Network, Timing: options.Timing, Logger: options.Logger})
+	n.Clock = oracle.NewClock(oracle.ClockOptions{
+		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Logger: options.Logger,
+		AreReportsRequired: func() bool { return n.Version.IsActive(versions.SafetyChecks) },
+	})
 	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: options.Loop, Network: options.Network, FS: options.FS, Directory: options.DataDirectory,
@@ -195,6 +198,7 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 	}
 	if frame[0] == protocol.FrameWitness && transport.IsNode(peer) {
 		n.router.AddNode(peer) // The last seed, with an empty disk, knows no other node.
+		n.Clock.AddPeer(peer)
 	}
 	switch {
 	case frame[0] == protocol.FrameResponse && transport.IsNode(peer):

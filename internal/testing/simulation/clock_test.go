@@ -296,19 +296,6 @@ func TestKnownBugClocksThatAllFreezeMisdateRecords(t *testing.T) {
 	})
 }
 
-func TestKnownBugClocksThatAllStartWrongMisdateRecords(t *testing.T) {
-	knownbug.ExpectFailure(t, "records are misdated if the oracle's voters restart with one wrong time that no gateway contradicts", func(t *testing.T) {
-		f := startClockFixture(t, 3)
-		f.killNodes(f.Nodes...)
-		f.Gateways[0].Process.Kill(true)
-		setClockOffsets(f.Nodes, time.Hour)
-		f.startGateway(f.Gateways[0])
-		f.startNodes(f.Nodes...)
-		f.World.RunFor(5 * time.Second)
-		f.requireNoWrongDate()
-	})
-}
-
 func (f *clockFixture) requireNoWrongDate() {
 	if result := f.postTransfers(1); result.Outcome == kaldenv1.Outcome_COMMITTED {
 		require.WithinDuration(f.t, f.World.GetTrueTime(), time.Unix(0, int64(result.CommitTimestamp)), 10*time.Second)

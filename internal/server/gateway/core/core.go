@@ -38,6 +38,8 @@ type Options struct {
 	Timing  protocol.Timing
 	// Version tracks the cluster version. nil means that versions.Latest is active.
 	Version *versions.Tracker
+	// Address is the host:port of the API, or empty if the configuration names no host.
+	Address string
 	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
 	Seeds []string
 	// TailCount is the number of evidence tails that the cluster was created with. Zero means 1.
@@ -91,7 +93,7 @@ func New(options Options) *Core {
 	core.Recovery = newRecoveryClient(options, core.Router)
 	core.witness = liveness.NewGatewayWitness(core.Router.GetOwner(), options.Network.Send)
 	core.Oracle = oracle.NewClient(loop, core.Router)
-	core.Oracle.StartClockReports(timing, func() bool { return core.Version.IsActive(versions.SafetyChecks) })
+	core.Oracle.StartClockReports(timing, cmp.Or(options.Address, options.RecordSigner.GetCertificate().Name), func() bool { return core.Version.IsActive(versions.SafetyChecks) })
 	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
 	var sender protocol.QueueingSender = core.Router
 	if options.WrapSender != nil {

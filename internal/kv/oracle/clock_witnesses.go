@@ -1,0 +1,115 @@
+package oracle
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// After an outage, the wall clocks of the machines without a voter are witnesses of the voters' time. Two machines
+// that agree on another time can keep the ledger clock unset. One can only delay it, since it may be the wrong one.
+
+const (
+	// maxProbedPeerCount bounds the nodes without a replica whose wall clocks the leader reads.
+	maxProbedPeerCount = 32
+	// maxSingleWitnessWait, before scaling, gives a time service the chance to correct either side.
+	maxSingleWitnessWait = time.Minute
+)
+
+// clockWitnesses is what one leader has learned while the clock was not set.
+type clockWitnesses struct {
+	// wallClocks has the latest reading of each machine, whose process may since have stopped.
+	wallClocks map[string]sample
+	// hasGatewayReport is set by the first report, and reportedDuration counts the time since then.
+	hasGatewayReport bool
+	reportedDuration time.Duration
+}
+
+// getMachineName returns the host of address, whose processes share a clock. A loopback address names no machine.
+func getMachineName(address string) string {
+	host, _, err := net.SplitHostPort(address)
+	if ip, _ := netip.ParseAddr(host); err != nil || host == "localhost" || ip.IsLoopback() {
+		return address
+	}
+	return host
+}
+
+func (w *clockWitnesses) observeWallClock(address string, reading sample) {
+	if w.wallClocks == nil {
+		w.wallClocks = map[string]sample{}
+	}
+	w.wallClocks[getMachineName(address)] = reading
+}
+
+// AddPeer makes the node at address a possible witness.
+func (c *Clock) AddPeer(address string) { c.peers[address] = true }
+
+func (m *stateMachine) hasReplicaAt(address string) bool {
+	return slices.ContainsFunc(m.host.GetDescriptor().Replicas, func(replica protocol.Replica) bool { return replica.Address == address })
+}
+
+// listProbedPeers returns the nodes without a replica that a leader with an unset clock probes, spread over all addresses.
+func (m *stateMachine) listProbedPeers() (addresses []string) {
+	if m.leader == nil || m.clock.IsSet() || m.limit == 0 {
+		return nil
+	}
+	peers := slices.DeleteFunc(slices.Sorted(maps.Keys(m.clock.peers)), m.hasReplicaAt)
+	count := min(len(peers), maxProbedPeerCount)
+	for index := range count {
+		addresses = append(addresses, peers[index*len(peers)/count])
+	}
+	return addresses
+}
+
+// listMachineTimes estimates the wall time of each machine, on those with a voter as that voter's.
+func (m *stateMachine) listMachineTimes(wallTime int64) (voterTimes, witnessTimes []int64) {
+	voters, _ := m.clock.listVoterClocks(anySendTime)
+	byMachine := map[string]int64{}
+	for _, voter := range voters {
+		byMachine[getMachineName(voter.Address)] = voter.WallTime
+	}
+	for machine, reading := range m.leader.wallClocks {
+		if _, hasVoter := byMachine[machine]; !hasVoter {
+			witnessTimes = append(witnessTimes, reading.estimateTime(reading.wallTime, wallTime, m.clock.options.Loop.GetUptime()))
+		}
+	}
+	slices.Sort(witnessTimes)
+	return slices.Collect(maps.Values(byMachine)), witnessTimes
+}
+
+func countTimesNear(times []int64, center int64, tolerance time.Duration) (count int) {
+	for _, value := range times {
+		if time.Duration(value-center).Abs() <= tolerance {
+			count++
+		}
+	}
+	return count
+}
+
+// checkWitnesses returns why the clock cannot start at the voters' wallTime, or "". A time counts against that if
+// more witnesses have it than have wallTime, and if the ledger clock has not already passed it.
+func (m *stateMachine) checkWitnesses(wallTime, recordedTime int64) (unsetReason string) {
+	voterTimes, witnessTimes := m.listMachineTimes(wallTime)
+	supportCount, timing := countTimesNear(witnessTimes, wallTime, maxReportError), m.clock.options.Timing
+	for _, otherTime := range witnessTimes {
+		lead, witnessCount := time.Duration(wallTime-otherTime), countTimesNear(witnessTimes, otherTime, maxWallClockSpread)
+		if lead.Abs() <= maxReportError || witnessCount <= supportCount || time.Duration(recordedTime-otherTime) > maxClockRegression {
+			continue
+		}
+		if machineCount := witnessCount + countTimesNear(voterTimes, otherTime, maxWallClockSpread); machineCount > 1 {
+			return fmt.Sprintf("the voters' wall clocks read %s, but those of %d other machines %s", formatTime(wallTime), machineCount, formatTime(otherTime))
+		}
+		// The lead is at most the apparent outage, and a second witness may be about to report.
+		waitDuration := min(max(lead/silentVoterWaitDivisor, timing.Apply(maxReportWait)), timing.Apply(maxSingleWitnessWait))
+		if m.leader.unsetDuration < waitDuration || m.leader.hasGatewayReport && m.leader.reportedDuration < waitDuration {
+			unsetReason = fmt.Sprintf("waiting up to %s because the voters' wall clocks read %s, but that of one other machine %s",
+				waitDuration.Round(time.Millisecond), formatTime(wallTime), formatTime(otherTime))
+		}
+	}
+	return unsetReason
+}
