@@ -103,16 +103,21 @@ func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(locati
 	checkpointPath := command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint known to be released, which the backup must extend")
 	isSealedOnly := command.Flags().Bool("sealed-only", false, "omit the transfers that the backup stored while sealing was stopped")
 	omittedIDs := command.Flags().UintSlice("omit-transfers", nil, "comma-separated `IDS` of unsealed transfers to omit, because they depend on a lost one")
+	allowsUnattested := addUnattestedFlag(command)
 	return func(location string) (options backup.VerifyOptions, err error) {
 		for _, transferID := range *omittedIDs {
 			options.OmittedTransferIDs = append(options.OmittedTransferIDs, uint64(transferID))
 		}
-		options.ReportProgress, options.IsSealedOnly = progress.showProgress, *isSealedOnly
+		options.ReportProgress, options.IsSealedOnly, options.AllowsUnattested = progress.showProgress, *isSealedOnly, *allowsUnattested
 		if options.Store, err = openStore(location); err == nil && *checkpointPath != "" {
 			options.ReleasedCheckpoint, err = readProofFile(*checkpointPath, "checkpoint")
 		}
 		return options, err
 	}
+}
+
+func addUnattestedFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("allow-unattested", false, "accept a backup whose refusals, cancellations and unsealed records no valid signature covers")
 }
 
 func newBackupVerifyCommand() *cobra.Command {
@@ -159,6 +164,9 @@ func printBackupReport(output io.Writer, report *backup.Report) {
 	fmt.Fprintf(output, "VERIFIED: the backup is complete up to %s.\nIt has %d transfers, %d accounts, %d refusals and %d cancellations.\n",
 		formatTimestamp(report.CompleteTimestamp), report.TransferCount, report.AccountCount, report.RefusalCount, report.CancellationCount)
 	printUnsealedOutcomes(output, report.Status)
+	if !report.IsAttested {
+		fmt.Fprintln(output, "No signature covers its refusals, cancellations and unsealed records, so a removal of some would go unnoticed.")
+	}
 	if !report.IsAttached {
 		fmt.Fprintln(output, "It is not attached to its cluster, which may have released later checkpoints.")
 	}

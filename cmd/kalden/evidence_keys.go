@@ -39,7 +39,11 @@ func newRotateKeyCommand() *cobra.Command {
 		if err := previous.CheckIssuer(evidence.GetPublicKey(rootKey)); err != nil {
 			return fmt.Errorf("--root-key=%q: %w", *rootKeyPath, err)
 		}
-		signer := evidence.CertifyKey(rootKey, evidence.GenerateKey(), previous.Purpose, previous.Name)
+		name := previous.Name
+		if previous.Purpose == evidence.PurposeCheckpoints {
+			name = evidence.AttestingKeyName
+		}
+		signer := evidence.CertifyKey(rootKey, evidence.GenerateKey(), previous.Purpose, name)
 		if err := durable.WriteFile(args[0], evidence.EncodeSigner(signer), 0o600); err != nil {
 			return fmt.Errorf("write key file: %w", err)
 		}

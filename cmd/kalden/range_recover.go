@@ -29,7 +29,7 @@ type rangeRecovery struct {
 	command                                  *cobra.Command
 	location, checkpointPath, acceptedLossID *string
 	gatewayConfigPath                        *string
-	isWithoutBackup                          *bool
+	isWithoutBackup, allowsUnattested        *bool
 	openStore                                func(string) (backup.Store, error)
 }
 
@@ -41,6 +41,7 @@ func addRecoveryFlags(command *cobra.Command) rangeRecovery {
 		checkpointPath:    command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint that anyone has kept; the recovered log must extend it"),
 		acceptedLossID:    command.Flags().String("accept-loss", "", "`LOSS_ID` of an earlier report: let the ranges serve although the outcomes that it lists may be lost"),
 		gatewayConfigPath: command.Flags().String("gateway-config", "", "`FILE` config.json of a gateway, whose keys this process uses if all gateways run an earlier release (default: one in the directory of --cluster)"),
+		allowsUnattested:  addUnattestedFlag(command),
 		openStore:         addStoreFlags(command),
 	}
 }
@@ -141,7 +142,7 @@ func (r rangeRecovery) openSources(steps *recovery.Command) error {
 	var supply *backup.Supply
 	store, err := r.openStore(*r.location)
 	if err == nil {
-		supply, err = backup.OpenSupply(r.command.Context(), store, rootKey)
+		supply, err = backup.OpenSupply(r.command.Context(), store, rootKey, *r.allowsUnattested)
 	}
 	if err != nil {
 		return fmt.Errorf("--backup=%s: %w", *r.location, err)

@@ -118,7 +118,9 @@ type PrepareBackupResponse struct {
 	// The ConfirmBackupRequest.loss_record of the attached backup, until its repair is confirmed.
 	LossRecord []byte `protobuf:"bytes,11,opt,name=loss_record,json=lossRecord,proto3" json:"loss_record,omitempty"`
 	// A restore has created this cluster. False if an earlier release made that restore.
-	IsRestored    bool `protobuf:"varint,12,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	IsRestored bool `protobuf:"varint,12,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// This gateway signs attestations. One of an earlier release rejects the fields of the scans that concern them.
+	CanAttest     bool `protobuf:"varint,13,opt,name=can_attest,json=canAttest,proto3" json:"can_attest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *PrepareBackupResponse) GetIsRestored() bool {
 	return false
 }
 
+func (x *PrepareBackupResponse) GetCanAttest() bool {
+	if x != nil {
+		return x.CanAttest
+	}
+	return false
+}
+
 type ReadBackupLeavesRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	StartIndex uint64                 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
@@ -338,9 +347,13 @@ func (x *ReadBackupLeavesResponse) GetLeaves() [][]byte {
 type ScanUncommittedRequestsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Both bounds are inclusive. max_timestamp is required.
-	MinTimestamp  uint64 `protobuf:"varint,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
-	MaxTimestamp  uint64 `protobuf:"varint,2,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
-	PageToken     []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	MinTimestamp uint64 `protobuf:"varint,1,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	MaxTimestamp uint64 `protobuf:"varint,2,opt,name=max_timestamp,json=maxTimestamp,proto3" json:"max_timestamp,omitempty"`
+	PageToken    []byte `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// The signed note with timestamp `max_timestamp`. It asks for an attestation.
+	Checkpoint string `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// That of the previous page or scan. Empty on the first page from timestamp 1.
+	Attestation   []byte `protobuf:"bytes,5,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +405,20 @@ func (x *ScanUncommittedRequestsRequest) GetMaxTimestamp() uint64 {
 func (x *ScanUncommittedRequestsRequest) GetPageToken() []byte {
 	if x != nil {
 		return x.PageToken
+	}
+	return nil
+}
+
+func (x *ScanUncommittedRequestsRequest) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
+func (x *ScanUncommittedRequestsRequest) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
 	}
 	return nil
 }
@@ -482,12 +509,14 @@ func (x *UncommittedRequest) GetReason() []byte {
 	return nil
 }
 
-// A backup stores this message, without the token, as a segment.
+// A backup stores this message, with only `requests`, as a segment.
 type ScanUncommittedRequestsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*UncommittedRequest  `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Empty after the last page. Earlier pages may have no requests.
 	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// A signed digest of all outcomes up to this page. Empty if that of the request is invalid, or does not precede this page.
+	Attestation   []byte `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +565,13 @@ func (x *ScanUncommittedRequestsResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+func (x *ScanUncommittedRequestsResponse) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 type ScanUnsealedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Inclusive bounds of the start timestamps. No attempt within them can begin after the call.
@@ -545,8 +581,12 @@ type ScanUnsealedRequest struct {
 	// If not empty, the scan reads these start timestamps instead, at most 48. A locked attempt then
 	// counts as committed if one of its accounts has its commit.
 	UndecidedTimestamps []uint64 `protobuf:"varint,4,rep,packed,name=undecided_timestamps,json=undecidedTimestamps,proto3" json:"undecided_timestamps,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// That of the previous page of either scan, or empty.
+	Attestation []byte `protobuf:"bytes,5,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// Reads nothing, and returns `attestation` without its unsealed outcomes.
+	DiscardsOutcomes bool `protobuf:"varint,6,opt,name=discards_outcomes,json=discardsOutcomes,proto3" json:"discards_outcomes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanUnsealedRequest) Reset() {
@@ -607,6 +647,20 @@ func (x *ScanUnsealedRequest) GetUndecidedTimestamps() []uint64 {
 	return nil
 }
 
+func (x *ScanUnsealedRequest) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
+func (x *ScanUnsealedRequest) GetDiscardsOutcomes() bool {
+	if x != nil {
+		return x.DiscardsOutcomes
+	}
+	return false
+}
+
 // A backup stores `leaves`, `requests`, `inferred_transfer_ids` and `lists_inferred` as a segment.
 type ScanUnsealedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -622,6 +676,8 @@ type ScanUnsealedResponse struct {
 	UndecidedImports []*UndecidedImport `protobuf:"bytes,6,rep,name=undecided_imports,json=undecidedImports,proto3" json:"undecided_imports,omitempty"`
 	// False from a gateway of an earlier release. Any opening in `leaves` may then be inferred.
 	ListsInferred bool `protobuf:"varint,7,opt,name=lists_inferred,json=listsInferred,proto3" json:"lists_inferred,omitempty"`
+	// As in ScanUncommittedRequestsResponse.
+	Attestation   []byte `protobuf:"bytes,8,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +759,13 @@ func (x *ScanUnsealedResponse) GetListsInferred() bool {
 		return x.ListsInferred
 	}
 	return false
+}
+
+func (x *ScanUnsealedResponse) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
 }
 
 type UndecidedImport struct {
@@ -1064,7 +1127,7 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x16\n" +
 	"\x06attach\x18\x02 \x01(\bR\x06attach\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xf6\x03\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x95\x04\n" +
 	"\x15PrepareBackupResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.kalden.v1.SignedCheckpointR\n" +
@@ -1085,34 +1148,43 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\vloss_record\x18\v \x01(\fR\n" +
 	"lossRecord\x12\x1f\n" +
 	"\vis_restored\x18\f \x01(\bR\n" +
-	"isRestored\"P\n" +
+	"isRestored\x12\x1d\n" +
+	"\n" +
+	"can_attest\x18\r \x01(\bR\tcanAttest\"P\n" +
 	"\x17ReadBackupLeavesRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"2\n" +
 	"\x18ReadBackupLeavesResponse\x12\x16\n" +
-	"\x06leaves\x18\x01 \x03(\fR\x06leaves\"\x89\x01\n" +
+	"\x06leaves\x18\x01 \x03(\fR\x06leaves\"\xcb\x01\n" +
 	"\x1eScanUncommittedRequestsRequest\x12#\n" +
 	"\rmin_timestamp\x18\x01 \x01(\x04R\fminTimestamp\x12#\n" +
 	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\fR\tpageToken\"\xda\x01\n" +
+	"page_token\x18\x03 \x01(\fR\tpageToken\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x04 \x01(\tR\n" +
+	"checkpoint\x12 \n" +
+	"\vattestation\x18\x05 \x01(\fR\vattestation\"\xda\x01\n" +
 	"\x12UncommittedRequest\x12%\n" +
 	"\x0erequest_digest\x18\x01 \x01(\fR\rrequestDigest\x12\x1c\n" +
 	"\tcancelled\x18\x02 \x01(\bR\tcancelled\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12'\n" +
 	"\x0fstart_timestamp\x18\x04 \x01(\x04R\x0estartTimestamp\x12 \n" +
 	"\vfingerprint\x18\x05 \x01(\fR\vfingerprint\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\fR\x06reason\"\x84\x01\n" +
+	"\x06reason\x18\x06 \x01(\fR\x06reason\"\xa6\x01\n" +
 	"\x1fScanUncommittedRequestsResponse\x129\n" +
 	"\brequests\x18\x01 \x03(\v2\x1d.kalden.v1.UncommittedRequestR\brequests\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xb1\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12 \n" +
+	"\vattestation\x18\x03 \x01(\fR\vattestation\"\x80\x02\n" +
 	"\x13ScanUnsealedRequest\x12#\n" +
 	"\rmin_timestamp\x18\x01 \x01(\x04R\fminTimestamp\x12#\n" +
 	"\rmax_timestamp\x18\x02 \x01(\x04R\fmaxTimestamp\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\fR\tpageToken\x121\n" +
-	"\x14undecided_timestamps\x18\x04 \x03(\x04R\x13undecidedTimestamps\"\xe8\x02\n" +
+	"\x14undecided_timestamps\x18\x04 \x03(\x04R\x13undecidedTimestamps\x12 \n" +
+	"\vattestation\x18\x05 \x01(\fR\vattestation\x12+\n" +
+	"\x11discards_outcomes\x18\x06 \x01(\bR\x10discardsOutcomes\"\x8a\x03\n" +
 	"\x14ScanUnsealedResponse\x12\x16\n" +
 	"\x06leaves\x18\x01 \x03(\fR\x06leaves\x129\n" +
 	"\brequests\x18\x02 \x03(\v2\x1d.kalden.v1.UncommittedRequestR\brequests\x121\n" +
@@ -1120,7 +1192,8 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x04 \x01(\fR\rnextPageToken\x122\n" +
 	"\x15inferred_transfer_ids\x18\x05 \x03(\x04R\x13inferredTransferIds\x12G\n" +
 	"\x11undecided_imports\x18\x06 \x03(\v2\x1a.kalden.v1.UndecidedImportR\x10undecidedImports\x12%\n" +
-	"\x0elists_inferred\x18\a \x01(\bR\rlistsInferred\"a\n" +
+	"\x0elists_inferred\x18\a \x01(\bR\rlistsInferred\x12 \n" +
+	"\vattestation\x18\b \x01(\fR\vattestation\"a\n" +
 	"\x0fUndecidedImport\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12%\n" +
 	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\"\xf4\x01\n" +

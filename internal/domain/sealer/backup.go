@@ -60,6 +60,7 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 		Checkpoint:       &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp},
 		AttachedBackupId: current.BackupID, Epoch: current.Epoch, CurrentTimestamp: timestamp, MinUnsealedTimestamp: max(head.RescanTimestamp, 1),
 		IsFork: head.IsFork, IsRestored: head.IsRestored, LossRecord: current.LossRecord,
+		CanAttest: s.canAttest(),
 	}
 	if current.ConfirmedTimestamp == current.Release.Timestamp {
 		response.ConfirmedTreeSize, response.ConfirmedTimestamp = current.Release.TreeSize, current.Release.Timestamp
@@ -107,6 +108,9 @@ func (s *Sealer) ScanUncommittedRequests(
 	if page.Next != nil {
 		response.NextPageToken = page.Next.StartKey
 	}
+	if err == nil && request.Checkpoint != "" {
+		response.Attestation, err = s.attestRequests(task, request, response, deadline)
+	}
 	return response, err
 }
 
@@ -130,10 +134,16 @@ func (s *Sealer) ScanUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnseal
 	if page.Next != nil {
 		response.NextPageToken = page.Next.StartKey
 	}
+	if err == nil && len(request.Attestation) > 0 {
+		response.Attestation, err = s.attestUnsealed(task, request, response, deadline)
+	}
 	return response, err
 }
 
 func (s *Sealer) readAttempts(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (page txn.Page[mvcc.AttemptRow], err error) {
+	if request.DiscardsOutcomes {
+		return page, nil
+	}
 	if timestamps := request.UndecidedTimestamps; len(timestamps) > 0 {
 		if len(timestamps) > MaxUndecidedCount || slices.Contains(timestamps, 0) {
 			return page, fmt.Errorf("%w: undecided_timestamps has a zero, or length=%d above %d", ErrInvalidArgument, len(timestamps), MaxUndecidedCount)

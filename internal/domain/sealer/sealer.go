@@ -57,6 +57,8 @@ type Options struct {
 	// RecordSigner is the key with which the gateway signs records, once CanSign allows it.
 	RecordSigner     *evidence.Signer
 	CheckpointSigner *evidence.Signer
+	// ClusterID binds the attestations of backups to this cluster.
+	ClusterID string
 	// MaxRoundSize is the number of new records after which a round ends early. Zero selects the default.
 	MaxRoundSize int
 }

@@ -17,4 +17,5 @@
 //  6. Progress. A round reads only the oracle, the journal and the evidence of its interval. If an
 //     unavailable request range stops the sealer, it copies the outcomes beyond the checkpoint (unsealed.go).
 //  7. Time. A restored cluster issues timestamps only above those of the old one (start_timestamp.go).
+//  8. Authenticity. A gateway signs the list of what the log lacks, and extends it only without a gap (attestation.go).
 package backup

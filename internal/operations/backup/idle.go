@@ -39,6 +39,9 @@ func (w *Writer) addsNothing(stored, next *manifest) bool {
 	earlier := *next
 	earlier.Timestamp, earlier.SignedCheckpoint, earlier.Scan = stored.Timestamp, stored.SignedCheckpoint, stored.Scan
 	earlier.MinUnsealedTimestamp = stored.MinUnsealedTimestamp
+	if len(earlier.Attestation) > 0 && len(stored.Attestation) > 0 {
+		earlier.Attestation = stored.Attestation
+	}
 	if !reflect.DeepEqual(&earlier, stored) {
 		return false
 	}

@@ -2,10 +2,7 @@ package backup_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
-	"regexp"
 	"testing"
 	"time"
 
@@ -51,20 +48,6 @@ func TestKnownBugRestoreWithASlowClockStartsBelowOldTimestamps(t *testing.T) {
 		report, err := runRestore(t.Context(), options)
 		require.NoError(t, err)
 		require.Greater(t, report.StartTimestamp, old.timestamp)
-	})
-}
-
-func TestKnownBugRemovedCancellationIsNotNoticed(t *testing.T) {
-	knownbug.ExpectFailure(t, "whoever can write to a backup can remove a cancellation from its unsigned manifest", func(t *testing.T) {
-		old := newMockCluster(3)
-		old.addCancellation("cancelled")
-		store := old.writeBackup(t)
-		content, err := store.ReadFile("manifest")
-		require.NoError(t, err)
-		content = regexp.MustCompile(`^.*\n|"segments":\[.*?],`).ReplaceAll(content, nil)
-		require.NoError(t, store.WriteFile("manifest", fmt.Appendf(nil, "%x\n%s", sha256.Sum256(content), content)))
-		_, err = backup.Verify(t.Context(), old.newVerifyOptions(store), t.TempDir())
-		require.Error(t, err)
 	})
 }
 

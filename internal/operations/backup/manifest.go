@@ -14,7 +14,7 @@ import (
 const (
 	manifestPath = "manifest"
 	// manifestFormat covers the manifest and the segments. Format 1 has only the fields up to segmentList.
-	// Earlier writers of format 2 ignore and drop LocationTimes, MinUnsealedTimestamp, ClusterID, Revision and the marks of unsealed outcomes.
+	// Earlier writers of format 2 ignore and drop LocationTimes, MinUnsealedTimestamp, Attestation, ClusterID, Revision and the marks of unsealed outcomes.
 	manifestFormat = 2
 )
 
@@ -49,6 +49,8 @@ type manifest struct {
 	Unsealed   unsealedOutcomes `json:"unsealed,omitzero"`
 	// IsFork is that of the newest kaldenv1.PrepareBackupResponse. A restore passes it on.
 	IsFork bool `json:"is_fork,omitempty"`
+	// Attestation is a gateway's signed attestation.State of the segments and of Unsealed, or empty.
+	Attestation []byte `json:"attestation,omitempty"`
 	// ClusterID repeats the content of ownerPath, which may be lost.
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Revision rises with every write, so no content repeats, and a delayed conditional write finds another ETag.

@@ -43,6 +43,7 @@ func coordinateRestore(ctx context.Context, options RestoreOptions, topology pro
 	layout := provision.Layout(filepath.Join(workDirectory, clusterName))
 	arguments := computeHash(protocol.EncodeJSON([]any{
 		topology, options.RootKey, options.ReleasedCheckpoint, options.IsSealedOnly, options.OmittedTransferIDs, options.StartTime.UTC(), options.AllowsFork,
+		options.AllowsUnattested,
 	}))
 	plan, err := readPlan(workDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -140,7 +141,7 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 	export := backup.export
 	p.Build, p.PlacementSeed, p.VerifierSeed, p.RangeBytes = getBuildID(), mathrand.Uint64()|1, rand.Text(), cmp.Or(options.RangeBytes, defaultRangeBytes)
 	p.RootKey, p.SignedCheckpoint, p.ReleasedCheckpoint, p.TreeSize = options.RootKey, export.SignedCheckpoint, options.ReleasedCheckpoint, export.Checkpoint.TreeSize
-	p.Manifest, p.StoredStatus, p.StoredCheckpoint = backup.manifest, backup.storedStatus, backup.storedCheckpoint
+	p.Manifest, p.StoredStatus, p.StoredCheckpoint, p.Attested = backup.manifest, backup.storedStatus, backup.storedCheckpoint, backup.attested
 	overlay := tiles.Directory(filepath.Join(backup.workDirectory, overlayName))
 	if err := cmp.Or(copyPartialTiles(export, overlay), p.divideLog(ctx, export)); err != nil {
 		return err
@@ -243,7 +244,7 @@ func (p *parallelPlan) waitForStores(ctx context.Context, client *outputClient) 
 
 // buildReport makes the checks that span shards. Without replayed, it omits that of the balances.
 func (p *parallelPlan) buildReport(verified []verifySummary, replayed []replaySummary) (*Report, error) {
-	report := &Report{Status: p.Manifest.getStatus(), StartTimestamp: p.MinStartTimestamp}
+	report := &Report{Status: p.Manifest.getStatus(), StartTimestamp: p.MinStartTimestamp, IsAttested: p.Attested.Timestamp != 0}
 	report.TreeSize = p.TreeSize
 	var sliceReports []verifier.SliceReport
 	for _, summary := range verified {

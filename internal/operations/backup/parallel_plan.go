@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/attestation"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/storage"
@@ -48,6 +49,7 @@ type parallelPlan struct {
 	SignedCheckpoint, ReleasedCheckpoint []byte
 	StoredCheckpoint                     []byte
 	Manifest                             manifest
+	Attested                             attestation.State
 	StoredStatus                         Status
 	IsFork                               bool
 	// SegmentLists has the hashes of the lists that precede the manifest's own.

@@ -105,6 +105,13 @@ func (w *nodeWorker) verifyShard(ctx context.Context, shard int, keyChanges []ve
 	plan, callers := w.plan, map[string]bool{}
 	items := shuffler{plan: plan, output: output, streamPrefix: recordsStream, ownShard: shard, blocks: make([][]byte, plan.getShardCount())}
 	items.accountWriteCounts = make([]int, plan.getShardCount())
+	for _, indexed := range keyChanges {
+		if leaf, err := evidence.ParseLeaf(indexed.Data); err == nil && leaf.KeyChange != nil && leaf.KeyChange.Action == evidence.ActionRevoke {
+			if err := checkAttestingKey(&plan.Attested, leaf.KeyID, leaf.CommitTimestamp); err != nil {
+				return summary, err
+			}
+		}
+	}
 	var journal *sealer.Rebuilder
 	addLeaves := func(tree *evidence.Tree, leaves [][]byte) error {
 		if journal == nil {

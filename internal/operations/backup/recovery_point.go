@@ -57,6 +57,10 @@ func (a *logAppender) appendLeaf(leaf []byte) error {
 
 func (a *logAppender) getTreeSize() uint64 { return a.builder.Tree.Size + uint64(len(a.leaves)) }
 
+func (a *logAppender) computeRoot() tlog.Hash {
+	return a.builder.Tree.ComputeRoot(evidence.HashLeaves(a.leaves))
+}
+
 func (a *logAppender) writeBundle() error {
 	bundle := tiles.GetBundle(a.builder.Tree.Size/evidence.BundleSize, a.getTreeSize())
 	return errors.Join(a.store.WriteFile(bundle.GetPath(), tiles.EncodeBundle(a.leaves)), a.builder.Emit(bundle.GetLeafTile(), evidence.HashLeaves(a.leaves)))
@@ -78,13 +82,16 @@ func (s *source) alignExport(ctx context.Context) error {
 	if err := s.appendSealedEnd(appender); err != nil {
 		return err
 	}
+	if err := checkAttestedRoot(&s.attested, appender.computeRoot()); err != nil {
+		return err
+	}
 	appender.maxTimestamp = s.manifest.getRecoveryPoint()
 	if err := s.appendUnsealed(ctx, appender); err != nil {
 		return fmt.Errorf("unsealed records: %w", err)
 	}
 	aligned := signed
 	aligned.TreeSize, aligned.Timestamp = appender.getTreeSize(), appender.maxTimestamp
-	aligned.RootHash = appender.builder.Tree.ComputeRoot(evidence.HashLeaves(appender.leaves))
+	aligned.RootHash = appender.computeRoot()
 	s.export = &tiles.Snapshot{Store: store, Checkpoint: aligned}
 	return errors.Join(appender.writeBundle(), appender.builder.EmitPartialTiles())
 }

@@ -50,11 +50,18 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 // RunOnce starts a round every interval until the backup has what was acknowledged before the first. It does not wait
 // for the sealer, which an unavailable request range can stop. It repairs only a loss that an earlier writer has found.
 func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (Status, error) {
-	for {
+	for hasAttested := false; ; {
 		startTime := time.Now()
 		status, err := w.RunRound(ctx, RoundOptions{StoresIdleCheckpoint: true})
 		if errors.Is(err, errUnrepaired) {
-			_, err = w.RunScanStep(ctx)
+			_, err = w.checkNextFiles(ctx)
+		} else if err == nil && !hasAttested {
+			var attestErr error
+			if hasAttested, attestErr = w.attestBackup(ctx); hasAttested {
+				continue
+			} else if attestErr != nil {
+				w.Logger.Error("the backup stays without an attestation", "error", attestErr)
+			}
 		}
 		switch err = cmp.Or(err, ctx.Err()); {
 		case err != nil || status.CompleteTimestamp >= w.firstTimestamp:

@@ -41,14 +41,14 @@ type scanProgress struct {
 // scanResult is what the scan has for the next manifest. It is immutable once shared, and nil before the first step.
 type scanResult struct {
 	progress scanProgress
-	// newList, if not nil, replaces the segments up to newListTimestamp, one of which could not be repaired.
-	newList          *segmentList
-	newListTimestamp uint64
+	// newCopy, if not nil, replaces the segments of its interval. One of them could not be repaired, unless isAttestationOnly.
+	newCopy           *requestCopy
+	isAttestationOnly bool
 	// isUnsealedLost makes the round copy the unsealed outcomes again.
 	isUnsealedLost bool
 }
 
-func (r *scanResult) needsRound() bool { return r != nil && (r.newList != nil || r.isUnsealedLost) }
+func (r *scanResult) needsRound() bool { return r != nil && (r.newCopy != nil || r.isUnsealedLost) }
 
 func (r *scanResult) getProgress(stored *manifest) scanProgress {
 	if r == nil {
@@ -58,8 +58,8 @@ func (r *scanResult) getProgress(stored *manifest) scanProgress {
 }
 
 func (r *scanResult) replaceLists(next *manifest) {
-	if r != nil && r.newList != nil {
-		next.segmentList, next.Timestamp = *r.newList, r.newListTimestamp
+	if r != nil && r.newCopy != nil {
+		next.segmentList, next.Timestamp, next.Attestation = r.newCopy.list, r.newCopy.scan.MaxTimestamp, r.newCopy.scan.Attestation
 	}
 	if r != nil && r.isUnsealedLost {
 		next.Unsealed = unsealedOutcomes{}
@@ -116,7 +116,7 @@ func (s *sharedState) finishRound(stored *manifest, applied *scanResult) error {
 	switch {
 	case s.lostPath != "":
 		return fmt.Errorf("file %s %w", s.lostPath, errUnrepaired)
-	case s.scanned.needsRound():
+	case s.scanned.needsRound() && !s.scanned.isAttestationOnly:
 		return errors.New("a segment is lost, and the next round replaces it")
 	}
 	return nil
@@ -175,6 +175,15 @@ func (s *scanner) reportLoss(path string) {
 // RunScanStep checks the next few hundred files, and copies the lost ones from the cluster again. After an
 // error, the next call repeats the step.
 func (w *Writer) RunScanStep(ctx context.Context) (ScanStep, error) {
+	needsRound, attestErr := w.attestBackup(ctx)
+	if needsRound {
+		return ScanStep{}, nil
+	}
+	step, err := w.checkNextFiles(ctx)
+	return step, errors.Join(err, attestErr)
+}
+
+func (w *Writer) checkNextFiles(ctx context.Context) (ScanStep, error) {
 	stored, previous := w.shared.getManifest(), w.shared.getScanResult()
 	if stored == nil || stored.getRecoveryPoint() == 0 || previous.needsRound() {
 		return ScanStep{}, errScanWaits
@@ -225,8 +234,8 @@ func (s *scanner) finishStep(result *scanResult) (err error) {
 
 func (s *scanner) scanRequestList(ctx context.Context, stored *manifest, result *scanResult) (err error) {
 	if result.progress.NextList, err = s.repairList(ctx, stored.segmentList, result.progress.NextList); isLost(err) {
-		result.newList, result.newListTimestamp = &segmentList{}, stored.Timestamp
-		return s.writer.copyRequests(ctx, result.newList, interval{1, stored.Timestamp})
+		result.newCopy = s.writer.newWholeCopy(stored)
+		return s.writer.copyRequests(ctx, result.newCopy)
 	}
 	return err
 }
@@ -264,7 +273,7 @@ func (s *scanner) repairSegment(ctx context.Context, list *segmentList, index in
 	if s.reportLoss(getObjectPath(list.Segments[index])); index >= len(list.Intervals) || list.Intervals[index].Max == 0 {
 		return err
 	}
-	if err = s.writer.copyRequests(ctx, &segmentList{}, list.Intervals[index]); err == nil {
+	if err = s.writer.copyRequests(ctx, newRequestCopy(segmentList{}, list.Intervals[index])); err == nil {
 		// If the object is still unreadable, a new list that may have the same object is no repair.
 		_, err = readObject(s.Store, list.Segments[index])
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/domain/attestation"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -31,6 +32,8 @@ type segmentList struct {
 	Intervals []interval `json:"intervals,omitempty"`
 	// Previous, if not empty, holds the segmentList of the older segments.
 	Previous string `json:"previous,omitempty"`
+	// PreviousDigest is that of the older segments. Earlier writers set none.
+	PreviousDigest attestation.Digest `json:"previous_digest,omitempty"`
 }
 
 func computeHash(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
@@ -68,7 +71,7 @@ func (l *segmentList) addSegment(store tiles.Store, content []byte, scanned inte
 		if err != nil {
 			return err
 		}
-		*l = segmentList{Previous: hash}
+		*l = segmentList{Previous: hash, PreviousDigest: l.computeDigest()}
 	}
 	hash, err := writeObject(store, content)
 	l.Segments, l.Intervals = append(slices.Clip(l.Segments), hash), append(slices.Clip(l.Intervals), scanned)

@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/evidence/verifier"
+	"github.com/kalden/kalden/internal/domain/attestation"
 )
 
 // VerifyOptions selects a backup and what it is checked against.
@@ -27,6 +28,8 @@ type VerifyOptions struct {
 	ReleasedCheckpoint []byte
 	// IsSealedOnly ignores the outcomes after the backup's checkpoint.
 	IsSealedOnly bool
+	// AllowsUnattested ignores the attestation, and its absence.
+	AllowsUnattested bool
 	// OmittedTransferIDs names records after the backup's checkpoint that are ignored.
 	OmittedTransferIDs []uint64
 	// ReportProgress receives the progress of each stage. It must not be nil.
@@ -39,6 +42,8 @@ type Report struct {
 	verifier.Counts
 	RefusalCount      uint64 `json:"refusal_count"`
 	CancellationCount uint64 `json:"cancellation_count"`
+	// IsAttested reports that a gateway's signature covers the refusals, cancellations and unsealed records.
+	IsAttested bool `json:"is_attested"`
 	// StartTimestamp is the timestamp above which a restored cluster starts.
 	StartTimestamp uint64 `json:"start_timestamp,string,omitempty"`
 }
@@ -47,6 +52,8 @@ type Report struct {
 type source struct {
 	VerifyOptions
 	manifest manifest
+	// attested is zero if the backup is accepted without an attestation.
+	attested attestation.State
 	// storedStatus is that of the manifest before IsSealedOnly was applied.
 	storedStatus Status
 	// highestTimestamp is the highest timestamp that has been read from the backup.
@@ -106,6 +113,10 @@ func openSource(options VerifyOptions, workDirectory string) (_ *source, err err
 	if timestamp < s.manifest.Timestamp {
 		return nil, fmt.Errorf("file %s has timestamp=%d, which is older than the manifest's %d", tiles.CheckpointPath, timestamp, s.manifest.Timestamp)
 	}
+	if s.attested, err = s.manifest.checkAttestation(&options, s.export.Checkpoint, 0); err != nil {
+		return nil, s.addSealedOnlyAdvice(err)
+	}
+	s.report.IsAttested = s.attested.Timestamp != 0
 	if s.storedStatus, s.highestTimestamp = s.manifest.getStatus(), max(timestamp, s.manifest.Clock.Timestamp, s.manifest.ReleaseLimit); s.IsSealedOnly {
 		s.manifest.Unsealed = unsealedOutcomes{}
 	}
@@ -182,7 +193,10 @@ func (s *source) verifyExport(ctx context.Context, options verifier.Options) err
 		return fmt.Errorf("NOT VERIFIED: %w", err)
 	}
 	s.report.Counts = verified.Counts
-	return nil
+	for _, key := range verified.Keys {
+		err = cmp.Or(err, checkAttestingKey(&s.attested, key.KeyID, key.RevocationTimestamp))
+	}
+	return err
 }
 
 // visitRequests passes the writes of the refusals and cancellations to visit, one segment at a time.

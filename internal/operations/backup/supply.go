@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -56,11 +57,12 @@ type Supply struct {
 	manifest manifest
 	export   *tiles.Snapshot
 	// clusterID is empty if the backup names no owner.
-	clusterID string
+	clusterID  string
+	isAttested bool
 }
 
 // OpenSupply reads the manifest and verifies the checkpoint. A writer may continue the backup meanwhile.
-func OpenSupply(ctx context.Context, store tiles.Store, rootKey ed25519.PublicKey) (*Supply, error) {
+func OpenSupply(ctx context.Context, store Store, rootKey ed25519.PublicKey, allowsUnattested bool) (*Supply, error) {
 	// The cluster of a restored backup has been replaced, and its successor knows the same keys.
 	if err := checkNotRestored(store); err != nil {
 		return nil, err
@@ -76,16 +78,21 @@ func OpenSupply(ctx context.Context, store tiles.Store, rootKey ed25519.PublicKe
 	if err != nil {
 		return nil, err
 	}
+	attested, err := current.checkAttestation(&VerifyOptions{Store: store, RootKey: rootKey, AllowsUnattested: allowsUnattested}, export.Checkpoint, noOlderList)
+	if err != nil {
+		return nil, err
+	}
 	// The surviving tail may know which of the ambiguous attempts has committed, so they count as undecided.
 	ambiguous, err := current.visitUnsealed(ctx, store, func([][]byte, []*kaldenv1.UncommittedRequest) error { return nil })
 	for _, attempt := range slices.Concat(ambiguous...) {
 		current.Unsealed.UndecidedTimestamps = append(current.Unsealed.UndecidedTimestamps, attempt.TransferID)
 	}
-	supply := &Supply{store: store, manifest: current, export: export}
+	supply := &Supply{store: store, manifest: current, export: export, isAttested: attested.Timestamp != 0}
 	owner, ownerErr := store.ReadFile(ownerPath)
 	if !decodeHashedJSON(owner, &supply.clusterID) && err == nil && !isLost(ownerErr) {
 		err = ownerErr
 	}
+	supply.clusterID = cmp.Or(attested.ClusterID, supply.clusterID)
 	return supply, err
 }
 
@@ -117,6 +124,9 @@ func (s *Supply) VisitOutcomes(ctx context.Context, minTimestamp uint64, visit f
 	}, func(leaves [][]byte) error { return visit(leaves, nil) })
 	if err == nil {
 		_, err = current.visitUnsealed(ctx, store, visit)
+	}
+	if err == nil && s.isAttested {
+		err = current.checkPreviousLists(store, minTimestamp)
 	}
 	for list := current.segmentList; err == nil; {
 		recent := segmentList{}

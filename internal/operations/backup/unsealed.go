@@ -6,10 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/domain/attestation"
 	"github.com/kalden/kalden/internal/domain/sealer"
 )
 
@@ -37,14 +36,20 @@ type unsealedOutcomes struct {
 	segmentList
 }
 
-func (w *Writer) copyUnsealed(ctx context.Context, next *unsealedOutcomes, prepared *kaldenv1.PrepareBackupResponse) error {
+func (w *Writer) copyUnsealed(ctx context.Context, extended *manifest, prepared *kaldenv1.PrepareBackupResponse) error {
+	next := &extended.Unsealed
 	if next.Timestamp < prepared.MinUnsealedTimestamp {
 		*next = unsealedOutcomes{}
+		if state, err := attestation.Open(extended.Attestation, w.RootKey); err == nil && state.Unsealed.Timestamp != 0 {
+			if err := w.copyUnsealedPages(ctx, extended, &kaldenv1.ScanUnsealedRequest{DiscardsOutcomes: true}); err != nil {
+				return err
+			}
+		}
 	}
 	if prepared.CurrentTimestamp >= w.sealTimestamp+sealingStallSpan {
 		scan := &kaldenv1.ScanUnsealedRequest{MinTimestamp: max(next.Timestamp+1, prepared.MinUnsealedTimestamp), MaxTimestamp: prepared.CurrentTimestamp - unsealedBoundAge}
 		next.Timestamp, next.UndecidedTimestamps = scan.MaxTimestamp, slices.Clip(next.UndecidedTimestamps)
-		if err := w.copyUnsealedPages(ctx, next, scan); err != nil {
+		if err := w.copyUnsealedPages(ctx, extended, scan); err != nil {
 			return err
 		}
 	}
@@ -52,7 +57,7 @@ func (w *Writer) copyUnsealed(ctx context.Context, next *unsealedOutcomes, prepa
 	undecided, earlierImports := next.UndecidedTimestamps, next.UndecidedImports
 	next.UndecidedTimestamps, next.UndecidedImports = nil, nil
 	for timestamps := range slices.Chunk(undecided, sealer.MaxUndecidedCount) {
-		if err := w.copyUnsealedPages(ctx, next, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: timestamps}); err != nil {
+		if err := w.copyUnsealedPages(ctx, extended, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: timestamps}); err != nil {
 			return err
 		}
 	}
@@ -73,19 +78,18 @@ func (u *unsealedOutcomes) addUndecidedImport(startTimestamp uint64, digest []by
 	u.UndecidedImports[startTimestamp] = digest
 }
 
-func (w *Writer) copyUnsealedPages(ctx context.Context, next *unsealedOutcomes, scan *kaldenv1.ScanUnsealedRequest) error {
-	for {
+func (w *Writer) copyUnsealedPages(ctx context.Context, extended *manifest, scan *kaldenv1.ScanUnsealedRequest) error {
+	for next := &extended.Unsealed; ; {
+		scan.Attestation = extended.Attestation
 		page, err := w.Service.ScanUnsealed(ctx, scan)
 		if err != nil {
 			return fmt.Errorf("read the outcomes after the checkpoint: %w", err)
 		}
-		next.UndecidedTimestamps = append(next.UndecidedTimestamps, page.UndecidedTimestamps...)
+		next.UndecidedTimestamps, extended.Attestation = append(next.UndecidedTimestamps, page.UndecidedTimestamps...), page.Attestation
 		for _, attempt := range page.UndecidedImports {
 			next.addUndecidedImport(attempt.StartTimestamp, attempt.RequestDigest)
 		}
-		content, err := proto.Marshal(&kaldenv1.ScanUnsealedResponse{
-			Leaves: page.Leaves, Requests: page.Requests, InferredTransferIds: page.InferredTransferIds, ListsInferred: page.ListsInferred && len(page.Leaves) > 0,
-		})
+		content, err := attestation.EncodeUnsealedSegment(page)
 		if len(content) > 0 {
 			err = next.addSegment(w.Store, content, interval{})
 		}

@@ -118,7 +118,7 @@ func TestInferredOpeningDoesNotReplaceTheCommittedOne(t *testing.T) {
 		c.runOnce(t)
 		options := c.newRestoreOptions(t, c.store)
 		if inferredCount != 1 {
-			supply, err := backup.OpenSupply(t.Context(), c.store, options.RootKey)
+			supply, err := backup.OpenSupply(t.Context(), c.store, options.RootKey, false)
 			require.NoError(t, err)
 			require.Equal(t, transferIDs, supply.GetState().UndecidedTimestamps)
 			requireRefusal(t.Context(), t, options, "only a lost range knows")
@@ -137,13 +137,13 @@ func TestSupplyHasItsStartBoundAndIsRefusedAfterARestore(t *testing.T) {
 	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
 	require.NoError(t, err)
 	for _, expected := range []uint64{1, old.timestamp + 1} {
-		supply, err := backup.OpenSupply(t.Context(), store, writer.RootKey)
+		supply, err := backup.OpenSupply(t.Context(), store, writer.RootKey, false)
 		require.NoError(t, err)
 		require.Equal(t, expected, supply.GetState().MinUncoveredTimestamp)
 		old.attachBackup(t, store)
 	}
 	_, err = runRestore(t.Context(), old.newRestoreOptions(t, store))
 	require.NoError(t, err)
-	_, err = backup.OpenSupply(t.Context(), store, writer.RootKey)
+	_, err = backup.OpenSupply(t.Context(), store, writer.RootKey, false)
 	require.ErrorIs(t, err, backup.ErrRestored)
 }

@@ -8,18 +8,13 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 )
-
-// segmentRequestCount is the number of requests in a full segment, which has about 1 MB. It is part of the
-// format: a repair must divide an interval as its round did.
-const segmentRequestCount = 1 << 14
 
 // Writer extends and repairs a backup. Store must have no other Writer; see RunAsOnlyWriter. One call of
 // RunRound and one of RunScanStep may run at a time.
@@ -51,9 +46,12 @@ type Writer struct {
 	// is only readable may have been renamed without a sync, by a failed write or a killed process.
 	isManifestDurable bool
 	shared            sharedState
+	// canAttest is that of the newest kaldenv1.PrepareBackupResponse.
+	canAttest atomic.Bool
 	// These belong to the scan. hasLossRecord is set if the store may have one.
 	hasLossRecord                    bool
 	lastLossRecord, storedLossRecord lossRecord
+	attestedCopy                     *requestCopy
 }
 
 // RoundOptions configures RunRound.
@@ -101,6 +99,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 	}
 	w.firstTimestamp = cmp.Or(w.firstTimestamp, prepared.CurrentTimestamp)
 	w.attachment.observeResponse(prepared)
+	w.canAttest.Store(prepared.CanAttest)
 	if err := w.updateAttachment(&next, locationID); err != nil {
 		return Status{}, err
 	}
@@ -162,38 +161,27 @@ func (w *Writer) copySegments(ctx context.Context, next *manifest, prepared *kal
 	if checkpoint.Timestamp > w.checkpointTimestamp || w.sealTimestamp == 0 {
 		w.sealTimestamp, w.checkpointTimestamp = prepared.CurrentTimestamp, checkpoint.Timestamp
 	}
-	scanned.replaceLists(next)
+	if scanned.replaceLists(next); !prepared.CanAttest {
+		next.Attestation = nil
+	}
 	if added := (interval{next.Timestamp + 1, checkpoint.Timestamp}); added.Min <= added.Max {
-		if err := w.copyRequests(ctx, &next.segmentList, added); err != nil {
+		copied := newRequestCopy(next.segmentList, added)
+		if len(next.Attestation) > 0 || next.Timestamp == 0 && prepared.CanAttest {
+			copied.scan.Checkpoint, copied.scan.Attestation = signed, next.Attestation
+		}
+		if err := w.copyRequests(ctx, copied); err != nil {
 			return err
 		}
+		next.segmentList, next.Attestation = copied.list, copied.scan.Attestation
 	}
 	next.Timestamp, next.TreeSize, next.SignedCheckpoint = checkpoint.Timestamp, checkpoint.TreeSize, signed
 	next.MinUnsealedTimestamp, next.IsFork, next.ClusterID = prepared.MinUnsealedTimestamp, prepared.IsFork, cmp.Or(prepared.ClusterId, next.ClusterID)
-	return w.copyUnsealed(ctx, &next.Unsealed, prepared)
-}
-
-// copyRequests adds the refusals and cancellations of an interval to list. It always writes the same objects.
-func (w *Writer) copyRequests(ctx context.Context, list *segmentList, copied interval) error {
-	scan := &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: copied.Min, MaxTimestamp: copied.Max}
-	var requests []*kaldenv1.UncommittedRequest
-	for isLast := false; !isLast; {
-		page, err := w.Service.ScanUncommittedRequests(ctx, scan)
-		if err != nil {
-			return fmt.Errorf("read refusals and cancellations: %w", err)
-		}
-		requests, scan.PageToken, isLast = append(requests, page.Requests...), page.NextPageToken, len(page.NextPageToken) == 0
-		for len(requests) >= segmentRequestCount || isLast && len(requests) > 0 {
-			requestCount := min(len(requests), segmentRequestCount)
-			content, err := proto.Marshal(&kaldenv1.ScanUncommittedRequestsResponse{Requests: requests[:requestCount]})
-			if err == nil {
-				err = list.addSegment(w.Store, content, copied)
-			}
-			if err != nil {
-				return err
-			}
-			requests = requests[requestCount:]
-		}
+	if err := w.copyUnsealed(ctx, next, prepared); err != nil || len(next.Attestation) == 0 {
+		return err
+	}
+	if _, err := next.openAttestation(w.RootKey, false); err != nil {
+		w.Logger.Error("the manifest does not match its attestation, which is dropped", "error", err)
+		next.Attestation = nil
 	}
 	return nil
 }

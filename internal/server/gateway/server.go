@@ -65,7 +65,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	defer runtime.KeepAlive(ballast.AllocateUntouched(ballastBytes))
 
 	network, logic := newCore(settings, clusterTLS, core.Options{
-		Loop: loop, Logger: slog.Default(), Version: member.Version, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner,
+		Loop: loop, Logger: slog.Default(), Version: member.Version, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner, ClusterID: string(clusterID),
 	})
 	if err := openExclusionFile(settings, logic.Recovery.RestoreExclusions); err != nil {
 		return err

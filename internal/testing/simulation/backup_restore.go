@@ -289,6 +289,9 @@ func (r *run) checkRestoredCluster(restored restoredCluster) error {
 	if !b.isReleaseCovered(report.Status) || report.StartTimestamp < b.releasedTimestamp {
 		return fmt.Errorf("a checkpoint with timestamp=%d was released, but the restore has %+v", b.releasedTimestamp, report.Status)
 	}
+	if !report.IsAttested {
+		return fmt.Errorf("the restored backup has no attestation: %+v", report.Status)
+	}
 	restored.AddGateway()
 	if err := restored.WaitUntilReady(stageTimeout); err != nil {
 		return err

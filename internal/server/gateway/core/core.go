@@ -38,6 +38,8 @@ type Options struct {
 	Timing  protocol.Timing
 	// Version tracks the cluster version. nil means that versions.Latest is active.
 	Version *versions.Tracker
+	// ClusterID is that of sealer.Options.
+	ClusterID string
 	// Address is the host:port of the API, or empty if the configuration names no host.
 	Address string
 	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
@@ -113,7 +115,7 @@ func New(options Options) *Core {
 	})
 	core.Sealer = sealer.Start(sealer.Options{
 		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions, Oracle: core.Oracle, Version: core.Version,
-		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner, MaxRoundSize: options.MaxSealingRoundSize,
+		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner, MaxRoundSize: options.MaxSealingRoundSize, ClusterID: options.ClusterID,
 	})
 	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
 	core.Ledger.StartExpiry(ledger.ExpiryOptions{Timing: timing, Logger: cmp.Or(options.Logger, slog.Default()), GetSealedState: func() (uint64, uint64, bool) {

@@ -1,0 +1,56 @@
+package sealer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/attestation"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+// canAttest waits for the cluster version, because a gateway of an earlier release would end the attestation. A key that
+// requires one does not wait: a new cluster reaches its version only after some seconds.
+func (s *Sealer) canAttest() bool {
+	isRequired := s.options.CheckpointSigner.GetCertificate().Name == evidence.AttestingKeyName
+	return (isRequired || s.options.Version.IsActive(versions.SafetyChecks)) && !s.HasRevokedCheckpointKey()
+}
+
+func (s *Sealer) newAttester() *attestation.Attester {
+	return &attestation.Attester{
+		Signer: s.options.CheckpointSigner, ClusterID: s.options.ClusterID,
+		RevokedKeys: s.head.RevokedKeys, SealedTimestamp: s.head.Timestamp, MinUnsealedTimestamp: max(s.head.RescanTimestamp, 1),
+	}
+}
+
+func (s *Sealer) attestRequests(
+	task *eventloop.Task, request *kaldenv1.ScanUncommittedRequestsRequest, page *kaldenv1.ScanUncommittedRequestsResponse, deadline time.Duration,
+) ([]byte, error) {
+	checkpoint, err := evidence.OpenCheckpoint([]byte(request.Checkpoint), s.head.RootKey)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	case checkpoint.Timestamp != request.MaxTimestamp:
+		return nil, fmt.Errorf("%w: checkpoint has timestamp=%d, but max_timestamp=%d", ErrInvalidArgument, checkpoint.Timestamp, request.MaxTimestamp)
+	case len(page.NextPageToken) == 0:
+		if err := s.checkOwnCheckpoint(task, checkpoint, deadline); err != nil {
+			return nil, err
+		}
+	}
+	return s.newAttester().AttestRequests(request, page, checkpoint.RootHash)
+}
+
+func (s *Sealer) attestUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, page *kaldenv1.ScanUnsealedResponse, deadline time.Duration) ([]byte, error) {
+	if _, err := s.WaitForHead(task, 0, deadline); err != nil {
+		return nil, err
+	}
+	signed, err := s.newAttester().AttestUnsealed(request, page)
+	if errors.Is(err, attestation.ErrSealingResumed) {
+		err = fmt.Errorf("%w: %w", txn.ErrUnavailable, err)
+	}
+	return signed, err
+}

@@ -1,0 +1,86 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/attestation"
+)
+
+// requestCopy adds the refusals and cancellations of an interval to a list. It always writes the same objects.
+type requestCopy struct {
+	list segmentList
+	// scan asks for the next page. Its Checkpoint is empty if the copy is not attested.
+	scan *kaldenv1.ScanUncommittedRequestsRequest
+	// requests have been read, but not stored.
+	requests    []*kaldenv1.UncommittedRequest
+	hasLastPage bool
+}
+
+func newRequestCopy(list segmentList, copied interval) *requestCopy {
+	return &requestCopy{list: list, scan: &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: copied.Min, MaxTimestamp: copied.Max}}
+}
+
+// newWholeCopy returns the copy that replaces all segments of stored.
+func (w *Writer) newWholeCopy(stored *manifest) *requestCopy {
+	whole := newRequestCopy(segmentList{}, interval{1, stored.Timestamp})
+	if w.canAttest.Load() {
+		whole.scan.Checkpoint = stored.SignedCheckpoint
+	}
+	return whole
+}
+
+// copyRequests completes c. After an error, another call continues it.
+func (w *Writer) copyRequests(ctx context.Context, c *requestCopy) error {
+	for {
+		for len(c.requests) >= attestation.SegmentRequestCount || c.hasLastPage && len(c.requests) > 0 {
+			requestCount, extended := min(len(c.requests), attestation.SegmentRequestCount), c.list
+			content, err := attestation.EncodeRequestSegment(c.requests[:requestCount])
+			if err == nil {
+				err = extended.addSegment(w.Store, content, interval{c.scan.MinTimestamp, c.scan.MaxTimestamp})
+			}
+			if err != nil {
+				return err
+			}
+			c.list, c.requests = extended, c.requests[requestCount:]
+		}
+		if c.hasLastPage {
+			return nil
+		}
+		page, err := w.Service.ScanUncommittedRequests(ctx, c.scan)
+		if err != nil {
+			return fmt.Errorf("read refusals and cancellations: %w", err)
+		}
+		c.requests, c.scan.PageToken, c.hasLastPage = append(c.requests, page.Requests...), page.NextPageToken, len(page.NextPageToken) == 0
+		if c.scan.Attestation = page.Attestation; len(page.Attestation) == 0 {
+			c.scan.Checkpoint = ""
+		}
+	}
+}
+
+// attestBackup copies all refusals and cancellations of an unattested backup again, and leaves them to the next round. It belongs
+// to the scan, so rounds and receipts go on meanwhile. The new attestation would lack unsealed outcomes, so it waits for the sealer.
+func (w *Writer) attestBackup(ctx context.Context) (needsRound bool, _ error) {
+	stored, previous := w.shared.getManifest(), w.shared.getScanResult()
+	if stored == nil || len(stored.Attestation) > 0 {
+		w.attestedCopy = nil
+		return false, nil
+	}
+	if stored.Timestamp == 0 || stored.Unsealed.Timestamp != 0 || !w.canAttest.Load() || previous.needsRound() || w.shared.getLostPath() != "" {
+		return false, nil
+	}
+	if w.attestedCopy == nil {
+		w.Logger.Info("the backup has no attestation, so its refusals and cancellations are copied again")
+		w.attestedCopy = w.newWholeCopy(stored)
+	}
+	if err := w.copyRequests(ctx, w.attestedCopy); err != nil {
+		return false, fmt.Errorf("attest the backup: %w", err)
+	}
+	result := &scanResult{progress: previous.getProgress(stored), newCopy: w.attestedCopy, isAttestationOnly: true}
+	if w.attestedCopy, result.progress.NextList = nil, ""; len(result.newCopy.scan.Attestation) == 0 {
+		return false, nil
+	}
+	w.shared.setScanState(result, "")
+	return true, nil
+}
