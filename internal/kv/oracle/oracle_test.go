@@ -114,6 +114,8 @@ func (f *fakeRange) Send(_ protocol.Kind, deadline time.Duration, operation prot
 	f.world.After(f.world.DrawDuration(0, 2*time.Millisecond), func() { f.executeOperation(operation) })
 }
 
+func (f *fakeRange) IsUnavailable([]byte) bool { return f.isDown }
+
 func (f *fakeRange) executeOperation(operation protocol.Operation) {
 	if result := f.machine.Read(operation.AppendTo(nil), nil, multiraft.ReadTicket{}); len(result) > 0 {
 		f.sendResult(operation, result)
@@ -199,6 +201,23 @@ func TestFormat1LimitAheadOfTheClockIsCaughtUpWith(t *testing.T) {
 		fake.changeLeader()
 		fake.world.RunFor(2 * time.Hour)
 	}
+}
+
+func TestRestoredOracleChecksItsSlowClockAgainstTheGateways(t *testing.T) {
+	fake := newFakeRange(t, 1)
+	fake.getOffset(t)
+	fake.restartWithLimit(0)
+	fake.clock.options.AreReportsRequired = func() bool { return true }
+	fake.world.RunFor(time.Second)
+	for _, name := range []string{"gateway-1", "gateway-2"} {
+		gateway := fake.world.NewProcess(name)
+		gateway.ClockOffset = time.Hour
+		NewClient(gateway, fake).StartClockReports(protocol.Timing{}, name, func() bool { return true })
+	}
+	fake.world.RunFor(2 * maxSingleWitnessWait)
+	require.False(t, fake.clock.IsSet())
+	fake.process.ClockOffset = time.Hour
+	require.InDelta(t, 0, fake.getOffset(t), float64(time.Second))
 }
 
 // An answer that waited in a socket during a pause would set the clock back by that pause.

@@ -63,21 +63,21 @@ func (s *source) checkFork(restoreID string) error {
 }
 
 // checkCanFence finds, before the long work, the reasons for which fenceOldCluster would fail after it.
-func (s *source) checkCanFence(restoreID string, isMoved bool) error {
+func (s *source) checkCanFence(restoreID string, options *RestoreOptions) error {
 	if err := s.checkFork(restoreID); err != nil {
 		return err
 	}
 	if err := s.Store.CreateFile(probePath, nil); err != nil && !errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("a restore needs write access, and in a directory hard links, to mark the backup as restored; without them, copy it and use --moved: %w", err)
 	}
-	err := s.Store.RemoveAll(probePath)
-	if err == nil && !isMoved {
+	err := cmp.Or(options.checkStoreClock(), s.Store.RemoveAll(probePath))
+	if err == nil && !options.IsMoved {
 		err = s.checkLocation()
 	}
 	if err == nil {
 		err = s.checkNoWriter()
 	}
-	if err == nil && !isMoved {
+	if err == nil && !options.IsMoved {
 		err = s.checkRoundMarker()
 	}
 	return err

@@ -35,7 +35,7 @@ func coordinateRestore(ctx context.Context, options RestoreOptions, topology pro
 	options.RootKey = evidence.GetPublicKey(options.RootPrivateKey)
 	backup, err := openSource(options.VerifyOptions, workDirectory)
 	if err == nil && !options.AllowsFork {
-		err = backup.checkCanFence(restoreID, options.IsMoved)
+		err = backup.checkCanFence(restoreID, &options)
 	}
 	if err != nil {
 		return nil, err

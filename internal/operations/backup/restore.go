@@ -82,7 +82,7 @@ func Restore(ctx context.Context, options RestoreOptions, target Target) (*Repor
 	options.RootKey = evidence.GetPublicKey(options.RootPrivateKey)
 	backup, err := openSource(options.VerifyOptions, target.WorkDirectory)
 	if err == nil && !options.AllowsFork {
-		err = backup.checkCanFence(target.RestoreID, options.IsMoved)
+		err = backup.checkCanFence(target.RestoreID, &options)
 	}
 	if err == nil {
 		err = backup.addSealedOnlyAdvice(buildCluster(ctx, backup, options, target))

@@ -320,6 +320,24 @@ func TestRestoredClusterStartsAfterTheOldOnesTimestamps(t *testing.T) {
 	}
 }
 
+func TestRestoreIsRefusedIfItsClockIsBehindThatOfTheStore(t *testing.T) {
+	roundTime := time.Now().Add(-time.Hour)
+	old, store := newMockClusterAt(3, roundTime), newStore(t)
+	writer, options := old.newWriter(store), old.newRestoreOptions(t, store)
+	writer.GetWallTime = func() time.Time { return roundTime }
+	for range 2 {
+		_, err := writer.RunRound(t.Context(), backup.RoundOptions{ShouldAttach: true})
+		require.NoError(t, err)
+	}
+	old.timestamp += uint64(59 * time.Minute)
+	options.GetWallTime = func() time.Time { return roundTime.Add(10 * time.Minute) }
+	requireRefusal(t.Context(), t, options, "correct the wrong clock")
+	options.GetWallTime = time.Now
+	report, err := runRestore(t.Context(), options)
+	require.NoError(t, err)
+	require.Greater(t, report.StartTimestamp, old.timestamp)
+}
+
 func TestClockFarAheadDoesNotDateARestoreOfFormat1(t *testing.T) {
 	old := newMockCluster(3)
 	options := old.newRestoreOptions(t, old.writeBackup(t))

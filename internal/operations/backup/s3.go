@@ -129,6 +129,17 @@ func (s *s3Store) ReadFile(filePath string) ([]byte, error) {
 	return content, err
 }
 
+func (s *s3Store) readModificationTime(filePath string) (modificationTime time.Time, err error) {
+	err = s.callWithKey("read", filePath, func(ctx context.Context, key string) error {
+		body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+		if modificationTime = info.LastModified; err != nil {
+			return err
+		}
+		return body.Close()
+	})
+	return modificationTime, err
+}
+
 func (s *s3Store) readObject(filePath string) (content []byte, etag string, err error) {
 	err = s.callWithKey("read", filePath, func(ctx context.Context, key string) error {
 		body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})

@@ -65,3 +65,21 @@ func (m *manifest) checkClocks(startTime, now time.Time) (time.Time, error) {
 	}
 	return startTime, nil
 }
+
+// checkStoreClock follows the creation of probePath, which a file server or S3 has dated by its own clock. A slow clock of the
+// restoring machine would put the start below timestamps that the old cluster has issued since its last round.
+func (o *RestoreOptions) checkStoreClock() error {
+	store, hasClock := o.Store.(interface {
+		readModificationTime(path string) (time.Time, error)
+	})
+	if !hasClock || !o.StartTime.IsZero() {
+		return nil
+	}
+	// A concurrent restore may have removed the file. The zero time then refuses nothing.
+	storeTime, _ := store.readModificationTime(probePath)
+	if now := o.GetWallTime(); storeTime.Sub(now) > maxStartTimeLead {
+		return fmt.Errorf("the clock of backup %q shows %s, but this machine's only %s, so the old cluster's last timestamp is unknown; "+
+			"correct the wrong clock, or give --start-time a time after that timestamp", o.Store, formatTime(storeTime), formatTime(now))
+	}
+	return nil
+}

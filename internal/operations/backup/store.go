@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/base/durable"
@@ -53,4 +54,12 @@ func (s directoryStore) CreateFile(path string, content []byte) error {
 		return err
 	}
 	return errors.Join(os.Link(temporaryPath, path), durable.Remove(temporaryPath))
+}
+
+func (s directoryStore) readModificationTime(path string) (time.Time, error) {
+	info, err := os.Stat(filepath.Join(s.String(), path))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
 }
