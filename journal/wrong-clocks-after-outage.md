@@ -40,3 +40,7 @@ hour, and a gateway that is an hour slow, as a machine without a battery is. One
 **Wrong guesses.** The nodes that share a range with the leader were too few witnesses; it now asks those that report to the oracle's hosts. Counting processes would have let
 one clock that a gateway and a node share stop the ledger. Always waiting for a gateway stopped the archive of nodes that ran without one, so after an apparent outage of at most 10 s
 they wait only 30 s. Voters that are behind by just the outage then go unchecked if no gateway starts in that time.
+
+A report that had waited in a socket for over 10 s, and whose gateway then stopped, would have objected to right clocks for good; the independent core test, a model, saw that in the code. An objection
+now needs two reports with the same delay (`TestDelayedReportsDoNotKeepTheClockUnset`). A restored cluster reaches the version at which gateways report only after about 2 s, so its first epoch waits up
+to 5 s for that, as does that of an upgrade from storage format 1.

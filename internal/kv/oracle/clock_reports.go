@@ -22,6 +22,8 @@ const (
 	maxReportWait       = time.Second
 	// maxSilentGatewayWait replaces maxReportWait once every gateway reports.
 	maxSilentGatewayWait = 30 * time.Second
+	// maxVersionWait is how long a restored cluster waits for the version at which its gateways report.
+	maxVersionWait = 5 * time.Second
 	// maxReportError is how far the voters' wall time may be from a report. A gateway's own may be half as far.
 	maxReportError = 10 * time.Second
 )
@@ -61,13 +63,23 @@ func (m *stateMachine) observeReport(reader *codec.Reader) {
 	switch address := string(reader.ReadRest()); {
 	case reader.Err() != nil:
 	case !m.clock.IsSet():
-		m.leader.observeWallClock(address, report)
-		if m.leader.hasGatewayReport = true; report.ledgerTime != 0 {
-			m.clock.report = report
+		previous := m.leader.wallClocks[getMachineName(address)]
+		if m.leader.observeWallClock(address, report); report.ledgerTime == 0 {
+			m.leader.hasGatewayReport = true
+		} else if m.clock.isReportTimely(&report, &previous) {
+			m.leader.hasGatewayReport, m.clock.report = true, report
 		}
 	case time.Duration(report.ledgerTime-m.clock.readTime()) > maxReportError && len(m.leader.steps) == 0:
 		m.requestStep(stepRequest{expectedTime: report.ledgerTime, isReport: true})
 	}
+}
+
+// isReportTimely rejects a report that may have waited in a socket, and would then object to right clocks for good. One
+// that contradicts the local wall clock must have taken as long as the previous one of its machine, which arrived earlier.
+func (c *Clock) isReportTimely(report, previous *sample) bool {
+	interval, tolerance := report.receiveTime-previous.receiveTime, c.options.Timing.Apply(maxRoundTrip/2)
+	return time.Duration(c.readWallTime()-report.ledgerTime).Abs() <= maxReportError ||
+		interval >= c.options.Timing.Apply(clockReportInterval/4) && (time.Duration(report.wallTime-previous.wallTime)-interval).Abs() <= tolerance
 }
 
 // hasReport reports whether c.report applies. It does until the clock is set, because its gateway may stop.

@@ -207,8 +207,9 @@ func TestRestoredOracleChecksItsSlowClockAgainstTheGateways(t *testing.T) {
 	fake := newFakeRange(t, 1)
 	fake.getOffset(t)
 	fake.restartWithLimit(0)
-	fake.clock.options.AreReportsRequired = func() bool { return true }
-	fake.world.RunFor(time.Second)
+	versionTime := fake.world.Now() + 2*time.Second
+	fake.clock.options.AreReportsRequired = func() bool { return fake.world.Now() > versionTime }
+	fake.world.RunFor(3 * time.Second)
 	for _, name := range []string{"gateway-1", "gateway-2"} {
 		gateway := fake.world.NewProcess(name)
 		gateway.ClockOffset = time.Hour
@@ -218,6 +219,21 @@ func TestRestoredOracleChecksItsSlowClockAgainstTheGateways(t *testing.T) {
 	require.False(t, fake.clock.IsSet())
 	fake.process.ClockOffset = time.Hour
 	require.InDelta(t, 0, fake.getOffset(t), float64(time.Second))
+}
+
+func TestDelayedReportsDoNotKeepTheClockUnset(t *testing.T) {
+	fake := newFakeRange(t, 1)
+	fake.getOffset(t)
+	sendTime := fake.process.GetWallTime()
+	fake.world.RunFor(time.Minute)
+	fake.resetClock()
+	fake.changeLeader()
+	for index := range 3 {
+		reportedTime := uint64(sendTime.Add(time.Duration(index) * time.Second).UnixNano())
+		fake.machine.Read(codec.AppendUint64(codec.AppendUint64([]byte{operationReadClock}, reportedTime), reportedTime), nil, multiraft.ReadTicket{})
+	}
+	fake.world.RunFor(maxSingleWitnessWait)
+	require.True(t, fake.clock.IsSet())
 }
 
 // An answer that waited in a socket during a pause would set the clock back by that pause.
