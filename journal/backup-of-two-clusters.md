@@ -22,8 +22,9 @@ a round has extended it, so one mistaken command does not lock out its owner. `b
 
 **How it showed.** A second copy that an earlier release had written has no file `cluster`. The log of a restored cluster extends it, so that cluster claimed it.
 
-**Fix.** A restore marks the log's head. Such a cluster claims only a location that is empty, or whose manifest has its ID.
+**Fix.** A restore marks the log's head. Such a cluster claims only a location that is empty, whose manifest has its ID, or that is attached to it. The first version lacked the last case, and so
+refused the backup that a writer of an earlier release had begun for it; the model that reviewed the fix found that.
 
 **Test.** `TestRestoredClusterDoesNotClaimTheCopyOfAnEarlierWriter`, `TestRestoreOfARehearsalIsARehearsal`.
 
-**Cost.** A field each in the head, the manifest and `PrepareBackupResponse`.
+**Cost.** A field each in the head, the manifest and `PrepareBackupResponse`. A second copy that an earlier writer began for a restored cluster needs a new location.

@@ -52,13 +52,14 @@ func (w *Writer) checkOwner(current *manifest, prepared *kaldenv1.PrepareBackupR
 }
 
 // checkClaim decides whether a location without ownerPath may be the cluster's. The log of a restored cluster extends
-// that of its predecessor, but all its own backups have its ID from their first round on.
+// that of its predecessor, but its own backups have its ID from their first round on or, from an earlier writer, its attachment.
 func (w *Writer) checkClaim(current *manifest, prepared *kaldenv1.PrepareBackupResponse) (isEmpty bool, _ error) {
 	_, err := w.Store.ReadFile(tiles.CheckpointPath)
 	switch isEmpty = isLost(err); {
 	case err != nil && !isEmpty:
 		return false, err
-	case current.ClusterID != prepared.ClusterId && (current.ClusterID != "" || prepared.IsRestored && (!isEmpty || current.Format != 0)):
+	case current.ClusterID == prepared.ClusterId:
+	case current.ClusterID != "", prepared.IsRestored && prepared.AttachedBackupId != current.BackupID && (!isEmpty || current.Format != 0):
 		return false, newOwnerError(w.Store, current.ClusterID, prepared.ClusterId)
 	}
 	return isEmpty, nil

@@ -62,8 +62,12 @@ func TestRestoredClusterDoesNotContinueASecondCopy(t *testing.T) {
 func TestRestoredClusterDoesNotClaimTheCopyOfAnEarlierWriter(t *testing.T) {
 	old := identifiedCluster{newMockCluster(3), "old"}
 	store, restored := old.writeBackup(t), identifiedCluster{old.mockCluster, "restored"}
+	old.attachedID = 0 // A restored cluster starts without an attachment.
 	require.ErrorIs(t, restored.runRound(t.Context(), store), backup.ErrOtherCluster)
 	require.NoError(t, old.runRound(t.Context(), store))
+
+	// An earlier writer has attached this one to the restored cluster.
+	require.NoError(t, restored.runRound(t.Context(), restored.writeBackup(t)))
 
 	// The manifest replaces a lost file.
 	ownStore := newStore(t)
