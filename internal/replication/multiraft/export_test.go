@@ -131,3 +131,14 @@ func (s *Store) MarkJobsStarted() {
 		}
 	}
 }
+
+// MeasureWaitingReads returns the size of the reads of rangeID whose round has not begun.
+func (s *Store) MeasureWaitingReads(rangeID protocol.RangeID) (byteCount int) {
+	q := &s.replicas[rangeID].readQueue
+	for _, batch := range append([]readBatch{{requests: q.queued}}, q.batches...) {
+		for _, request := range batch.requests {
+			byteCount += len(request.Operations)
+		}
+	}
+	return byteCount
+}

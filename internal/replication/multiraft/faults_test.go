@@ -105,6 +105,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	memberCount, storedCount := c.requireEqualReplicas(), 0
 	for _, node := range c.nodes {
 		require.NoError(t, node.failureCause, "%s", node.address)
+		require.Zero(t, node.store.GetStatistics().QueuedBytes, "%s", node.address)
 		storedCount += node.store.GetReplicaCount()
 	}
 	require.Equal(t, memberCount, storedCount, "removed replicas must be deleted")

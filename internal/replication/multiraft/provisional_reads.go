@@ -34,7 +34,7 @@ func (q *readQueue) startProvisionalRead(request *clientRequest) bool {
 	if !isLeading || request.Claim != actual || len(q.batches) >= maxProvisionalReadCount {
 		return false
 	}
-	q.batches = append(q.batches, readBatch{requests: []*clientRequest{request}, index: status.GetCommit()})
+	q.insertBatch(len(q.batches), readBatch{requests: []*clientRequest{request}, index: status.GetCommit()})
 	r.store.executor.executable.addReplica(r)
 	return true
 }

@@ -61,10 +61,18 @@ func (r *replica) allowsReplicaReads(operations []byte) bool {
 	return isReader && reader.AllowsReplicaReads(operations)
 }
 
+// insertBatch counts the requests of batch against maxQueuedBytes until their round begins or they are redirected.
+func (q *readQueue) insertBatch(index int, batch readBatch) {
+	for _, request := range batch.requests {
+		q.replica.store.requestRouter.queuedBytes.Add(int64(len(request.Operations)))
+	}
+	q.batches = slices.Insert(q.batches, index, batch)
+}
+
 // startReplicaRead puts request before the batches that wait for a quorum, which the range may lack.
 func (q *readQueue) startReplicaRead(request *clientRequest) {
 	r := q.replica
-	q.batches = slices.Insert(q.batches, 0, readBatch{requests: []*clientRequest{request}, index: r.applied.index})
+	q.insertBatch(0, readBatch{requests: []*clientRequest{request}, index: r.applied.index})
 	r.store.executor.executable.addReplica(r)
 }
 
@@ -89,7 +97,7 @@ func (q *readQueue) requestReadIndex() {
 func (q *readQueue) startQuorumRound(queue *[]*clientRequest) {
 	r := q.replica
 	q.sequence++
-	q.batches = append(q.batches, readBatch{requests: r.takeQueue(queue), sequence: q.sequence})
+	q.insertBatch(len(q.batches), readBatch{requests: r.takeQueue(queue), sequence: q.sequence})
 	r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.sequence))
 }
 
@@ -126,6 +134,7 @@ func (q *readQueue) takeDueRequests(appliedIndex uint64) (readCount int) {
 		} else if batch.requests = batch.requests[1:]; len(batch.requests) == 0 {
 			q.batches = slices.Delete(q.batches, 0, 1)
 		}
+		q.replica.store.requestRouter.queuedBytes.Add(-int64(len(request.Operations)))
 		if request.Kind == protocol.KindAdmin {
 			a.confirmedAdmin = append(a.confirmedAdmin, request)
 		} else {
@@ -173,7 +182,7 @@ func (q *readQueue) updateReadLimit(roundDuration time.Duration) {
 
 func (q *readQueue) redirectBatches() {
 	for _, batch := range q.batches {
-		q.replica.redirectAll(batch.requests)
+		q.replica.redirectAll(q.replica.takeQueue(&batch.requests))
 	}
 	q.batches = nil
 }

@@ -18,6 +18,9 @@ import (
 type echoKeySet struct{ keySet }
 
 func (k echoKeySet) Read(key, result []byte, ticket multiraft.ReadTicket) []byte {
+	if len(key) == 0 {
+		return append(result, 0) // The router's probe.
+	}
 	if key[len(key)-1] >= '2' {
 		return append(result, key...)
 	}

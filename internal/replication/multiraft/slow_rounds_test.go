@@ -80,8 +80,8 @@ func TestAdminRequestOvertakesBacklogOfReads(t *testing.T) {
 
 func TestRepairEndsWhileRoundsAreSlowOnAllNodes(t *testing.T) {
 	c := startCluster(t, 1, 4)
-	c.writeKeysWithPrefix("", 10_000)
-	// The snapshot takes several seconds.
+	c.writeKeysWithPrefix("", 30_000)
+	// The snapshot takes longer than any term would last.
 	c.world.Route = func(_, to string, _ []byte) []time.Duration {
 		if to == c.nodes[3].address {
 			return []time.Duration{100 * time.Millisecond}
@@ -92,4 +92,23 @@ func TestRepairEndsWhileRoundsAreSlowOnAllNodes(t *testing.T) {
 	c.startReads(1)
 	c.pollAdmin(newReplicaChange(c.nodes[0], c.nodes[1], c.nodes[3]), c.client.Now()+time.Minute, func(protocol.AdminResponse, error) {})
 	require.True(t, c.world.RunUntil(time.Minute, func() bool { return c.countSnapshots() > 0 }))
+}
+
+func TestReadsThatWaitForARoundAreBounded(t *testing.T) {
+	const keyBytes, keyCount, maxQueuedBytes = 64 << 10, 2000, 64 << 20
+	c := startCluster(t, 1, 3)
+	c.writeKeys(1)
+	c.requireKeys(c.writeKeys(1))
+	c.world.RunFor(time.Second)
+	leader := c.nodes[0].store
+	resume := leader.SuspendApplying(1)
+	key := append(c.newKey(), make([]byte, keyBytes)...)
+	for range keyCount {
+		c.sendOperation(protocol.KindRead, key, 400*time.Millisecond, func([]byte, error) {})
+		c.world.RunFor(100 * time.Microsecond)
+	}
+	require.InDelta(t, maxQueuedBytes, leader.MeasureWaitingReads(1), 2<<20)
+	resume()
+	c.world.RunFor(5 * time.Second)
+	require.Zero(t, leader.GetStatistics().QueuedBytes)
 }
