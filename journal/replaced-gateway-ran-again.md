@@ -13,9 +13,12 @@ and close and refuse the connections of a gateway with a lower one. It then exit
 A removed gateway returned in the same way. `init remove` now leaves an entry with the next generation, from cluster version 4 on. The API call does so only with `is_permanent`,
 because the previous release lets a gateway that was forgotten start again.
 
+Nodes at first kept the generations only in memory. An independent review, a model, restarted all nodes without placement's majority, and the lost server committed again.
+They now save them in `gateway-generations.json`, and never lower one.
+
 **Rejected.** A gateway that exits when placement tells it to. After each resumption or restart it would serve until that answer, and for as long as placement is down.
 
 **Tests.** `TestReplacedGatewayThatRunsAgainExits`, `TestRemovedGatewayThatRunsAgainExits`, `TestNodeRefusesAReplacedGatewayAlsoOnAnOpenConnection`.
 
-**Cost.** None per transfer. The refusal begins up to 2 s after the replacement's start. A gateway of the previous release is refused only once the cluster version has risen,
+**Cost.** None per transfer. The refusal begins up to 2 s after the replacement has first reached placement. A gateway of the previous release is refused only once the cluster version has risen,
 because a replacement may go back to that release.

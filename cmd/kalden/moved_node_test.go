@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -100,6 +102,22 @@ func TestReplacedGatewayThatRunsAgainExits(t *testing.T) {
 	waitUntil(t, "the lost server has exited", func() bool { return strings.Contains(lost.ReadLogTail(5), "kalden: this server has been replaced") })
 	require.Contains(t, runKalden(t, "processes"), "server_generation=")
 	c.waitUntilHealthy(3, 2)
+
+	// One node alone cannot ask placement.
+	node := c.processes["node-1"]
+	waitUntil(t, "node-1 has saved the generation", func() bool {
+		_, err := os.Stat(filepath.Join(filepath.Dir(getConfigFile(node)), "gateway-generations.json"))
+		return err == nil
+	})
+	for _, process := range c.processes {
+		process.Kill()
+	}
+	lost.Kill()
+	require.NoError(t, node.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	output, _ := exec.CommandContext(ctx, lost.Command[0], lost.Command[1:]...).CombinedOutput()
+	require.Contains(t, string(output), "kalden: this server has been replaced")
 }
 
 func TestRemovedGatewayThatRunsAgainExits(t *testing.T) {

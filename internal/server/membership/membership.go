@@ -29,13 +29,13 @@ type stateFile struct {
 // Member is the membership of one process. Only Version is safe for concurrent use.
 type Member struct {
 	Version *versions.Tracker
-	// OnView, if set, is called on the loop after each successful check-in.
-	OnView func(placement.ClusterView)
 
 	settings        *config.Process
 	configuredSeeds []string
 	saved           stateFile
 	hasSaveFailed   bool
+	// generations is nil without WatchGatewayGenerations.
+	generations *gatewayGenerations
 }
 
 // Open adds the saved seeds to settings.Seeds. It fails if the saved cluster version needs a newer binary.
@@ -86,10 +86,7 @@ func (m *Member) Run(ctx context.Context, loop eventloop.Loop, sender protocol.S
 			loop.Post(func() {
 				eventloop.Spawn(loop, func(task *eventloop.Task) {
 					client := placement.Client{Loop: loop, Task: task, Sender: sender, Timing: timing, Deadline: loop.Now() + 2*interval}
-					view, err := client.CheckIn(process) // The next check-in is the retry.
-					if err == nil && m.OnView != nil {
-						m.OnView(view)
-					}
+					view, _ := client.CheckIn(process) // The next check-in is the retry.
 					views <- view
 				})
 			})
@@ -99,6 +96,9 @@ func (m *Member) Run(ctx context.Context, loop eventloop.Loop, sender protocol.S
 			m.Version.ObserveVersion(view.Version)
 			if len(view.Seeds) > 0 {
 				seeds = view.Seeds
+			}
+			if m.generations != nil {
+				m.generations.raiseGenerations(view.GatewayGenerations)
 			}
 		case <-m.Version.GetRaiseSignal():
 		}

@@ -19,7 +19,6 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/logqueue"
 	"github.com/kalden/kalden/internal/base/slowtrace"
-	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/storage"
@@ -86,7 +85,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	network := transport.New(transport.Options{
 		Loop: loop, Timing: settings.GetTiming(), TLS: tlsConfig, Listener: listener, Name: settings.Address, Version: member.Version,
 	})
-	member.OnView = func(view placement.ClusterView) { network.SetGatewayGenerations(view.GatewayGenerations) }
+	member.WatchGatewayGenerations(network.SetGatewayGenerations)
 	options := Options{
 		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: func(cause error) { stopProcess(loop, cause) },
 		Name: settings.Name, Rack: settings.Rack, Machine: settings.Machine, Address: settings.Address, Seeds: settings.Seeds,
