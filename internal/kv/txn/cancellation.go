@@ -48,6 +48,10 @@ func (c *cancellation) lockEvidence(timestamp uint64, err error) {
 	if check := c.client.options.CheckCancellation; err == nil && check != nil {
 		err = check()
 	}
+	// A range recovery knows from the signing keys which processes may have answered.
+	if canSign := c.client.options.CanSign; err == nil && canSign != nil && !canSign(timestamp) {
+		err = ErrCannotSign
+	}
 	if err != nil {
 		c.done(Result{}, err)
 		return

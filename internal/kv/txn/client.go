@@ -48,7 +48,7 @@ type Options struct {
 	// SignatureBatchSize is the number of records that SignRecords covers with one signature. Zero means 1.
 	SignatureBatchSize int
 	// CanSign, if set, is asked on the loop about both timestamps of each attempt. While it returns
-	// false the transaction waits, for about half a second, and then ends with ErrCannotSign.
+	// false the transaction waits, for about half a second, and then ends with ErrCannotSign. A cancellation does so at once.
 	CanSign func(timestamp uint64) bool
 	// CheckCancellation, if set, precedes the first write of a cancellation, which fails with its error.
 	CheckCancellation func() error

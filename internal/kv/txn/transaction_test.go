@@ -271,6 +271,16 @@ func TestSigningOptions(t *testing.T) {
 	require.Equal(t, bytes.ToUpper(signed.AppendEvidence(nil, signedStart)), requireCall(g, g.ReadEvidence, signedStart).Value)
 }
 
+func TestGatewayWithoutValidKeyCancelsNothing(t *testing.T) {
+	_, g := newFundedCluster(t)
+	transfer, canSign := newTransfer("key", "a", "b", 1), false
+	g.options.CanSign = func(uint64) bool { return canSign }
+	_, err := awaitCall(g, g.CancelRequest, transfer.Digest)
+	require.ErrorIs(t, err, ErrCannotSign)
+	canSign = true
+	g.runCall(OutcomeCommitted, transfer)
+}
+
 func TestCommitTimestampMustBeSignable(t *testing.T) {
 	_, g := newFundedCluster(t)
 	var maxTimestamp uint64

@@ -1,0 +1,13 @@
+# A range recovery forgot the cancellation of a gateway whose key was revoked
+
+**Found by** the independent review of the recovery's fixes, a model.
+
+**How it showed.** A gateway with a revoked key cancelled a request key, and restarted with a new one. After a recovery without findings, the cancelled key paid.
+
+**Cause.** The recovery finds the processes that may have answered by their active keys, and takes one that has certified its own key for the first. A cancellation needed no key.
+
+**Fix.** A gateway that cannot sign cancels nothing.
+
+**Test.** `TestGatewayWithoutValidKeyCancelsNothing`.
+
+**Cost.** Such a gateway answers 503 to a cancellation, as it does to a transfer.
