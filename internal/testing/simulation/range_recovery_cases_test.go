@@ -395,6 +395,59 @@ func TestRecoveryOfOracleSurvivesTailChangesAndIgnoresGatewayClock(t *testing.T)
 	require.WithinDuration(t, c.World.GetTrueTime(), time.Unix(0, int64(c.fetchTimestamp())), 10*time.Second)
 }
 
+// startFirstTailLossTest gives the victims the majority of the oracle and of the first of two tails.
+func startFirstTailLossTest(t *testing.T) *rangeLossTest {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 4, Bootstrap: placement.BootstrapOptions{TailCount: 2}}, 1)
+	c.victims, c.survivor = c.Nodes[:2], c.Nodes[2]
+	c.moveTo(keyspace.TableOracle.GetStartKey(), c.Nodes[:3])
+	c.moveTo(keyspace.AppendEvidenceKey(nil, 0, 1<<63), c.Nodes[:3])
+	c.moveTo(keyspace.AppendEvidenceKey(nil, 1, 1<<63), c.Nodes[1:])
+	return c
+}
+
+func TestRecoveryRefusesCommitThatCompleteTailLacks(t *testing.T) {
+	c := startFirstTailLossTest(t)
+	c.moveTo(keyspace.TableRequest.GetStartKey(), c.Nodes[1:])
+	c.World.RunFor(3 * time.Second)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	staged := c.planAttempt(newTransferRecord(mvcc.Digest{1}, 7))
+	for keyspace.GetTailIndex(staged.start, 2) != 1 {
+		staged = c.planAttempt(newTransferRecord(mvcc.Digest{1}, 7))
+	}
+	c.sendWrites(staged.otherPrewrites...) // Its record is in the first tail.
+	staged.commit = c.fetchTimestamp()
+	c.sendWrites(staged.encodeCommit())
+	c.loseDisks()
+	_, err := c.runCommand()
+	require.ErrorContains(t, err, "no record in the complete evidence range")
+	c.requireNoRelease()
+}
+
+// The second tail is complete, and has no row that would show the decrease. Only the backup has the records.
+func TestRecoveryOfOracleThatMissedDecreaseOfTails(t *testing.T) {
+	c := startFirstTailLossTest(t)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error { return g.SetTailCount(admin, 1) }))
+	for index := range 10 {
+		c.postTransfer(fmt.Sprint(index), 1)
+	}
+	c.takeBackup()
+	c.loseDisks()
+	c.restartGateways()
+	report, err := c.recoverRanges()
+	require.NoError(t, err)
+	countRanges := func(table string) int {
+		return len(slices.DeleteFunc(slices.Clone(report.Ranges), func(lost *kaldenv1.RecoveredRange) bool { return lost.Table != table }))
+	}
+	require.Equal(t, 1, countRanges("evidence"))
+	c.World.RunFor(recoveryDuration)
+	require.EqualValues(t, 10, c.readPayee().Balance)
+	require.True(t, c.Gateways[0].Transactions.GetTailSchedule().Changes[0].IsAutomatic, "the oracle has not lost the change")
+	c.requireValidLog()
+}
+
 func TestRecoveryOfJournalKeepsAttachment(t *testing.T) {
 	const backupID = 7
 	for _, restartsGateway := range []bool{false, true} {

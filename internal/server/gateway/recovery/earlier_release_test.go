@@ -9,6 +9,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/versions"
 )
@@ -67,6 +68,15 @@ func TestOnlyEarlierNodesBesideLostReplicaNeedUpgrade(t *testing.T) {
 	replicas := []surveyedReplica{newReplica("upgraded:1", "lost:1", versions.Latest), newReplica("unrelated:1", "other:1", 0)}
 	require.NoError(t, p.requireUpgradedNodes(replicas))
 	require.ErrorContains(t, p.requireUpgradedNodes(append(replicas, newReplica("survivor:1", "lost:1", 0))), `the nodes ["survivor:1"] run an earlier release`)
+}
+
+func TestReplayOfEarlierReleaseDoesNotSettleAttachment(t *testing.T) {
+	journal := &incompleteRange{Descriptor: &protocol.Descriptor{
+		StartKey: sealer.GetAttachmentKey(), EndKey: keyspace.TableJournal.GetEndKey(), Recovery: protocol.RangeRecovery{Stage: protocol.StageReplayed, Timestamp: 1},
+	}}
+	r := &replay{step: &step{ranges: []*incompleteRange{journal}}, request: &kaldenv1.RecoverRangesRequest{}, memoryGaps: []*memoryGap{{processTimestamp: 1}}}
+	_, err := r.chooseAttachment()
+	require.ErrorContains(t, err, "may have missed the attachment")
 }
 
 func TestRepeatedTailChangeKeepsEveryCount(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // chooseAttachment returns the attachment that must replace that of the journal's survivor, or nil.
@@ -34,7 +33,7 @@ func (r *replay) chooseAttachment() (*sealer.Attachment, error) {
 	case chosen.BackupID != 0:
 		chosen.MinReleaseTimestamp = r.bound
 		return &chosen, nil
-	case !r.request.WithoutBackup && target.Recovery.Stage != protocol.StageReplayed:
+	case !r.request.WithoutBackup && isUnfinished(target):
 		return nil, fmt.Errorf("%w: the survivor of the journal may have missed the attachment of a backup, and a gateway has restarted or does not answer; "+
 			"repeat the command with --backup and the attached backup, or add --without-backup if none is attached", ErrRefused)
 	}

@@ -51,8 +51,9 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 	if err := s.readJournal(); err != nil {
 		return nil, err
 	}
-	highest := s.journal.sealedTimestamp
+	highest, gatewayTimestamp, lacksGatewayMemory := s.journal.sealedTimestamp, uint64(0), len(s.sources.SilentGateways)+len(s.sources.EarlierGateways) > 0
 	for _, state := range append(slices.Clip(s.sources.Gateways), s.describeGateway()) {
+		gatewayTimestamp, lacksGatewayMemory = max(gatewayTimestamp, state.KnownTimestamp), lacksGatewayMemory || state.KnownTimestamp == 0
 		if knownTimestamp, highest = max(knownTimestamp, state.KnownTimestamp), max(highest, state.EstimatedTimestamp); len(state.TailChanges) > len(changes) {
 			changes = state.TailChanges
 		}
@@ -72,15 +73,46 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 		}
 	}
 	schedule := keyspace.TailSchedule{InitialCount: s.Transactions.GetTailSchedule().InitialCount, Changes: changes}
-	if schedule.Changes = inferTailChanges(schedule, laterKeys); len(s.sources.EarlierGateways) > 0 {
+	if schedule.Changes = inferTailChanges(schedule, laterKeys); lacksGatewayMemory {
+		var lastRowTimestamp uint64
+		for _, key := range laterKeys {
+			lastRowTimestamp = max(lastRowTimestamp, mvcc.GetEvidenceTimestamp(key))
+		}
+		if change := s.planReturnToFirstTail(schedule, max(knownTimestamp, lastRowTimestamp), gatewayTimestamp); change != nil {
+			schedule.Changes, highest = append(schedule.Changes, *change), max(highest, change.MinTimestamp)
+		}
+	}
+	if len(s.sources.EarlierGateways) > 0 {
 		schedule.Changes = repeatLastChange(schedule)
 	}
 	limit := max(highest, knownTimestamp) + uint64(s.Timing.Apply(oracleLead))
 	return oracle.EncodeRecovery(limit, schedule.Changes, s.Version.IsActive(versions.SafetyChecks)), nil
 }
 
+// planReturnToFirstTail returns a change to one tail, or nil. After explainedTimestamp no row shows the number of tails, so the
+// survivor may have missed a decrease. The records of that time would then select a complete tail, which accepts none.
+func (s *step) planReturnToFirstTail(schedule keyspace.TailSchedule, explainedTimestamp, gatewayTimestamp uint64) *keyspace.TailChange {
+	findTail := func(tailIndex int) *incompleteRange {
+		return s.findRange(keyspace.AppendEvidenceKey(nil, byte(tailIndex), math.MaxUint64))
+	}
+	first, hasCompleteTail := findTail(0), false
+	for tailIndex := range schedule.GetLatestCount() {
+		hasCompleteTail = hasCompleteTail || findTail(tailIndex) == nil
+	}
+	// A gateway that has had a timestamp since the survivor's last state knows more than the rows.
+	if first == nil || !hasCompleteTail || gatewayTimestamp >= max(first.Recovery.GetWatermark(), 1) {
+		return nil
+	}
+	startKey := getHigherKey(first.StartKey, keyspace.AppendEvidenceKey(nil, 0, max(explainedTimestamp, first.Recovery.GetWatermark())+1))
+	change := &keyspace.TailChange{MinTimestamp: mvcc.GetEvidenceTimestamp(startKey), TailCount: 1, IsAutomatic: true}
+	for _, earlier := range schedule.Changes {
+		change.MinTimestamp = max(change.MinTimestamp, earlier.MinTimestamp)
+	}
+	return change
+}
+
 // inferTailChanges returns the changes of schedule, and further ones such that each of keys is in the tail of its timestamp.
-// Any such schedule is as good as the lost one: no process remembers that, and no other row depends on it.
+// For those rows any such schedule is as good as the lost one, which no process remembers.
 func inferTailChanges(schedule keyspace.TailSchedule, keys [][]byte) []keyspace.TailChange {
 	slices.SortFunc(keys, func(first, second []byte) int {
 		return cmp.Compare(mvcc.GetEvidenceTimestamp(first), mvcc.GetEvidenceTimestamp(second))

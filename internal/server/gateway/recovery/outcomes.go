@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,7 +32,9 @@ type replay struct {
 	sealedPrefix    evidence.Tree
 	prefixTimestamp uint64
 	// attempts holds, by start timestamp, those that a source shows and that have no row in the evidence table.
-	attempts         map[uint64]*attempt
+	attempts map[uint64]*attempt
+	// expectedStarts holds those of the unsealed commits that select a complete evidence range, until that has shown them.
+	expectedStarts   map[uint64]struct{}
 	recentKeyChanges map[evidence.KeyID]*evidence.KeyChange
 	memoryGaps       []*memoryGap
 	// missing holds the commits without a record, by start timestamp or, if that is unknown, by commit timestamp.
@@ -51,7 +54,7 @@ type replay struct {
 // copies of evidence rows and rollback marks, so a repetition may add sources.
 func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 	r := &replay{
-		step: s, request: request, attempts: map[uint64]*attempt{},
+		step: s, request: request, attempts: map[uint64]*attempt{}, expectedStarts: map[uint64]struct{}{},
 		recentKeyChanges: map[evidence.KeyID]*evidence.KeyChange{}, missing: map[uint64]*kaldenv1.UnestablishedTransfer{},
 	}
 	if err := s.loadRanges(protocol.StageMeasured); err != nil || len(s.ranges) == 0 {
@@ -59,10 +62,6 @@ func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 		return err
 	}
 	deciding := slices.Concat(s.listRanges(keyspace.TableEvidence), s.listRanges(keyspace.TableRequest))
-	// The replay of an earlier release, which has stored an estimate, was neither checked nor accepted.
-	isUnfinished := func(target *incompleteRange) bool {
-		return target.Recovery.Stage != protocol.StageReplayed || target.Recovery.Timestamp != target.Recovery.GetWatermark()
-	}
 	s.response.WasReplayed = slices.ContainsFunc(s.ranges, func(target *incompleteRange) bool { return !isUnfinished(target) })
 	r.isDecided = !slices.ContainsFunc(s.ranges, isUnfinished)
 	if err := runPhases(s.addSuppliedGateways, s.readJournal, r.findGaps, r.chooseInterval); err != nil {
@@ -83,6 +82,11 @@ func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 		func() error { return r.markReplayed(deciding) },
 		r.replayCommits, func() error { return r.restoreJournal(attachment) }, func() error { return r.markReplayed(s.ranges) },
 	)
+}
+
+// isUnfinished includes the replay of an earlier release, which has stored an estimate, and was neither checked nor accepted.
+func isUnfinished(target *incompleteRange) bool {
+	return target.Recovery.Stage != protocol.StageReplayed || target.Recovery.Timestamp != target.Recovery.GetWatermark()
 }
 
 func runPhases(phases ...func() error) error {
@@ -160,6 +164,9 @@ func (r *replay) collectAttempts() error {
 					row.Fingerprint, row.Reason = bytes.Clone(row.Fingerprint), bytes.Clone(row.Reason)
 					found := r.getAttempt(row.StartTimestamp)
 					found.digest, found.row = row.Digest, row.Request
+				} else if row.State == mvcc.RequestCommitted && row.StartTimestamp >= r.journal.stored.Head.RescanTimestamp && row.StartTimestamp <= r.bound &&
+					!r.lacksEvidence(row.StartTimestamp) && !r.isRowDoubtful(row.Digest, row.StartTimestamp) {
+					r.expectedStarts[row.StartTimestamp] = struct{}{}
 				}
 			}
 			return nil
@@ -242,6 +249,11 @@ func (r *replay) matchEvidence() error {
 	if err != nil {
 		return err
 	}
+	// A wrong inference of the changes of the tails would otherwise hide the record. A checkpoint shows a sealed one.
+	if len(r.expectedStarts) > 0 {
+		return fmt.Errorf("%w: %d commits such as transfer_id=%d have no record in the complete evidence range that the oracle's changes of the tails select; restore a backup",
+			ErrRefused, len(r.expectedStarts), slices.Min(slices.Collect(maps.Keys(r.expectedStarts))))
+	}
 	for start := range r.attempts {
 		lowest = min(lowest, start)
 	}
@@ -251,6 +263,7 @@ func (r *replay) matchEvidence() error {
 
 // matchRow only adds steps, so it may run outside the loop.
 func (r *replay) matchRow(row mvcc.AttemptRow) error {
+	delete(r.expectedStarts, row.StartTimestamp)
 	request := row.Uncommitted
 	if row.Committed != nil {
 		_, record, err := evidence.ParseStored(row.Committed.Value)

@@ -1,0 +1,16 @@
+# A range recovery lost records after a missed decrease of the tails
+
+**Found by** the independent review of the recovery's fixes, a model.
+
+**How it showed.** The oracle's survivor had missed a change from two tails to one, and no upgraded gateway remembered it. Tail 0 was lost, and tail 1 was not. Half of the supplied records were dropped, without a finding. That also happened to those of a backup.
+
+**Cause.** The changes were inferred from the rows, and no row shows that a tail is no longer used. By the old count those records belonged to tail 1, and a complete range accepts none.
+
+**Fix.** In that situation the recovered oracle has one tail from the last known row on, so every later record selects a lost range.
+Each unsealed commit in the request table must also have its record if it selects a complete tail.
+
+**Test.** `TestRecoveryOfOracleThatMissedDecreaseOfTails`, `TestRecoveryRefusesCommitThatCompleteTailLacks`.
+
+**Cost.** The cluster then has one tail, also if no change was missed, until its load or the operator adds more.
+
+**Limit.** A record from between a missed change and the first row that shows it can still select a complete tail. The checks then refuse, or it is part of the listed loss.
