@@ -31,13 +31,14 @@ files, or one on S3, still equals an old snapshot (`TestKnownBugOldSnapshotIsRes
 
 **Cause.** The checkpoint counted as proof of the location, although it only bounds the age from below.
 
-**Fix.** It now suffices only in a directory whose times a writer can have left: `tile/` was born before the last round plus 10 s, and the manifest was not
-modified before its birth. That refuses every copy that preserves times, every copy of a stopped backup, and S3, until `--moved`.
+**Fix.** It now suffices only in a directory whose times a writer can have left: `tile/` was born before the last round plus 10 s, and the manifest's modification
+time has not been set. That refuses copies that preserve times, new copies of a stopped backup, and S3, until `--moved`. The first version compared that time only with the birth time,
+and so missed a copy that `cp -a` had refreshed in place; the model that reviewed the fix found that.
 
 **Test.** `TestOldCopyOfFormat1IsRefusedDespiteAnOldCheckpoint`.
 
 **Cost.** An original of format 1 on S3, or on a file system without birth times, needs `--moved`.
 
 **What remains.** A process that mirrors a running backup without preserving times writes the same bytes, at the same times, as a writer whose cluster then
-stopped. No check separates them (`TestKnownBugLiveCopyOfFormat1IsRestored`). Requiring `--moved` for all of format 1 would refuse the documented restore of an
+stopped, and such a copy that is refreshed in place equals an original whose files were copied back. No check separates them (`TestKnownBugLiveCopyOfFormat1IsRestored`). Requiring `--moved` for all of format 1 would refuse the documented restore of an
 original, and the operator would give the flag to both.

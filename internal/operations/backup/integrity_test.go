@@ -260,7 +260,10 @@ func TestOldCopyOfFormat1IsRefusedDespiteAnOldCheckpoint(t *testing.T) {
 	laterCopy, copyWithTimes, remoteCopy := newRestoreOfOldCopy(t, time.Minute), newRestoreOfOldCopy(t, 0), newRestoreOfOldCopy(t, 0)
 	require.NoError(t, os.Chtimes(fmt.Sprint(copyWithTimes.Store, "/manifest"), time.Time{}, time.Now().Add(-time.Minute)))
 	remoteCopy.Store = hookedStore{remoteCopy.Store, func(string) error { return nil }}
-	for _, options := range []restoreOptions{laterCopy, copyWithTimes, remoteCopy} {
+	// An existing copy has been overwritten with the times of a later round.
+	refreshedCopy := newRestoreOfOldCopy(t, 0)
+	require.NoError(t, os.Chtimes(fmt.Sprint(refreshedCopy.Store, "/manifest"), time.Time{}, time.Now().Add(time.Minute)))
+	for _, options := range []restoreOptions{laterCopy, copyWithTimes, remoteCopy, refreshedCopy} {
 		requireRefusal(t.Context(), t, options, "those of a copy")
 		options.IsMoved = true
 		_, err := runRestore(t.Context(), options)

@@ -65,15 +65,23 @@ func (m *manifest) isWrittenAt(locationID string) bool {
 	return stored.changeTime == current.changeTime
 }
 
-// maxFirstRoundLag is how long after the timestamp of its last round a short-lived backup can have stored its first tile.
-const maxFirstRoundLag = 10 * time.Second
+const (
+	// maxFirstRoundLag is how long after the timestamp of its last round a short-lived backup can have stored its first tile.
+	maxFirstRoundLag = 10 * time.Second
+	// maxWriteDelay is how long after its birth a writer's file can have been written.
+	maxWriteDelay = time.Second
+)
 
-// hasTimesOfOriginal reports whether a writer whose last round ended at endTime can have created the files. A copy that
-// preserves times has a manifest that was modified before its birth, and any later copy has tiles that are too young.
+// hasTimesOfOriginal reports whether a writer whose last round ended at endTime can have created the files. A later copy has
+// tiles that are too young. One that preserves times has set the manifest's modification time, which then matches neither its
+// birth time nor its change time.
 func (s directoryStore) hasTimesOfOriginal(endTime time.Time) bool {
+	var status unix.Stat_t
 	tileID, tileErr := provenance.ReadFileID(filepath.Join(s.String(), "tile"))
 	manifestID, manifestErr := provenance.ReadFileID(filepath.Join(s.String(), manifestPath))
-	info, statErr := os.Stat(filepath.Join(s.String(), manifestPath))
-	return tileErr == nil && manifestErr == nil && statErr == nil && tileID.BirthTime != 0 &&
-		time.Unix(0, tileID.BirthTime).Before(endTime.Add(maxFirstRoundLag)) && manifestID.BirthTime <= info.ModTime().UnixNano()
+	if tileErr != nil || manifestErr != nil || unix.Stat(filepath.Join(s.String(), manifestPath), &status) != nil || tileID.BirthTime == 0 {
+		return false
+	}
+	writeDelay := time.Duration(status.Mtim.Nano() - manifestID.BirthTime)
+	return time.Unix(0, tileID.BirthTime).Before(endTime.Add(maxFirstRoundLag)) && writeDelay >= 0 && (writeDelay < maxWriteDelay || status.Mtim == status.Ctim)
 }
