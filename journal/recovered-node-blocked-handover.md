@@ -15,4 +15,5 @@ It never asks for `starved_cpu`: on three saturated nodes with 1,200 ranges, tha
 
 **Tests.** `TestRecoveredNodeDoesNotDelayTheHandoverOfASlowOne`. `TestOnlyMinorityIsDegraded` had required this bug. It now moves a delay with the load for ten minutes, and checks the minority every 10 ms, and the hold times.
 
-**Cost.** One optional byte in a probe. A node that is starved of CPU time, or becomes slow for the second time within 30 minutes, still waits for the hold time of a recovered peer.
+**Cost.** One optional byte in a probe. A node that is starved of CPU time, or becomes slow for the second time within 30 minutes, still waits for the hold time of a recovered peer
+(`TestKnownBugRelapseWaitsForTheHoldTimeOfARecoveredNode`).

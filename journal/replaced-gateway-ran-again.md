@@ -20,5 +20,5 @@ They now save them in `gateway-generations.json`, and never lower one.
 
 **Tests.** `TestReplacedGatewayThatRunsAgainExits`, `TestRemovedGatewayThatRunsAgainExits`, `TestNodeRefusesAReplacedGatewayAlsoOnAnOpenConnection`.
 
-**Cost.** None per transfer. The refusal begins up to 2 s after the replacement has first reached placement. A gateway of the previous release is refused only once the cluster version has risen,
+**Cost.** None per transfer. The refusal begins up to 2 s after the replacement has first reached placement (`TestKnownBugGatewayReplacedWithoutPlacementKeepsRunning`). A gateway of the previous release is refused only once the cluster version has risen,
 because a replacement may go back to that release.

@@ -14,4 +14,4 @@ directory, would later form a majority with that third. Keeping the first direct
 
 **Test.** `TestFixedBugs/replaced-unstarted-node-cannot-be-removed`.
 
-**Cost.** None.
+**Cost.** None. With `--unchecked` the ranges still wait: the expected failure `TestKnownBugs/unchecked-replacement-of-unstarted-node-waits`.

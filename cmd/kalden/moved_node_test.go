@@ -17,6 +17,7 @@ import (
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // moveFirstNode restarts that node, and returns the command of a copy from before, to which its address does not lead.
@@ -134,4 +135,18 @@ func TestRemovedGatewayThatRunsAgainExits(t *testing.T) {
 	c.waitUntilHealthy(3, 1)
 	c.runAndDeploy("init", "add", "--gateway", "gateway-2,"+reserveAddress(t))
 	c.waitUntilHealthy(3, 2)
+}
+
+func TestKnownBugGatewayReplacedWithoutPlacementKeepsRunning(t *testing.T) {
+	knownbug.ExpectFailure(t, "nodes refuse a replaced gateway only once its replacement has reached placement", func(t *testing.T) {
+		c := startServerCluster(t)
+		lost := c.processes["gateway-2"]
+		for _, name := range []string{"gateway-1", "gateway-2", "node-2", "node-3"} {
+			c.processes[name].Kill()
+		}
+		c.runAndDeploy("init", "replace", "gateway-2", "--address", reserveAddress(t), "--unchecked", "--timeout", "100ms")
+		require.NoError(t, lost.Start())
+		time.Sleep(5 * time.Second)
+		require.Contains(t, lost.ReadLogTail(5), "kalden: this server has been replaced")
+	})
 }

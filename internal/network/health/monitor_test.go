@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -183,4 +184,15 @@ func TestRecoveredNodeDoesNotDelayTheHandoverOfASlowOne(t *testing.T) {
 	}
 	require.True(t, c.nodes[1].wasDegraded)
 	require.Equal(t, SeverityProbation, c.nodes[0].GetStatus().Severity)
+}
+
+func TestKnownBugRelapseWaitsForTheHoldTimeOfARecoveredNode(t *testing.T) {
+	knownbug.ExpectFailure(t, "a node that is slow for the second time keeps its leaders until the hold time of a recovered peer has ended", func(t *testing.T) {
+		c := startCluster()
+		for _, address := range []string{"a", "b", "a"} {
+			c.sendDelays = map[string]time.Duration{address: 25 * time.Millisecond}
+			c.RunFor(2 * time.Second)
+		}
+		require.True(t, c.nodes[0].GetStatus().IsDegraded())
+	})
 }
