@@ -12,10 +12,12 @@ A requested rebuild also waited for the pending root, which failed forever on th
 with an accepted loss drops the pending root and requests a rebuild, unless a known checkpoint covers every cutoff. A rebuild now replaces a pending root.
 
 The review of that fix, a model, found two gaps. A running gateway of an earlier release already had the pending root in memory, and committed it after the recovery. No write to the head
-stops that, so the acceptance is now refused until such gateways are upgraded. It is not refused if the journal's survivor has missed the root, or the gateway is silent; its calls then fail within 20 s.
+stops that, so the acceptance is now refused until such gateways are upgraded. A silent gateway counts as one unless it is named as lost, and the leases of the segments reveal a root that the head's survivor has missed.
+Cancelling the root's request would need no upgrade, but would write a new attempt to incomplete ranges, and was not tried.
 That alone failed the same script: the upgraded gateway was already waiting for the release, and then used the old rows. It now reads the head again after that wait.
 And if only the newest root's record was lost, proofs answered 404 until midnight. Every accepted loss now requests a root, and proofs answer `UNAVAILABLE` until it exists.
 
-**Tests.** `TestRootThatIsDroppedBeforeItsReleaseIsNotCommitted`, `TestLossOfTheNewestRootsRecordRequestsAnother`, `TestLossWaitsForEarlierGatewaysOnlyUnderAPendingRoot`, `TestNoRowIsComputedBeforeTheCutoffIsSealed`, `TestStateRootIsRebuiltAfterAnAcceptedLoss`, `TestRebuildReplacesAPendingRootThatAlwaysFails`.
+**Tests.** `TestLossUnderAPendingRootWaitsForASilentGatewayDuringAnUpgrade`, `TestLossWaitsForEarlierGatewaysUnderARootThatTheHeadLacks`,
+`TestRootThatIsDroppedBeforeItsReleaseIsNotCommitted`, `TestLossOfTheNewestRootsRecordRequestsAnother`, `TestLossWaitsForEarlierGatewaysOnlyUnderAPendingRoot`, `TestNoRowIsComputedBeforeTheCutoffIsSealed`, `TestStateRootIsRebuiltAfterAnAcceptedLoss`, `TestRebuildReplacesAPendingRootThatAlwaysFails`.
 
 **Cost.** A root's work starts about a second later, and not while an attached backup is behind. An accepted loss can cost one read of the whole ledger.

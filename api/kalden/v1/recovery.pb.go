@@ -93,7 +93,7 @@ func (RecoverRangesRequest_Step) EnumDescriptor() ([]byte, []int) {
 type RecoverRangesRequest struct {
 	state protoimpl.MessageState    `protogen:"open.v1"`
 	Step  RecoverRangesRequest_Step `protobuf:"varint,1,opt,name=step,proto3,enum=kalden.v1.RecoverRangesRequest_Step" json:"step,omitempty"`
-	// For PLAN and START: the names of the nodes whose disks are lost, and of the gateways that are stopped. A recovery that has started needs none.
+	// For PLAN, START and REPLAY: the names of the nodes whose disks are lost, and of the gateways that are stopped. A recovery that has started needs no nodes.
 	LostNodes []string `protobuf:"bytes,2,rep,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// For SUPPLY.
 	Leaves   [][]byte              `protobuf:"bytes,3,rep,name=leaves,proto3" json:"leaves,omitempty"`

@@ -1,6 +1,7 @@
 package proofs
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -15,9 +16,24 @@ func GetHeadKey() []byte { return keyspace.AppendJournalKey(nil, headJournalID) 
 type Loss struct {
 	// No record is lost that committed by SafeTimestamp.
 	SafeTimestamp uint64
-	// HasEarlierGateway means that a gateway from before versions.SafetyChecks runs. It computes a root before the
+	// HasEarlierGateway means that a gateway from before versions.SafetyChecks may run. It computes a root before the
 	// release of its cutoff, and then commits it without reading the head again.
 	HasEarlierGateway bool
+}
+
+// readLeasedCutoff returns the highest cutoff of which a gateway has begun a segment, or zero.
+func (s *store) readLeasedCutoff() (cutoff uint64, err error) {
+	var names [][]byte
+	for index := range uint64(2 * segmentCount) {
+		names = append(names, getRowName(kindLease, Root{Slot: byte(index / segmentCount)}, index%segmentCount))
+	}
+	leases, err := s.readRows(names...)
+	for _, lease := range leases {
+		if len(lease.Value) > 0 {
+			cutoff = max(cutoff, binary.BigEndian.Uint64(lease.Value))
+		}
+	}
+	return cutoff, err
 }
 
 // PrepareForLoss requests a root, because the record of the newest one may be lost. If a root's cutoff exceeds loss.SafeTimestamp, it
@@ -28,11 +44,18 @@ func (s *Service) PrepareForLoss(task *eventloop.Task, transactions *txn.Client,
 	other.options.Transactions = transactions
 	rows := other.newStore(task, deadline)
 	head, err := other.readHead(rows)
-	if err != nil || head.version == 0 {
-		return err == nil, err
+	if err != nil {
+		return false, err
 	}
-	if loss.HasEarlierGateway && head.Pending.CutoffTimestamp > loss.SafeTimestamp {
-		return false, nil
+	if loss.HasEarlierGateway {
+		// The head of a lagging survivor can lack a root whose rows other ranges have.
+		leasedCutoff, err := rows.readLeasedCutoff()
+		if err != nil || head.Pending.CutoffTimestamp > loss.SafeTimestamp || leasedCutoff > max(head.Newest.CutoffTimestamp, loss.SafeTimestamp) {
+			return false, err
+		}
+	}
+	if head.version == 0 {
+		return true, nil
 	}
 	if head.RequestedTimestamp, err = rows.getTimestamp(); err != nil {
 		return false, err

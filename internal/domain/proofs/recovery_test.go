@@ -62,3 +62,14 @@ func TestRootThatIsDroppedBeforeItsReleaseIsNotCommitted(t *testing.T) {
 	h.World.RunFor(15 * time.Second)
 	require.Equal(t, 1, h.countVerifiedRoots())
 }
+
+func TestLossWaitsForEarlierGatewaysUnderARootThatTheHeadLacks(t *testing.T) {
+	h := newHarness(t, 1)
+	missed := h.publishState(proofs.Request{})
+	_, err := runTask(h, func(task *eventloop.Task, _ time.Duration) (any, error) {
+		return nil, h.gateway.Proofs.SetPendingRoot(task, proofs.Root{})
+	})
+	require.NoError(t, err)
+	require.False(t, h.prepareForLoss(proofs.Loss{HasEarlierGateway: true}))
+	require.True(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: missed.CutoffTimestamp, HasEarlierGateway: true}))
+}

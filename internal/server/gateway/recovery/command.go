@@ -177,6 +177,7 @@ func (c *Command) replayOutcomes() (*kaldenv1.RecoverRangesResponse, error) {
 	for report := (&kaldenv1.RecoverRangesResponse{}); ; {
 		page, err := c.coordinateStep(&kaldenv1.RecoverRangesRequest{
 			Step: kaldenv1.RecoverRangesRequest_REPLAY, WithoutBackup: c.IsWithoutBackup, AcceptedLossId: c.AcceptedLossID, ListOffset: report.NextListOffset,
+			LostNodes: c.LostNames,
 		})
 		if err != nil {
 			return nil, err

@@ -9,6 +9,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // chooseAttachment returns the attachment that must replace that of the journal's survivor, or nil.
@@ -65,7 +66,15 @@ func (r *replay) discardStateRows() error {
 	if r.response.LossId == "" {
 		return nil
 	}
-	loss, isPrepared := proofs.Loss{SafeTimestamp: r.journal.sealedTimestamp, HasEarlierGateway: len(r.sources.EarlierGateways) > 0}, false
+	var earlierNames []string
+	if !r.Version.IsActive(versions.SafetyChecks) {
+		// A gateway that the command cannot reach may still reach the nodes.
+		ownName := r.describeGateway().Name
+		earlierNames = slices.DeleteFunc(r.listSilentGateways(nil), func(name string) bool {
+			return !slices.Contains(r.sources.EarlierGateways, name) && (name == ownName || slices.Contains(r.request.LostNodes, name))
+		})
+	}
+	loss, isPrepared := proofs.Loss{SafeTimestamp: r.journal.sealedTimestamp, HasEarlierGateway: len(earlierNames) > 0}, false
 	if r.findRange(proofs.GetHeadKey()) != nil {
 		loss.SafeTimestamp = 0 // Other ranges can have the rows of roots that this survivor has missed.
 	}
@@ -74,8 +83,8 @@ func (r *replay) discardStateRows() error {
 		return err
 	})
 	if err == nil && !isPrepared {
-		err = fmt.Errorf("%w: a pending state root may cover a lost transfer, and the gateways %q run an earlier release, which would commit it; "+
-			"they have supplied their records, so upgrade them now, and repeat the command", ErrRefused, r.sources.EarlierGateways)
+		err = fmt.Errorf("%w: a pending state root may cover a lost transfer, and the gateways %q may run an earlier release, which would commit it; "+
+			"upgrade those that have supplied their records, end the processes of the others and name them as lost too, and repeat the command", ErrRefused, earlierNames)
 	}
 	return err
 }
