@@ -314,7 +314,11 @@ func (s lossySender) Send(kind protocol.Kind, deadline time.Duration, operation 
 
 func TestRebuildReplacesLostRows(t *testing.T) {
 	for _, kind := range proofs.ProofRowKinds {
-		h := newHarness(t, 3)
+		version := versions.Latest
+		if kind == proofs.FixedChunkKind {
+			version = versions.Oldest
+		}
+		h := newHarnessWithVersion(t, 3, version)
 		h.postPayments(2100)
 		intact := h.gateway.Proofs
 		h.replaceSender(lossySender{h.gateway.Router, kind})

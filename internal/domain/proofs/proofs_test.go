@@ -10,7 +10,10 @@ import (
 )
 
 // ProofRowKinds are the kinds of rows that a proof reads.
-var ProofRowKinds = []byte{kindPage, kindDirectory, kindSegment, kindRotatedChunk}
+var ProofRowKinds = []byte{kindPage, kindDirectory, kindSegment, kindChunk, kindRotatedChunk}
+
+// FixedChunkKind occurs only in a root without IsRotated.
+const FixedChunkKind = kindChunk
 
 // SetPendingRoot restores the head from the time at which the cluster computed its first root.
 func (s *Service) SetPendingRoot(task *eventloop.Task, root Root) error {

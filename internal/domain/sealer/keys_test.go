@@ -7,12 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/simworld"
+	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
 // senderWithoutRequestRanges fails every operation on a request row at its deadline.
@@ -31,6 +33,33 @@ func (s senderWithoutRequestRanges) Send(kind protocol.Kind, deadline time.Durat
 
 func (s senderWithoutRequestRanges) SendQueued(deadline time.Duration, _ uint64, operation protocol.QueuedOperation) {
 	s.Send(protocol.KindWrite, deadline, operation)
+}
+
+// earlierRevocation is the txn.Handler of a revocation by an earlier release.
+type earlierRevocation struct {
+	change *evidence.KeyChange
+	done   func(txn.Result, error)
+}
+
+func (r earlierRevocation) AppendEvidence(buffer []byte, startTimestamp uint64) []byte {
+	stored := r.change.AppendStored(buffer, startTimestamp, "admin")
+	stored[len(buffer)+1] = evidence.RecordVersion
+	return stored
+}
+
+func (r earlierRevocation) Finish(result txn.Result) { r.done(result, result.Err) }
+
+func (h *harness) revokeKeyWithoutAnnouncement(gateway *testcluster.Gateway, signer *evidence.Signer) {
+	change := evidence.RevokeKey(h.RootKey, signer.GetCertificate())
+	_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
+		return eventloop.Await(task, func(done func(txn.Result, error)) {
+			gateway.Transactions.Execute(&txn.Transaction{
+				Digest: change.ComputeDigest(), Fingerprint: sealer.ComputeKeyChangeFingerprint(change),
+				Deadline: deadline, Handler: earlierRevocation{change, done}, IsPresigned: true,
+			})
+		})
+	})
+	require.NoError(h.t, err)
 }
 
 func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
@@ -52,8 +81,7 @@ func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
 	require.True(t, restarted.IsReady())
 	require.False(t, restarted.CanSign(restarted.GetLastHead().Timestamp+evidence.RevocationDelay+1))
 
-	gateway.Version.ObserveVersion(versions.SafetyChecks)
-	require.NoError(t, h.revokeKey(gateway, gateway.Sealer, signer))
+	h.revokeKeyWithoutAnnouncement(gateway, signer)
 	h.World.RunFor(10 * time.Second)
 	require.False(t, restarted.IsReady())
 	require.False(t, startSealer(outageOptions).IsReady(), "the key is revoked")
