@@ -15,6 +15,9 @@ signature: whoever can change it under a checkpoint can also remove the revocati
 A range recovery does not rebuild the list. It raises a floor instead, and a gateway signs again only once it has looked for its revocation above
 that floor. A revocation commits only while the floor is that of its announcement. A restored cluster needs neither, because each gateway looks when it starts.
 
+The review of the fix, a model, noticed that a recovery chooses a commit timestamp for an imported transfer that has lost its own, just below its successor's. That could now follow a revocation, and
+spoil the log. It is now chosen below the revocation too: `TestRecoveryCommitsImportBeforeTheRevocationOfItsKey`.
+
 | Rejected | Fault |
 |---|---|
 | Smaller constants | They reject honest old logs, and a short lease ties every transfer to one request range. |

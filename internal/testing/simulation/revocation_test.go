@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,13 +44,8 @@ func TestLockInDoubtForHoursStopsNoSigning(t *testing.T) {
 	}
 }
 
-func TestRevokedKeyStaysUnusableAfterARecoveryOfTheOracle(t *testing.T) {
-	c := startTotalLossTest(t, 2)
-	revoker, revoked := c.Gateways[0], c.Gateways[1]
-	c.killNode(c.survivor, true)
-	c.World.RunFor(3 * time.Second)
-	revoked.Process.SetPaused(true)
-	require.NoError(t, c.waitForCallback("revoke a key", func(done func(error)) {
+func (c *rangeLossTest) revokeKey(revoker, revoked *Gateway) {
+	require.NoError(c.t, c.waitForCallback("revoke a key", func(done func(error)) {
 		revoker.Process.Post(func() {
 			eventloop.Spawn(revoker.Process, func(task *eventloop.Task) {
 				revocation := evidence.RevokeKey(c.RootKey, revoked.RecordSigner.GetCertificate())
@@ -57,6 +54,15 @@ func TestRevokedKeyStaysUnusableAfterARecoveryOfTheOracle(t *testing.T) {
 			})
 		})
 	}))
+}
+
+func TestRevokedKeyStaysUnusableAfterARecoveryOfTheOracle(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	revoker, revoked := c.Gateways[0], c.Gateways[1]
+	c.killNode(c.survivor, true)
+	c.World.RunFor(3 * time.Second)
+	revoked.Process.SetPaused(true)
+	c.revokeKey(revoker, revoked)
 	c.loseDisks()
 	revoked.Process.SetPaused(false)
 	// The gateway must refuse from the first timestamp of the recovered oracle on, before it can read the revocation.
@@ -76,4 +82,28 @@ func TestRevokedKeyStaysUnusableAfterARecoveryOfTheOracle(t *testing.T) {
 	require.False(t, revoked.Sealer.IsReady())
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.postTransfer("after-recovery", 1).Outcome)
 	c.requireValidLog()
+}
+
+// The first transfer has lost its commit timestamp. Another gateway has continued the import after the revocation.
+func TestRecoveryCommitsImportBeforeTheRevocationOfItsKey(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	var link *stagedAttempt
+	for offset := range byte(2) {
+		record := newTransferRecord(mvcc.Digest{1, 2, 3, 4, 0, offset}, 1)
+		posting := &record.Transfer.Postings[0]
+		posting.DebitAccountID, posting.CreditAccountID = fmt.Sprint("payer-", offset), fmt.Sprint("payee-", offset)
+		for _, accountID := range []string{posting.DebitAccountID, posting.CreditAccountID} {
+			callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR"})
+		}
+		record.Transfer.Force, record.Transfer.OriginalTime = true, "2020-01-01T00:00:00.000000000Z"
+		if link = c.stageAttempt(record, true); offset == 0 {
+			slices.Reverse(c.Gateways)
+			c.revokeKey(c.Gateways[0], c.Gateways[1])
+		}
+	}
+	c.commitFirstSecondary(link)
+	c.loseDisks()
+	c.restartGateways()
+	c.requireRecovery(true)
+	require.EqualValues(t, 2, c.requireValidLog().TransferCount)
 }

@@ -33,6 +33,11 @@ func mayBeChained(record *evidence.Record) bool {
 
 // decideChains changes the decisions of the undecided attempts such that a prefix of each chain has committed.
 func (r *replay) decideChains(attempts []*attempt) error {
+	for _, next := range attempts {
+		if next.record != nil && next.record.IsImmediate && next.decision.State == mvcc.RequestCommitted {
+			r.revocationTimestamps[next.record.KeyID] = next.decision.Timestamp
+		}
+	}
 	links := slices.DeleteFunc(slices.Clone(attempts), func(link *attempt) bool { return link.record == nil || link.isDisproved || !mayBeChained(link.record) })
 	slices.SortStableFunc(links, func(first, second *attempt) int { return bytes.Compare(first.digest[:], second.digest[:]) })
 	for len(links) > 0 {
@@ -72,7 +77,9 @@ func (r *replay) decideSegment(prefix chainPrefix, links []*attempt) error {
 			link.commitAt(link.getSentCommit())
 			link.isUndecided = false
 		default:
-			timestamp, err := r.findUnusedTimestamp(max(link.start, r.journal.sealedTimestamp), successorCommit)
+			// The lost timestamp also precedes any revocation of the key.
+			high := min(successorCommit, cmp.Or(r.revocationTimestamps[link.record.KeyID], successorCommit))
+			timestamp, err := r.findUnusedTimestamp(max(link.start, r.journal.sealedTimestamp), high)
 			if link.commitAt(timestamp); err != nil {
 				return err
 			}

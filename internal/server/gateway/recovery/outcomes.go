@@ -36,7 +36,9 @@ type replay struct {
 	// expectedStarts holds those of the unsealed commits that select a complete evidence range, until that has shown them.
 	expectedStarts   map[uint64]struct{}
 	recentKeyChanges map[evidence.KeyID]*evidence.KeyChange
-	memoryGaps       []*memoryGap
+	// revocationTimestamps has the commit timestamps of the immediate revocations from minTimestamp on.
+	revocationTimestamps map[evidence.KeyID]uint64
+	memoryGaps           []*memoryGap
 	// missing holds the commits without a record, by start timestamp or, if that is unknown, by commit timestamp.
 	missing map[uint64]*kaldenv1.UnestablishedTransfer
 	// isCommitUsed holds the commit timestamps just below searchedTimestamp, for findUnusedTimestamp.
@@ -55,7 +57,8 @@ type replay struct {
 func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 	r := &replay{
 		step: s, request: request, attempts: map[uint64]*attempt{}, expectedStarts: map[uint64]struct{}{},
-		recentKeyChanges: map[evidence.KeyID]*evidence.KeyChange{}, missing: map[uint64]*kaldenv1.UnestablishedTransfer{},
+		revocationTimestamps: map[evidence.KeyID]uint64{},
+		recentKeyChanges:     map[evidence.KeyID]*evidence.KeyChange{}, missing: map[uint64]*kaldenv1.UnestablishedTransfer{},
 	}
 	if err := s.loadRanges(protocol.StageMeasured); err != nil || len(s.ranges) == 0 {
 		s.response.IsCompleted = err == nil
@@ -272,7 +275,9 @@ func (r *replay) matchRow(row mvcc.AttemptRow) error {
 		}
 		request = new(newCommit(*row.Committed, record.RequestDigest).UncommittedRequest)
 		if record.Type == evidence.TypeKeyChange {
-			request.Fingerprint = sealer.ComputeKeyChangeFingerprint(record.KeyChange)
+			if request.Fingerprint = sealer.ComputeKeyChangeFingerprint(record.KeyChange); record.IsImmediate {
+				r.revocationTimestamps[record.KeyID] = request.Timestamp
+			}
 			if request.Timestamp > min(max(r.windowLow, r.getBackupTimestamp()), r.journal.stored.Head.Timestamp) {
 				r.recentKeyChanges[record.KeyID] = record.KeyChange
 			}
