@@ -14,4 +14,4 @@ exports, backups and restores carry it. The verifier defers that one check to th
 
 **Tests.** `TestEndorsedRecordOfTheFirstReleaseVerifiesAfterAClockJump`, `TestEndorsementAdmitsNoOtherRecord`, `TestOnlyPastRecordsOfARevokedKeyAreEndorsed`.
 
-**Cost.** A step for the holder of the root key, on a running cluster. An export or backup that ends before the endorsement still fails. Earlier releases reject the record.
+**Cost.** A step for the holder of the root key, on a running cluster. An export or backup that ends before the endorsement still fails, so the backup of a cluster that is gone cannot be restored: `TestKnownBugClockJumpInvalidatesARecordOfTheFirstRelease`. Earlier releases reject the record.
