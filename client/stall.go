@@ -75,12 +75,12 @@ func (s *stream[Request, Result]) observeProgress() {
 const reopenTickCount = int64(time.Second / tickInterval)
 
 // leaveUnreadyGateway ends the stream to a client's only address while its gateway is not ready and finishes no call, because a load
-// balancer can give the next stream to another one. The gateway answers what it has received, so no call becomes ambiguous.
-// Unary calls would end with the stream, so they keep it.
+// balancer can give the next stream to another one. It ends only without calls in flight, so none becomes ambiguous.
+// An admin call in flight also restarts the second.
 func (s *stream[Request, Result]) leaveUnreadyGateway() {
-	if len(s.dispatcher.client.options.URLs) > 1 || !s.isOpen.Load() || !s.isUnready.Load() || s.adminCallCount.Load()+s.unaryBytes.Load() > 0 {
+	if len(s.dispatcher.client.options.URLs) > 1 || !s.isOpen.Load() || !s.isUnready.Load() || s.adminCallCount.Load() > 0 {
 		s.unreadyTickCount.Store(0)
-	} else if s.unreadyTickCount.Add(1) == reopenTickCount {
+	} else if s.unreadyTickCount.Add(1) >= reopenTickCount {
 		s.session.Load().isEnding.Store(true)
 		s.wakeSender()
 	}

@@ -195,3 +195,14 @@ func TestWaitingUnaryCallsNeitherBlockABatchNorEndAtAnUnreadyGateway(t *testing.
 	gateway.isUnready.Store(false)
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostTransfers(t.Context(), buildTransfers(2*maxOnlinePostingCount))[0].Outcome)
 }
+
+func TestStreamToAnOnlyAddressStaysOpenForACallInFlight(t *testing.T) {
+	gateway := &mockGateway{answerTransfer: func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) { return nil, nil }}
+	c := connectClient(t, Options{Timeout: time.Minute}, gateway.startServer(t))
+	go c.PostTransfer(t.Context(), buildTransfers(1)[0])
+	waitUntil(t, func() bool { return gateway.itemCount.Load() == 1 })
+	first := c.transfers.streams[0].session.Load()
+	gateway.isUnready.Store(true)
+	time.Sleep(2 * time.Second)
+	require.NoError(t, first.ctx.Err())
+}

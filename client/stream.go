@@ -75,7 +75,7 @@ type stream[Request, Result any] struct {
 type session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// isEnding makes the sender close its side.
+	// isEnding makes the sender close its side, unless a call is in flight, for which all later ones would wait.
 	isEnding atomic.Bool
 }
 
@@ -174,7 +174,7 @@ func (s *stream[Request, Result]) describeError(err error) error {
 func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.CancelCauseFunc, rpc grpc.ClientStream) {
 	var batch []*call[Request, Result]
 	for ctx.Err() == nil {
-		if s.session.Load().isEnding.Load() {
+		if s.session.Load().isEnding.Swap(false) && !s.hasCallsInFlight() {
 			_ = rpc.CloseSend() // It always returns nil.
 			return
 		}

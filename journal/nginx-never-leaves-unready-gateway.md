@@ -12,4 +12,4 @@
 
 **Cost.** Behind this nginx, an HTTP call that needs a dead range is tried on each gateway.
 
-The first version also cancelled unary calls each second, so `range recover` through a single gateway never ended; a developer found that within minutes. A unary call in flight now keeps its stream.
+The first version also cancelled unary calls each second, so `range recover` through a single gateway never ended; a developer found that within minutes. A review by another model found that a closed stream made later calls wait for the oldest one in flight. Any call in flight now keeps its stream (`TestStreamToAnOnlyAddressStaysOpenForACallInFlight`).
