@@ -34,3 +34,6 @@ reads the lists once more. A backup of an earlier writer needs one scan of the w
 
 **What remains.** An upgraded ledger accepts a backup without an attestation, with a notice, until its checkpoint keys are replaced. A backup can still be returned to an earlier state as a whole
 (`TestKnownBugOldSnapshotIsRestored`).
+
+**Wrong guess.** `init add` first always gave the new name, so in a half-upgraded cluster an intact backup was refused. The model that reviewed the fix found that. It now keeps the
+old name while the cluster lists a process of an earlier release (`TestCheckpointKeyRequiresAttestationsOnlyAfterTheUpgrade`).

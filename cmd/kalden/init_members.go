@@ -13,6 +13,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
 )
@@ -146,6 +147,9 @@ func (e *memberEditor) requireFreeAddresses(ctx context.Context, members []provi
 
 func (e *memberEditor) changeDirectory(change provision.MemberChange) error {
 	change.Seeds = e.cluster.getSeeds()
+	change.HasEarlierRelease = e.cluster != nil && slices.ContainsFunc(e.cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool {
+		return process.WireVersion != 0 && process.WireVersion < uint32(versions.SafetyChecks)
+	})
 	return e.layout.Update(func(directory *provision.Directory) error { return directory.ChangeMembers(change) })
 }
 
