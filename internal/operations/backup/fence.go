@@ -67,10 +67,14 @@ func (s *source) checkCanFence(restoreID string, options *RestoreOptions) error 
 	if err := s.checkFork(restoreID); err != nil {
 		return err
 	}
-	if err := s.Store.CreateFile(probePath, nil); err != nil && !errors.Is(err, fs.ErrExist) {
+	err := s.Store.CreateFile(probePath, nil)
+	if errors.Is(err, fs.ErrExist) {
+		err = s.Store.WriteFile(probePath, nil) // checkStoreClock needs a new modification time.
+	}
+	if err != nil {
 		return fmt.Errorf("a restore needs write access, and in a directory hard links, to mark the backup as restored; without them, copy it and use --moved: %w", err)
 	}
-	err := cmp.Or(options.checkStoreClock(), s.Store.RemoveAll(probePath))
+	err = cmp.Or(options.checkStoreClock(), s.Store.RemoveAll(probePath))
 	if err == nil && !options.IsMoved {
 		err = s.checkLocation()
 	}

@@ -332,6 +332,10 @@ func TestRestoreIsRefusedIfItsClockIsBehindThatOfTheStore(t *testing.T) {
 	old.timestamp += uint64(59 * time.Minute)
 	options.GetWallTime = func() time.Time { return roundTime.Add(10 * time.Minute) }
 	requireRefusal(t.Context(), t, options, "correct the wrong clock")
+	// An earlier restore has left this file.
+	require.NoError(t, store.WriteFile("probe", nil))
+	require.NoError(t, os.Chtimes(fmt.Sprint(store, "/probe"), roundTime, roundTime))
+	requireRefusal(t.Context(), t, options, "correct the wrong clock")
 	options.GetWallTime = time.Now
 	report, err := runRestore(t.Context(), options)
 	require.NoError(t, err)
