@@ -13,6 +13,8 @@ with a gateway's keys. Old nodes beside a lost replica are refused by name befor
 
 **Cost.** The flag `--gateway-config`, a field in a node's survey, and one scan of each lost evidence range. If a request range is lost the operator must accept a possible loss, because an old gateway keeps no refusals.
 
+A review found that the operator's copy of a gateway's directory can have a revoked checkpoint key, with which the release fails. The error now names `--gateway-config`.
+
 ## Rejected options and wrong guesses
 
 - **Fall back to the old protocol below cluster version 4.** It has the bugs that the checks exist for.

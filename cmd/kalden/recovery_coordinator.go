@@ -38,7 +38,11 @@ func (c *localCoordinator) runStep(ctx context.Context, request *kaldenv1.Recove
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryStepTimeout)
 	defer cancel()
-	return admin.RunRecoveryStep(ctx, c.logic, c.settings, request)
+	if response, err = admin.RunRecoveryStep(ctx, c.logic, c.settings, request); err != nil && request.Step == kaldenv1.RecoverRangesRequest_RELEASE {
+		err = fmt.Errorf("%w\nThis process has used a copy of the keys of %s. If one is revoked, restart no gateway: repeat the command with --gateway-config and the config.json on that gateway's server",
+			err, c.settings.Name)
+	}
+	return response, err
 }
 
 // loadSettings defaults to a gateway of the cluster file in the directory that has that file.

@@ -694,6 +694,10 @@ func (c *rangeLossTest) sendUnansweredTransfer(sender *Gateway, requestKey, cred
 }
 
 func (c *rangeLossTest) sendUnansweredPosting(sender *Gateway, requestKey, debitAccountID, creditAccountID string, deliversCommit bool) {
+	c.sendUnansweredRequest(sender, requestKey, newFinalTransfer(requestKey, debitAccountID, creditAccountID, 7), deliversCommit)
+}
+
+func (c *rangeLossTest) sendUnansweredRequest(sender *Gateway, requestKey string, request proto.Message, deliversCommit bool) {
 	key, route, isCut := keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest(callers[0], requestKey)), c.World.Route, false
 	commit := mvcc.AppendCommitRequest(nil, key, 1, 2)
 	c.World.Route = func(from, to string, frame []byte) []time.Duration {
@@ -703,7 +707,7 @@ func (c *rangeLossTest) sendUnansweredPosting(sender *Gateway, requestKey, debit
 		}
 		return route(from, to, frame)
 	}
-	startFixtureCall(sender, newFinalTransfer(requestKey, debitAccountID, creditAccountID, 7), func(proto.Message, error) {})
+	startFixtureCall(sender, request, func(proto.Message, error) {})
 	c.World.RunFor(10 * time.Millisecond)
 	require.True(c.t, isCut)
 }
@@ -794,6 +798,41 @@ func TestRecoveryAssumesUnansweredCreditThatWasSpent(t *testing.T) {
 	c.World.Route = route
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.requireRecovery(true).UndecidedAttempts[0].AssumedOutcome)
 	require.EqualValues(t, 8, c.readPayee().Balance)
+}
+
+// The older void would free the funds too, but another void has closed its hold. The newer deposit has committed.
+func TestRecoveryAssumesNoSecondReleaseOfHold(t *testing.T) {
+	c := startTotalLossTest(t, 3)
+	callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"})
+	callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("funding", "payer", "carol", 14))
+	var holdID uint64
+	for _, requestKey := range []string{"pending", "voided"} {
+		holdID = callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.CreateHoldRequest{
+			RequestKey: requestKey, DebitAccountId: "carol", CreditAccountId: "payee", Amount: 7, Currency: "EUR", TimeoutSeconds: 3600,
+		}).TransferId
+	}
+	c.World.RunFor(3 * time.Second)
+	c.killNode(c.survivor, true)
+	for _, sender := range c.Gateways[1:] {
+		startFixtureCall(sender, newFinalTransfer(sender.name, "payer", "payee", 1), func(proto.Message, error) {})
+	}
+	c.World.RunFor(time.Second)
+	route := c.World.Route
+	c.dropFrames("gateway", []byte("signed_checkpoint"))
+	c.sendUnansweredRequest(c.Gateways[1], "rolled-back", &kaldenv1.VoidHoldRequest{RequestKey: "rolled-back", HoldId: holdID}, false)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.VoidHoldRequest{RequestKey: "void", HoldId: holdID}).Outcome)
+	c.sendUnansweredTransfer(c.Gateways[2], "deposit", "carol", true)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("spending", "carol", "payee", 14)).Outcome)
+	c.loseDisks()
+	c.World.Route = route
+	c.Gateways[0].Process.Kill(false) // It keeps its records, but not what it has read.
+	recent := c.Gateways[0].Transactions.AppendRecentOutcomes(nil)
+	c.startGateway(c.Gateways[0])
+	require.NoError(t, c.Gateways[0].Transactions.InheritOutcomes(recent))
+	c.requireRecovery(true)
+	carol := callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: "carol"})
+	require.Equal(t, [2]int64{7, 7}, [2]int64{carol.Balance, carol.Held})
+	c.requireValidLog()
 }
 
 func TestRecoveryAssumesUnansweredDebitThatLaterRecordNeeds(t *testing.T) {

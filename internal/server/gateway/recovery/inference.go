@@ -175,9 +175,11 @@ func (e *modelEvent) mayEnable(refused *modelEvent, account *modelAccount) bool 
 type accountModel struct {
 	accounts map[string]*modelAccount
 	// events are in commit order, and candidates is indexed by start timestamp.
-	events         []modelEvent
-	candidates     map[uint64]*attempt
-	assumed        map[mvcc.Digest]*attempt
+	events     []modelEvent
+	candidates map[uint64]*attempt
+	assumed    map[mvcc.Digest]*attempt
+	// hasSuccessor has the key of each candidate. It is true if a decided record has that too.
+	hasSuccessor   map[successionKey]bool
 	evaluatedCount int
 }
 
@@ -208,6 +210,26 @@ func (m *accountModel) assumeCommit(candidate *attempt) (digests []mvcc.Digest) 
 		m.assumed[candidate.digest], digests = candidate, append(digests, candidate.digest)
 	}
 	return digests
+}
+
+// hasSecondSuccessor reports whether one of the assumed digests continues a hold, or reverses a transfer, as another record does.
+func (m *accountModel) hasSecondSuccessor(digests []mvcc.Digest) bool {
+	for _, digest := range digests {
+		assumed := m.assumed[digest]
+		key := getSuccessionKey(assumed.record)
+		if key.predecessorID == 0 {
+			continue
+		} else if m.hasSuccessor[key] {
+			return true
+		}
+		m.evaluatedCount += len(m.candidates)
+		for _, other := range m.candidates {
+			if other != assumed && m.assumed[other.digest] == other && getSuccessionKey(other.record) == key {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findRefusal returns the index of the first event that an account refuses, and that account at the time, or nil.
@@ -241,7 +263,7 @@ func (m *accountModel) searchCommits(isExcluded map[*attempt]bool) (isFound bool
 			continue
 		}
 		digests := m.assumeCommit(next)
-		if m.searchCommits(isExcluded) {
+		if !m.hasSecondSuccessor(digests) && m.searchCommits(isExcluded) {
 			return true
 		}
 		for _, digest := range digests {
@@ -272,14 +294,14 @@ func (r *replay) listObservations(accounts map[string]*modelAccount) (events []m
 // They stay part of the loss.
 func (r *replay) assumeNeededCommits() (err error) {
 	candidates := r.listCandidates(func(next *attempt) bool { return next.isUndecided })
-	model := &accountModel{accounts: map[string]*modelAccount{}, candidates: map[uint64]*attempt{}, assumed: map[mvcc.Digest]*attempt{}}
+	model := &accountModel{accounts: map[string]*modelAccount{}, candidates: map[uint64]*attempt{}, assumed: map[mvcc.Digest]*attempt{}, hasSuccessor: map[successionKey]bool{}}
 	for _, next := range r.attempts {
 		if next.decision.State.IsFinal() {
 			model.assumed[next.digest] = next
 		}
 	}
 	for _, next := range candidates {
-		if model.candidates[next.start] = next; err == nil {
+		if model.candidates[next.start], model.hasSuccessor[getSuccessionKey(next.record)] = next, false; err == nil {
 			err = r.readModelAccounts(model.accounts, listEvents(next.record, next))
 		}
 	}
@@ -293,7 +315,11 @@ func (r *replay) assumeNeededCommits() (err error) {
 		}
 		_, record, err := evidence.ParseStored(row.Value)
 		if model.addEvents(&record, row.CommitTimestamp, candidate); candidate == nil {
-			model.assumeCommit(model.candidates[getPredecessorID(&record)])
+			key := getSuccessionKey(&record)
+			model.assumeCommit(model.candidates[key.predecessorID])
+			if _, isNamed := model.hasSuccessor[key]; isNamed {
+				model.hasSuccessor[key] = true
+			}
 		}
 		return err
 	})

@@ -31,6 +31,8 @@ type logCheck struct {
 	// requiredIDs and requiredDigests map a record to one that depends on it.
 	requiredIDs     map[uint64]uint64
 	requiredDigests map[mvcc.Digest]uint64
+	// successorIDs maps the successionKey of each decided attempt to that attempt. No other record may have it.
+	successorIDs map[successionKey]uint64
 	// chainOffsets has the lowest and the highest offset of each chain among those commits.
 	chainOffsets    map[chainPrefix][2]int
 	isDigestMissing map[mvcc.Digest]bool
@@ -67,11 +69,13 @@ func (r *replay) listDecidedRecords() (records []mvcc.Evidence) {
 func (r *replay) checkLog() error {
 	c := &logCheck{
 		replay: r, tree: r.sealedPrefix.Clone(), checkpoints: r.listCheckpoints(), lastCommit: r.prefixTimestamp, traceLow: r.windowLow, isDigestMissing: map[mvcc.Digest]bool{},
-		requiredIDs: map[uint64]uint64{}, requiredDigests: map[mvcc.Digest]uint64{}, chainOffsets: map[chainPrefix][2]int{},
+		requiredIDs: map[uint64]uint64{}, requiredDigests: map[mvcc.Digest]uint64{}, chainOffsets: map[chainPrefix][2]int{}, successorIDs: map[successionKey]uint64{},
 	}
 	for _, next := range r.listAttempts() {
 		if next.getOutcome().lacksRecord() {
 			r.missing[next.start], c.isDigestMissing[next.digest] = describeAttempt(next), true
+		} else if next.decision.State == mvcc.RequestCommitted && next.record != nil && getPredecessorID(next.record) != 0 {
+			c.successorIDs[getSuccessionKey(next.record)] = next.start
 		}
 	}
 	if err := r.visitRecords(r.listDecidedRecords(), c.appendRecord, func() error { return nil }); err != nil {
@@ -112,8 +116,8 @@ func (c *logCheck) compareCheckpoints(timestamp uint64) {
 
 // appendRecord runs outside the loop.
 func (c *logCheck) appendRecord(row *mvcc.Evidence) error {
-	if row.CommitTimestamp <= c.prefixTimestamp {
-		return nil
+	if err := c.checkSuccessor(row); err != nil || row.CommitTimestamp <= c.prefixTimestamp {
+		return err
 	}
 	if c.compareCheckpoints(row.CommitTimestamp); row.CommitTimestamp == c.lastCommit {
 		c.addViolation("transfer_id=%d and another record have commit_timestamp=%d", row.StartTimestamp, row.CommitTimestamp)
@@ -131,6 +135,27 @@ func (c *logCheck) appendRecord(row *mvcc.Evidence) error {
 		c.addDependencies(&record)
 	}
 	return err
+}
+
+func (c *logCheck) checkSuccessor(row *mvcc.Evidence) error {
+	if len(c.successorIDs) == 0 {
+		return nil
+	}
+	_, record, err := evidence.ParseStored(row.Value)
+	if otherID := c.successorIDs[getSuccessionKey(&record)]; otherID != 0 && otherID != row.StartTimestamp {
+		c.addViolation("transfer_id=%d and transfer_id=%d would both follow transfer_id=%d", otherID, row.StartTimestamp, getPredecessorID(&record))
+	}
+	return err
+}
+
+// successionKey is unique in a valid log, unless it is zero. A capture can have both a reversal and a further change of its hold.
+type successionKey struct {
+	predecessorID uint64
+	isReversal    bool
+}
+
+func getSuccessionKey(record *evidence.Record) successionKey {
+	return successionKey{getPredecessorID(record), record.Transfer.Reverses != 0}
 }
 
 // getPredecessorID returns the transfer ID that a reversal, a capture or a release names, or 0.
