@@ -6,7 +6,7 @@
 
 **Cause.** Every element inherits the members of its line. `--ignore-columns postings` was not honoured either.
 
-**Fix.** An amount beside several postings is refused, because it could be their sum. An ignored list is skipped.
+**Fix.** An amount beside several postings is refused, because it could be their sum. Honouring `--ignore-columns postings` was undone: a review by another model showed that a line with only that list then opened an account.
 
 **Test.** A case of the refused files in `importer/file_test.go`.
 

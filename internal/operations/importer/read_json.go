@@ -53,7 +53,7 @@ func parseJSONLine(rows []row, text string, line int, table columnTable) ([]row,
 	}
 	for index, posting := range postings.Array() {
 		if index > 0 && shared.values[columnAmount] != "" {
-			return nil, errors.New("an amount beside several postings could be their sum, or that of each; give each posting its amount, or skip the list with --ignore-columns")
+			return nil, errors.New("an amount beside several postings could be their sum, or that of each; give each posting its amount, or remove the list")
 		}
 		rows = append(rows, shared)
 		rows[index].continuesTransfer = index > 0
@@ -72,9 +72,7 @@ func parseJSONLine(rows []row, text string, line int, table columnTable) ([]row,
 func (r *row) setFields(object gjson.Result, table columnTable) (postings gjson.Result, err error) {
 	object.ForEach(func(name, value gjson.Result) bool {
 		if strings.EqualFold(name.Str, "postings") && !postings.Exists() {
-			if position, err := table.findColumn(name.Str); err != nil || position != columnIgnored {
-				postings = value
-			}
+			postings = value
 			return true
 		}
 		var position column
