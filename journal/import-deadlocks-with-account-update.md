@@ -10,4 +10,4 @@
 
 **Test.** `TestChainDoesNotDeadlockWithUpdates`.
 
-**Cost.** Those transfers take another attempt.
+**Cost.** Those transfers take another attempt. A review measured an import at 2 to 5 times the duration beside steady updates of many of its accounts, and at a sixth beside those of one, on a busy machine.

@@ -41,8 +41,12 @@ func (t *accountTable) observeCommit(committed *lock) {
 	}
 }
 
-// shouldUpdateYield is false for an update with a barrier, behind which the Add waits.
+// shouldUpdateYield is true behind a lock in doubt, where a barrier would stop the account and drain nothing. Otherwise
+// it is false for an update with a barrier, behind which the Add waits.
 func (t *accountTable) shouldUpdateYield(target *account, firstTimestamp uint64) bool {
+	if held := target.locks.oldest; held != nil && (held.kind == lockSpill || held.kind != lockReservation && held.checkCount > 0) {
+		return true
+	}
 	oldest := t.overtakenAdds[string(target.key)]
 	return t.host.GetTime() < oldest.expiryTime && oldest.firstTimestamp < firstTimestamp && t.findSecondaryLock(target.key, firstTimestamp) == nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 )
 
@@ -121,4 +122,24 @@ func TestConcurrentUpdatesOfOneAccountDoNotStarveEachOther(t *testing.T) {
 		repeatUpdate()
 	}
 	c.waitUntil(func() bool { return finishedCount >= 10*clientCount })
+}
+
+func TestUpdatesBehindALockInDoubtDelayNoTransfer(t *testing.T) {
+	c, g := newFundedCluster(t)
+	inDoubt := newTransfer("in doubt", "a", "b", 10)
+	primaryKey := keyspace.AppendRequestKey(nil, inDoubt.Digest)
+	release := c.holdMessages(func(sent message) bool {
+		return string(sent.key) == string(primaryKey) && inDoubt.first.state >= stateCommitting
+	})
+	g.runCall(OutcomeUnknown, inDoubt)
+	var update *testCall
+	for index := range 10 {
+		update = g.startCall(newUpdate(fmt.Sprint("limit ", index), "b", Modifiers{SetsMinimum: true}))
+		c.world.RunFor(50 * time.Millisecond)
+		startTime := c.world.Now()
+		g.runCall(OutcomeCommitted, newTransfer(fmt.Sprint("deposit ", index), "mint", "b", 1))
+		require.Less(t, c.world.Now()-startTime, 50*time.Millisecond)
+	}
+	release()
+	c.requireOutcome(OutcomeCommitted, update)
 }
