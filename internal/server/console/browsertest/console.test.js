@@ -21,6 +21,9 @@ const directory = mkdtempSync(join(tmpdir(), "kalden-console-"));
 const clusterFile = join(directory, "cluster.json");
 const environment = { ...process.env, KALDEN_CLUSTER: clusterFile };
 const TIMEOUT_MS = 60_000;
+// A failure that is not shown after MOVE_CHECK_DELAY_MS is injected again, up to MAX_MOVE_COUNT times, if its range has other voters by then.
+const MOVE_CHECK_DELAY_MS = 4000;
+const MAX_MOVE_COUNT = 3;
 const DESKTOP_VIEWPORT = { width: 1360, height: 900 };
 const PHONE_VIEWPORT = { width: 320, height: 640 };
 
@@ -140,25 +143,41 @@ function waitForStatusOutput(expected) {
 }
 
 /**
- * Pauses the processes with names, waits until the first screen matches expected, reports how long that
- * took, calls inspect, and resumes them.
+ * Pauses the processes with names, or else a majority of the range that selector names. Then waits until the first
+ * screen matches expected, reports how long that took, calls inspect, and resumes them.
  * @param {TestContext} context
  * @param {Page} page
- * @param {{title: string, names: string[], expected: RegExp, inspect?: () => Promise<unknown>}} failure
+ * @param {{title: string, names?: string[], selector?: string[], expected: RegExp, inspect?: (names: string[]) => Promise<unknown>}} failure
+ * @returns {Promise<void>}
  */
-async function checkFailure(context, page, { title, names, expected, inspect }) {
+async function checkFailure(context, page, failure, remainingMoveCount = MAX_MOVE_COUNT) {
+  const { title, selector, expected, inspect } = failure;
   await waitUntilHealthy(page);
+  /** @type {() => string[]} */
+  const listVoters = () => (selector ? runKalden("range", "show", ...selector).replicas : []);
+  const voters = listVoters();
+  const names = failure.names ?? voters.slice(0, Math.floor(voters.length / 2) + 1);
   const startTime = performance.now();
   sendSignal("SIGSTOP", names);
   try {
-    await page.waitForFunction(({ source, flags }) => new RegExp(source, flags).test(document.getElementById("diagnosis")?.innerText ?? ""), { source: expected.source, flags: expected.flags });
-    context.diagnostic(`${title}: shown after ${Math.round(performance.now() - startTime)} ms`);
-    if (!names.includes(cluster.gateways[0].name)) waitForStatusOutput(expected);
-    await inspect?.();
-    await saveScreenshot(page, title.replaceAll(" ", "-"));
+    let hasMoved = false;
+    for (let text = ""; !hasMoved && !expected.test((text = await page.locator("#diagnosis").innerText())); await sleep(50)) {
+      const elapsedMs = performance.now() - startTime;
+      assert.ok(elapsedMs < TIMEOUT_MS, `title=${title} with names=${names} paused has diagnosis=${text}, expected ${expected}`);
+      // Placement replaces the hot nodes that an earlier step has paused for 5 s, so names may no longer be a majority.
+      hasMoved = remainingMoveCount > 0 && elapsedMs > MOVE_CHECK_DELAY_MS && String(listVoters()) !== String(voters);
+    }
+    if (!hasMoved) {
+      context.diagnostic(`${title}: shown after ${Math.round(performance.now() - startTime)} ms`);
+      if (!names.includes(cluster.gateways[0].name)) waitForStatusOutput(expected);
+      await inspect?.(names);
+      return await saveScreenshot(page, title.replaceAll(" ", "-"));
+    }
   } finally {
     sendSignal("SIGCONT", names);
   }
+  context.diagnostic(`${title}: the range has moved from voters=${voters}`);
+  return checkFailure(context, page, failure, remainingMoveCount - 1);
 }
 
 /** @param {ChildProcess} child */
@@ -291,11 +310,6 @@ test("1,000 nodes are usable, and markup stays text", async (context) => {
 test("the first screen and kalden status explain each failure", async (context) => {
   const page = await openConsole(context);
   await signIn(page, cluster.token);
-  /** @type {(...selector: string[]) => string[]} */
-  const getMajority = (...selector) => {
-    const { replicas } = runKalden("range", "show", ...selector);
-    return replicas.slice(0, Math.floor(replicas.length / 2) + 1);
-  };
   /** @type {(failure: Parameters<typeof checkFailure>[2]) => Promise<void>} */
   const check = (failure) => checkFailure(context, page, failure);
 
@@ -310,18 +324,17 @@ test("the first screen and kalden status explain each failure", async (context) 
     inspect: async () => assert.equal(await page.locator("#problems a").getAttribute("href"), `${cluster.gateways[1].url}/console/`),
   });
   await check({
-    title: "account range", names: getMajority("--account", "bank"), expected: /^(Only some|No) money.*Unavailable: .*Bring back node-\d/s,
+    title: "account range", selector: ["--account", "bank"], expected: /^(Only some|No) money.*Unavailable: .*Bring back node-\d/s,
     inspect: async () => {
       await waitForText(page, "#unavailable-ranges", /account.*✕.*✕/);
       await lookUp(page, "Account", "bank");
       await waitForText(page, "#lookup-result", "The cluster did not answer, which says nothing about this account ID.");
     },
   });
-  await check({ title: "oracle", names: getMajority("--oracle"), expected: /^No money is moving\..*The oracle has no leader[^\n]*\s+Bring back node-\d/s });
-  const placementMajority = getMajority("--placement");
+  await check({ title: "oracle", selector: ["--oracle"], expected: /^No money is moving\..*The oracle has no leader[^\n]*\s+Bring back node-\d/s });
   await check({
-    title: "placement", names: placementMajority, expected: /Placement does not answer[^\n]*\s+Bring back node-\d/,
-    inspect: async () => {
+    title: "placement", selector: ["--placement"], expected: /Placement does not answer[^\n]*\s+Bring back node-\d/,
+    inspect: async (placementMajority) => {
       await waitForText(page, "#nodes", "Placement does not answer");
       assert.deepEqual((await page.locator(".rack .node.down").allTextContents()).sort(), placementMajority);
       assert.equal(await page.locator(".rack .node").count(), cluster.nodes.length);
