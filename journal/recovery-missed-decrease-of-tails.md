@@ -9,8 +9,11 @@
 **Fix.** In that situation the recovered oracle has one tail from the last known row on, so every later record selects a lost range.
 Each unsealed commit in the request table must also have its record if it selects a complete tail.
 
+**The first fix was incomplete.** A later review found the mirror image: a missed increase into a lost tail, beside a complete tail 0 whose rows one tail explains too.
+The lost tail then had no window, so no check ran. The recovered oracle now selects that tail from as early as the rows allow (`TestRecoveryOfOracleThatMissedIncreaseOfTails`).
+
 **Test.** `TestRecoveryOfOracleThatMissedDecreaseOfTails`, `TestRecoveryRefusesCommitThatCompleteTailLacks`.
 
 **Cost.** The cluster then has one tail, also if no change was missed, until its load or the operator adds more.
 
-**Limit.** A record from between a missed change and the first row that shows it can still select a complete tail. The checks then refuse, or it is part of the listed loss.
+**Limit.** A record from between a missed change and the first row that shows it can still select a complete tail, as can one after several missed changes. The checks then refuse, or it is part of the listed loss.

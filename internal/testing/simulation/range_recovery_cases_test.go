@@ -448,6 +448,34 @@ func TestRecoveryOfOracleThatMissedDecreaseOfTails(t *testing.T) {
 	c.requireValidLog()
 }
 
+// The first tail is complete, and one tail would explain its rows too. Only the backup has the records of the second.
+func TestRecoveryOfOracleThatMissedIncreaseOfTails(t *testing.T) {
+	c := startFirstTailLossTest(t)
+	setTailCount := func(tailCount int) {
+		require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error { return g.SetTailCount(admin, tailCount) }))
+	}
+	setTailCount(1)
+	c.moveTo(keyspace.AppendEvidenceKey(nil, 0, 1<<63), c.Nodes[1:])
+	c.moveTo(keyspace.AppendEvidenceKey(nil, 1, 1<<63), c.Nodes[:3])
+	c.World.RunFor(time.Second)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	setTailCount(2)
+	for index := range 10 {
+		c.postTransfer(fmt.Sprint(index), 1)
+	}
+	c.takeBackup()
+	c.loseDisks()
+	c.restartGateways()
+	_, err := c.recoverRanges()
+	require.NoError(t, err)
+	c.World.RunFor(recoveryDuration)
+	require.EqualValues(t, 10, c.readPayee().Balance)
+	changes := c.Gateways[0].Transactions.GetTailSchedule().Changes
+	require.True(t, changes[len(changes)-1].IsAutomatic, "the oracle has not lost the change")
+	c.requireValidLog()
+}
+
 func TestRecoveryOfJournalKeepsAttachment(t *testing.T) {
 	const backupID = 7
 	for _, restartsGateway := range []bool{false, true} {

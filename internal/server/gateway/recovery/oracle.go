@@ -78,7 +78,14 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 		for _, key := range laterKeys {
 			lastRowTimestamp = max(lastRowTimestamp, mvcc.GetEvidenceTimestamp(key))
 		}
-		if change := s.planReturnToFirstTail(schedule, max(knownTimestamp, lastRowTimestamp), gatewayTimestamp); change != nil {
+		change := s.planReturnToFirstTail(schedule, max(knownTimestamp, lastRowTimestamp), gatewayTimestamp)
+		if change == nil && (gatewayTimestamp == 0 || len(laterKeys) > 0) {
+			change = s.planIncreaseToLostTail(schedule, knownTimestamp, laterKeys)
+		}
+		if change != nil {
+			for _, earlier := range schedule.Changes {
+				change.MinTimestamp = max(change.MinTimestamp, earlier.MinTimestamp)
+			}
 			schedule.Changes, highest = append(schedule.Changes, *change), max(highest, change.MinTimestamp)
 		}
 	}
@@ -92,23 +99,44 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 // planReturnToFirstTail returns a change to one tail, or nil. After explainedTimestamp no row shows the number of tails, so the
 // survivor may have missed a decrease. The records of that time would then select a complete tail, which accepts none.
 func (s *step) planReturnToFirstTail(schedule keyspace.TailSchedule, explainedTimestamp, gatewayTimestamp uint64) *keyspace.TailChange {
-	findTail := func(tailIndex int) *incompleteRange {
-		return s.findRange(keyspace.AppendEvidenceKey(nil, byte(tailIndex), math.MaxUint64))
-	}
-	first, hasCompleteTail := findTail(0), false
+	first, hasCompleteTail := s.findTail(0), false
 	for tailIndex := range schedule.GetLatestCount() {
-		hasCompleteTail = hasCompleteTail || findTail(tailIndex) == nil
+		hasCompleteTail = hasCompleteTail || s.findTail(tailIndex) == nil
 	}
 	// A gateway that has had a timestamp since the survivor's last state knows more than the rows.
 	if first == nil || !hasCompleteTail || gatewayTimestamp >= max(first.Recovery.GetWatermark(), 1) {
 		return nil
 	}
 	startKey := getHigherKey(first.StartKey, keyspace.AppendEvidenceKey(nil, 0, max(explainedTimestamp, first.Recovery.GetWatermark())+1))
-	change := &keyspace.TailChange{MinTimestamp: mvcc.GetEvidenceTimestamp(startKey), TailCount: 1, IsAutomatic: true}
-	for _, earlier := range schedule.Changes {
-		change.MinTimestamp = max(change.MinTimestamp, earlier.MinTimestamp)
+	return &keyspace.TailChange{MinTimestamp: mvcc.GetEvidenceTimestamp(startKey), TailCount: 1, IsAutomatic: true}
+}
+
+// planIncreaseToLostTail returns nil unless the lowest lost tail is one that schedule does not use. The survivor may then have
+// missed an increase that no row of a complete tail shows, and the recovery would look for no record. The change selects that tail
+// from as early as keys, which are in order, allow.
+func (s *step) planIncreaseToLostTail(schedule keyspace.TailSchedule, knownTimestamp uint64, keys [][]byte) (best *keyspace.TailChange) {
+	lostIndex := 0
+	for lostIndex < keyspace.MaxTailCount && s.findTail(lostIndex) == nil {
+		lostIndex++
 	}
-	return change
+	for tailCount := lostIndex + 1; lostIndex >= schedule.GetLatestCount() && tailCount <= keyspace.MaxTailCount; tailCount++ {
+		change := &keyspace.TailChange{MinTimestamp: knownTimestamp + 1, TailCount: tailCount, IsAutomatic: true}
+		for _, key := range slices.Backward(keys) {
+			if timestamp := mvcc.GetEvidenceTimestamp(key); keyspace.GetTailIndex(timestamp, tailCount) != key[1] {
+				change.MinTimestamp = timestamp + 1
+				break
+			}
+		}
+		if best == nil || change.MinTimestamp < best.MinTimestamp {
+			best = change
+		}
+	}
+	return best
+}
+
+// findTail returns the last range of a tail if that is incomplete, or nil.
+func (s *step) findTail(tailIndex int) *incompleteRange {
+	return s.findRange(keyspace.AppendEvidenceKey(nil, byte(tailIndex), math.MaxUint64))
 }
 
 // inferTailChanges returns the changes of schedule, and further ones such that each of keys is in the tail of its timestamp.
