@@ -16,4 +16,4 @@ The lost tail then had no window, so no check ran. The recovered oracle now sele
 
 **Cost.** The cluster then has one tail, also if no change was missed, until its load or the operator adds more.
 
-**Limit.** A record from between a missed change and the first row that shows it can still select a complete tail, as can one after several missed changes. The checks then refuse, or it is part of the listed loss.
+**Limit.** A record from between a missed change and the first row that shows it can still select a complete tail, as can one after several missed changes. The checks then refuse, or it is part of the listed loss: `TestKnownBugSeveralMissedTailChangesBlockRecovery`.
