@@ -11,7 +11,8 @@ It and its replacement overwrote each other's description in placement.
 and close and refuse the connections of a gateway with a lower one. It then exits, and meanwhile does not overwrite the description.
 
 A removed gateway returned in the same way. `init remove` now leaves an entry with the next generation, from cluster version 4 on. The API call does so only with `is_permanent`,
-because the previous release lets a gateway that was forgotten start again.
+because the previous release lets a gateway that was forgotten start again. That removal at first preceded the checks of the nodes in the same command,
+so a refused command had disabled the gateway, as an independent review, a model, found. It now follows them, unless they are refused for that gateway's seeds.
 
 Nodes at first kept the generations only in memory. An independent review, a model, restarted all nodes without placement's majority, and the lost server committed again.
 They now save them in `gateway-generations.json`, and never lower one.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -244,6 +245,13 @@ func (e *memberEditor) removeMembers(ctx context.Context, names []string) error 
 	if err := e.requireStopped(ctx, "stop these gateways first, after their clients have left them: %s", gatewayNames...); err != nil {
 		return err
 	}
+	// The removal of a gateway is permanent, so a refused decommissioning must precede it, unless that gateway's seeds are the reason.
+	if len(nodeNames) > 0 && len(gatewayNames) > 0 {
+		_, err := e.cluster.Admin.DecommissionNodes(ctx, &kaldenv1.ChangeNodesRequest{Names: nodeNames})
+		if err != nil && !namesAnyProcess(err.Error(), gatewayNames) {
+			return err
+		}
+	}
 	for _, name := range gatewayNames {
 		if _, err := e.cluster.Admin.RemoveGateway(ctx, &kaldenv1.RemoveGatewayRequest{Name: name, IsPermanent: true}); err != nil {
 			return err
@@ -260,6 +268,13 @@ func (e *memberEditor) removeMembers(ctx context.Context, names []string) error 
 	return printResult(e.command, map[string][]string{"removed": names}, func(output io.Writer) {
 		fmt.Fprintf(output, "Removed %s. Their servers can be switched off.\n", joinNames(names))
 	})
+}
+
+// namesAnyProcess reports whether the list in brackets of a refusal has one of names.
+func namesAnyProcess(refusal string, names []string) bool {
+	_, list, _ := strings.Cut(refusal, "[")
+	list, _, _ = strings.Cut(list, "]")
+	return slices.ContainsFunc(strings.Fields(list), func(name string) bool { return slices.Contains(names, name) })
 }
 
 // classifyNames returns those of names that the cluster must remove.

@@ -223,3 +223,10 @@ func TestRemovalOfANodeThatNeverStartedIsRefused(t *testing.T) {
 	_, _, err = editor.classifyNames([]string{"added"})
 	require.NoError(t, err, "it has no replicas")
 }
+
+func TestRefusalNamesAGatewayOnlyInItsList(t *testing.T) {
+	const refusal = "2 processes, among them [node-2 gateway-10], are down or cannot save new seeds"
+	require.True(t, namesAnyProcess(refusal, []string{"gateway-10"}))
+	require.False(t, namesAnyProcess(refusal, []string{"gateway-1", "seeds"}))
+	require.False(t, namesAnyProcess("2 live, active nodes would remain", []string{"live"}))
+}

@@ -127,14 +127,22 @@ func TestRemovedGatewayThatRunsAgainExits(t *testing.T) {
 	waitUntil(t, "the cluster version has risen", func() bool { return runKaldenJSON(t, "status")["cluster_version"] == float64(versions.Latest) })
 	removed := c.processes["gateway-2"]
 	removed.Kill()
+	c.runAndDeploy("init", "add", "--node", "node-4,c,"+reserveAddress(t))
+	waitUntil(t, "node-4 has registered", func() bool { return strings.Contains(runKalden(t, "node", "list"), "node-4") })
+	c.processes["node-4"].Kill()
+	waitUntil(t, "node-4 is down", func() bool { return runKaldenJSON(t, "status")["live_node_count"] == 3.0 })
+	c.requireRefusal("add a node first", "init", "remove", "node-3", "gateway-2")
+	require.Contains(t, runKalden(t, "processes"), "gateway-2", "a refused command removes no gateway")
+	require.NoError(t, c.processes["node-4"].Start())
+
 	runKalden(t, c.withDirectory("init", "remove", "gateway-2", "--timeout", "20s")...)
 	require.NoError(t, removed.Start())
 	waitUntil(t, "the removed server has exited", func() bool {
 		return strings.Contains(removed.ReadLogTail(5), "kalden: this server has been replaced or removed")
 	})
-	c.waitUntilHealthy(3, 1)
+	c.waitUntilHealthy(4, 1)
 	c.runAndDeploy("init", "add", "--gateway", "gateway-2,"+reserveAddress(t))
-	c.waitUntilHealthy(3, 2)
+	c.waitUntilHealthy(4, 2)
 }
 
 func TestKnownBugGatewayReplacedWithoutPlacementKeepsRunning(t *testing.T) {
