@@ -17,3 +17,16 @@ On the path of a transfer, they add a write to a memory file system per log batc
 
 The disk writes differ in both directions, and the cause was not examined. Runs of 20 s say nothing about the rate of archiving,
 whose pages now need a confirmation.
+
+## With the later fixes
+
+They add a check for a spilled account to each commit, and a checksum to each account read. The same method, on `28eaef5`:
+
+| Measure | `0ed8e51` | `28eaef5` |
+|---|---|---|
+| p50 at 25,000/s, ms | 6.5, 5.4, 6.0 | 6.2, 6.1, 6.5 |
+| p99 at 25,000/s, ms | 23.9, 12.2, 13.3 | 12.9, 12.9, 14.7 |
+| p50 at 100,000/s, ms | 12.2, 9.9, 9.6 | 10.0, 9.7, 9.8 |
+| p99 at 100,000/s, ms | 97.0, 23.2, 23.2 | 30.7, 21.7, 32.3 |
+| CPU per transfer at 100,000/s, µs | 195, 194, 200 | 201, 199, 197 |
+| Disk bytes per transfer at 25,000/s | 3,671, 3,493, 3,480 | 3,806, 3,277, 3,346 |
