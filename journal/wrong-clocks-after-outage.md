@@ -44,3 +44,7 @@ they wait only 30 s. Voters that are behind by just the outage then go unchecked
 A report that had waited in a socket for over 10 s, and whose gateway then stopped, would have objected to right clocks for good; the independent core test, a model, saw that in the code. An objection
 now needs two reports with the same delay (`TestDelayedReportsDoNotKeepTheClockUnset`). A restored cluster reaches the version at which gateways report only after about 2 s, so its first epoch waits up
 to 5 s for that, as does that of an upgrade from storage format 1.
+
+That check first compared a report with the last reading of its machine. Beside a node, which is probed every 50 ms, no objection ever counted, and records were misdated. The model that reviewed the
+fix found that. It now compares with the same gateway's report (`TestObjectionOfAGatewayOnANodesMachineCounts`), and the clock waits up to a second for the second report
+(`TestClockDoesNotStartBetweenAnObjectionAndItsConfirmation`).

@@ -63,11 +63,13 @@ func (m *stateMachine) observeReport(reader *codec.Reader) {
 	switch address := string(reader.ReadRest()); {
 	case reader.Err() != nil:
 	case !m.clock.IsSet():
-		previous := m.leader.wallClocks[getMachineName(address)]
+		previous := m.leader.replaceReport(address, report)
 		if m.leader.observeWallClock(address, report); report.ledgerTime == 0 {
 			m.leader.hasGatewayReport = true
 		} else if m.clock.isReportTimely(&report, &previous) {
 			m.leader.hasGatewayReport, m.clock.report = true, report
+		} else if previous.ledgerTime == 0 {
+			m.leader.confirmationDeadline = uptime + m.clock.options.Timing.Apply(maxReportWait)
 		}
 	case time.Duration(report.ledgerTime-m.clock.readTime()) > maxReportError && len(m.leader.steps) == 0:
 		m.requestStep(stepRequest{expectedTime: report.ledgerTime, isReport: true})
@@ -75,7 +77,7 @@ func (m *stateMachine) observeReport(reader *codec.Reader) {
 }
 
 // isReportTimely rejects a report that may have waited in a socket, and would then object to right clocks for good. One
-// that contradicts the local wall clock must have taken as long as the previous one of its machine, which arrived earlier.
+// that contradicts the local wall clock must have taken as long as the previous one of its gateway, which arrived earlier.
 func (c *Clock) isReportTimely(report, previous *sample) bool {
 	interval, tolerance := report.receiveTime-previous.receiveTime, c.options.Timing.Apply(maxRoundTrip/2)
 	return time.Duration(c.readWallTime()-report.ledgerTime).Abs() <= maxReportError ||
@@ -121,6 +123,8 @@ func (m *stateMachine) checkReports(wallTime, recordedTime int64) (unsetReason s
 		if reportedTime := report.estimateTime(report.ledgerTime, wallTime, options.Loop.GetUptime()); time.Duration(wallTime-reportedTime).Abs() > maxReportError {
 			return fmt.Sprintf("the voters' wall clocks read %s, but a gateway that kept running has %s", formatTime(wallTime), formatTime(reportedTime))
 		}
+	case options.Loop.GetUptime() < m.leader.confirmationDeadline:
+		return "waiting for a gateway that kept running to confirm its time"
 	case m.clock.areReportsRequired() && !m.leader.hasGatewayReport && (!isOutageShort || m.leader.unsetDuration < options.Timing.Apply(maxSilentGatewayWait)):
 		return "waiting for the time of a gateway"
 	default:

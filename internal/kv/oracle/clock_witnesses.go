@@ -25,6 +25,10 @@ const (
 type clockWitnesses struct {
 	// wallClocks has the latest reading of each machine, whose process may since have stopped.
 	wallClocks map[string]sample
+	// reports has the latest report of each gateway. Other processes of its machine also write wallClocks.
+	reports map[string]sample
+	// confirmationDeadline is the uptime until which a gateway's first objection awaits its second.
+	confirmationDeadline time.Duration
 	// hasGatewayReport is set by the first report, and reportedDuration counts the time since then.
 	hasGatewayReport bool
 	reportedDuration time.Duration
@@ -44,6 +48,14 @@ func (w *clockWitnesses) observeWallClock(address string, reading sample) {
 		w.wallClocks = map[string]sample{}
 	}
 	w.wallClocks[getMachineName(address)] = reading
+}
+
+func (w *clockWitnesses) replaceReport(address string, report sample) (previous sample) {
+	if w.reports == nil {
+		w.reports = map[string]sample{}
+	}
+	previous, w.reports[address] = w.reports[address], report
+	return previous
 }
 
 // AddPeer makes the node at address a possible witness.

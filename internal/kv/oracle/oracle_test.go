@@ -236,6 +236,44 @@ func TestDelayedReportsDoNotKeepTheClockUnset(t *testing.T) {
 	require.True(t, fake.clock.IsSet())
 }
 
+func TestObjectionOfAGatewayOnANodesMachineCounts(t *testing.T) {
+	fake := newFakeRange(t, 1)
+	fake.getOffset(t)
+	fake.process.ClockOffset = time.Hour
+	fake.resetClock()
+	fake.changeLeader()
+	fake.clock.AddPeer("machine:7400")
+	for range 2 * maxSingleWitnessWait / clockReportInterval {
+		trueTime, answer := uint64(fake.world.GetTrueTime().UnixNano()), []byte{protocol.FrameClock}
+		for _, value := range []uint64{uint64(fake.process.GetUptime()), 0, 0, trueTime} {
+			answer = codec.AppendUint64(answer, value)
+		}
+		fake.clock.HandleFrame("machine:7400", answer)
+		report := codec.AppendUint64(codec.AppendUint64([]byte{operationReadClock}, trueTime), trueTime)
+		fake.machine.Read(append(report, "machine:7401"...), nil, multiraft.ReadTicket{})
+		fake.world.RunFor(clockReportInterval)
+	}
+	require.False(t, fake.clock.IsSet())
+}
+
+func TestClockDoesNotStartBetweenAnObjectionAndItsConfirmation(t *testing.T) {
+	fake := newFakeRange(t, 1)
+	fake.getOffset(t)
+	fake.process.ClockOffset = time.Hour
+	fake.resetClock()
+	fake.clock.options.AreReportsRequired = func() bool { return true }
+	fake.changeLeader()
+	fake.world.RunFor(2 * maxReportWait)
+	for range 2 {
+		trueTime, wrongTime := uint64(fake.world.GetTrueTime().UnixNano()), uint64(fake.process.GetWallTime().UnixNano())
+		fake.machine.Read(append(codec.AppendUint64(codec.AppendUint64([]byte{operationReadClock}, trueTime), trueTime), "running"...), nil, multiraft.ReadTicket{})
+		fake.machine.Read(append(codec.AppendUint64(codec.AppendUint64([]byte{operationReadClock}, uint64(0)), wrongTime), "restarted"...), nil, multiraft.ReadTicket{})
+		fake.world.RunFor(clockReportInterval)
+	}
+	fake.world.RunFor(2 * maxReportWait)
+	require.False(t, fake.clock.IsSet())
+}
+
 // An answer that waited in a socket during a pause would set the clock back by that pause.
 func TestDelayedAnswerDoesNotSetTheClock(t *testing.T) {
 	fake := newFakeRange(t, 1)
