@@ -8,6 +8,9 @@
 
 **Fix.** A gateway that cannot sign cancels nothing.
 
-**Test.** `TestGatewayWithoutValidKeyCancelsNothing`.
+That was incomplete: a later review lost a commit that only a lookup through such a gateway had shown. A process whose directory has a state file or a server generation
+therefore counts as restarted, also with a new key.
+
+**Test.** `TestGatewayWithoutValidKeyCancelsNothing`, `TestNewKeyDoesNotHideRestartOfGateway`.
 
 **Cost.** Such a gateway answers 503 to a cancellation, as it does to a transfer.

@@ -66,6 +66,8 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 
 	network, logic := newCore(settings, clusterTLS, core.Options{
 		Loop: loop, Logger: slog.Default(), Version: member.Version, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner, ClusterID: string(clusterID),
+		// The version comes from the state file of an earlier process.
+		HasPredecessor: member.Version.GetKnown() != 0 || settings.ServerGeneration > 0,
 	})
 	if err := openExclusionFile(settings, logic.Recovery.RestoreExclusions); err != nil {
 		return err

@@ -251,6 +251,7 @@ func (c *Cluster) startGateway(g *Gateway) {
 	g.Core = core.New(core.Options{
 		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds, Version: c.options.GatewayVersion,
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
+		HasPredecessor:      g.startCount > 1,
 		MaxSealingRoundSize: c.options.MaxSealingRoundSize, MaxTailRate: c.options.MaxTailRate, TailShrinkAfter: c.options.TailShrinkAfter,
 	})
 	g.Process.Handler = g.Core

@@ -667,6 +667,21 @@ func TestRecoveryDoesNotTakeReplacementForReplacedGateway(t *testing.T) {
 	}
 }
 
+func TestNewKeyDoesNotHideRestartOfGateway(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	restarted := c.Gateways[1]
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	restarted.Process.Kill(true)
+	restarted.RecordSigner = evidence.CertifyKey(c.RootKey, evidence.DeriveKey("rotated"), evidence.PurposeRecords, restarted.name)
+	c.startGateway(restarted)
+	require.NoError(t, c.WaitUntilReady(stageTimeout))
+	c.loseDisks()
+	report, err := c.runCommand()
+	require.ErrorContains(t, err, "--accept-loss")
+	require.Contains(t, fmt.Sprint(report.LossReasons), restarted.name+" has restarted")
+}
+
 func TestRecoveryRefusesEvidenceRowInAnotherTail(t *testing.T) {
 	c := startTotalLossTest(t, 1)
 	c.loseDisks()

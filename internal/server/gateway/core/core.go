@@ -52,6 +52,8 @@ type Options struct {
 	TailShrinkAfter time.Duration
 	// RecordSigner signs evidence records, and CheckpointSigner checkpoints.
 	RecordSigner, CheckpointSigner *evidence.Signer
+	// HasPredecessor reports that an earlier process may have served as this gateway, also with another key.
+	HasPredecessor bool
 	// WrapSender, if set, intercepts the operations of transactions. The stall benchmark uses it to
 	// stop a coordinator in the middle of its commits.
 	WrapSender func(protocol.QueueingSender) protocol.QueueingSender
@@ -77,6 +79,8 @@ type Core struct {
 	Proofs       *proofs.Service
 	Recovery     *RecoveryClient
 	Health       *health.GatewayMonitor
+	// HasPredecessor is that of Options.
+	HasPredecessor bool
 
 	witness *liveness.GatewayWitness
 }
@@ -84,7 +88,7 @@ type Core struct {
 // New starts the parts of a gateway. Call it on the loop, or before the loop runs.
 func New(options Options) *Core {
 	loop, timing := options.Loop, options.Timing
-	core := &Core{Loop: loop, Timing: timing, Version: cmp.Or(options.Version, versions.NewTracker(versions.Latest))}
+	core := &Core{Loop: loop, Timing: timing, HasPredecessor: options.HasPredecessor, Version: cmp.Or(options.Version, versions.NewTracker(versions.Latest))}
 	pacer := background.NewPacer(loop)
 	core.Router = router.New(router.Options{
 		Loop: loop, Network: options.Network, Timing: timing, Seeds: options.Seeds, Pacer: pacer,

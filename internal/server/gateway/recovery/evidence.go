@@ -115,7 +115,7 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 			var record evidence.Record
 			_, record, err = evidence.ParseStored(recent.Committed[index].Value)
 			records, isListed[record.TransferID] = append(records, newCommit(recent.Committed[index], record.RequestDigest)), true
-			state.HasRecordedKey = state.HasRecordedKey || record.KeyChange != nil && record.KeyID == state.RecordKeyID && record.TransferID > inheritedTimestamp
+			state.HasRecordedKey = state.HasRecordedKey || !s.HasPredecessor && record.KeyChange != nil && record.KeyID == state.RecordKeyID && record.TransferID > inheritedTimestamp
 		}
 		for _, request := range recent.Requests {
 			if !isListed[request.StartTimestamp] {

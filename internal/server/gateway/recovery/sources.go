@@ -43,7 +43,8 @@ type gatewayState struct {
 	// The other fields are set once the gateway has supplied its outcomes. The first two are those of txn.RecentOutcomes.
 	FirstTimestamp    uint64
 	EvictedTimestamps []uint64
-	// HasRecordedKey reports that this process has committed the certificate of RecordKeyID, so no earlier one has signed with it.
+	// HasRecordedKey reports that this process has committed the certificate of RecordKeyID, and knows of no earlier one,
+	// which could have answered lookups and reads even with a revoked key.
 	HasRecordedKey bool
 	// UnrecordedCommits has the first commits that the gateway has read, and that the evidence table lacks.
 	UnrecordedCommits []mvcc.UncommittedRequest
