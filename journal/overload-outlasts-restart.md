@@ -4,6 +4,7 @@
 - **How it showed:** a minute after the last fault, a few transfers per second succeeded.
 - **Cause that is fixed:** a busy loop paused for over 300 ms, its peers took it for down, and the hundreds of elections paused them in turn.
 - **Fix:** a store doubles its timeout while at least two peers keep returning just after it.
+- **Regression:** an independent test, a model, showed that a node whose own link flapped raised it too, and delayed the next failover from 0.16 to 1.7 s. It now also needs a pause of its own loop (`TestTimeoutStaysWhileTheOwnLinkFlaps`). The measurements below precede that.
 - **Test:** `TestTimeoutGrowsWhileSeveralPeersKeepPausing`, `TestTimeoutStaysForOnePausingPeerAndForOneInterruption`.
 - **Cost:** in that state, and for up to 30 s after it, a silent failure is detected after up to 2.4 s instead of 140 ms.
 

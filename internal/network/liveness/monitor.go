@@ -309,6 +309,7 @@ func (m *Monitor) HandleDisconnect(address string) {
 
 // Tick must be called every heartbeat interval, of which tick is the number, unless IsIdle.
 func (m *Monitor) Tick(tick int) {
+	m.observeTickDelay(tick)
 	m.reduceSilenceLimit()
 	isIdleTick := tick-m.idleTick >= protocol.IdleHeartbeatFactor
 	if isIdleTick {

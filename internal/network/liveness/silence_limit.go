@@ -9,7 +9,7 @@ import (
 
 // On busy processors, the elections that follow a wrong timeout pause the stores for longer than that timeout, so
 // the overload sustains itself. A store therefore doubles its limit while several peers keep returning just after it.
-// One faulty peer does not raise it, and nor does one interruption of many links.
+// One faulty peer does not raise it, nor one interruption of many links, nor any while the store's own loop is on time.
 
 const (
 	maxSilentTickCount = 8 * protocol.SilentHeartbeatLimit
@@ -23,6 +23,8 @@ const (
 	maxWrongSilence = 3 * time.Second
 	// episodeDuration follows the first wrong timeout of an episode.
 	episodeDuration = 300 * time.Millisecond
+	// A store whose tick is minBusyTickDelay late counts as busy for silenceWindow.
+	minBusyTickDelay = 100 * time.Millisecond
 	// The limit is halved after silenceWindow without a silence that would have exceeded that half.
 	silenceWindow = 10 * time.Second
 )
@@ -33,6 +35,9 @@ type silenceLimit struct {
 	// episodes holds the first wrong timeout of each episode since the last change.
 	episodes      []wrongTimeout
 	reductionTime time.Duration
+	// tickTime is that of the latest tick, or zero. An idle store skips ticks.
+	tick                  int
+	tickTime, busyEndTime time.Duration
 }
 
 func (l *silenceLimit) isRaised() bool { return l.tickCount > protocol.SilentHeartbeatLimit }
@@ -52,7 +57,7 @@ func (m *Monitor) recordSilence(peer *Peer) {
 	if now-peer.frameTime > timing.Apply(maxWrongSilence) {
 		return
 	}
-	if limit.reductionTime = now + timing.Apply(silenceWindow); !peer.hasTimedOut || limit.tickCount == maxSilentTickCount {
+	if limit.reductionTime = now + timing.Apply(silenceWindow); !peer.hasTimedOut || limit.tickCount == maxSilentTickCount || now >= limit.busyEndTime {
 		return
 	}
 	limit.episodes = slices.DeleteFunc(limit.episodes, func(episode wrongTimeout) bool { return now-episode.time > timing.Apply(silenceWindow) })
@@ -64,6 +69,14 @@ func (m *Monitor) recordSilence(peer *Peer) {
 	}
 }
 
+func (m *Monitor) observeTickDelay(tick int) {
+	limit, timing, now := &m.silenceLimit, m.options.Timing, m.options.Loop.Now()
+	if limit.tickTime != 0 && now-limit.tickTime-time.Duration(tick-limit.tick)*timing.GetHeartbeatInterval() >= timing.Apply(minBusyTickDelay) {
+		limit.busyEndTime = now + timing.Apply(silenceWindow)
+	}
+	limit.tick, limit.tickTime = tick, now
+}
+
 func (m *Monitor) reduceSilenceLimit() {
 	if limit := &m.silenceLimit; limit.isRaised() && m.options.Loop.Now() >= limit.reductionTime {
 		m.setSilenceLimit(limit.tickCount / 2)
@@ -71,7 +84,8 @@ func (m *Monitor) reduceSilenceLimit() {
 }
 
 func (m *Monitor) setSilenceLimit(tickCount int) {
-	m.silenceLimit = silenceLimit{tickCount: tickCount, reductionTime: m.options.Loop.Now() + m.options.Timing.Apply(silenceWindow)}
+	limit := &m.silenceLimit
+	limit.tickCount, limit.episodes, limit.reductionTime = tickCount, nil, m.options.Loop.Now()+m.options.Timing.Apply(silenceWindow)
 	if logger := m.options.Logger; logger != nil {
 		logger.Info("changed the timeout of silent peers", "timeout", time.Duration(tickCount)*m.options.Timing.GetHeartbeatInterval())
 	}

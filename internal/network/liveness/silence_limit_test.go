@@ -58,9 +58,11 @@ func (f *silenceFixture) runFor(duration time.Duration, silentNames ...string) (
 	return f.downCount
 }
 
-// pausePeers silences the named peers in turn, for 500 ms each and 20 times in all.
+// pausePeers silences the named peers in turn, for 500 ms each and 20 times in all. The local loop pauses before each.
 func (f *silenceFixture) pausePeers(names ...string) (downCount int) {
 	for index := range 20 {
+		f.world.RunFor(minBusyTickDelay)
+		f.runFor(100 * time.Millisecond)
 		downCount += f.runFor(500*time.Millisecond, names[index%len(names)]) + f.runFor(200*time.Millisecond)
 	}
 	return downCount
@@ -80,5 +82,14 @@ func TestTimeoutStaysForOnePausingPeerAndForOneInterruption(t *testing.T) {
 	f := newSilenceFixture()
 	require.Equal(t, 2, f.runFor(500*time.Millisecond, "a", "b"))
 	f.runFor(time.Second)
+	require.Equal(t, 1, f.runFor(300*time.Millisecond, "a"))
+}
+
+func TestTimeoutStaysWhileTheOwnLinkFlaps(t *testing.T) {
+	f := newSilenceFixture()
+	for range 9 {
+		require.Equal(t, 2, f.runFor(time.Second, "a", "b"))
+		f.runFor(200 * time.Millisecond)
+	}
 	require.Equal(t, 1, f.runFor(300*time.Millisecond, "a"))
 }
