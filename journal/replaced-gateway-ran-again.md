@@ -23,3 +23,5 @@ They now save them in `gateway-generations.json`, and never lower one.
 
 **Cost.** None per transfer. The refusal begins up to 2 s after the replacement has first reached placement (`TestKnownBugGatewayReplacedWithoutPlacementKeepsRunning`). A gateway of the previous release is refused only once the cluster version has risen,
 because a replacement may go back to that release.
+
+**Open.** A gateway that is removed before its first start has no entry, and is not refused: `TestKnownBugs/removed-unstarted-gateway-serves`. The removal would have to carry the operator directory's generation.

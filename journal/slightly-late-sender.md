@@ -1,4 +1,4 @@
-# A leader that was a few milliseconds slow kept its ranges (partly open)
+# A leader that was a few milliseconds slow kept its ranges (open)
 
 **Found by** the independent review of the known bugs, a model.
 
@@ -6,19 +6,18 @@
 
 **Cause.** The round trip had to exceed twice the peers' and be 5 ms longer. That margin allows for a busy process, but applied to every node.
 
-**Fix.** For a node that uses under 40% of its CPUs, the margin is 2 ms plus the delay of its timers. The factor stays. Gateways and single links keep 5 ms.
+**Attempt, undone.** For a node that used under 40% of its CPUs, the margin was 2 ms plus the delay of its timers.
 
 | Added delay (ms) | 1 | 2 | 3 | 4 | 5 | 6 |
 |---|---|---|---|---|---|---|
 | Simulated p50 before, times normal | 1.13 | 1.31 | 1.38 | 1.73 | 1.62 | 1.02 |
 | After | 1.13 | 1.31 | 1.38 | 1.03 | 1.02 | 1.02 |
 
-On real processes, 5 ms now degrades the node and 3 ms does not. Without a fault, at 300 to 8,000 transfers/s on an overloaded host, none of 1,144 periods met the new limit.
+On real processes, 5 ms degraded the node and 3 ms did not. Without a fault, at 300 to 8,000 transfers/s on an overloaded host, none of 1,144 periods met the new limit.
 
 **Wrong guess.** A margin with eight times the timers' delay passed the simulated test, and would never have applied: real timers are 0.3 to 0.5 ms late even on an idle node.
 
-**Still open.** A delay of up to about 1.5 round trips. Healthy pairs of virtual machines differ by a factor of two, so a lower factor would degrade healthy nodes.
+**Why it was undone.** An independent review, a model, placed one of three nodes 4 ms away. It was degraded for good, and only a minority may be, so a peer with syncs of 60 ms never handed over.
+The same holds above 5 ms without the attempt. A worse cause would first have to displace a steady delay.
 
-**Tests.** `TestSlightlyLateSenderHandsOverItsLeaders`, and the expected failure `TestKnownBugSenderThatIsLateByLessThanARoundTripKeepsItsLeaders`.
-
-**Cost.** A node that is permanently 2 to 5 ms farther away than its peers, at twice their round trip, is now degraded.
+**Tests.** The expected failures `TestKnownBugSlightlyLateSenderKeepsItsLeaders` and `TestKnownBugDistantNodeKeepsAStarvedPeerFromHandingOver`.

@@ -180,12 +180,9 @@ func (m *Monitor) endPeriod() {
 			degradedCount++
 		}
 	}
-	normal, isCPUUsageHigh := getUpperMedians(peers), m.isCPUUsageHigh(elapsed)
-	cause := m.findCause(normal, timerDelay)
-	if isCPUUsageHigh && cause == CauseCPU {
+	cause := m.findCause(getUpperMedians(peers), timerDelay)
+	if m.isCPUUsageHigh(elapsed) && cause == CauseCPU {
 		cause = "" // Its own flushes, merges and scans delay it, and nothing else takes its CPUs.
-	} else if !isCPUUsageHigh && cause == "" && m.hasSteadyDelay(normal, timerDelay) {
-		cause = CauseDelay
 	}
 	cause = cmp.Or(cause, m.judgeLinks())
 	if m.options.Store.IsFlushOverdue() {

@@ -196,3 +196,13 @@ func TestKnownBugRelapseWaitsForTheHoldTimeOfARecoveredNode(t *testing.T) {
 		require.True(t, c.nodes[0].GetStatus().IsDegraded())
 	})
 }
+
+func TestKnownBugDistantNodeKeepsAStarvedPeerFromHandingOver(t *testing.T) {
+	knownbug.ExpectFailure(t, "a node that is always 8 ms late stays the degraded minority, so a far slower peer keeps its leaders", func(t *testing.T) {
+		c := startCluster()
+		c.sendDelays["b"] = 8 * time.Millisecond
+		c.RunFor(3 * time.Second)
+		c.pauseFirstNode(25, 80*time.Millisecond, 3*time.Millisecond)
+		require.True(t, c.nodes[0].wasDegraded)
+	})
+}
