@@ -12,6 +12,9 @@ Each unsealed commit in the request table must also have its record if it select
 **The first fix was incomplete.** A later review found the mirror image: a missed increase into a lost tail, beside a complete tail 0 whose rows one tail explains too.
 The lost tail then had no window, so no check ran. The recovered oracle now selects that tail from as early as the rows allow (`TestRecoveryOfOracleThatMissedIncreaseOfTails`).
 
+Both rules were first skipped if any gateway had kept its memory. A paused one knew nothing of the change, and a transfer was lost again, so they now apply if any has not
+(`TestPausedGatewayHidesNoMissedChangeOfTails`).
+
 **Test.** `TestRecoveryOfOracleThatMissedDecreaseOfTails`, `TestRecoveryRefusesCommitThatCompleteTailLacks`.
 
 **Cost.** The cluster then has one tail, also if no change was missed, until its load or the operator adds more.

@@ -476,6 +476,31 @@ func TestRecoveryOfOracleThatMissedIncreaseOfTails(t *testing.T) {
 	c.requireValidLog()
 }
 
+// The paused gateway has had a timestamp since the survivor's last entry, but none since the change.
+func TestPausedGatewayHidesNoMissedChangeOfTails(t *testing.T) {
+	c := startFirstTailLossTest(t)
+	paused := c.AddGateway()
+	require.NoError(t, c.WaitUntilReady(stageTimeout))
+	c.killNode(c.survivor, true)
+	c.World.RunFor(3 * time.Second)
+	paused.Process.SetPaused(true)
+	c.Gateways = c.Gateways[:1]
+	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error { return g.SetTailCount(admin, 1) }))
+	for index := range 10 {
+		c.postTransfer(fmt.Sprint(index), 1)
+	}
+	c.takeBackup()
+	c.loseDisks()
+	c.restartGateways()
+	paused.Process.SetPaused(false)
+	c.Gateways = append(c.Gateways, paused)
+	_, err := c.recoverRanges()
+	require.NoError(t, err)
+	c.World.RunFor(recoveryDuration)
+	require.EqualValues(t, 10, c.readPayee().Balance)
+	c.requireValidLog()
+}
+
 func TestKnownBugSeveralMissedTailChangesBlockRecovery(t *testing.T) {
 	knownbug.ExpectFailure(t, "a range recovery is refused if the oracle's survivor has missed a decrease and an increase of the tails, and no gateway knows them", func(t *testing.T) {
 		c := startFirstTailLossTest(t)

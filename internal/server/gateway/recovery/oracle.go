@@ -51,9 +51,10 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 	if err := s.readJournal(); err != nil {
 		return nil, err
 	}
-	highest, gatewayTimestamp, lacksGatewayMemory := s.journal.sealedTimestamp, uint64(0), len(s.sources.SilentGateways)+len(s.sources.EarlierGateways) > 0
+	// Another gateway is no substitute for one without a memory: it may have been paused since before a change.
+	highest, lacksGatewayMemory := s.journal.sealedTimestamp, len(s.sources.SilentGateways)+len(s.sources.EarlierGateways) > 0
 	for _, state := range append(slices.Clip(s.sources.Gateways), s.describeGateway()) {
-		gatewayTimestamp, lacksGatewayMemory = max(gatewayTimestamp, state.KnownTimestamp), lacksGatewayMemory || state.KnownTimestamp == 0
+		lacksGatewayMemory = lacksGatewayMemory || state.KnownTimestamp == 0
 		if knownTimestamp, highest = max(knownTimestamp, state.KnownTimestamp), max(highest, state.EstimatedTimestamp); len(state.TailChanges) > len(changes) {
 			changes = state.TailChanges
 		}
@@ -78,8 +79,8 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 		for _, key := range laterKeys {
 			lastRowTimestamp = max(lastRowTimestamp, mvcc.GetEvidenceTimestamp(key))
 		}
-		change := s.planReturnToFirstTail(schedule, max(knownTimestamp, lastRowTimestamp), gatewayTimestamp)
-		if change == nil && (gatewayTimestamp == 0 || len(laterKeys) > 0) {
+		change := s.planReturnToFirstTail(schedule, max(knownTimestamp, lastRowTimestamp))
+		if change == nil {
 			change = s.planIncreaseToLostTail(schedule, knownTimestamp, laterKeys)
 		}
 		if change != nil {
@@ -98,13 +99,12 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 
 // planReturnToFirstTail returns a change to one tail, or nil. After explainedTimestamp no row shows the number of tails, so the
 // survivor may have missed a decrease. The records of that time would then select a complete tail, which accepts none.
-func (s *step) planReturnToFirstTail(schedule keyspace.TailSchedule, explainedTimestamp, gatewayTimestamp uint64) *keyspace.TailChange {
+func (s *step) planReturnToFirstTail(schedule keyspace.TailSchedule, explainedTimestamp uint64) *keyspace.TailChange {
 	first, hasCompleteTail := s.findTail(0), false
 	for tailIndex := range schedule.GetLatestCount() {
 		hasCompleteTail = hasCompleteTail || s.findTail(tailIndex) == nil
 	}
-	// A gateway that has had a timestamp since the survivor's last state knows more than the rows.
-	if first == nil || !hasCompleteTail || gatewayTimestamp >= max(first.Recovery.GetWatermark(), 1) {
+	if first == nil || !hasCompleteTail {
 		return nil
 	}
 	startKey := getHigherKey(first.StartKey, keyspace.AppendEvidenceKey(nil, 0, max(explainedTimestamp, first.Recovery.GetWatermark())+1))
