@@ -236,7 +236,7 @@ test("support staff look up a request key, a transfer and an account", async (co
     ["Request key", MARKUP, `“${MARKUP}” is not a valid request key`, "admin"],
     ["Request key", "invoice-42/+=", "not a valid client identity", MARKUP],
     ["Transfer ID", "1.79922E+18", "not a valid transfer ID"],
-    ["Transfer ID", "1799224100205000000", "No committed transfer has the ID 1799224100205000000, under any identity. Holds, voids and account updates"],
+    ["Transfer ID", "1799224100205000000", "No transfer that moved money has the ID 1799224100205000000, under any identity. Holds, voids and account updates"],
     ["Account", "..", "not a valid account ID"],
     ["Account", "Bank", "No account has the ID “Bank”"],
     ["Request key", "invoice-42/+=", 'identity="another-client" has no outcome for request_key="invoice-42/+="', "another-client"],

@@ -32,7 +32,7 @@ const KINDS = {
   transfer: {
     label: "transfer ID", format: "a number of 19 digits", isValid: (value) => /^[1-9]\d*$/.test(value) && BigInt(value) <= MAX_TRANSFER_ID,
     describe: async (token, value) => describeTransfer(await getTransfer(token, value)),
-    explainAbsence: (value) => `No committed transfer has the ID ${value}, under any identity. Holds, voids and account updates move no money, and are not shown here. A spreadsheet may have rounded its last digits. ` +
+    explainAbsence: (value) => `No transfer that moved money has the ID ${value}, under any identity. Holds, voids and account updates are not shown here. A spreadsheet may have rounded its last digits. ` +
       "A refused or unfinished transfer has no ID: look up its request key.",
   },
   account: {
