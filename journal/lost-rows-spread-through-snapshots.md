@@ -20,3 +20,7 @@ Refusing would stop every such range for one dead node. `TestKnownBugOnlyCurrent
 - **Let the replica with more rows win a tie.** A lost deletion adds a row.
 - **Pace the scan like an audit.** Without budget, a catch-up of 8 MiB took 7.2 s. It is now as urgent as the snapshot would be.
 - **Start each snapshot at its confirmation.** 300 small ones then needed 34 syncs of the receiver, where the test allows 29.
+
+**A slow follower.** An independent test, a model, showed that reads of 50 ms on the other follower kept a restarted node behind for over 40 s, instead of 1.5. A scan that exceeded
+the round's timeout never confirmed anything; that timeout now doubles (`TestSnapshotIsConfirmedByAFollowerThatIsSlowerThanTheTimeout`). The delay remains
+(`TestKnownBugSlowFollowerDelaysASnapshot`): sending without the confirmation would bring the loss back, which is worse.

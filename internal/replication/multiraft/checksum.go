@@ -16,6 +16,8 @@ import (
 const (
 	checksumTickCount = 600
 	checksumSlowdown  = 8
+	// That wait doubles, up to maxChecksumTimeoutCount times, after each round that ends at it while a snapshot waits.
+	maxChecksumTimeoutCount = 8
 )
 
 // checksumRound collects the digests of all replicas at one log index.
@@ -44,6 +46,7 @@ type checksummer struct {
 	reportIndex uint64
 	// Until disputeEndTick the replica sends no snapshot, because no voter has confirmed its rows and some differ.
 	disputeEndTick int
+	timeoutCount   int
 }
 
 func (c *checksummer) startChecksum(ticket ReadTicket) {
@@ -145,8 +148,13 @@ func (c *checksummer) finishChecksum() {
 	isDone := round.digests[r.store.id] != "" && !slices.ContainsFunc(r.membership.members, func(m *member) bool {
 		return m.canReportChecksum() && round.digests[m.Store] == "" && (len(round.tickets) > 0 || !slices.Contains(round.interrupted, m.ID))
 	})
-	isFinal := isDone || r.store.tickCount-round.progressTick >= round.getTimeoutTickCount()
+	isFinal := isDone || r.store.tickCount-round.progressTick >= round.getTimeoutTickCount()<<c.timeoutCount
 	isConfirmed := c.judgeSource(round, isFinal)
+	if isConfirmed || isDone {
+		c.timeoutCount = 0
+	} else if isFinal && slices.ContainsFunc(r.membership.members, (*member).isWaitingForSnapshot) {
+		c.timeoutCount = min(c.timeoutCount+1, maxChecksumTimeoutCount)
+	}
 	if isConfirmed && len(r.store.snapshotSender.outgoing) == 0 { // Otherwise the next ones start together, and share their syncs.
 		defer r.store.snapshotSender.startSnapshots()
 	}

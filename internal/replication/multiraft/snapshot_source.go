@@ -51,14 +51,15 @@ func (o *outgoingSnapshot) updateExemption() {
 
 func (m *member) canReportChecksum() bool { return m.isUp() && !m.needsSnapshot() }
 
+func (m *member) isWaitingForSnapshot() bool { return m.snapshot != nil && m.snapshot.rows == nil }
+
 func (c *checksummer) isDisputed() bool { return c.replica.store.tickCount < c.disputeEndTick }
 
 // judgeSource draws the consequences of the digests in round for the leader's snapshots, and reports whether a
 // voter has confirmed its rows. isFinal is set if no further digest is awaited.
 func (c *checksummer) judgeSource(round *checksumRound, isFinal bool) (isConfirmed bool) {
 	r, ownDigest := c.replica, round.digests[c.replica.store.id]
-	isWaiting := func(m *member) bool { return m.snapshot != nil && m.snapshot.rows == nil }
-	if ownDigest == "" || !slices.ContainsFunc(r.membership.members, isWaiting) {
+	if ownDigest == "" || !slices.ContainsFunc(r.membership.members, (*member).isWaitingForSnapshot) {
 		return false
 	}
 	var otherDigests []string
@@ -73,7 +74,7 @@ func (c *checksummer) judgeSource(round *checksumRound, isFinal bool) (isConfirm
 	switch {
 	case slices.Contains(otherDigests, ownDigest):
 		for _, m := range r.membership.members {
-			m.isSourceVerified = isWaiting(m)
+			m.isSourceVerified = m.isWaitingForSnapshot()
 		}
 		c.disputeEndTick = 0
 		return true

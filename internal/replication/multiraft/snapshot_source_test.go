@@ -115,3 +115,27 @@ func TestKnownBugOnlyCurrentReplicaSpreadsItsLostRow(t *testing.T) {
 		c.requireRow(c.nodes[2])
 	})
 }
+
+// catchUpBesideSlowFollower requires the third node to get its snapshot within timeout, while each scan of the second waits 45 s.
+func catchUpBesideSlowFollower(t *testing.T, timeout time.Duration) {
+	c := startLostRowCluster(t)
+	slow, outdated := c.nodes[1], c.nodes[2]
+	c.outdateReplica(outdated)
+	key := c.writeKeysWithPrefix("last", 1)[0]
+	slow.process.Post(func() { slow.store.OccupySnapshotJobs(func() { slow.process.AddJobTime(45 * time.Second) }) })
+	c.restartNodes(outdated)
+	require.True(t, c.world.RunUntil(timeout, func() bool {
+		_, found := c.hosts[outdated].GetRows().Get(storage.ColumnData, key)
+		return found
+	}))
+}
+
+func TestSnapshotIsConfirmedByAFollowerThatIsSlowerThanTheTimeout(t *testing.T) {
+	catchUpBesideSlowFollower(t, 10*time.Minute)
+}
+
+func TestKnownBugSlowFollowerDelaysASnapshot(t *testing.T) {
+	knownbug.ExpectFailure(t, "a snapshot waits until the other follower has read the whole range, however slow its disk is", func(t *testing.T) {
+		catchUpBesideSlowFollower(t, 15*time.Second)
+	})
+}
