@@ -9,8 +9,9 @@
 **Fix.** A gateway that cannot sign cancels nothing.
 
 That was incomplete: a later review lost a commit that only a lookup through such a gateway had shown. A process whose directory has a state file or a server generation
-therefore counts as restarted, also with a new key.
+therefore counts as restarted, also with a new key. A fresh directory evaded that, so the same holds for any process that starts after the oracle has announced a revocation.
+A key that `0ed8e51` has revoked was never announced, so its holder is still missed if it restarts in a fresh directory.
 
-**Test.** `TestGatewayWithoutValidKeyCancelsNothing`, `TestNewKeyDoesNotHideRestartOfGateway`.
+**Test.** `TestGatewayWithoutValidKeyCancelsNothing`, `TestNewKeyDoesNotHideRestartOfGateway`, `TestFreshDirectoryDoesNotHideGatewayWithRevokedKey`.
 
 **Cost.** Such a gateway answers 503 to a cancellation, as it does to a transfer.
