@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -68,31 +69,46 @@ type commitGate struct {
 }
 
 type heldOperation struct {
-	protocol.Operation
+	protocol.QueuedOperation
 	gate *commitGate
 }
 
+// HandleQueued omits the acknowledgement, so that no commit timestamp precedes the held results.
+func (heldOperation) HandleQueued(protocol.QueuePosition) {}
+
+// CompleteQueued passes the position on, because reads skip a lock whose position the oracle lacks.
+func (o heldOperation) CompleteQueued(result []byte, position protocol.QueuePosition) {
+	result = slices.Clone(result)
+	o.gate.holdResult(func() { o.QueuedOperation.CompleteQueued(result, position) })
+}
+
 func (o heldOperation) Complete(result []byte, err error) {
-	gate := o.gate
-	gate.heldResults = append(gate.heldResults, func() { o.Operation.Complete(result, err) })
-	if len(gate.heldResults) == gate.lockCount {
-		for _, deliver := range gate.heldResults {
+	result = slices.Clone(result)
+	o.gate.holdResult(func() { o.QueuedOperation.Complete(result, err) })
+}
+
+func (g *commitGate) holdResult(deliver func()) {
+	g.heldResults = append(g.heldResults, deliver)
+	if len(g.heldResults) == g.lockCount {
+		for _, deliver := range g.heldResults {
 			deliver()
 		}
 	}
 }
 
-// SendQueued omits the acknowledgements, so that no commit timestamp precedes the held results.
-func (g *commitGate) SendQueued(deadline time.Duration, _ uint64, operation protocol.QueuedOperation) {
-	g.Send(protocol.KindWrite, deadline, operation)
+func (g *commitGate) SendQueued(deadline time.Duration, minSequence uint64, operation protocol.QueuedOperation) {
+	switch {
+	case g.lockCount == 0:
+		g.QueueingSender.SendQueued(deadline, minSequence, operation)
+	case len(g.heldResults) < g.lockCount:
+		g.QueueingSender.SendQueued(deadline, minSequence, heldOperation{operation, g})
+	}
 }
 
 func (g *commitGate) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
 	switch table := keyspace.GetTable(operation.GetKey()); {
 	case g.lockCount == 0 || kind != protocol.KindWrite || table == keyspace.TableJournal:
 		g.QueueingSender.Send(kind, deadline, operation)
-	case len(g.heldResults) < g.lockCount:
-		g.QueueingSender.Send(kind, deadline, heldOperation{operation, g})
 	case table == keyspace.TableRequest:
 		if g.primaryCount++; g.primaryCount <= g.allowedCount {
 			g.QueueingSender.Send(kind, deadline, operation)
