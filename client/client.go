@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -54,9 +55,10 @@ type Client struct {
 	transfers   *transferDispatcher
 	reads       *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
 	bulkReads   *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
-	// unaryLimits and transportCredentials have one element for each of connections.
+	// unaryLimits, transportCredentials and slowUploadEndTimes have one element for each of connections.
 	unaryLimits          []*semaphore.Weighted
 	transportCredentials []*rotatingCredentials
+	slowUploadEndTimes   []atomic.Int64
 	// ctx ends when Close calls stop.
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -86,7 +88,7 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, startTime: time.Now(), schedule: newGatewaySchedule(len(options.URLs))}
+	c := &Client{options: options, startTime: time.Now(), schedule: newGatewaySchedule(len(options.URLs)), slowUploadEndTimes: make([]atomic.Int64, len(options.URLs))}
 	for _, gatewayURL := range options.URLs {
 		transportCredentials := &rotatingCredentials{TransportCredentials: credentials.NewTLS(tlsSettings), certificateFile: options.CertificateFile}
 		connection, err := createConnection(gatewayURL, getDialOptions(&options, transportCredentials))

@@ -6,11 +6,33 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 )
 
-// A probe may take minProbeTimeout, and uploadTimePerByte for each byte of the requests before it, which is 1 Mbit/s.
+// A probe may take minProbeTimeout, and the upload time of the requests before it: at 100 Mbit/s if another gateway may be
+// faster, and otherwise at 1 Mbit/s. A gateway counts as slow for slowUploadDuration after a probe has exceeded the first.
 const (
-	minProbeTimeout   = time.Second
-	uploadTimePerByte = 8 * time.Microsecond
+	minProbeTimeout       = time.Second
+	fastUploadTimePerByte = 80 * time.Nanosecond
+	slowUploadTimePerByte = 8 * time.Microsecond
+	slowUploadDuration    = 10 * time.Minute
 )
+
+// isProbeOverdue reports whether the latest probe has exceeded its timeout after probeAge. A slow link looks like a stalled one,
+// so its calls move once, and stay when a second gateway proves slow too.
+func (s *stream[Request, Result]) isProbeOverdue(probeAge time.Duration) bool {
+	if probeAge <= minProbeTimeout+time.Duration(s.bytesBeforeProbe)*fastUploadTimePerByte {
+		return false
+	}
+	c := s.dispatcher.client
+	now := c.getTime()
+	c.slowUploadEndTimes[s.gatewayIndex].Store(int64(now + slowUploadDuration))
+	hasReadyGateway, hasSlowGateway := false, false
+	for _, other := range s.dispatcher.streams {
+		if other.gatewayIndex != s.gatewayIndex {
+			hasReadyGateway = hasReadyGateway || other.isOpen.Load() && !other.isUnready.Load()
+			hasSlowGateway = hasSlowGateway || int64(now) < c.slowUploadEndTimes[other.gatewayIndex].Load()
+		}
+	}
+	return hasReadyGateway && !hasSlowGateway && c.options.canAttemptAgain(1) || probeAge > minProbeTimeout+time.Duration(s.bytesBeforeProbe)*slowUploadTimePerByte
+}
 
 func (s *stream[Request, Result]) countBytesInFlight() int64 {
 	s.mutex.Lock()
@@ -35,7 +57,7 @@ func (s *stream[Request, Result]) detectStall(tickLimit int64) bool {
 	}
 	tickCount := s.unansweredTickCount.Add(1)
 	if tickCount > tickLimit && s.isProbing.CompareAndSwap(false, true) {
-		s.probeTimeout = minProbeTimeout + time.Duration(s.countBytesInFlight())*uploadTimePerByte
+		s.bytesBeforeProbe = s.countBytesInFlight()
 		c, current := s.dispatcher.client, s.session.Load()
 		c.goroutines.Go(func() {
 			// Any status is an answer, and that of an unknown service needs nothing from the cluster.
@@ -44,7 +66,7 @@ func (s *stream[Request, Result]) detectStall(tickLimit int64) bool {
 			s.isProbing.Store(false)
 		})
 	}
-	return tickCount > tickLimit+int64(s.probeTimeout/tickInterval)
+	return s.isProbeOverdue(time.Duration(tickCount-tickLimit) * tickInterval)
 }
 
 // A heartbeat takes less than heartbeatBytes, which its receiver deducts. Those that are not received yet stay below idleBurstBytes for

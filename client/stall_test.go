@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // startProxy relays one connection to gateway in segments. It asks isForwarded before each.
@@ -57,20 +56,18 @@ func TestCallsLeaveAGatewayThatRequestsDoNotReach(t *testing.T) {
 	requireOutcomes(t, c, 4*runLength, kaldenv1.Outcome_COMMITTED)
 }
 
-func TestKnownBugLargeRequestsStayAtAStalledConnection(t *testing.T) {
-	knownbug.ExpectFailure(t, "the Go client takes a stalled connection with large requests in flight for a slow one", func(t *testing.T) {
-		var isStalled atomic.Bool
-		stalling := startProxy(t, &mockGateway{answerTransfer: commitTransfer}, func(isRequest bool, _ int) bool { return !isRequest || !isStalled.Load() })
-		c := connectClient(t, Options{Timeout: 5 * time.Second}, stalling, (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
-		isStalled.Store(true)
-		transfers := buildTransfers(4 * runLength)
-		for _, transfer := range transfers {
-			transfer.Reference = strings.Repeat("x", 16<<10) // The size of 128 postings.
-		}
-		for _, result := range c.PostTransfers(t.Context(), transfers) {
-			require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome)
-		}
-	})
+func TestLargeRequestsLeaveAStalledConnection(t *testing.T) {
+	var isStalled atomic.Bool
+	stalling := startProxy(t, &mockGateway{answerTransfer: commitTransfer}, func(isRequest bool, _ int) bool { return !isRequest || !isStalled.Load() })
+	c := connectClient(t, Options{Timeout: 5 * time.Second}, stalling, (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
+	isStalled.Store(true)
+	transfers := buildTransfers(4 * runLength)
+	for _, transfer := range transfers {
+		transfer.Reference = strings.Repeat("x", 16<<10) // The size of 128 postings.
+	}
+	for _, result := range c.PostTransfers(t.Context(), transfers) {
+		require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome)
+	}
 }
 
 func TestLargeMessagesOnASlowLinkAreNoFailure(t *testing.T) {
@@ -87,6 +84,24 @@ func TestLargeMessagesOnASlowLinkAreNoFailure(t *testing.T) {
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome)
 	_, err := c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 2<<20)})
 	require.Equal(t, codes.AlreadyExists, status.Code(err))
+}
+
+func TestSlowUploadsRepeatOneCallAtMost(t *testing.T) {
+	for _, maxAttempts := range []int{1, 2} {
+		var gateways []*mockGateway
+		for range 3 {
+			gateway := &mockGateway{failOpenAccount: func(context.Context) error { return status.Error(codes.AlreadyExists, "the request has arrived") }}
+			gateways = append(gateways, startProxy(t, gateway, func(_ bool, byteCount int) bool {
+				time.Sleep(time.Duration(byteCount) * time.Microsecond)
+				return true
+			}))
+		}
+		c := connectClient(t, Options{MaxAttempts: maxAttempts}, gateways...)
+		for range maxAttempts {
+			_, err := c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 2<<20)})
+			require.Equal(t, codes.AlreadyExists, status.Code(err), "maxAttempts=%d: %v", maxAttempts, err)
+		}
+	}
 }
 
 func TestUnaryCallLeavesUnreadyGateway(t *testing.T) {

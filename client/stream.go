@@ -51,8 +51,8 @@ type stream[Request, Result any] struct {
 	// unansweredTickCount counts the ticks for which calls or a probe have been in flight without any answer.
 	unansweredTickCount atomic.Int64
 	isProbing           atomic.Bool
-	// probeTimeout is that of the latest probe. It belongs to runTimers.
-	probeTimeout time.Duration
+	// bytesBeforeProbe is the size of the requests in flight at the latest probe. It belongs to runTimers.
+	bytesBeforeProbe int64
 	// receivedBytes is that of the connection at the latest tick, and surplusBytes the part beyond heartbeats that has not
 	// counted as progress yet. They belong to runTimers.
 	receivedBytes, surplusBytes int64

@@ -10,4 +10,9 @@
 
 **Test.** `TestCallsLeaveAGatewayThatRequestsDoNotReach`.
 
-**Open.** With large requests in flight, a stall looks like a slow upload until their deadline (`TestKnownBugLargeRequestsStayAtAStalledConnection`). Only a count of received bytes from the gateway would tell them apart.
+**Large requests.** At 1 Mbit/s the timeout was 8 s per megabyte in flight, so those calls reached their deadline first. Only a count of received bytes from the gateway would tell a stall
+from a slow upload, but the client need not know: moving is right in both cases if another gateway is faster. It now allows for 100 Mbit/s until a second gateway has exceeded that too, which shows that its own link is slow.
+A draft kept one flag for the client, set by the first move. A path that drops only large packets would have stalled again after each reconnection, with the long timeout.
+`TestLargeRequestsLeaveAStalledConnection` fails without this, and `TestSlowUploadsRepeatOneCallAtMost` bounds its cost.
+
+**Cost.** On a slow link, the first large calls are cancelled once after about a second. If two gateways stall within ten minutes, the second has the long timeout.
