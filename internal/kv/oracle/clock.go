@@ -50,6 +50,8 @@ type ClockOptions struct {
 	Logger  *slog.Logger
 	// AreReportsRequired, if not nil, reports whether every gateway runs StartClockReports.
 	AreReportsRequired func() bool
+	// MachineAliases is a result of FormatMachineAliases.
+	MachineAliases string
 }
 
 // Clock is one node's copy of the ledger clock, which dates timestamps. It is an offset from the
@@ -88,6 +90,7 @@ type sample struct {
 	sendTime, receiveTime time.Duration
 	epoch                 uint64
 	ledgerTime, wallTime  int64
+	machineAliases        string
 }
 
 // estimateTime returns the value nearest to preferred that a peer's clock can have at uptime, given
@@ -150,7 +153,8 @@ func (c *Clock) isExpired(answer *sample, uptime time.Duration) bool {
 }
 
 // HandleFrame consumes a protocol.FrameClock from the node at address. A probe holds the time at
-// which it was sent. Its answer repeats that, and adds the epoch, the ledger time, the wall time and any report.
+// which it was sent. Its answer repeats that, and adds the epoch, the ledger time, the wall time, any report
+// and any machine aliases.
 func (c *Clock) HandleFrame(address string, frame []byte) {
 	reader, uptime := codec.NewReader(frame[1:]), c.options.Loop.GetUptime()
 	answer := sample{sendTime: time.Duration(reader.ReadUint64()), receiveTime: uptime}
@@ -164,6 +168,7 @@ func (c *Clock) HandleFrame(address string, frame []byte) {
 	}
 	answer.epoch, answer.ledgerTime, answer.wallTime = reader.ReadUint64(), int64(reader.ReadUint64()), int64(reader.ReadUint64())
 	report, roundTrip := c.readReport(&reader, answer), uptime-answer.sendTime
+	answer.machineAliases = string(reader.ReadRest())
 	if reader.Finish() != nil || c.machine == nil || roundTrip < 0 || roundTrip > c.options.Timing.Apply(maxRoundTrip) {
 		return
 	}

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -29,7 +30,8 @@ const (
 )
 
 // StartClockReports reports the gateway's clocks while isSupported returns true. address is its host:port, or else its name.
-func (c *Client) StartClockReports(timing protocol.Timing, address string, isSupported func() bool) {
+// machineAliases is a result of FormatMachineAliases.
+func (c *Client) StartClockReports(timing protocol.Timing, address, machineAliases string, isSupported func() bool) {
 	var readTime time.Duration
 	var previousTimestamp uint64
 	isReading := false
@@ -43,7 +45,7 @@ func (c *Client) StartClockReports(timing protocol.Timing, address string, isSup
 			estimate = 0
 		}
 		if isSupported() {
-			operation = append(codec.AppendUint64(codec.AppendUint64(operation, uint64(estimate)), uint64(wallTime)), address...)
+			operation = append(codec.AppendUint64(codec.AppendUint64(operation, uint64(estimate)), uint64(wallTime)), strings.TrimSpace(address+" "+machineAliases)...)
 		}
 		isReading = true
 		c.sendClockOperation(operation, c.loop.Now()+timing.Apply(maxRoundTrip), func(status ClockStatus, err error) {
@@ -54,13 +56,15 @@ func (c *Client) StartClockReports(timing protocol.Timing, address string, isSup
 	})
 }
 
-// observeReport reads a gateway's ledger time, or zero, and its wall time as 8 bytes each, and then its address.
+// observeReport reads a gateway's ledger time, or zero, and its wall time as 8 bytes each, and then its address
+// and machine aliases, separated by spaces.
 // A ledger time that is ahead of a set clock shows that the voters' monotonic clocks have stood still, if their wall clocks confirm it.
 func (m *stateMachine) observeReport(reader *codec.Reader) {
 	uptime := m.clock.options.Loop.GetUptime()
 	report := sample{sendTime: uptime - m.clock.options.Timing.Apply(maxRoundTrip), receiveTime: uptime, epoch: m.epoch}
 	report.ledgerTime, report.wallTime = int64(reader.ReadUint64()), int64(reader.ReadUint64())
-	switch address := string(reader.ReadRest()); {
+	address, aliases, _ := strings.Cut(string(reader.ReadRest()), " ")
+	switch report.machineAliases = aliases; {
 	case reader.Err() != nil:
 	case !m.clock.IsSet():
 		previous := m.leader.replaceReport(address, report)
@@ -89,16 +93,19 @@ func (c *Clock) hasReport() bool {
 	return c.machine != nil && !c.IsSet() && c.report.ledgerTime != 0 && c.report.epoch >= c.machine.epoch
 }
 
-// appendReport passes the report to another replica, which may be the next leader.
+// appendReport passes the report to another replica, which may be the next leader, and then the machine aliases.
+// A binary from before the reports would drop an answer with either.
 func (c *Clock) appendReport(frame []byte) []byte {
-	if !c.hasReport() {
+	var reportedTime int64
+	if c.hasReport() {
+		reportedTime = c.report.estimateTime(c.report.ledgerTime, 0, c.options.Loop.GetUptime())
+	} else if c.options.MachineAliases == "" || !c.areReportsRequired() {
 		return frame
 	}
-	reportedTime := c.report.estimateTime(c.report.ledgerTime, 0, c.options.Loop.GetUptime())
-	return codec.AppendUint64(codec.AppendUint64(frame, c.report.epoch), uint64(reportedTime))
+	return append(codec.AppendUint64(codec.AppendUint64(frame, c.report.epoch), uint64(reportedTime)), c.options.MachineAliases...)
 }
 
-// readReport decodes what appendReport has added to answer.
+// readReport decodes the report that appendReport has added to answer.
 func (c *Clock) readReport(reader *codec.Reader, answer sample) sample {
 	if reader.Len() == 0 {
 		return sample{}

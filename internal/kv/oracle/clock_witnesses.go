@@ -1,10 +1,9 @@
 package oracle
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
-	"net"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -23,9 +22,9 @@ const (
 
 // clockWitnesses is what one leader has learned while the clock was not set.
 type clockWitnesses struct {
-	// wallClocks has the latest reading of each machine, whose process may since have stopped.
+	// wallClocks has the latest reading from each address, whose process may since have stopped.
 	wallClocks map[string]sample
-	// reports has the latest report of each gateway. Other processes of its machine also write wallClocks.
+	// reports has the latest report of each gateway.
 	reports map[string]sample
 	// confirmationDeadline is the uptime until which a gateway's first objection awaits its second.
 	confirmationDeadline time.Duration
@@ -34,20 +33,11 @@ type clockWitnesses struct {
 	reportedDuration time.Duration
 }
 
-// getMachineName returns the host of address, whose processes share a clock. A loopback address names no machine.
-func getMachineName(address string) string {
-	host, _, err := net.SplitHostPort(address)
-	if ip, _ := netip.ParseAddr(host); err != nil || host == "localhost" || ip.IsLoopback() {
-		return address
-	}
-	return host
-}
-
 func (w *clockWitnesses) observeWallClock(address string, reading sample) {
 	if w.wallClocks == nil {
 		w.wallClocks = map[string]sample{}
 	}
-	w.wallClocks[getMachineName(address)] = reading
+	w.wallClocks[address] = reading
 }
 
 func (w *clockWitnesses) replaceReport(address string, report sample) (previous sample) {
@@ -78,20 +68,29 @@ func (m *stateMachine) listProbedPeers() (addresses []string) {
 	return addresses
 }
 
-// listMachineTimes estimates the wall time of each machine, on those with a voter as that voter's.
+// listMachineTimes estimates the wall time of each machine, on those with a voter as that voter's, and on others from the latest reading.
 func (m *stateMachine) listMachineTimes(wallTime int64) (voterTimes, witnessTimes []int64) {
 	voters, _ := m.clock.listVoterClocks(anySendTime)
-	byMachine := map[string]int64{}
+	var readings []machineReading
 	for _, voter := range voters {
-		byMachine[getMachineName(voter.Address)] = voter.WallTime
+		readings = append(readings, machineReading{voter.Address, m.clock.samples[voter.Address].machineAliases, voter.WallTime, true})
 	}
-	for machine, reading := range m.leader.wallClocks {
-		if _, hasVoter := byMachine[machine]; !hasVoter {
-			witnessTimes = append(witnessTimes, reading.estimateTime(reading.wallTime, wallTime, m.clock.options.Loop.GetUptime()))
+	wallClocks, uptime := m.leader.wallClocks, m.clock.options.Loop.GetUptime()
+	for _, address := range slices.SortedFunc(maps.Keys(wallClocks), func(left, right string) int {
+		return cmp.Or(cmp.Compare(wallClocks[right].receiveTime, wallClocks[left].receiveTime), cmp.Compare(left, right))
+	}) {
+		reading := wallClocks[address]
+		readings = append(readings, machineReading{address, reading.machineAliases, reading.estimateTime(reading.wallTime, wallTime, uptime), false})
+	}
+	for _, reading := range keepFirstPerMachine(readings) {
+		if reading.isVoter {
+			voterTimes = append(voterTimes, reading.wallTime)
+		} else {
+			witnessTimes = append(witnessTimes, reading.wallTime)
 		}
 	}
 	slices.Sort(witnessTimes)
-	return slices.Collect(maps.Values(byMachine)), witnessTimes
+	return voterTimes, witnessTimes
 }
 
 func countTimesNear(times []int64, center int64, tolerance time.Duration) (count int) {

@@ -213,7 +213,7 @@ func TestRestoredOracleChecksItsSlowClockAgainstTheGateways(t *testing.T) {
 	for _, name := range []string{"gateway-1", "gateway-2"} {
 		gateway := fake.world.NewProcess(name)
 		gateway.ClockOffset = time.Hour
-		NewClient(gateway, fake).StartClockReports(protocol.Timing{}, name, func() bool { return true })
+		NewClient(gateway, fake).StartClockReports(protocol.Timing{}, name, "", func() bool { return true })
 	}
 	fake.world.RunFor(2 * maxSingleWitnessWait)
 	require.False(t, fake.clock.IsSet())

@@ -99,7 +99,7 @@ func newCore(settings *config.Gateway, clusterTLS *tls.Config, options core.Opti
 	options.Timing, options.Seeds, options.CPUCount = settings.GetTiming(), settings.Seeds, runtime.GOMAXPROCS(0)
 	options.TailCount, options.SignatureBatchSize = settings.EvidenceTailCount, settings.SignatureBatchSize
 	options.MaxTailRate, options.TailShrinkAfter = settings.MaxTailRate, time.Duration(settings.TailShrinkAfter)
-	options.Address = strings.TrimPrefix(settings.GetURL(), "https://")
+	options.Address, options.BootID = strings.TrimPrefix(settings.GetURL(), "https://"), config.ReadBootID()
 	network := transport.New(transport.Options{
 		Loop: options.Loop, Timing: options.Timing, TLS: clusterTLS, Name: settings.Name, Version: options.Version, Logger: options.Logger,
 		IsGateway: true, ServerGeneration: settings.ServerGeneration,

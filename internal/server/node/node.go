@@ -54,6 +54,8 @@ type Options struct {
 	Fail func(error)
 
 	Name, Rack, Machine, Address string
+	// BootID is that of config.ReadBootID, or empty.
+	BootID string
 	// ServerGeneration, ProcessID and CheckAddress are passed to placement.AgentOptions.
 	ServerGeneration, ProcessID uint64
 	CheckAddress                func(address string, processID uint64) error
@@ -121,6 +123,7 @@ func Open(options Options) (*Node, error) {
 	n.Clock = oracle.NewClock(oracle.ClockOptions{
 		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Logger: options.Logger,
 		AreReportsRequired: func() bool { return n.Version.IsActive(versions.SafetyChecks) },
+		MachineAliases:     oracle.FormatMachineAliases(options.Address, options.Machine, options.BootID),
 	})
 	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
 	store, err := multiraft.Open(multiraft.Options{

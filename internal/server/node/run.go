@@ -88,7 +88,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	member.WatchGatewayGenerations(network.SetGatewayGenerations)
 	options := Options{
 		Loop: loop, Network: network, FS: vfs.Default, Logger: slog.Default(), Fail: func(cause error) { stopProcess(loop, cause) },
-		Name: settings.Name, Rack: settings.Rack, Machine: settings.Machine, Address: settings.Address, Seeds: settings.Seeds,
+		Name: settings.Name, Rack: settings.Rack, Machine: settings.Machine, Address: settings.Address, Seeds: settings.Seeds, BootID: config.ReadBootID(),
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes, ServerGeneration: settings.ServerGeneration,
 		Provenance: anchors, HasSharedAnchor: hasSharedAnchor, Forwarders: settings.Forwarders, Version: member.Version,
 		Placement: settings.Placement.GetSettings(), Archive: settings.Archive.GetSettings(), CPUCount: runtime.GOMAXPROCS(0),

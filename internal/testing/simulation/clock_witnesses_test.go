@@ -80,6 +80,32 @@ func TestTwoMachinesExposeWrongVotersAfterAnOutageOfAll(t *testing.T) {
 	}
 }
 
+// Two voters are wrong. The third and the fourth node are right.
+func TestGatewayOnTheServerOfAWrongVoterIsNoWitness(t *testing.T) {
+	f := startClockFixture(t, 4)
+	wrongVoters := f.listVoters()[:2]
+	wrongVoters[0].bootID, f.Gateways[0].bootID = "shared", "shared"
+	f.killAllProcesses()
+	setClockOffsets(wrongVoters, time.Hour)
+	f.startNodes(f.Nodes...)
+	f.startGateways(time.Hour)
+	f.World.RunFor(2 * maxSingleWitnessWait)
+	f.requireUnsetClock("2 other machines")
+}
+
+func TestOneWrongServerWithTwoAddressesDoesNotStopTheLedger(t *testing.T) {
+	f := startClockFixture(t, 4)
+	voters := f.listVoters()
+	other := f.Nodes[slices.IndexFunc(f.Nodes, func(n *Node) bool { return !slices.Contains(voters, n) })]
+	voters[0].Machine, other.Machine, other.bootID, f.Gateways[0].bootID = "server", "server", "shared", "shared"
+	f.killAllProcesses()
+	setClockOffsets([]*Node{voters[0], other}, time.Hour)
+	f.startNodes(f.Nodes...)
+	f.startGateways(time.Hour)
+	f.World.RunFor(3 * time.Second)
+	f.requireTrueDates()
+}
+
 // maxSingleWitnessWait is the longest delay that one wrong clock may cause.
 const maxSingleWitnessWait = time.Minute
 

@@ -101,6 +101,8 @@ type Node struct {
 	poweredOffFiles *vfs.MemFS
 	// isRemoved is set once the decommissioning is complete. The node then never starts again.
 	isRemoved bool
+	// bootID, if set, is shared by the processes of one server.
+	bootID string
 }
 
 // Gateway is one gateway, across restarts. Core and Process are those of the latest incarnation.
@@ -111,6 +113,8 @@ type Gateway struct {
 
 	name       string
 	startCount int
+	// bootID, if set, is shared by the processes of one server.
+	bootID string
 }
 
 // NewCluster bootstraps and starts the nodes. It does not advance the simulated time.
@@ -184,7 +188,7 @@ func (c *Cluster) startNode(n *Node) {
 	process.Post(func() {
 		opened, err := node.Open(node.Options{
 			Loop: process, Network: process, FS: n.disk.mountFiles(), Logger: c.logger.With("process", n.Name), Fail: process.Fail,
-			Name: n.Name, Rack: n.Rack, Address: n.Address, Seeds: c.seeds, DataDirectory: dataDirectory,
+			Name: n.Name, Rack: n.Rack, Machine: n.Machine, BootID: n.bootID, Address: n.Address, Seeds: c.seeds, DataDirectory: dataDirectory,
 			Provenance: n.getProvenance(), Forwarders: c.chooseForwarders(n),
 			KeyIndexBytes: c.options.KeyIndexBytes,
 			MemoryBytes:   c.options.MemoryBytes, Placement: c.options.Placement, Archive: c.options.Archive, IsDeterministic: true,
@@ -251,7 +255,7 @@ func (c *Cluster) startGateway(g *Gateway) {
 	g.Core = core.New(core.Options{
 		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds, Version: c.options.GatewayVersion,
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
-		HasPredecessor:      g.startCount > 1,
+		HasPredecessor: g.startCount > 1, BootID: g.bootID,
 		MaxSealingRoundSize: c.options.MaxSealingRoundSize, MaxTailRate: c.options.MaxTailRate, TailShrinkAfter: c.options.TailShrinkAfter,
 	})
 	g.Process.Handler = g.Core

@@ -42,6 +42,8 @@ type Options struct {
 	ClusterID string
 	// Address is the host:port of the API, or empty if the configuration names no host.
 	Address string
+	// BootID is that of config.ReadBootID, or empty.
+	BootID string
 	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
 	Seeds []string
 	// TailCount is the number of evidence tails that the cluster was created with. Zero means 1.
@@ -99,7 +101,8 @@ func New(options Options) *Core {
 	core.Recovery = newRecoveryClient(options, core.Router)
 	core.witness = liveness.NewGatewayWitness(core.Router.GetOwner(), options.Network.Send)
 	core.Oracle = oracle.NewClient(loop, core.Router)
-	core.Oracle.StartClockReports(timing, cmp.Or(options.Address, options.RecordSigner.GetCertificate().Name), func() bool { return core.Version.IsActive(versions.SafetyChecks) })
+	core.Oracle.StartClockReports(timing, cmp.Or(options.Address, options.RecordSigner.GetCertificate().Name), oracle.FormatMachineAliases(options.Address, "", options.BootID),
+		func() bool { return core.Version.IsActive(versions.SafetyChecks) })
 	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
 	var sender protocol.QueueingSender = core.Router
 	if options.WrapSender != nil {
