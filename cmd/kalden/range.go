@@ -28,7 +28,10 @@ func newRangeListCommand() *cobra.Command {
 				return err
 			}
 			all.Ranges, all.NextPageToken = append(all.Ranges, page.Ranges...), page.NextPageToken
-			if all.NextPageToken == "" {
+			if all.IsPartial = all.IsPartial || page.IsPartial; all.NextPageToken == "" {
+				if all.IsPartial {
+					fmt.Fprintln(standardError, "Warning: the list lacks ranges that no node has yet reported to placement.")
+				}
 				return printResult(command, all, func(output io.Writer) { printRanges(output, all.Ranges...) })
 			}
 		}

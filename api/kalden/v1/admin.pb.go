@@ -1606,6 +1606,8 @@ type ListRangesResponse struct {
 	Ranges []*RangeInfo           `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The page lacks ranges that no node has yet reported to placement, although the call has waited for them.
+	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1652,6 +1654,13 @@ func (x *ListRangesResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListRangesResponse) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 type GetRangeRequest struct {
@@ -2545,10 +2554,12 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x11ListRangesRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"j\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\x89\x01\n" +
 	"\x12ListRangesResponse\x12,\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x14.kalden.v1.RangeInfoR\x06ranges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"G\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"G\n" +
 	"\x0fGetRangeRequest\x124\n" +
 	"\bselector\x18\x01 \x01(\v2\x18.kalden.v1.RangeSelectorR\bselector\"f\n" +
 	"\x11SplitRangeRequest\x124\n" +

@@ -132,3 +132,10 @@ func TestNameOfLiveNodeCannotBeTaken(t *testing.T) {
 	m.runSteps(int(silenceTimeout / reportInterval))
 	require.True(t, m.executeRead(duplicateReport).Feedback.IsRegistrationRequired)
 }
+
+func TestIncompleteDirectoryDeniesNoRange(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	require.False(t, m.executeRead(request{Action: actionFindRange, RangeID: 1000}).IsRetryRequired)
+	m.machine.directory.updateRows(m.machine.directory.findRangeByID(3), -1)
+	require.True(t, m.executeRead(request{Action: actionFindRange, RangeID: 3}).IsRetryRequired)
+}

@@ -203,7 +203,8 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 	case actionListRoutes:
 		return response{Routes: m.listRoutes(read.Key, min(read.Limit, maxRouteCount))}, nil
 	case actionFindRange:
-		return response{Descriptor: m.directory.findRangeByID(read.RangeID)}, nil
+		descriptor := m.directory.findRangeByID(read.RangeID)
+		return response{Descriptor: descriptor, IsRetryRequired: descriptor == nil && !m.directory.isComplete()}, nil
 	}
 	state := m.leader.getClusterState()
 	if !state.isLivenessKnown {

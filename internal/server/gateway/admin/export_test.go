@@ -23,3 +23,8 @@ func DescribeLock(logic *core.Core, client placement.Client, key []byte) *kalden
 	details.Locks.OldestKey = key
 	return NewService(logic, &config.Gateway{}, nil).describeOldestLock(client, details)
 }
+
+// ListRangePage runs the handler of ListRanges.
+func ListRangePage(logic *core.Core, client placement.Client, startKey []byte, pageSize int) (*kaldenv1.ListRangesResponse, error) {
+	return NewService(logic, &config.Gateway{}, nil).listRangePage(client, startKey, pageSize)
+}

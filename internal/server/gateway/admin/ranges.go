@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -28,6 +29,8 @@ const (
 	// receives keys.
 	tailSplitLeadTime = 200 * time.Millisecond
 	timestampTimeout  = 500 * time.Millisecond
+	// rangeReportTimeout is how long a list waits for the reports that follow a cluster's start or a split.
+	rangeReportTimeout = 2 * time.Second
 )
 
 // getCurrentTimestamp returns a new timestamp, or an estimate if the oracle does not answer.
@@ -111,6 +114,21 @@ func (s *Service) convertRanges(ranges []protocol.RangeStatus) []*kaldenv1.Range
 	return infos
 }
 
+// hasGap reports whether routes, the result of ListRoutes for startKey and limit, leave out a range.
+func hasGap(routes []protocol.Route, startKey []byte, limit int) bool {
+	nextKey := startKey
+	if firstKey := keyspace.TablePlacement.GetStartKey(); bytes.Compare(nextKey, firstKey) < 0 {
+		nextKey = firstKey
+	}
+	for _, route := range routes {
+		if !route.Descriptor.ContainsKey(nextKey) {
+			return true
+		}
+		nextKey = route.Descriptor.EndKey
+	}
+	return len(routes) < limit && bytes.Compare(nextKey, keyspace.TableJournal.GetEndKey()) < 0
+}
+
 // ListRanges reads a page of the directory and asks each range for its leader and size.
 func (s *Service) ListRanges(ctx context.Context, request *kaldenv1.ListRangesRequest) (*kaldenv1.ListRangesResponse, error) {
 	pageSize := int(cmp.Or(request.PageSize, defaultRangePageSize))
@@ -122,25 +140,32 @@ func (s *Service) ListRanges(ctx context.Context, request *kaldenv1.ListRangesRe
 		return nil, status.Errorf(codes.InvalidArgument, "page_token=%.100q is not the next_page_token of an earlier page", request.PageToken)
 	}
 	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.ListRangesResponse, error) {
-		routes, err := client.ListRoutes(startKey, pageSize)
-		if err != nil {
-			return nil, err
-		}
-		s.core.Router.AddRoutes(routes)
-		ranges := make([]protocol.RangeStatus, len(routes))
-		core.RunConcurrently(client.WithTimeout(leaderProbeTimeout), len(routes), func(client placement.Client, index int) {
-			// A range that has split since is listed as the directory has it, so the page has no gap.
-			ranges[index] = s.probeRange(client, routes[index].Descriptor.StartKey)
-			if described := ranges[index].Descriptor; described == nil || described.Epoch != routes[index].Descriptor.Epoch {
-				ranges[index].Descriptor = routes[index].Descriptor
-			}
-		})
-		response := &kaldenv1.ListRangesResponse{Ranges: s.buildRangeInfos(client, ranges...)}
-		if len(routes) == pageSize && !slices.Equal(routes[pageSize-1].Descriptor.EndKey, keyspace.TableJournal.GetEndKey()) {
-			response.NextPageToken = response.Ranges[pageSize-1].EndKey
-		}
-		return response, nil
+		return s.listRangePage(client, startKey, pageSize)
 	})
+}
+
+func (s *Service) listRangePage(client placement.Client, startKey []byte, pageSize int) (*kaldenv1.ListRangesResponse, error) {
+	routes, err := client.ListRoutes(startKey, pageSize)
+	for reportWait := shortenDeadline(client, 0.5).WithTimeout(rangeReportTimeout); err == nil && hasGap(routes, startKey, pageSize) && reportWait.WaitToPoll() == nil; {
+		routes, err = client.ListRoutes(startKey, pageSize)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.core.Router.AddRoutes(routes)
+	ranges := make([]protocol.RangeStatus, len(routes))
+	core.RunConcurrently(client.WithTimeout(leaderProbeTimeout), len(routes), func(client placement.Client, index int) {
+		// A range that has split since is listed as the directory has it, so the page has no gap.
+		ranges[index] = s.probeRange(client, routes[index].Descriptor.StartKey)
+		if described := ranges[index].Descriptor; described == nil || described.Epoch != routes[index].Descriptor.Epoch {
+			ranges[index].Descriptor = routes[index].Descriptor
+		}
+	})
+	response := &kaldenv1.ListRangesResponse{Ranges: s.buildRangeInfos(client, ranges...), IsPartial: hasGap(routes, startKey, pageSize)}
+	if len(routes) == pageSize && !slices.Equal(routes[pageSize-1].Descriptor.EndKey, keyspace.TableJournal.GetEndKey()) {
+		response.NextPageToken = response.Ranges[pageSize-1].EndKey
+	}
+	return response, nil
 }
 
 // GetRange describes a range, from cached data if it has no leader.
