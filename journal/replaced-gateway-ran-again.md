@@ -21,7 +21,22 @@ They now save them in `gateway-generations.json`, and never lower one.
 
 **Tests.** `TestReplacedGatewayThatRunsAgainExits`, `TestRemovedGatewayThatRunsAgainExits`, `TestNodeRefusesAReplacedGatewayAlsoOnAnOpenConnection`.
 
-**Cost.** None per transfer. The refusal begins up to 2 s after the replacement has first reached placement (`TestKnownBugGatewayReplacedWithoutPlacementKeepsRunning`). A gateway of the previous release is refused only once the cluster version has risen,
+**Cost.** None per transfer. A gateway of the previous release is refused only once the cluster version has risen,
 because a replacement may go back to that release.
 
-**Open.** A gateway that is removed before its first start has no entry, and is not refused: `TestKnownBugs/removed-unstarted-gateway-serves`. The removal would have to carry the operator directory's generation.
+## Before the replacement reached placement
+
+**Found by** the expected failures of that fix, and the independent test of it, a model.
+
+**Symptom.** A replaced gateway served until its replacement had described itself. One that was removed before its first start served without limit, also for revoked credentials.
+
+**Cause.** Only a gateway's own description told the cluster a generation.
+
+**Fix.** `init replace` and `init remove` raise the operator directory's generation and send it (`min_server_generation`), so placement needs no earlier entry. A node also takes it from the
+handshake of a replacement, which needs no placement. With `--unchecked` and no running replacement, nothing in the cluster has changed, so nothing can refuse the server.
+
+`init remove` of nodes and gateways also removed a gateway if the refusal named that gateway and another process, and then failed. It now goes on only if the refusal names nothing else.
+
+**Tests.** `TestGatewayReplacedWithoutPlacementExits`, `TestReplacedGatewayExitsBeforeItsReplacementStarts`, `TestFixedBugs/removed-unstarted-gateway-serves`, `TestRefusalMustNameOnlyTheRemovedGateways`.
+
+**Cost.** Two fields of `RemoveGateway`, used from cluster version 4 on. A node syncs one small file before it first serves a new generation.

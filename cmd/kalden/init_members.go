@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -115,6 +116,13 @@ func (e *memberEditor) createMembers(ctx context.Context, change provision.Membe
 	if err := e.requireFreeAddresses(ctx, slices.Concat(change.Nodes, change.Gateways)); err != nil {
 		return err
 	}
+	for _, gateway := range change.Gateways {
+		if slices.Contains(change.RemovedNames, gateway.Name) && e.isGateway(gateway.Name) && e.canRefuseGateways() {
+			if err := e.refuseGateway(ctx, gateway.Name, true); err != nil {
+				return err
+			}
+		}
+	}
 	// The files come first: the name of a node that is active again could not be added a second time.
 	if err := e.changeDirectory(change); err != nil {
 		return err
@@ -128,6 +136,25 @@ func (e *memberEditor) createMembers(ctx context.Context, change provision.Membe
 		}
 	}
 	return printMembers(e.command, e.layout, provision.Topology{Nodes: change.Nodes, Gateways: change.Gateways})
+}
+
+func (e *memberEditor) isGateway(name string) bool {
+	return slices.ContainsFunc(e.topology.Gateways, func(gateway provision.Member) bool { return gateway.Name == name })
+}
+
+func (e *memberEditor) canRefuseGateways() bool {
+	return e.cluster != nil && e.cluster.listed.ClusterVersion >= uint32(versions.SafetyChecks)
+}
+
+// refuseGateway makes the nodes refuse every server that the directory has so far created for the gateway of name.
+func (e *memberEditor) refuseGateway(ctx context.Context, name string, isReplaced bool) error {
+	return e.layout.Update(func(directory *provision.Directory) error {
+		generation, err := directory.RaiseServerGeneration()
+		if err == nil {
+			_, err = e.cluster.Admin.RemoveGateway(ctx, &kaldenv1.RemoveGatewayRequest{Name: name, MinServerGeneration: generation, IsReplaced: isReplaced})
+		}
+		return err
+	})
 }
 
 // requireFreeAddresses fails while a node with the name or address of one of members runs, as a decommissioned one may.
@@ -191,7 +218,7 @@ func (e *memberEditor) replaceMember(ctx context.Context, name, address string) 
 		}
 	}
 	change, moved := provision.MemberChange{RemovedNames: []string{name}}, member.MoveTo(cmp.Or(address, member.Address))
-	if slices.ContainsFunc(e.topology.Gateways, func(gateway provision.Member) bool { return gateway.Name == name }) {
+	if e.isGateway(name) {
 		change.Gateways = append(change.Gateways, moved)
 	} else {
 		change.Nodes = append(change.Nodes, moved)
@@ -245,15 +272,20 @@ func (e *memberEditor) removeMembers(ctx context.Context, names []string) error 
 	if err := e.requireStopped(ctx, "stop these gateways first, after their clients have left them: %s", gatewayNames...); err != nil {
 		return err
 	}
-	// The removal of a gateway is permanent, so a refused decommissioning must precede it, unless that gateway's seeds are the reason.
+	// The removal of a gateway is permanent, so a refused decommissioning must precede it, unless the seeds of these gateways are the only reason.
 	if len(nodeNames) > 0 && len(gatewayNames) > 0 {
 		_, err := e.cluster.Admin.DecommissionNodes(ctx, &kaldenv1.ChangeNodesRequest{Names: nodeNames})
-		if err != nil && !namesAnyProcess(err.Error(), gatewayNames) {
+		if err != nil && !namesOnlyProcesses(err.Error(), gatewayNames) {
 			return err
 		}
 	}
 	for _, name := range gatewayNames {
-		if _, err := e.cluster.Admin.RemoveGateway(ctx, &kaldenv1.RemoveGatewayRequest{Name: name, IsPermanent: true}); err != nil {
+		if e.canRefuseGateways() {
+			err = e.refuseGateway(ctx, name, false)
+		} else {
+			_, err = e.cluster.Admin.RemoveGateway(ctx, &kaldenv1.RemoveGatewayRequest{Name: name, IsPermanent: true})
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -270,11 +302,16 @@ func (e *memberEditor) removeMembers(ctx context.Context, names []string) error 
 	})
 }
 
-// namesAnyProcess reports whether the list in brackets of a refusal has one of names.
-func namesAnyProcess(refusal string, names []string) bool {
-	_, list, _ := strings.Cut(refusal, "[")
-	list, _, _ = strings.Cut(list, "]")
-	return slices.ContainsFunc(strings.Fields(list), func(name string) bool { return slices.Contains(names, name) })
+var refusalListPattern = regexp.MustCompile(`(\d+) processes, among them \[(.*?)]`)
+
+// namesOnlyProcesses reports whether a refusal lists all the processes that it counts, and each is one of names.
+func namesOnlyProcesses(refusal string, names []string) bool {
+	match := refusalListPattern.FindStringSubmatch(refusal)
+	if match == nil {
+		return false
+	}
+	listed := strings.Fields(match[2])
+	return match[1] == fmt.Sprint(len(listed)) && !slices.ContainsFunc(listed, func(name string) bool { return !slices.Contains(names, name) })
 }
 
 // classifyNames returns those of names that the cluster must remove.
@@ -284,6 +321,8 @@ func (e *memberEditor) classifyNames(names []string) (nodeNames, gatewayNames []
 		switch {
 		case slices.ContainsFunc(e.cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool { return process.Name == name && process.Kind == "gateway" }):
 			gatewayNames = append(gatewayNames, name)
+		case e.isGateway(name):
+			gatewayNames = append(gatewayNames, name) // It has never started, or an earlier attempt has removed it.
 		case e.nodes[name] != nil:
 			nodeNames = append(nodeNames, name)
 		case !isMember:

@@ -224,9 +224,11 @@ func TestRemovalOfANodeThatNeverStartedIsRefused(t *testing.T) {
 	require.NoError(t, err, "it has no replicas")
 }
 
-func TestRefusalNamesAGatewayOnlyInItsList(t *testing.T) {
-	const refusal = "2 processes, among them [node-2 gateway-10], are down or cannot save new seeds"
-	require.True(t, namesAnyProcess(refusal, []string{"gateway-10"}))
-	require.False(t, namesAnyProcess(refusal, []string{"gateway-1", "seeds"}))
-	require.False(t, namesAnyProcess("2 live, active nodes would remain", []string{"live"}))
+func TestRefusalMustNameOnlyTheRemovedGateways(t *testing.T) {
+	const refusal = "2 processes, among them [gateway-2 gateway-10], are down or cannot save new seeds"
+	require.True(t, namesOnlyProcesses(refusal, []string{"gateway-10", "gateway-2"}))
+	require.False(t, namesOnlyProcesses(refusal, []string{"gateway-10"}))
+	require.False(t, namesOnlyProcesses("1"+refusal, []string{"gateway-10", "gateway-2"}), "the list is truncated")
+	require.False(t, namesOnlyProcesses(refusal, []string{"gateway-1", "gateway-2", "seeds"}))
+	require.False(t, namesOnlyProcesses("2 live, active nodes would remain", []string{"live"}))
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // moveFirstNode restarts that node, and returns the command of a copy from before, to which its address does not lead.
@@ -145,16 +144,26 @@ func TestRemovedGatewayThatRunsAgainExits(t *testing.T) {
 	c.waitUntilHealthy(4, 2)
 }
 
-func TestKnownBugGatewayReplacedWithoutPlacementKeepsRunning(t *testing.T) {
-	knownbug.ExpectFailure(t, "nodes refuse a replaced gateway only once its replacement has reached placement", func(t *testing.T) {
-		c := startServerCluster(t)
-		lost := c.processes["gateway-2"]
-		for _, name := range []string{"gateway-1", "gateway-2", "node-2", "node-3"} {
-			c.processes[name].Kill()
-		}
-		c.runAndDeploy("init", "replace", "gateway-2", "--address", reserveAddress(t), "--unchecked", "--timeout", "100ms")
-		require.NoError(t, lost.Start())
-		time.Sleep(5 * time.Second)
-		require.Contains(t, lost.ReadLogTail(5), "kalden: this server has been replaced")
-	})
+func TestGatewayReplacedWithoutPlacementExits(t *testing.T) {
+	t.Parallel()
+	c := startServerCluster(t)
+	lost := c.processes["gateway-2"]
+	for _, name := range []string{"gateway-1", "gateway-2", "node-2", "node-3"} {
+		c.processes[name].Kill()
+	}
+	c.runAndDeploy("init", "replace", "gateway-2", "--address", reserveAddress(t), "--unchecked", "--timeout", "100ms")
+	require.NoError(t, lost.Start())
+	waitUntil(t, "the lost server has exited", func() bool { return strings.Contains(lost.ReadLogTail(5), "kalden: this server has been replaced") })
+}
+
+func TestReplacedGatewayExitsBeforeItsReplacementStarts(t *testing.T) {
+	t.Parallel()
+	c := startServerCluster(t)
+	waitUntil(t, "the cluster version has risen", func() bool { return runKaldenJSON(t, "status")["cluster_version"] == float64(versions.Latest) })
+	lost := c.processes["gateway-2"]
+	lost.Kill()
+	runKalden(t, c.withDirectory("init", "replace", "gateway-2", "--address", reserveAddress(t))...)
+	require.Regexp(t, `gateway-2 .* false `, runKalden(t, "processes"))
+	require.NoError(t, lost.Start())
+	waitUntil(t, "the lost server has exited", func() bool { return strings.Contains(lost.ReadLogTail(5), "kalden: this server has been replaced") })
 }

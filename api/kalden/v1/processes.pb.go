@@ -275,7 +275,11 @@ type RemoveGatewayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// From cluster version 4 on, nodes then refuse the gateway's server. `kalden init add` can use the name again.
-	IsPermanent   bool `protobuf:"varint,2,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
+	IsPermanent bool `protobuf:"varint,2,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
+	// If not zero, nodes refuse each server of this name with a lower generation, even if none has ever started. It needs cluster version 4.
+	MinServerGeneration uint64 `protobuf:"varint,3,opt,name=min_server_generation,json=minServerGeneration,proto3" json:"min_server_generation,omitempty"`
+	// The gateway stays listed, as down, until its replacement starts. It needs min_server_generation.
+	IsReplaced    bool `protobuf:"varint,4,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +324,20 @@ func (x *RemoveGatewayRequest) GetName() string {
 func (x *RemoveGatewayRequest) GetIsPermanent() bool {
 	if x != nil {
 		return x.IsPermanent
+	}
+	return false
+}
+
+func (x *RemoveGatewayRequest) GetMinServerGeneration() uint64 {
+	if x != nil {
+		return x.MinServerGeneration
+	}
+	return 0
+}
+
+func (x *RemoveGatewayRequest) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
 	}
 	return false
 }
@@ -385,10 +403,13 @@ const file_kalden_v1_processes_proto_rawDesc = "" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12%\n" +
 	"\x0eexpected_value\x18\x03 \x01(\tR\rexpectedValue\x12\x1c\n" +
-	"\tprocesses\x18\x04 \x03(\tR\tprocesses\"M\n" +
+	"\tprocesses\x18\x04 \x03(\tR\tprocesses\"\xa2\x01\n" +
 	"\x14RemoveGatewayRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\"\x17\n" +
+	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\x122\n" +
+	"\x15min_server_generation\x18\x03 \x01(\x04R\x13minServerGeneration\x12\x1f\n" +
+	"\vis_replaced\x18\x04 \x01(\bR\n" +
+	"isReplaced\"\x17\n" +
 	"\x15RemoveGatewayResponseB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (

@@ -122,7 +122,7 @@ func runClient(configFile string) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	loop := eventloop.NewRunner()
-	network := transport.New(transport.Options{Loop: loop, TLS: tlsConfig, Name: settings.Name})
+	network := transport.New(transport.Options{Loop: loop, TLS: tlsConfig, Name: settings.Name, IsGateway: true})
 	sender := router.New(router.Options{Loop: loop, Network: network, Seeds: settings.Seeds})
 	generator := &loadGenerator{loop: loop, client: oracle.NewClient(loop, sender)}
 	loop.Post(func() {

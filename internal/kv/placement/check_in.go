@@ -67,22 +67,59 @@ func (c Client) ListProcesses() (ProcessList, error) {
 // With isPermanent, and from cluster version versions.SafetyChecks on, its name then needs a higher server generation.
 func (c Client) RemoveGateway(name string, isPermanent bool) error {
 	for {
-		list, err := c.ListProcesses()
-		index := slices.IndexFunc(list.Processes, func(process ProcessStatus) bool { return process.Name == name })
-		if err != nil || index < 0 {
+		gateway, err := c.findStoppedGateway(name)
+		if err != nil || !gateway.IsGateway {
 			return err
 		}
-		switch process := list.Processes[index]; {
-		case !process.IsGateway:
-			return fmt.Errorf("%w: name=%q is a node, expected a gateway", ErrRefused, name)
-		case process.IsLive:
-			return fmt.Errorf("%w: gateway %q is running: stop it first", ErrRefused, name)
-		default:
-			removal := request{Action: actionRemoveGateway, Process: processChange{Name: name, IsPermanent: isPermanent}, Revision: process.Revision}
-			if _, err := c.executeRequest(protocol.KindWrite, removal); err != nil {
-				return err
-			}
+		removal := request{Action: actionRemoveGateway, Process: processChange{Name: name, IsPermanent: isPermanent}, Revision: gateway.Revision}
+		if _, err := c.executeRequest(protocol.KindWrite, removal); err != nil {
+			return err
 		}
+	}
+}
+
+// RaiseGatewayGeneration makes nodes refuse the servers of a stopped gateway, which need not have started, below minGeneration.
+// Unless isReplaced is set, the cluster also forgets the gateway, and refuses its last server whatever generation that has.
+func (c Client) RaiseGatewayGeneration(name string, minGeneration uint64, isReplaced bool) error {
+	for {
+		// The revision is read first, so the write has no effect if the gateway has checked in since the list.
+		result, err := c.executeRequest(protocol.KindRead, request{Action: actionCheckIn, Process: processChange{Name: name}})
+		if err != nil {
+			return err
+		}
+		entry := result.CheckIn
+		if entry.Version < versions.SafetyChecks {
+			return fmt.Errorf("%w: min_server_generation needs cluster_version=%d, which is %d", ErrRefused, versions.SafetyChecks, entry.Version)
+		}
+		gateway, err := c.findStoppedGateway(name)
+		isRemoval := gateway.IsGateway && !isReplaced
+		if err != nil || !isRemoval && entry.ServerGeneration >= minGeneration {
+			return err
+		}
+		process := gateway.Process
+		if isRemoval || !gateway.IsGateway {
+			process = Process{Name: name, Version: entry.Version} // The entry is no member.
+		}
+		process.setServerGeneration(max(minGeneration, entry.ServerGeneration+1))
+		write := request{Action: actionDescribeProcess, Process: processChange{Name: name, Process: &process}, Revision: entry.Revision}
+		if _, err := c.executeRequest(protocol.KindWrite, write); err != nil {
+			return err
+		}
+	}
+}
+
+// findStoppedGateway returns the zero value if no member has name, and fails if that is a node or is running.
+func (c Client) findStoppedGateway(name string) (ProcessStatus, error) {
+	list, err := c.ListProcesses()
+	switch index := slices.IndexFunc(list.Processes, func(process ProcessStatus) bool { return process.Name == name }); {
+	case err != nil || index < 0:
+		return ProcessStatus{}, err
+	case !list.Processes[index].IsGateway:
+		return ProcessStatus{}, fmt.Errorf("%w: name=%q is a node, expected a gateway", ErrRefused, name)
+	case list.Processes[index].IsLive:
+		return ProcessStatus{}, fmt.Errorf("%w: gateway %q is running: stop it first", ErrRefused, name)
+	default:
+		return list.Processes[index], nil
 	}
 }
 

@@ -39,6 +39,13 @@ func (p *Process) getServerGeneration() uint64 {
 	return generation
 }
 
+func (p *Process) setServerGeneration(generation uint64) {
+	if p.Attributes == nil {
+		p.Attributes = make(map[string]string)
+	}
+	p.Attributes[ServerGenerationAttribute] = fmt.Sprint(generation)
+}
+
 func (p *Process) computeDigest() uint64 {
 	digest := fnv.New64a()
 	_, _ = digest.Write(protocol.EncodeJSON(p))

@@ -114,6 +114,7 @@ func (n *TLSNetwork) serveInbound(accepted *inbound.Connection) {
 	if n.isContested(link) && n.refuseDuplicate(link) {
 		return
 	}
+	n.reportNewerGateway(link)
 	n.mutex.Lock()
 	if n.isReplacedGatewayLocked(link) {
 		n.mutex.Unlock()

@@ -34,6 +34,17 @@ func (n *TLSNetwork) isReplacedGatewayLocked(link *connection) bool {
 	return isGateway && link.process != 0 && link.process < newGatewayProcessID(n.gatewayGenerations[name])
 }
 
+// reportNewerGateway lets a node learn of a replacement without placement.
+func (n *TLSNetwork) reportNewerGateway(link *connection) {
+	name, isGateway := strings.CutPrefix(link.identity, GatewayPrefix)
+	n.mutex.Lock()
+	isNewer := link.process > newGatewayProcessID(n.gatewayGenerations[name])
+	n.mutex.Unlock()
+	if isGateway && isNewer && n.options.OnNewerGateway != nil {
+		n.options.OnNewerGateway(name, uint64(link.process)>>1)
+	}
+}
+
 func (n *TLSNetwork) refuseReplacedGateway(link *connection) {
 	n.refuseConnection(link, fmt.Errorf("gateway=%q: %w", link.identity, ErrReplacedGateway))
 }

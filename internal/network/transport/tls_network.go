@@ -56,6 +56,8 @@ type Options struct {
 	// IsGateway is set for a gateway, which nodes judge by its ServerGeneration.
 	IsGateway        bool
 	ServerGeneration uint64
+	// OnNewerGateway, if not nil, is called before a gateway is served whose generation is above that of SetGatewayGenerations.
+	OnNewerGateway func(name string, serverGeneration uint64)
 	// Version is negotiated with each peer, and learns theirs. nil means a new Tracker.
 	Version *versions.Tracker
 	// Logger receives rate-limited warnings. nil means slog.Default.

@@ -110,9 +110,17 @@ func (d *Directory) ChangeMembers(change MemberChange) error {
 
 // updateServerGeneration returns the server generation of the members that change adds. It rises whenever one is removed or replaced.
 func (d *Directory) updateServerGeneration(change MemberChange) (uint64, error) {
+	if len(change.RemovedNames) == 0 {
+		return config.ReadServerGeneration(d.getOperatorFile(""))
+	}
+	return d.RaiseServerGeneration()
+}
+
+// RaiseServerGeneration returns a server generation that is above those of all members, and not above those of later ones.
+func (d *Directory) RaiseServerGeneration() (uint64, error) {
 	generation, err := config.ReadServerGeneration(d.getOperatorFile(""))
-	if err != nil || len(change.RemovedNames) == 0 {
-		return generation, err
+	if err != nil {
+		return 0, err
 	}
 	// With the time, it also rises in an operator directory that was restored from a backup.
 	generation = max(generation+1, uint64(time.Now().Unix()))

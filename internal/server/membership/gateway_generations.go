@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"path/filepath"
+	"sync"
 
 	"github.com/kalden/kalden/internal/server/config"
 )
@@ -19,9 +20,10 @@ type generationsFile struct {
 	Generations map[string]uint64 `json:"generations"`
 }
 
-// gatewayGenerations holds the highest server generation that placement has reported for each gateway.
+// gatewayGenerations holds the highest server generation that placement or a connection has shown for each gateway.
 // It is saved, because a restarted node serves before placement answers.
 type gatewayGenerations struct {
+	mutex    sync.Mutex
 	path     string
 	file     generationsFile
 	onChange func(map[string]uint64)
@@ -29,7 +31,7 @@ type gatewayGenerations struct {
 	isUnsaved bool
 }
 
-// WatchGatewayGenerations calls onChange with the saved generations, and from Run whenever one rises. It must precede Run.
+// WatchGatewayGenerations calls onChange with the saved generations, and whenever one rises. It must precede Run and RaiseGatewayGeneration.
 func (m *Member) WatchGatewayGenerations(onChange func(generations map[string]uint64)) {
 	g := &gatewayGenerations{path: filepath.Join(filepath.Dir(m.settings.StateFile), generationsFileName), onChange: onChange}
 	if err := config.ReadJSON(g.path, &g.file); err != nil || g.file.ClusterID != m.saved.ClusterID || g.file.Generations == nil {
@@ -42,7 +44,14 @@ func (m *Member) WatchGatewayGenerations(onChange func(generations map[string]ui
 	onChange(maps.Clone(g.file.Generations))
 }
 
+// RaiseGatewayGeneration records that the gateway of name has connected with generation. It is safe for concurrent use.
+func (m *Member) RaiseGatewayGeneration(name string, generation uint64) {
+	m.generations.raiseGenerations(map[string]uint64{name: generation})
+}
+
 func (g *gatewayGenerations) raiseGenerations(reported map[string]uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	hasRisen := false
 	for name, generation := range reported {
 		if generation > g.file.Generations[name] {

@@ -26,7 +26,7 @@ type stateFile struct {
 	Seeds          []string         `json:"seeds"`
 }
 
-// Member is the membership of one process. Only Version is safe for concurrent use.
+// Member is the membership of one process. Only Version and RaiseGatewayGeneration are safe for concurrent use.
 type Member struct {
 	Version *versions.Tracker
 

@@ -84,6 +84,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	}
 	network := transport.New(transport.Options{
 		Loop: loop, Timing: settings.GetTiming(), TLS: tlsConfig, Listener: listener, Name: settings.Address, Version: member.Version,
+		OnNewerGateway: member.RaiseGatewayGeneration,
 	})
 	member.WatchGatewayGenerations(network.SetGatewayGenerations)
 	options := Options{

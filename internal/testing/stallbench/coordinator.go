@@ -40,7 +40,7 @@ func startCoordinator(ctx context.Context, process *devcluster.Process) (*coordi
 		return nil, err
 	}
 	loop := eventloop.NewRunner()
-	network := transport.New(transport.Options{Loop: loop, Timing: settings.GetTiming(), TLS: clusterTLS, Name: settings.Name})
+	network := transport.New(transport.Options{Loop: loop, Timing: settings.GetTiming(), TLS: clusterTLS, Name: settings.Name, IsGateway: true, ServerGeneration: settings.ServerGeneration})
 	c := &coordinator{loop: loop}
 	c.core = core.New(core.Options{
 		Loop: loop, Network: network, Timing: settings.GetTiming(), Seeds: settings.Seeds, Logger: slog.New(slog.DiscardHandler),

@@ -28,13 +28,24 @@ func (s *Service) ListProcesses(ctx context.Context, _ *kaldenv1.ListProcessesRe
 	return response, nil
 }
 
+// maxServerGeneration leaves room above it: a connection carries 63 bits.
+const maxServerGeneration uint64 = 1 << 62
+
 // RemoveGateway makes the cluster forget a gateway that has stopped.
 func (s *Service) RemoveGateway(ctx context.Context, request *kaldenv1.RemoveGatewayRequest) (*kaldenv1.RemoveGatewayResponse, error) {
 	if err := config.ValidateName("name", request.Name); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.RemoveGatewayResponse, error) {
-		return &kaldenv1.RemoveGatewayResponse{}, client.RemoveGateway(request.Name, request.IsPermanent)
+	if generation := request.MinServerGeneration; generation > maxServerGeneration || generation == 0 && request.IsReplaced {
+		return nil, status.Errorf(codes.InvalidArgument, "min_server_generation=%d must be at most %d, and not zero with is_replaced", generation, maxServerGeneration)
+	}
+	return runAdminTask(ctx, s, func(client placement.Client) (_ *kaldenv1.RemoveGatewayResponse, err error) {
+		if request.MinServerGeneration > 0 {
+			err = client.RaiseGatewayGeneration(request.Name, request.MinServerGeneration, request.IsReplaced)
+		} else {
+			err = client.RemoveGateway(request.Name, request.IsPermanent)
+		}
+		return &kaldenv1.RemoveGatewayResponse{}, err
 	})
 }
 
