@@ -76,6 +76,8 @@ type testNode struct {
 	// An operation of hungKind on hungPath sends to hungReads when it starts, and again before it returns.
 	hungKind  errorfs.OpKind
 	hungReads chan struct{}
+	// backlogCapacityBytes, if set, is the free space of the disk without the files of backlogs.
+	backlogCapacityBytes int64
 }
 
 // clusterOptions.logBytes defaults to twice bufferBytes, and voterCount to three.
@@ -172,7 +174,7 @@ func (c *testCluster) startNode(node *testNode) {
 		c.startNode(node)
 	}
 	store, err := multiraft.Open(multiraft.Options{
-		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: errorfs.Wrap(node.fs, errorfs.InjectorFunc(node.injectReadError)), Directory: "/data", Logger: logger,
+		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: errorfs.Wrap(limitedFS{node.fs, node}, errorfs.InjectorFunc(node.injectReadError)), Directory: "/data", Logger: logger,
 		Fail: node.process.Fail, IsDeterministic: true,
 		Provenance: provenancetest.NewOptions(node.address, node.fs),
 		OpenStateMachine: func(host multiraft.Host, _ []byte) multiraft.StateMachine {

@@ -93,6 +93,7 @@ func (b *backlog) saveEntries(baseIndex uint64) {
 		return
 	}
 	var messages []*raftpb.Message
+	fileBytes := r.log.measureMemory(b.lastIndex, baseIndex)
 	for b.lastIndex < baseIndex {
 		entries := r.log.getEntries(b.lastIndex+1, baseIndex+1, uint64(min(maxAppendBytes, s.getChunkBytes())))
 		last := entries[len(entries)-1]
@@ -104,7 +105,15 @@ func (b *backlog) saveEntries(baseIndex uint64) {
 	path := dataDirectory{s.options.FS, s.options.Directory}.getPath(storeName, backlogName, fmt.Sprintf("%d-%016x", r.rangeID, s.options.Loop.GetRandom().Uint64()))
 	var written []backlogAppend
 	b.unwrittenFileCount++
+	// A full disk stops the node. The reserve is for the flushes and the log, and grows with all backlogs.
+	requiredBytes := 2 * (s.options.LogBytes + s.options.BufferBytes + fileBytes)
+	for _, other := range s.snapshotSender.backlogs {
+		requiredBytes += other.byteCount
+	}
 	b.enqueueFileJob(func(fs vfs.FS) (err error) {
+		if usage, err := fs.GetDiskUsage(s.options.Directory); err == nil && usage.AvailBytes < uint64(requiredBytes) {
+			return fmt.Errorf("the disk has available_bytes=%d, and another file needs required_bytes=%d", usage.AvailBytes, requiredBytes)
+		}
 		written, err = writeBacklogFile(fs, path, messages)
 		return err
 	}, func(isUsable bool) {

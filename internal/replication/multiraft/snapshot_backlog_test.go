@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -91,4 +92,42 @@ func TestBacklogEndsWithItsFollowerOrItsProcess(t *testing.T) {
 	c.crashNodes(c.nodes[0])
 	c.restartNodes(c.nodes[0])
 	require.Empty(t, c.nodes[0].listBacklogFiles())
+}
+
+// limitedFS reports the free space that testNode.backlogCapacityBytes defines.
+type limitedFS struct {
+	vfs.FS
+	node *testNode
+}
+
+func (fs limitedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if fs.node.backlogCapacityBytes == 0 {
+		return fs.FS.GetDiskUsage(path)
+	}
+	return vfs.DiskUsage{AvailBytes: uint64(max(fs.node.backlogCapacityBytes-fs.node.measureBacklogFiles(), 0))}, nil
+}
+
+func (n *testNode) measureBacklogFiles() (byteCount int64) {
+	for _, name := range n.listBacklogFiles() {
+		if info, err := n.fs.Stat(backlogDirectory + "/" + name); err == nil {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
+}
+
+func TestBacklogTakesAtMostHalfOfTheFreeSpace(t *testing.T) {
+	const capacityBytes = 300 << 10
+	c, logs := startSlowSnapshot(t, 250_000, 0)
+	leader, peakBytes := c.nodes[0], int64(0)
+	leader.backlogCapacityBytes = capacityBytes
+	for range 1000 {
+		c.world.RunFor(10 * time.Millisecond)
+		peakBytes = max(peakBytes, leader.measureBacklogFiles())
+	}
+	require.NotZero(t, peakBytes)
+	require.LessOrEqual(t, peakBytes, int64(capacityBytes/2))
+	require.Contains(t, logs.String(), "available_bytes=")
+	leader.backlogCapacityBytes = 1 << 30
+	c.requireCatchUp()
 }
