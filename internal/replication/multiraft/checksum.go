@@ -23,6 +23,8 @@ const (
 // checksumRound collects the digests of all replicas at one log index.
 type checksumRound struct {
 	tickets []ReadTicket
+	// isForSnapshot is set if the replicas hash with the priority of a snapshot, and not with that of an audit.
+	isForSnapshot bool
 	// progressTick is when the leader last hashed a chunk.
 	startTick, progressTick int
 	// index is zero until the leader has applied the entry.
@@ -41,9 +43,10 @@ type checksummer struct {
 	replica *replica
 	// checksum is the leader's comparison, which all requests share that arrive while it runs.
 	checksum *checksumRound
-	// report is the body of the latest messageChecksum, which is of reportIndex.
-	report      []byte
-	reportIndex uint64
+	// report is the body of the latest messageChecksum.
+	report []byte
+	// entryIndex is that of the latest applied entryChecksum. No round waits for an earlier one.
+	entryIndex uint64
 	// Until disputeEndTick the replica sends no snapshot, because no voter has confirmed its rows and some differ.
 	disputeEndTick int
 	timeoutCount   int
@@ -59,10 +62,18 @@ func (c *checksummer) startChecksum(ticket ReadTicket) {
 
 // beginChecksum starts a round unless one runs, and reports whether one runs then. snapshotWeight is that
 // of a snapshot that waits for the round, or zero. It follows the type of the entry, where earlier releases ignore it.
+// A snapshot replaces an audit's round, whose scans have the lowest priority, and takes over its requests.
+// It does so only once that round has its index, which the next own entry would otherwise not get.
 func (c *checksummer) beginChecksum(snapshotWeight int) bool {
-	r := c.replica
-	if c.checksum == nil && r.raft.Propose([]byte{entryChecksum, byte(snapshotWeight)}) == nil {
-		c.checksum = &checksumRound{startTick: r.store.tickCount, progressTick: r.store.tickCount, digests: make(map[protocol.StoreID]string)}
+	r, previous := c.replica, c.checksum
+	isDue := previous == nil || snapshotWeight > 0 && !previous.isForSnapshot && previous.index != 0
+	if isDue && r.raft.Propose([]byte{entryChecksum, byte(snapshotWeight)}) == nil {
+		c.checksum = &checksumRound{
+			isForSnapshot: snapshotWeight > 0, startTick: r.store.tickCount, progressTick: r.store.tickCount, digests: make(map[protocol.StoreID]string),
+		}
+		if previous != nil {
+			c.checksum.tickets = previous.tickets
+		}
 		r.replicator.announceCommits(2)
 		r.store.scheduler.triggerStep()
 	}
@@ -72,7 +83,7 @@ func (c *checksummer) beginChecksum(snapshotWeight int) bool {
 // applyChecksum hashes the replica outside the loop and reports the digest to the leader. arguments follow the type of the entry.
 func (c *checksummer) applyChecksum(isOwnEntry bool, arguments []byte) {
 	r := c.replica
-	if isOwnEntry && c.checksum != nil && c.checksum.index == 0 {
+	if c.entryIndex = r.applied.index; isOwnEntry && c.checksum != nil && c.checksum.index == 0 {
 		c.checksum.index = r.applied.index
 	}
 	metadata, isIntact := r.applier.saveMetadata()
@@ -103,14 +114,14 @@ func (c *checksummer) hashRows(jobs *pacedJobQueue, rows *storage.Snapshot, dige
 		if round := c.checksum; round != nil && round.index == index {
 			round.progressTick = r.store.tickCount
 		}
-		if isIntact && !isLast && r.isRunning() {
+		if isIntact && !isLast && r.isRunning() && index == c.entryIndex {
 			c.hashRows(jobs, rows, digest, index, chunk)
 			return
 		}
-		if rows.Close(); !isIntact || !isLast || index < c.reportIndex {
+		if rows.Close(); !isIntact || !isLast || index != c.entryIndex {
 			return
 		}
-		c.report, c.reportIndex = digest.Sum(codec.AppendUvarint(nil, index)), index
+		c.report = digest.Sum(codec.AppendUvarint(nil, index))
 		if leader := r.membership.findMember(r.election.leaderID); leader != nil {
 			r.sendMessage(leader, messageChecksum, c.report)
 		} else {

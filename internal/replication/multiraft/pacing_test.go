@@ -80,3 +80,18 @@ func TestSnapshotOutrunsTheLogWithoutBudget(t *testing.T) {
 	require.Less(t, c.waitUntilHealthy(), 3*time.Second)
 	require.EqualValues(t, 1, c.countSnapshots())
 }
+
+func TestSnapshotDoesNotWaitForTheScanOfAnAudit(t *testing.T) {
+	c := startOutage(t, 64<<10)
+	var audit protocol.AdminResponse
+	protocol.SendAdmin(c.router, c.client.Now()+time.Minute, protocol.AdminRequest{Action: protocol.ActionChecksum, Key: c.newKey()}, func(response protocol.AdminResponse, err error) {
+		require.NoError(t, err)
+		audit = response
+	})
+	c.world.RunFor(100 * time.Millisecond)
+	c.startNode(c.nodes[2])
+	require.Less(t, c.waitUntilHealthy(), 3*time.Second)
+	require.True(t, c.world.RunUntil(10*time.Second, func() bool { return audit.IsDone }))
+	require.NotEmpty(t, audit.Checksums[1])
+	require.Equal(t, audit.Checksums[1], audit.Checksums[2])
+}
