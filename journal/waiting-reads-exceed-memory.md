@@ -5,6 +5,6 @@
 - **Cause:** a read stopped counting when it was confirmed or provisional, which is before it waits for its round.
 - **Fix:** it counts until its round begins, or until it is redirected.
 - **Test:** `TestReadsThatWaitForARoundAreBounded`. `TestRandomFaults` also requires that the count returns to zero.
-- **Cost:** two atomic additions per request. A backlog of 64 MiB of reads now refuses writes too.
+- **Cost:** two atomic additions per request. A backlog of 64 MiB of reads then [refused writes too](waiting-reads-refuse-writes.md).
 
 A node once reached 2.8 GB at a bound of 1,500 MiB, [under an overload with retries](chaos.md). This fits that run, but it was not reproduced, so the cause is unproven.

@@ -48,8 +48,7 @@ func (rr *requestRouter) acceptRequest(request *clientRequest) bool {
 		s.executor.refuseReplicaRead(request)
 		return true
 	}
-	// Admin requests move the load off an overloaded node, so they are never refused.
-	if rr.queuedBytes.Load() > maxQueuedBytes && request.Kind != protocol.KindAdmin {
+	if rr.isQueueFull(request.Kind) {
 		if r := s.replicas[request.RangeID]; rr.canQueueRequest(r, request) && !r.isSystem() {
 			s.frameSender.sendResponse(request, &protocol.Response{RequestID: request.ID, Status: protocol.StatusOverloaded})
 			return true
@@ -62,6 +61,17 @@ func (rr *requestRouter) acceptRequest(request *clientRequest) bool {
 	h := s.getShard(request.RangeID)
 	h.requests = append(h.requests, request)
 	return true
+}
+
+func (rr *requestRouter) isQueueFull(kind protocol.Kind) bool {
+	switch kind {
+	case protocol.KindAdmin:
+		return false // It moves the load off an overloaded node.
+	case protocol.KindRead, protocol.KindProvisionalRead, protocol.KindReplicaRead:
+		return rr.queuedBytes.Load() > maxQueuedReadBytes
+	default:
+		return rr.queuedBytes.Load() > maxQueuedBytes
+	}
 }
 
 func (rr *requestRouter) canQueueRequest(r *replica, request *clientRequest) bool {

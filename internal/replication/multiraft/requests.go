@@ -22,6 +22,8 @@ const (
 	maxEntryOperationCount = 2048
 	// maxQueuedBytes bounds the requests that wait for a round, over all ranges but the system ones.
 	maxQueuedBytes = 64 << 20
+	// Reads are refused from maxQueuedReadBytes on, so that they cannot take the room of the writes.
+	maxQueuedReadBytes = maxQueuedBytes * 3 / 4
 	// leaderWaitTickCount is how long requests wait for an election, or for the end of a transfer.
 	leaderWaitTickCount = 2
 	// maxRedirectRouteCount bounds the routes in a redirect.

@@ -95,7 +95,7 @@ func TestRepairEndsWhileRoundsAreSlowOnAllNodes(t *testing.T) {
 }
 
 func TestReadsThatWaitForARoundAreBounded(t *testing.T) {
-	const keyBytes, keyCount, maxQueuedBytes = 64 << 10, 2000, 64 << 20
+	const keyBytes, keyCount, maxQueuedReadBytes = 64 << 10, 2000, 48 << 20
 	c := startCluster(t, 1, 3)
 	c.writeKeys(1)
 	c.requireKeys(c.writeKeys(1))
@@ -107,8 +107,27 @@ func TestReadsThatWaitForARoundAreBounded(t *testing.T) {
 		c.sendOperation(protocol.KindRead, key, 400*time.Millisecond, func([]byte, error) {})
 		c.world.RunFor(100 * time.Microsecond)
 	}
-	require.InDelta(t, maxQueuedBytes, leader.MeasureWaitingReads(1), 2<<20)
+	require.InDelta(t, maxQueuedReadBytes, leader.MeasureWaitingReads(1), 2<<20)
 	resume()
 	c.world.RunFor(5 * time.Second)
 	require.Zero(t, leader.GetStatistics().QueuedBytes)
+}
+
+func TestWaitingReadsCauseNoRefusalOfWrites(t *testing.T) {
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 4, bufferBytes: 16 << 10})
+	// The first node leads the first and the last range.
+	readKey, writeKey := append(keyspace.TableRequest.GetStartKey(), make([]byte, 64<<10)...), append(keyspace.TableRequest.GetStartKey(), "ffff"...)
+	require.NoError(t, c.executeOperation(protocol.KindRead, readKey))
+	require.NoError(t, c.executeOperation(protocol.KindWrite, writeKey))
+	c.world.RunFor(time.Second)
+	leader := c.nodes[0].store
+	defer leader.SuspendApplying(1)()
+	for range 2000 {
+		c.sendOperation(protocol.KindRead, readKey, 400*time.Millisecond, func([]byte, error) {})
+		c.world.RunFor(100 * time.Microsecond)
+	}
+	require.Greater(t, leader.MeasureWaitingReads(1), 32<<20)
+	startTime := c.world.Now()
+	require.NoError(t, c.executeOperation(protocol.KindWrite, writeKey))
+	require.Less(t, c.world.Now()-startTime, 50*time.Millisecond)
 }
