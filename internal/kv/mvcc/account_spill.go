@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -20,6 +21,30 @@ const spillStepEntryCount = 8192
 
 // minSpilledEntryCount is the number of unnumbered entries from which an account behind a lock in doubt is spilled.
 const minSpilledEntryCount = 16384
+
+// maxUnspilledEntryCount bounds the sum of those entries over all ranges that a store leads.
+const maxUnspilledEntryCount = 1 << 17
+
+// SpillBudget applies maxUnspilledEntryCount to the calls of CollectOrphans between two calls of EndPass.
+type SpillBudget struct {
+	entryCount, accountCount int
+	// entryShare replaces minSpilledEntryCount after a pass that exceeded the bound, and is otherwise zero.
+	entryShare int
+}
+
+// EndPass follows a visit of all ranges. If they exceed the bound, the next pass spills until half of it is left.
+func (b *SpillBudget) EndPass() {
+	exceeded := *b
+	if *b = (SpillBudget{}); exceeded.entryCount > maxUnspilledEntryCount {
+		b.entryShare = min(maxUnspilledEntryCount/2/exceeded.accountCount+1, minSpilledEntryCount)
+	}
+}
+
+// addAccount counts an account behind a lock in doubt, and reports whether it must be spilled.
+func (b *SpillBudget) addAccount(entryCount int) bool {
+	b.entryCount, b.accountCount = b.entryCount+entryCount, b.accountCount+1
+	return entryCount >= cmp.Or(b.entryShare, minSpilledEntryCount)
+}
 
 // AppendSpillEntries encodes the write that spills an account if it has unnumbered entries. It yields StatusOK.
 // It and AppendNumberSpilledEntries need versions.SafetyChecks.
@@ -133,12 +158,12 @@ func getSpilledPrefix(key []byte) []byte {
 }
 
 // findSpillWrite returns the write that the leader owes the account of held, or nil.
-func findSpillWrite(held *lock) []byte {
+func findSpillWrite(held *lock, budget *SpillBudget) []byte {
 	switch target := held.account; {
 	case held.kind == lockSpill && held.numberingBound > target.head.commitTimestamp:
 		return AppendNumberSpilledEntries(nil, held.key)
 	// A lock that outlasts one check is in doubt.
-	case target != nil && target.locks.oldest == held && held.checkCount > 1 && target.countUnnumbered() >= minSpilledEntryCount:
+	case target != nil && target.locks.oldest == held && held.checkCount > 1 && budget.addAccount(target.countUnnumbered()):
 		return AppendSpillEntries(nil, held.key)
 	default:
 		return nil

@@ -24,6 +24,7 @@ type OrphanPolicy struct {
 	RetryInterval time.Duration
 	// ReadTimeout is the time after which a waiting read gets StatusExpired. It exceeds AgeLimit.
 	ReadTimeout time.Duration
+	SpillBudget SpillBudget
 }
 
 // Orphan is a lock whose primary should be checked.
@@ -60,7 +61,7 @@ func (m *Machine) CollectOrphans(orphans []Orphan, maxCount int, now time.Durati
 		if isOld {
 			m.expireReads(held, now-policy.ReadTimeout)
 		}
-		if write := findSpillWrite(held); write != nil && len(orphans) < maxCount {
+		if write := findSpillWrite(held, &policy.SpillBudget); write != nil && len(orphans) < maxCount {
 			orphans = append(orphans, Orphan{Key: bytes.Clone(held.key), SpillWrite: write})
 		}
 		switch {

@@ -69,6 +69,7 @@ func (r *Resolver) GetLockStatus() mvcc.LockStatus { return r.previousStatus }
 
 func (r *Resolver) handleTick() {
 	r.previousStatus, r.status, r.orphanCount = r.status, mvcc.LockStatus{}, 0
+	r.policy.SpillBudget.EndPass()
 	r.store.VisitBusyLeaders(r.resolveOrphans)
 	if r.previousStatus.Count > 0 {
 		r.scheduleTick()

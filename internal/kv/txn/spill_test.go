@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -45,5 +46,40 @@ func TestResolverSpillsOnlyOnceTheClusterVersionAllows(t *testing.T) {
 	release()
 	c.waitUntil(func() bool { return c.getLockCount() == 0 })
 	g.requireBalances(100, entryCount, 0)
+	c.requireEqualReplicas()
+}
+
+func TestUnspilledEntriesOfManyAccountsAreBounded(t *testing.T) {
+	// No account reaches the 16,384 entries from which it is spilled by itself.
+	const accountCount, entryCount, maxUnspilledEntryCount = 12, 12_000, 1 << 17
+	c, g := newFundedCluster(t)
+	c.resolver.version = versions.NewTracker(versions.SafetyChecks)
+	inDoubtByKey, spillWrites := map[string]*testCall{}, map[string]bool{}
+	release := c.holdMessages(func(sent message) bool {
+		if encoded, isEncoded := sent.sent.(*protocol.EncodedOperation); isEncoded && string(encoded.Payload) == string(mvcc.AppendSpillEntries(nil, sent.key)) {
+			spillWrites[string(sent.key)] = true
+		}
+		inDoubt := inDoubtByKey[string(sent.key)]
+		return inDoubt != nil && inDoubt.first.state >= stateCommitting
+	})
+	for pair := range accountCount / 2 {
+		from, to := fmt.Sprint("from", pair), fmt.Sprint("to", pair)
+		g.runCall(OutcomeCommitted, newOpening(from, math.MinInt64))
+		g.runCall(OutcomeCommitted, newOpening(to, 0))
+		c.world.RunFor(100 * time.Millisecond)
+		inDoubt := newTransfer(from, from, to, 10)
+		inDoubtByKey[string(keyspace.AppendRequestKey(nil, inDoubt.Digest))] = inDoubt
+		g.runCall(OutcomeUnknown, inDoubt)
+	}
+	for index := range entryCount * accountCount / 2 {
+		if 2*index <= maxUnspilledEntryCount {
+			require.Empty(t, spillWrites)
+		}
+		pair := index % (accountCount / 2)
+		g.runCall(OutcomeCommitted, newTransfer(fmt.Sprint(index), fmt.Sprint("from", pair), fmt.Sprint("to", pair), 1))
+	}
+	require.LessOrEqual(t, (accountCount-len(spillWrites))*entryCount, maxUnspilledEntryCount)
+	release()
+	c.waitUntil(func() bool { return c.getLockCount() == 0 })
 	c.requireEqualReplicas()
 }
