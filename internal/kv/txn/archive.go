@@ -89,7 +89,7 @@ func (c *Client) sendRequestOperation(kind protocol.Kind, deadline time.Duration
 	c.sendOperation(kind, deadline, key, payload, func(answer reply) {
 		completeFromArchive(c.options.Sender, deadline, Digest(key[1:]), answer, func(answer reply) {
 			if request, err := decodeRequest(answer); err == nil && request.State.IsFinal() {
-				c.rememberRequest(&c.recentRecords.observed, Digest(key[1:]), &request)
+				c.rememberLookup(Digest(key[1:]), &request)
 			}
 			done(answer)
 		})

@@ -42,6 +42,8 @@ type attempt struct {
 	primaryStatus mvcc.Status
 	// isRefusalProven means that the result of a prewrite has proved a reason.
 	isRefusalProven bool
+	// isCommitUnanswered stays set when a later check finds the outcome.
+	isCommitUnanswered bool
 	// pendingCount counts unanswered prewrites.
 	pendingCount int32
 	final        finalTimestamp
@@ -307,6 +309,7 @@ func (a *attempt) handleCommit(answer reply) {
 	}
 	request, err := decodeRequest(answer)
 	if err != nil {
+		a.isCommitUnanswered = true
 		a.rememberRecord(recentUnansweredCommit)
 		a.checkUnansweredCommit(maxCommitCheckCount)
 		transaction.finishTransaction(Result{Outcome: OutcomeUnknown, Err: err})

@@ -98,7 +98,7 @@ func (c *Client) scanEvidenceRange(query EvidenceQuery, deadline time.Duration, 
 // resolveEvidence resolves the evidence lock of holder in the background. request is the row of its
 // primary, or the zero value if holder can no longer make that row final.
 func (c *Client) resolveEvidence(key []byte, holder *mvcc.Attempt, request *mvcc.Request) {
-	c.options.Sender.SendLazily(c.getCleanupDeadline(), newResolution(key, holder, request))
+	c.options.Sender.SendLazily(c.getCleanupDeadline(), c.recentRecords.trackResolution(key, holder, request))
 }
 
 // resolveEvidenceByReply decodes the answer to the refusal or cancellation by holder, and resolves its

@@ -12,10 +12,10 @@ import (
 
 // AppendRecentOutcomes appends the argument of InheritOutcomes.
 func (c *Client) AppendRecentOutcomes(buffer []byte) []byte {
-	for _, log := range []*outcomeLog{&c.recentRecords.stored, &c.recentRecords.observed} {
+	for logIndex, log := range c.recentRecords.listLogs() {
 		for index, queue := range log.queues {
 			for _, chunk := range queue.chunks {
-				buffer = codec.AppendBytes(codec.AppendUvarint(codec.AppendBool(buffer, log == &c.recentRecords.observed), index), chunk.content)
+				buffer = codec.AppendBytes(codec.AppendUvarint(append(buffer, byte(logIndex)), index), chunk.content)
 			}
 		}
 	}
@@ -24,15 +24,12 @@ func (c *Client) AppendRecentOutcomes(buffer []byte) []byte {
 
 // InheritOutcomes must precede the client's first call. encoded must have passed a checksum.
 func (c *Client) InheritOutcomes(encoded []byte) error {
+	logs := c.recentRecords.listLogs()
 	for reader := codec.NewReader(encoded); reader.Len() > 0; {
-		log := &c.recentRecords.stored
-		if reader.ReadBool() {
-			log = &c.recentRecords.observed
-		}
-		index, chunk := reader.ReadUvarint(), codec.NewReader(reader.ReadBytes())
-		for chunk.Len() > 0 && index <= keyspace.MaxTailCount {
+		logIndex, index, chunk := int(reader.ReadUint8()), reader.ReadUvarint(), codec.NewReader(reader.ReadBytes())
+		for chunk.Len() > 0 && logIndex < len(logs) && index <= keyspace.MaxTailCount {
 			if kind, row := readOutcome(&chunk); chunk.Err() == nil {
-				log.addOutcome(int(index)+unknownTailIndex, kind, row.StartTimestamp, row.CommitTimestamp, row.Value)
+				logs[logIndex].addOutcome(int(index)+unknownTailIndex, kind, row.StartTimestamp, row.CommitTimestamp, row.Value)
 				c.recentRecords.inheritedTimestamp = max(c.recentRecords.inheritedTimestamp, row.StartTimestamp, row.CommitTimestamp)
 			}
 		}

@@ -82,11 +82,16 @@ func (c *Client) GetObservation(key []byte) Observation {
 	return Observation{}
 }
 
+// MayHaveScanned reports whether a scan may have shown a commit at commitTimestamp.
+func (c *Client) MayHaveScanned(commitTimestamp uint64) bool {
+	return c.getRecentReads().scanTimestamp >= commitTimestamp
+}
+
 // MayHaveRead reports whether a read of the account, cell or record with key may have shown a commit at commitTimestamp.
 func (c *Client) MayHaveRead(key []byte, commitTimestamp uint64) bool {
 	reads, hash := c.getRecentReads(), crc32.Checksum(key, castagnoliTable)
 	slot := reads.slots[hash%readSlotCount]
-	return max(reads.scanTimestamp, slot.otherTimestamp) >= commitTimestamp || slot.hash == hash && slot.timestamp >= commitTimestamp
+	return c.MayHaveScanned(commitTimestamp) || slot.otherTimestamp >= commitTimestamp || slot.hash == hash && slot.timestamp >= commitTimestamp
 }
 
 // rememberedCall is the replyHandler of an accountCall at its timestamp.

@@ -37,6 +37,12 @@ const (
 // the lost replicas had, and knows from them which outcomes no caller has received (docs/range-recovery.md).
 type recentRecords struct {
 	stored, observed outcomeLog
+	// unresolved has a second copy of the unanswered commits, and of the outcomes whose evidence lock the client has failed
+	// to resolve. resolutions has, by start timestamp, those for which it does not know that yet.
+	unresolved  outcomeLog
+	resolutions map[uint64]pendingResolution
+	// lookupTimestamps has the highest final timestamp of the rows that observed has had, by getLookupIndex. It may be nil.
+	lookupTimestamps *[1 << lookupPrefixBits]uint64
 	// reads is nil before the first read.
 	reads *recentReads
 	// firstTimestamp is the client's first timestamp, which follows all outcomes of earlier processes.
@@ -52,7 +58,15 @@ type outcomeLog struct {
 }
 
 func newRecentRecords() recentRecords {
-	return recentRecords{stored: outcomeLog{maxByteCount: maxRecentBytes}, observed: outcomeLog{maxByteCount: maxObservedBytes}}
+	return recentRecords{
+		stored: outcomeLog{maxByteCount: maxRecentBytes}, observed: outcomeLog{maxByteCount: maxObservedBytes},
+		unresolved: outcomeLog{maxByteCount: maxUnresolvedBytes}, resolutions: map[uint64]pendingResolution{},
+	}
+}
+
+// listLogs is in the order of the indexes that AppendRecentOutcomes writes.
+func (r *recentRecords) listLogs() []*outcomeLog {
+	return []*outcomeLog{&r.stored, &r.observed, &r.unresolved}
 }
 
 type recentQueue struct {
@@ -77,8 +91,19 @@ func (r *outcomeLog) addOutcome(tailIndex int, kind byte, startTimestamp, timest
 		queue.chunks = append(queue.chunks, recentChunk{content: content})
 	}
 	last := &queue.chunks[len(queue.chunks)-1]
-	last.content = codec.AppendBytes(codec.AppendUint64(codec.AppendUint64(append(last.content, kind), startTimestamp), timestamp), value)
+	last.content = appendOutcome(last.content, kind, startTimestamp, timestamp, value)
 	last.maxTimestamp = max(last.maxTimestamp, timestamp)
+}
+
+func appendOutcome(content []byte, kind byte, startTimestamp, timestamp uint64, value []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint64(codec.AppendUint64(append(content, kind), startTimestamp), timestamp), value)
+}
+
+func (r *outcomeLog) getEvictedTimestamp() (highest uint64) {
+	for _, queue := range r.queues {
+		highest = max(highest, queue.evictedTimestamp)
+	}
+	return highest
 }
 
 // takeChunk evicts the oldest chunks of the longest queues, so a tail that has stopped keeps its share.
@@ -101,7 +126,13 @@ func (r *outcomeLog) takeChunk(size int) (content []byte) {
 
 // rememberRecord stores the record of an attempt that has sent its primary commit.
 func (a *attempt) rememberRecord(kind byte) {
-	a.transaction.client.recentRecords.stored.addOutcome(int(a.getEvidenceRow().key[1]), kind, a.identity.StartTimestamp, a.final.value, a.evidence.record)
+	r, tailIndex, start := &a.transaction.client.recentRecords, a.getEvidenceRow().key[1], a.identity.StartTimestamp
+	r.stored.addOutcome(int(tailIndex), kind, start, a.final.value, a.evidence.record)
+	if a.isCommitUnanswered {
+		r.unresolved.addOutcome(int(tailIndex), kind, start, a.final.value, a.evidence.record)
+	} else {
+		r.resolutions[start] = pendingResolution{tailIndex, kind, a.final.value, a.evidence.record}
+	}
 }
 
 // rememberRequest stores a final request row. It must precede each answer that depends on that row.
@@ -110,8 +141,12 @@ func (c *Client) rememberRequest(log *outcomeLog, digest Digest, request *mvcc.R
 	if _, knownTimestamp := c.options.Oracle.GetTailChanges(); start <= knownTimestamp {
 		tailIndex = int(keyspace.GetTailIndex(start, c.CountTails(start, start)))
 	}
+	log.addOutcome(tailIndex, recentRequestRow, start, request.Timestamp, encodeRecentRequest(digest, request))
+}
+
+func encodeRecentRequest(digest Digest, request *mvcc.Request) []byte {
 	value := append(append(make([]byte, 0, 128), digest[:]...), byte(request.State))
-	log.addOutcome(tailIndex, recentRequestRow, start, request.Timestamp, append(codec.AppendBytes(value, request.Fingerprint), request.Reason...))
+	return append(codec.AppendBytes(value, request.Fingerprint), request.Reason...)
 }
 
 // RecentOutcomes is a copy of the newest outcomes of a client.
@@ -125,16 +160,20 @@ type RecentOutcomes struct {
 	FirstTimestamp uint64
 	// EvictedTimestamps has, by tail index, the highest final timestamp of an outcome that the client has dropped.
 	EvictedTimestamps [keyspace.MaxTailCount]uint64
+	LockCoverage      LockCoverage
 }
 
-// ListRecentOutcomes returns the outcomes that the client remembers.
+// ListRecentOutcomes returns the outcomes that the client remembers. Only Unanswered is free of duplicates.
 func (c *Client) ListRecentOutcomes() *RecentOutcomes {
-	outcomes := &RecentOutcomes{FirstTimestamp: cmp.Or(c.recentRecords.firstTimestamp, math.MaxUint64)}
-	isAnswered := map[uint64]bool{}
-	for _, log := range []*outcomeLog{&c.recentRecords.stored, &c.recentRecords.observed} {
+	r, isAnswered := &c.recentRecords, map[uint64]bool{}
+	outcomes := &RecentOutcomes{
+		FirstTimestamp: cmp.Or(r.firstTimestamp, math.MaxUint64),
+		LockCoverage:   LockCoverage{EvictedTimestamp: r.unresolved.getEvictedTimestamp(), EvictedLookupTimestamp: r.observed.getEvictedTimestamp()},
+	}
+	for _, log := range r.listLogs() {
 		for index, queue := range log.queues {
 			for tailIndex, timestamp := range outcomes.EvictedTimestamps {
-				if queueTailIndex := index + unknownTailIndex; queueTailIndex == tailIndex || queueTailIndex == unknownTailIndex {
+				if queueTailIndex := index + unknownTailIndex; log != &r.unresolved && (queueTailIndex == tailIndex || queueTailIndex == unknownTailIndex) {
 					outcomes.EvictedTimestamps[tailIndex] = max(timestamp, queue.evictedTimestamp)
 				}
 			}
@@ -143,6 +182,7 @@ func (c *Client) ListRecentOutcomes() *RecentOutcomes {
 			}
 		}
 	}
+	outcomes.addChunk(r.encodeResolutions(), isAnswered)
 	outcomes.Unanswered = slices.DeleteFunc(outcomes.Unanswered, func(row Evidence) bool { return isAnswered[row.StartTimestamp] })
 	return outcomes
 }
@@ -155,7 +195,8 @@ func readOutcome(reader *codec.Reader) (kind byte, row Evidence) {
 func (o *RecentOutcomes) addChunk(content []byte, isAnswered map[uint64]bool) {
 	for reader := codec.NewReader(content); reader.Len() > 0; {
 		kind, row := readOutcome(&reader)
-		if _, isKnown := isAnswered[row.StartTimestamp]; isKnown || kind == recentUnansweredCommit {
+		_, isKnown := isAnswered[row.StartTimestamp]
+		if isKnown || kind == recentUnansweredCommit {
 			isAnswered[row.StartTimestamp] = isAnswered[row.StartTimestamp] || kind == recentCommit || kind == recentRollback
 		}
 		switch kind {
@@ -163,7 +204,9 @@ func (o *RecentOutcomes) addChunk(content []byte, isAnswered map[uint64]bool) {
 		case recentCommit:
 			o.Committed = append(o.Committed, row)
 		case recentUnansweredCommit:
-			o.Unanswered = append(o.Unanswered, row)
+			if !isKnown {
+				o.Unanswered = append(o.Unanswered, row)
+			}
 		default:
 			value := codec.NewReader(row.Value)
 			o.Requests = append(o.Requests, UncommittedRequest{Digest: Digest(value.ReadFixed(keyspace.DigestSize)), Request: mvcc.Request{

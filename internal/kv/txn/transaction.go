@@ -111,7 +111,7 @@ func (t *Transaction) finishUnattempted(cause error) {
 
 // finishWithRow reports the final request row that the attempt with startTimestamp has found.
 func (t *Transaction) finishWithRow(request *mvcc.Request, startTimestamp uint64) {
-	t.client.rememberRequest(&t.client.recentRecords.observed, t.Digest, request)
+	t.client.rememberLookup(t.Digest, request)
 	if request.State != mvcc.RequestCancelled && !bytes.Equal(request.Fingerprint, t.Fingerprint) {
 		original := convertRequest(request)
 		t.finishTransaction(Result{Outcome: OutcomeKeyReused, OriginalOutcome: original.Outcome, StartTimestamp: original.StartTimestamp})

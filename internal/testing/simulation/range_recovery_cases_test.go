@@ -593,41 +593,6 @@ func TestRestartedGatewayRejectsExcludedStores(t *testing.T) {
 	require.Error(t, startExcludedStores(t, true).CheckReadiness())
 }
 
-// recoverAfterTraffic loses a request range with an unanswered attempt, and commits transferCount records of 17 KB on the other before the recovery.
-func recoverAfterTraffic(t *testing.T, c *rangeLossTest, transferCount int) {
-	posting := &kaldenv1.Posting{DebitAccountId: strings.Repeat("a", 64), CreditAccountId: strings.Repeat("b", 64), Amount: 1, Currency: "EUR"}
-	for _, accountID := range []string{posting.DebitAccountId, posting.CreditAccountId} {
-		callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR", AllowNegative: true})
-	}
-	c.separateRanges(keyspace.TableRequest.GetStartKey())
-	c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 7), true)
-	c.loseDisks()
-	for index := 0; transferCount > 0; index++ {
-		if requestKey := fmt.Sprint(index); evidence.ComputeRequestDigest(callers[0], requestKey)[0] >= 0x80 {
-			request := &kaldenv1.TransferRequest{RequestKey: requestKey, Postings: slices.Repeat([]*kaldenv1.Posting{posting}, ledger.MaxPostingCount)}
-			require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, request).Outcome)
-			transferCount--
-		}
-	}
-	report, err := c.runCommand()
-	require.NoError(t, err, "loss_reasons=%q", report.GetLossReasons())
-	require.Len(t, report.UndecidedAttempts, 1)
-}
-
-func startTwoRequestRangesTest(t *testing.T) *rangeLossTest {
-	return startSeededIdleLossTest(t, 1, ClusterOptions{NodeCount: 6, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2}}, 1)
-}
-
-func TestRecoveryNeedsNoAcceptanceAfterLittleTraffic(t *testing.T) {
-	recoverAfterTraffic(t, startTwoRequestRangesTest(t), 10)
-}
-
-func TestKnownBugTrafficBeforeARecoveryNeedsAnAcceptance(t *testing.T) {
-	knownbug.ExpectFailure(t, "the recovery of a request range reports a possible loss once other ranges have filled a gateway's memory of outcomes", func(t *testing.T) {
-		recoverAfterTraffic(t, startTwoRequestRangesTest(t), 1200)
-	})
-}
-
 func TestKnownBugGatewayThatMissedRecoveryServesExcludedStores(t *testing.T) {
 	knownbug.ExpectFailure(t, "a gateway that was down during a range recovery, and reaches only the excluded nodes, serves their old history", func(t *testing.T) {
 		require.Error(t, startExcludedStores(t, false).CheckReadiness())

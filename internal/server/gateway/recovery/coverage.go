@@ -84,11 +84,26 @@ type memoryGap struct {
 	processTimestamp uint64
 	// evictedTimestamps is by tail index.
 	evictedTimestamps [keyspace.MaxTailCount]uint64
-	name              string
+	// lockCoverage may be nil.
+	lockCoverage *txn.LockCoverage
+	name         string
 }
 
 func (g *memoryGap) getTimestamp(tailIndex int) uint64 {
 	return max(g.processTimestamp, g.evictedTimestamps[tailIndex])
+}
+
+// getLockTimestamp is getTimestamp for an attempt whose lock a complete tail has, and so has acknowledged no resolution.
+// checkUnread covers the lookups of an unanswered commit. No gateway lists an unanswered refusal or cancellation.
+func (g *memoryGap) getLockTimestamp(tailIndex int, locked *attempt) uint64 {
+	if g.lockCoverage == nil {
+		return g.getTimestamp(tailIndex)
+	}
+	evicted := g.lockCoverage.EvictedTimestamp
+	if locked.sentCommit == 0 {
+		evicted = max(evicted, g.lockCoverage.EvictedLookupTimestamp)
+	}
+	return min(g.getTimestamp(tailIndex), max(g.processTimestamp, evicted))
 }
 
 // findMemoryGaps expects an answer of each gateway that is registered, is in the cluster file, or has an active signing key.
@@ -102,7 +117,7 @@ func (r *replay) findMemoryGaps() error {
 		r.memoryGaps = append(r.memoryGaps, &memoryGap{name: name, processTimestamp: math.MaxUint64})
 	}
 	for _, state := range r.sources.Gateways {
-		gap := &memoryGap{name: state.Name}
+		gap := &memoryGap{name: state.Name, lockCoverage: state.LockCoverage}
 		if copy(gap.evictedTimestamps[:], state.EvictedTimestamps); !state.HasRecordedKey {
 			gap.processTimestamp = state.FirstTimestamp
 		}
@@ -163,11 +178,24 @@ func (r *replay) readCertificate(keyID evidence.KeyID) (*evidence.KeyChange, err
 }
 
 // checkGatewayCoverage reports whether every gateway remembers the outcomes in a tail from finalTimestamp on. It adds each that does not to the report.
-func (r *replay) checkGatewayCoverage(tailIndex int, finalTimestamp uint64) (isCovered bool) {
+func (r *replay) checkGatewayCoverage(tailIndex int, finalTimestamp uint64) bool {
+	return r.checkMemoryGaps(finalTimestamp, func(gap *memoryGap) uint64 { return gap.getTimestamp(tailIndex) })
+}
+
+// checkAttemptCoverage is checkGatewayCoverage for one attempt.
+func (r *replay) checkAttemptCoverage(a *attempt) bool {
+	tailIndex, finalTimestamp := int(r.client.GetEvidenceKey(a.start)[1]), max(a.start, a.getSentCommit())
+	if !a.isLocked || r.lacksEvidence(a.start) {
+		return r.checkGatewayCoverage(tailIndex, finalTimestamp)
+	}
+	return r.checkMemoryGaps(finalTimestamp, func(gap *memoryGap) uint64 { return gap.getLockTimestamp(tailIndex, a) })
+}
+
+func (r *replay) checkMemoryGaps(finalTimestamp uint64, getTimestamp func(*memoryGap) uint64) (isCovered bool) {
 	isCovered = true
 	for _, gap := range r.memoryGaps {
 		switch {
-		case finalTimestamp > gap.getTimestamp(tailIndex):
+		case finalTimestamp > getTimestamp(gap):
 			continue
 		case slices.Contains(r.sources.EarlierGateways, gap.name):
 			r.addLossReason("gateway %s runs an earlier release: it has supplied its newest records, but cannot show that it has answered nothing else", gap.name)

@@ -123,7 +123,7 @@ func (r *replay) decideAttempts() error {
 	}
 	for _, next := range attempts {
 		if next.isUndecided = next.isOpen(); next.isUndecided {
-			next.mayBeAcknowledged = !r.checkGatewayCoverage(int(r.client.GetEvidenceKey(next.start)[1]), max(next.start, next.getSentCommit())) || !r.checkUnread(next)
+			next.mayBeAcknowledged = !r.checkAttemptCoverage(next) || !r.checkUnread(next)
 		}
 		if next.isUndecided && next.mayBeAcknowledged && next.hasOwnRow() && (next.row.State != mvcc.RequestCommitted || next.record != nil) {
 			next.decision = next.row

@@ -101,7 +101,7 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 		return nil, fmt.Errorf("%w: the gateway has an outcome with timestamp=%d from before its restart, but the oracle is at timestamp=%d; correct the clocks, and repeat the command",
 			ErrRefused, inheritedTimestamp, now)
 	}
-	state.FirstTimestamp, state.EvictedTimestamps = recent.FirstTimestamp, recent.EvictedTimestamps[:]
+	state.FirstTimestamp, state.EvictedTimestamps, state.LockCoverage = recent.FirstTimestamp, recent.EvictedTimestamps[:], &recent.LockCoverage
 	if _, knownTimestamp := s.Oracle.GetTailChanges(); state.FirstTimestamp > knownTimestamp {
 		state.FirstTimestamp = knownTimestamp // Only the step's own client has had a timestamp.
 	}

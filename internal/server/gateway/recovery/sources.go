@@ -43,6 +43,8 @@ type gatewayState struct {
 	// The other fields are set once the gateway has supplied its outcomes. The first two are those of txn.RecentOutcomes.
 	FirstTimestamp    uint64
 	EvictedTimestamps []uint64
+	// LockCoverage is that of txn.RecentOutcomes. Without it only EvictedTimestamps counts.
+	LockCoverage *txn.LockCoverage
 	// HasRecordedKey reports that this process has committed the certificate of RecordKeyID, and knows of no earlier one,
 	// which could have answered lookups and reads even with a revoked key.
 	HasRecordedKey bool

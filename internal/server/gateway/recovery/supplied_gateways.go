@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -49,7 +50,7 @@ func (s *step) readSuppliedGateways(deadline time.Duration) (supplied suppliedGa
 // recordSuppliedGateway stores what state refutes. With isComplete, which must follow the writes of its outcomes, it also stores its coverage.
 func (s *step) recordSuppliedGateway(state gatewayState, isComplete bool) error {
 	if state.EvictedTimestamps = slices.Clone(state.EvictedTimestamps); !isComplete {
-		state.EvictedTimestamps = slices.Repeat([]uint64{math.MaxUint64}, keyspace.MaxTailCount)
+		state.EvictedTimestamps, state.LockCoverage = slices.Repeat([]uint64{math.MaxUint64}, keyspace.MaxTailCount), nil
 	}
 	head := state.Journal.Head
 	state.TailChanges, state.Journal.Head = nil, &sealer.Head{Tree: head.Tree, Timestamp: head.Timestamp, UncommittedFrom: head.UncommittedFrom}
@@ -59,6 +60,7 @@ func (s *step) recordSuppliedGateway(state gatewayState, isComplete bool) error 
 		if err != nil || earlier != nil && earlier.FirstTimestamp != state.FirstTimestamp {
 			return err
 		} else if earlier != nil {
+			state.LockCoverage = cmp.Or(earlier.LockCoverage, state.LockCoverage) // Its timestamps only rise.
 			for index, timestamp := range earlier.EvictedTimestamps {
 				state.EvictedTimestamps[index] = min(state.EvictedTimestamps[index], timestamp)
 			}
@@ -83,6 +85,7 @@ func (s *step) addSuppliedGateways() error {
 		for _, current := range s.sources.Gateways {
 			if earlier := supplied.States[current.getID()]; earlier != nil {
 				current.FirstTimestamp, current.EvictedTimestamps, current.HasRecordedKey = earlier.FirstTimestamp, earlier.EvictedTimestamps, earlier.HasRecordedKey
+				current.LockCoverage = earlier.LockCoverage
 			}
 		}
 		for _, id := range slices.Sorted(maps.Keys(supplied.States)) {

@@ -31,6 +31,7 @@ func (s *step) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidenc
 		} else {
 			evicted := &state.EvictedTimestamps[s.client.GetEvidenceKey(row.StartTimestamp)[1]]
 			*evicted = max(*evicted, row.CommitTimestamp)
+			state.LockCoverage.EvictedTimestamp = max(state.LockCoverage.EvictedTimestamp, row.CommitTimestamp)
 		}
 	}
 	isUnanswered := map[uint64]bool{}
@@ -61,7 +62,8 @@ func (s *step) addObservations(state *gatewayState, row mvcc.Evidence) {
 // mayHaveShown omits the complete ranges, which show such a commit themselves.
 func (s *step) mayHaveShown(row mvcc.Evidence) (mayHaveRead bool) {
 	_, record, err := evidence.ParseStored(row.Value)
-	mayHaveRead = err != nil || s.Transactions.MayHaveRead(s.client.GetEvidenceKey(row.StartTimestamp), row.CommitTimestamp)
+	mayHaveRead = err != nil || s.Transactions.MayHaveScanned(row.CommitTimestamp) || s.Transactions.MayHaveEvictedLookup(record.RequestDigest, row.CommitTimestamp) ||
+		s.lacksEvidence(row.StartTimestamp) && s.Transactions.MayHaveRead(s.client.GetEvidenceKey(row.StartTimestamp), row.CommitTimestamp)
 	if mayHaveRead || record.Type == evidence.TypeKeyChange {
 		return mayHaveRead
 	}

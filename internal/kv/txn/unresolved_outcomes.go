@@ -1,0 +1,87 @@
+package txn
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// An evidence tail that has acknowledged the resolution of a lock has that outcome, so the recovery of a request range
+// needs only the other outcomes. The client keeps those apart, where no traffic on other ranges evicts them.
+
+const (
+	// maxUnresolvedBytes holds about 30,000 records.
+	maxUnresolvedBytes = 8 << 20
+	// lookupPrefixBits leading bits of a digest select its element of recentRecords.lookupTimestamps. Unlike a hash,
+	// they separate the request ranges.
+	lookupPrefixBits = 14
+)
+
+// pendingResolution is an outcome whose resolution of the evidence lock is in flight.
+type pendingResolution struct {
+	tailIndex, kind byte
+	timestamp       uint64
+	value           []byte
+}
+
+// LockCoverage tells what a client may have forgotten of the attempts whose lock a complete evidence tail still has.
+type LockCoverage struct {
+	// EvictedTimestamp is the highest final timestamp of a dropped outcome or unanswered commit that no tail has acknowledged.
+	EvictedTimestamp uint64
+	// EvictedLookupTimestamp is that of a dropped request row that the client has only read.
+	EvictedLookupTimestamp uint64
+}
+
+// finishResolution takes the answer of the evidence tail. It ignores an attempt that has no outcome.
+func (r *recentRecords) finishResolution(startTimestamp uint64, answer reply) {
+	if answer.status != mvcc.StatusOK {
+		if pending, isPending := r.resolutions[startTimestamp]; isPending {
+			r.unresolved.addOutcome(int(pending.tailIndex), pending.kind, startTimestamp, pending.timestamp, pending.value)
+		}
+	}
+	delete(r.resolutions, startTimestamp)
+}
+
+// trackResolution returns the write that resolves the evidence lock of holder, given the row of its primary.
+func (r *recentRecords) trackResolution(key []byte, holder *mvcc.Attempt, request *mvcc.Request) protocol.Operation {
+	resolution, start := newResolution(key, holder, request), holder.StartTimestamp
+	if !request.State.IsFinal() || request.StartTimestamp != start {
+		return resolution
+	}
+	r.resolutions[start] = pendingResolution{key[1], recentRequestRow, request.Timestamp, encodeRecentRequest(holder.Primary, request)}
+	return &protocol.EncodedOperation{Key: key, Payload: resolution.AppendTo(nil), Done: func(result []byte, err error) {
+		r.finishResolution(start, decodeReply(result, err))
+	}}
+}
+
+// encodeResolutions returns the pending ones as the content of a chunk.
+func (r *recentRecords) encodeResolutions() (content []byte) {
+	for _, start := range slices.Sorted(maps.Keys(r.resolutions)) {
+		pending := r.resolutions[start]
+		content = appendOutcome(content, pending.kind, start, pending.timestamp, pending.value)
+	}
+	return content
+}
+
+func getLookupIndex(digest Digest) uint16 {
+	return binary.BigEndian.Uint16(digest[:]) >> (16 - lookupPrefixBits)
+}
+
+// rememberLookup must precede each answer that depends on a final request row which the client has only read.
+func (c *Client) rememberLookup(digest Digest, request *mvcc.Request) {
+	r := &c.recentRecords
+	if c.rememberRequest(&r.observed, digest, request); r.lookupTimestamps == nil {
+		r.lookupTimestamps = new([1 << lookupPrefixBits]uint64)
+	}
+	highest := &r.lookupTimestamps[getLookupIndex(digest)]
+	*highest = max(*highest, request.Timestamp)
+}
+
+// MayHaveEvictedLookup reports whether the client may have read a row of digest with finalTimestamp, and has dropped it since.
+func (c *Client) MayHaveEvictedLookup(digest Digest, finalTimestamp uint64) bool {
+	r := &c.recentRecords
+	return r.lookupTimestamps != nil && min(r.lookupTimestamps[getLookupIndex(digest)], r.observed.getEvictedTimestamp()) >= finalTimestamp
+}
