@@ -1,4 +1,4 @@
-# A leader that was a few milliseconds slow kept its ranges (open)
+# A leader that was a few milliseconds slow kept its ranges
 
 **Found by** the independent review of the known bugs, a model.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The round trip had to exceed twice the peers' and be 5 ms longer. That margin allows for a busy process, but applied to every node.
 
-**Attempt, undone.** For a node that used under 40% of its CPUs, the margin was 2 ms plus the delay of its timers.
+**Fix.** For a node that uses under 40% of its CPUs, the margin is 2 ms plus the delay of its timers.
 
 | Added delay (ms) | 1 | 2 | 3 | 4 | 5 | 6 |
 |---|---|---|---|---|---|---|
@@ -17,7 +17,11 @@ On real processes, 5 ms degraded the node and 3 ms did not. Without a fault, at 
 
 **Wrong guess.** A margin with eight times the timers' delay passed the simulated test, and would never have applied: real timers are 0.3 to 0.5 ms late even on an idle node.
 
-**Why it was undone.** An independent review, a model, placed one of three nodes 4 ms away. It was degraded for good, and only a minority may be, so a peer with syncs of 60 ms never handed over.
-The same holds above 5 ms without the attempt. A worse cause would first have to displace a steady delay.
+**Undone once.** An independent review, a model, placed one of three nodes 4 ms away. It was degraded for good, and only a minority may be, so a peer with syncs of 60 ms never handed over.
+The margin returned once [a worse cause displaced a steady delay](distant-node-blocked-handover.md).
 
-**Tests.** The expected failures `TestKnownBugSlightlyLateSenderKeepsItsLeaders` and `TestKnownBugDistantNodeKeepsAStarvedPeerFromHandingOver`.
+**Test.** `TestSlightlyLateSenderHandsOverItsLeaders`.
+
+**Cost.** A node that is always over 2 ms and a whole round trip farther away than the others counts as degraded under load, and leads nothing.
+
+**Open.** A delay below the normal round trip is within the spread of healthy machines, and is not detected (`TestKnownBugSenderThatIsLateByLessThanARoundTripKeepsItsLeaders`).

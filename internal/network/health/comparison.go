@@ -10,6 +10,8 @@ import (
 // Durations are before protocol.Timing is applied.
 const (
 	roundTripFactor, roundTripMargin = 2, 5 * time.Millisecond
+	// roundTripMargin allows for a busy process. A node that is not needs only steadyDelayMargin and the delay of its timers.
+	steadyDelayMargin = 2 * time.Millisecond
 	// The slowest probe of a period varies far more than the fastest.
 	peakDelayFactor, peakDelayMargin = 2, 25 * time.Millisecond
 	// A flush or compaction slows the log of a healthy disk, so this limit is wider.
@@ -68,6 +70,12 @@ func (p *prober) findPathCause(actual pathQuality, normal measurements) Cause {
 		return CauseDelay
 	}
 	return ""
+}
+
+// hasSteadyDelay reports whether the fastest probes are late by more than the node's own timers can explain.
+func (p *prober) hasSteadyDelay(normal measurements, timerDelay time.Duration) bool {
+	margin := p.Timing.Apply(steadyDelayMargin) + max(timerDelay, 0)
+	return p.own.isBusy && normal.isBusy && isOutlier(p.unloaded.minRoundTrip, normal.roundTrip, roundTripFactor, margin)
 }
 
 // findCause returns in what the local process is worse than normal, or "".

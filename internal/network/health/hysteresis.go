@@ -57,21 +57,19 @@ func (h *hysteresis) addPeriod(now time.Duration, cause Cause, mayDegrade bool, 
 	}
 }
 
-// isFirstDegradationDue reports whether a cause has lasted, and no degradation has been observed within relapseWindow.
-func (h *hysteresis) isFirstDegradationDue(now time.Duration) bool {
-	return h.score >= degradedScore-outlierScore && !h.isRelapse(now)
-}
+// isDegradationDue reports whether one more period with a cause would degrade the node, if it may be.
+func (h *hysteresis) isDegradationDue() bool { return h.score >= degradedScore-outlierScore }
 
 func (h *hysteresis) isRelapse(now time.Duration) bool {
 	return h.lastTime != 0 && now-h.lastTime <= h.timing.Apply(relapseWindow)
 }
 
-// endHoldIfRecovered begins the probation before the hold time has passed.
-func (h *hysteresis) endHoldIfRecovered(now time.Duration) {
-	if h.status.IsDegraded() && h.score <= degradedScore/2 && now-h.lastTime >= h.timing.Apply(minRecoveryTime) {
-		h.status = Status{Severity: SeverityProbation}
-	}
+func (h *hysteresis) isRecovered(now time.Duration) bool {
+	return h.score <= degradedScore/2 && now-h.lastTime >= h.timing.Apply(minRecoveryTime)
 }
+
+// beginProbation ends a degradation before its hold time. A lasting cause needs a second to begin the next.
+func (h *hysteresis) beginProbation() { h.status, h.score = Status{Severity: SeverityProbation}, 0 }
 
 func (h *hysteresis) recordCause(now time.Duration, cause Cause, severity Severity) {
 	if !h.status.IsDegraded() {

@@ -48,9 +48,8 @@ type message struct {
 	// can send its clients away. otherGateway then has the medians of the busy ones.
 	hasHealthyGateway bool
 	otherGateway      measurements
-	// isBlocked is set by a node whose first degradation only its degraded peers prevent. It is an optional
-	// last byte, which a binary before versions.SafetyChecks ignores.
-	isBlocked bool
+	// blocked is an optional suffix, which a binary before versions.SafetyChecks ignores.
+	blocked blockedDegradation
 }
 
 func (m *measurements) appendTo(frame []byte) []byte {
@@ -96,8 +95,8 @@ func (m *message) encodeFrame() []byte {
 	}
 	frame = codec.AppendUvarint(codec.AppendUvarint(frame, m.onlineMask), m.maxWriteCost)
 	frame = appendPeers(appendPeers(m.otherGateway.appendTo(m.appendTo(frame)), m.silentNodes), m.cutGateways)
-	if m.isBlocked {
-		frame = codec.AppendBool(frame, true)
+	if m.blocked.delay > 0 {
+		frame = codec.AppendUvarint(codec.AppendBool(codec.AppendBool(frame, m.blocked.isStarved), m.blocked.hadOwnFault), uint64(m.blocked.delay))
 	}
 	return frame
 }
@@ -110,6 +109,8 @@ func decodeFrame(frame []byte) (m message, err error) {
 	m.onlineMask, m.maxWriteCost = reader.ReadUvarint(), reader.ReadUvarint()
 	m.measurements, m.otherGateway = readMeasurements(&reader), readMeasurements(&reader)
 	m.silentNodes, m.cutGateways = readPeers(&reader), readPeers(&reader)
-	m.isBlocked = reader.Len() > 0 && reader.ReadBool()
+	if reader.Len() > 0 {
+		m.blocked = blockedDegradation{isStarved: reader.ReadBool(), hadOwnFault: reader.ReadBool(), delay: readDuration(&reader)}
+	}
 	return m, reader.Err()
 }

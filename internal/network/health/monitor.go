@@ -47,8 +47,9 @@ type Monitor struct {
 	options    Options
 	startTime  time.Duration
 	isDraining bool
-	// isBlocked is that of message, from the latest period.
-	isBlocked bool
+	// blocked is from the latest period.
+	blocked     blockedDegradation
+	degradation degradation
 	// livePeers is from the latest tick.
 	livePeers []string
 	// gateways holds the peer names of the connected gateways that have ever sent a probe.
@@ -103,7 +104,7 @@ func (m *Monitor) HandleTick() {
 		if m.isProbeDue(address) || len(reports[address]) > 0 {
 			m.sendMessage(address, message{
 				probeTime: m.Loop.Now(), isDraining: m.isDraining, silentNodes: silentNodes, cutGateways: reports[address],
-				maxWriteCost: m.options.MaxWriteCost, isBlocked: m.isBlocked,
+				maxWriteCost: m.options.MaxWriteCost, blocked: m.blocked,
 			})
 		}
 	}
@@ -121,7 +122,7 @@ func (m *Monitor) HandleFrame(sender string, frame []byte) {
 		}
 		return
 	}
-	answer := message{isAnswer: true, probeTime: peer.latest.probeTime, isDraining: m.isDraining, maxWriteCost: m.options.MaxWriteCost, isBlocked: m.isBlocked}
+	answer := message{isAnswer: true, probeTime: peer.latest.probeTime, isDraining: m.isDraining, maxWriteCost: m.options.MaxWriteCost, blocked: m.blocked}
 	for _, address := range peer.latest.silentNodes {
 		if slices.Contains(m.livePeers, address) {
 			answer.silentNodes = append(answer.silentNodes, address)
@@ -180,9 +181,12 @@ func (m *Monitor) endPeriod() {
 			degradedCount++
 		}
 	}
-	cause := m.findCause(getUpperMedians(peers), timerDelay)
-	if m.isCPUUsageHigh(elapsed) && cause == CauseCPU {
+	normal, isCPUUsageHigh := getUpperMedians(peers), m.isCPUUsageHigh(elapsed)
+	cause := m.findCause(normal, timerDelay)
+	if isCPUUsageHigh && cause == CauseCPU {
 		cause = "" // Its own flushes, merges and scans delay it, and nothing else takes its CPUs.
+	} else if !isCPUUsageHigh && cause == "" && m.hasSteadyDelay(normal, timerDelay) {
+		cause = CauseDelay
 	}
 	cause = cmp.Or(cause, m.judgeLinks())
 	if m.options.Store.IsFlushOverdue() {
@@ -195,11 +199,9 @@ func (m *Monitor) endPeriod() {
 	// Only a minority may be degraded, or the load that one node sheds could evict the others in turn.
 	previous, now, mayDegrade := m.GetStatus(), m.Loop.Now(), 2*degradedCount < len(peers)
 	m.hysteresis.addPeriod(now, cause, mayDegrade, len(m.cutGateways))
-	// A node that has recovered ends its hold time for a blocked peer. It may look recovered only because that peer
-	// has its load, so each node can ask for that once in relapseWindow, and never for a lack of CPU time.
-	m.isBlocked = !mayDegrade && cause != "" && cause != CauseCPU && m.hysteresis.isFirstDegradationDue(now)
-	if slices.ContainsFunc(busyNodes, func(peer *link) bool { return peer.latest.isBlocked }) {
-		m.hysteresis.endHoldIfRecovered(now)
+	m.recordDegradation(cause, previous.IsDegraded(), mayDegrade)
+	for _, peer := range busyNodes {
+		m.yieldDegradation(peer.latest.blocked)
 	}
 	status := m.GetStatus()
 	if status.IsDegraded() && !previous.IsDegraded() {

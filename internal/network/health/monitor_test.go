@@ -11,7 +11,6 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -23,20 +22,27 @@ type testNode struct {
 	process                 *simworld.Process
 	isLoadHigh, wasDegraded bool
 	cpuPercent              time.Duration
+	keepsLeaders            bool
+	// extraWriteTime is added to each log write, and totalExtraWriteTime is its sum.
+	extraWriteTime, totalExtraWriteTime time.Duration
 }
 
-func (*testNode) HandleDisconnect(string)                   {}
-func (*testNode) ListSilentPeers() []string                 { return nil }
-func (*testNode) NeedsPeerForQuorum(func(string) bool) bool { return true }
-func (*testNode) IsFlushOverdue() bool                      { return false }
-func (*testNode) IsIdle() bool                              { return false }
+func (*testNode) HandleDisconnect(string)   {}
+func (*testNode) ListSilentPeers() []string { return nil }
+func (*testNode) IsFlushOverdue() bool      { return false }
+func (*testNode) IsIdle() bool              { return false }
+
+// NeedsPeerForQuorum models a node that hands over all its leaders at once, unless keepsLeaders is set.
+func (n *testNode) NeedsPeerForQuorum(func(string) bool) bool {
+	return n.keepsLeaders || !n.GetStatus().IsDegraded()
+}
 
 func (n *testNode) ListLivePeers() []string {
 	return slices.DeleteFunc(slices.Clone(testAddresses), func(address string) bool { return address == n.process.GetName() })
 }
 
 func (n *testNode) MeasureLogWrites() (writeCount uint64, writeTime time.Duration) {
-	return uint64(n.process.Now() / (10 * time.Millisecond)), n.process.Now() / 10
+	return uint64(n.process.Now() / (10 * time.Millisecond)), n.process.Now()/10 + n.totalExtraWriteTime
 }
 
 type testCluster struct {
@@ -60,6 +66,7 @@ func startCluster() *testCluster {
 		})
 		node.process.Handler, c.nodes = node, append(c.nodes, node)
 		eventloop.Repeat(node.process, protocol.Timing{}.GetHeartbeatInterval(), node.HandleTick)
+		eventloop.Repeat(node.process, 10*time.Millisecond, func() { node.totalExtraWriteTime += node.extraWriteTime })
 	}
 	c.RunFor(time.Second)
 	return c
@@ -122,26 +129,29 @@ func TestRelapseDoublesHoldTime(t *testing.T) {
 	}
 }
 
-// The load delays the node that has it, and moves on when that is degraded.
+// The load delays the node that has it, and moves on when that has handed over its leaders.
 func TestOnlyMinorityIsDegraded(t *testing.T) {
-	c := startCluster()
-	var handoverTimes []time.Duration
-	for c.Now() < 10*time.Minute {
-		index := len(handoverTimes) % len(c.nodes)
-		c.sendDelays = map[string]time.Duration{testAddresses[index]: 25 * time.Millisecond}
-		c.RunFor(10 * time.Millisecond)
-		degraded := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return !node.GetStatus().IsDegraded() })
-		require.LessOrEqual(t, len(degraded), 1, "time=%s", c.Now())
-		if slices.Contains(degraded, c.nodes[index]) {
-			require.Equal(t, CauseDelay, degraded[0].GetStatus().Cause)
-			handoverTimes = append(handoverTimes, c.Now())
+	for _, handoverDuration := range []time.Duration{0, 2 * time.Second} {
+		c := startCluster()
+		var handoverTimes []time.Duration
+		for c.Now() < 10*time.Minute {
+			index := len(handoverTimes) % len(c.nodes)
+			c.sendDelays = map[string]time.Duration{testAddresses[index]: 25 * time.Millisecond}
+			c.RunFor(10 * time.Millisecond)
+			degraded := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return !node.GetStatus().IsDegraded() })
+			require.LessOrEqual(t, len(degraded), 1, "time=%s", c.Now())
+			if loaded := c.nodes[index]; slices.Contains(degraded, loaded) {
+				require.Equal(t, CauseDelay, loaded.GetStatus().Cause)
+				if loaded.keepsLeaders = loaded.GetStatus().Duration < handoverDuration; !loaded.keepsLeaders {
+					handoverTimes = append(handoverTimes, c.Now())
+				}
+			}
 		}
-	}
-	// Only the first degradation of a node can shorten the hold time of another.
-	require.Greater(t, len(handoverTimes), 3*len(c.nodes))
-	for index := len(c.nodes); index < len(handoverTimes); index++ {
-		holdTime := minHoldTime << min((index-1)/len(c.nodes), maxRelapseCount)
-		require.GreaterOrEqual(t, handoverTimes[index]-handoverTimes[index-1], holdTime, "index=%d of handoverTimes=%v", index, handoverTimes)
+		require.Greater(t, len(handoverTimes), 3*len(c.nodes))
+		for index := 1; index < len(handoverTimes); index++ {
+			holdTime := minHoldTime << min((index-1)/len(c.nodes), maxRelapseCount)
+			require.GreaterOrEqual(t, handoverTimes[index]-handoverTimes[index-1], holdTime, "index=%d of handoverTimes=%v", index, handoverTimes)
+		}
 	}
 }
 
@@ -186,23 +196,41 @@ func TestRecoveredNodeDoesNotDelayTheHandoverOfASlowOne(t *testing.T) {
 	require.Equal(t, SeverityProbation, c.nodes[0].GetStatus().Severity)
 }
 
-func TestKnownBugRelapseWaitsForTheHoldTimeOfARecoveredNode(t *testing.T) {
-	knownbug.ExpectFailure(t, "a node that is slow for the second time keeps its leaders until the hold time of a recovered peer has ended", func(t *testing.T) {
-		c := startCluster()
-		for _, address := range []string{"a", "b", "a"} {
-			c.sendDelays = map[string]time.Duration{address: 25 * time.Millisecond}
-			c.RunFor(2 * time.Second)
-		}
-		require.True(t, c.nodes[0].GetStatus().IsDegraded())
-	})
+func TestRelapseDoesNotWaitForTheHoldTimeOfARecoveredNode(t *testing.T) {
+	c := startCluster()
+	for _, address := range []string{"a", "b", "a"} {
+		c.sendDelays = map[string]time.Duration{address: 25 * time.Millisecond}
+		c.RunFor(2 * time.Second)
+	}
+	require.True(t, c.nodes[0].GetStatus().IsDegraded())
 }
 
-func TestKnownBugDistantNodeKeepsAStarvedPeerFromHandingOver(t *testing.T) {
-	knownbug.ExpectFailure(t, "a node that is always 8 ms late stays the degraded minority, so a far slower peer keeps its leaders", func(t *testing.T) {
-		c := startCluster()
-		c.sendDelays["b"] = 8 * time.Millisecond
-		c.RunFor(3 * time.Second)
-		c.pauseFirstNode(25, 80*time.Millisecond, 3*time.Millisecond)
-		require.True(t, c.nodes[0].wasDegraded)
-	})
+func TestDistantNodeLetsAStarvedPeerHandOver(t *testing.T) {
+	c := startCluster()
+	c.sendDelays["b"] = 8 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	c.pauseFirstNode(25, 80*time.Millisecond, 3*time.Millisecond)
+	require.True(t, c.nodes[0].wasDegraded)
+}
+
+func TestDistantNodeLetsAPeerWithASlowDiskHandOver(t *testing.T) {
+	c := startCluster()
+	slow, distant := c.nodes[0], c.nodes[1]
+	c.sendDelays["b"] = 8 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	slow.extraWriteTime = 60 * time.Millisecond
+	c.RunFor(2 * time.Second)
+	require.False(t, c.RunUntil(5*time.Minute, func() bool { return !slow.GetStatus().IsDegraded() || distant.GetStatus().IsDegraded() }))
+	slow.extraWriteTime = 0
+	require.True(t, c.RunUntil(minHoldTime, func() bool { return distant.GetStatus().IsDegraded() }))
+	require.False(t, slow.GetStatus().IsDegraded())
+}
+
+func TestReconnectedNodeDoesNotDelayTheHandoverOfASlowOne(t *testing.T) {
+	c := startCluster()
+	c.RunFor(startupTime)
+	c.reportFirstNodeUnreachable(2 * time.Second)
+	c.sendDelays["b"] = 25 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	require.True(t, c.nodes[1].wasDegraded)
 }

@@ -8,11 +8,20 @@ import (
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
-func TestKnownBugSlightlyLateSenderKeepsItsLeaders(t *testing.T) {
-	knownbug.ExpectFailure(t, "a leader that sends 5 ms late stays below the limits of a degraded node, and latency stays at 1.6 times normal", func(t *testing.T) {
-		bench := startStableBench(t, 9)
-		normal := measureWithoutPauses(t, bench, 500*time.Millisecond)
-		impairNode(Impairment{Delay: 5 * time.Millisecond}, Impairment{})(bench, bench.findLeader(keyspace.TableAccount))
-		assertLatencyWithinLimit(t, normal, measureWithoutPauses(t, bench, recoveryTime), "without pauses")
+func requireNormalLatencyBesideLateSender(t *testing.T, delay time.Duration) {
+	bench := startStableBench(t, 9)
+	normal := measureWithoutPauses(t, bench, 500*time.Millisecond)
+	impairNode(Impairment{Delay: delay}, Impairment{})(bench, bench.findLeader(keyspace.TableAccount))
+	assertLatencyWithinLimit(t, normal, measureWithoutPauses(t, bench, recoveryTime), "without pauses")
+}
+
+func TestSlightlyLateSenderHandsOverItsLeaders(t *testing.T) {
+	t.Parallel()
+	requireNormalLatencyBesideLateSender(t, 5*time.Millisecond)
+}
+
+func TestKnownBugSenderThatIsLateByLessThanARoundTripKeepsItsLeaders(t *testing.T) {
+	knownbug.ExpectFailure(t, "a leader that sends 2 ms late stays below twice its peers' round trip, and latency stays at 1.3 times normal", func(t *testing.T) {
+		requireNormalLatencyBesideLateSender(t, 2*time.Millisecond)
 	})
 }
