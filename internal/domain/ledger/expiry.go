@@ -23,11 +23,15 @@ const (
 	expiryTakeoverDelay = 1500 * time.Millisecond
 	// expiryTimeout, before scaling, bounds a scan and an expiry.
 	expiryTimeout = 2 * time.Second
-	// At most expiriesPerTick expiries start per expiryTick, which is 25,000 a second. maxExpiryCount
+	// expiriesPerTick expiries start per expiryTick, which is 25,000 a second. maxExpiryCount
 	// in flight reach that rate at a latency of 40 ms, and slow down with the cluster beyond it.
 	expiriesPerTick = 50
 	expiryTick      = 2 * time.Millisecond
 	maxExpiryCount  = 1024
+	// Clients can create holds faster than that. While expiries commit over maxExpiryDelay after their deadlines, both limits
+	// therefore rise, to at most maxExpiryBoost times their values.
+	maxExpiryDelay = 3 * expiryInterval / 2
+	maxExpiryBoost = 16
 	// While the log does not grow, a scan also covers the next idleLookahead, and its shard is not scanned again until a
 	// hold is due. Scans every second would keep the stores of an idle cluster active.
 	idleLookahead = 30 * time.Second
@@ -70,6 +74,8 @@ type expirer struct {
 	loop         eventloop.Loop
 	shards       [keyspace.CellShardCount]expiryShard
 	runningCount int
+	// extraCount is added to maxExpiryCount, and raises the rate in proportion.
+	extraCount int
 	// recordCount is that of the previous round.
 	recordCount uint64
 	isStandby   bool
@@ -210,10 +216,11 @@ func (e *expirer) expireHolds(task *eventloop.Task, pages [keyspace.CellShardCou
 			if hasMore = true; page[position].StartTimestamp == 0 {
 				continue
 			}
-			if startedCount++; startedCount%expiriesPerTick == 0 {
+			if startedCount++; startedCount >= expiriesPerTick*(maxExpiryCount+e.extraCount)/maxExpiryCount {
+				startedCount = 0
 				task.Sleep(expiryTick)
 			}
-			for e.runningCount >= maxExpiryCount {
+			for e.runningCount >= maxExpiryCount+e.extraCount {
 				task.Sleep(expiryTick)
 			}
 			e.startExpiry(&page[position], now)
@@ -221,6 +228,18 @@ func (e *expirer) expireHolds(task *eventloop.Task, pages [keyspace.CellShardCou
 	}
 	for e.runningCount > 0 {
 		task.Sleep(expiryTick)
+	}
+}
+
+// adjustLimits doubles the limits per round trip while holds are late. It lowers them before expiries time out, and
+// not for those that fail at once, as beside an unavailable range.
+func (e *expirer) adjustLimits(result *txn.Result, dueTimestamp uint64, latency time.Duration) {
+	switch isSlow := latency > e.Timing.Apply(expiryTimeout)/2; {
+	case !isSlow && result.Outcome != txn.OutcomeCommitted:
+	case !isSlow && result.Timestamp > dueTimestamp+uint64(maxExpiryDelay):
+		e.extraCount = min(e.extraCount+1, (maxExpiryBoost-1)*maxExpiryCount)
+	default:
+		e.extraCount = max(e.extraCount-1, 0)
 	}
 }
 
@@ -234,7 +253,9 @@ func (e *expirer) startExpiry(row *txn.CellRow, now uint64) {
 	write := newRecordWrite("", evidence.ComputeExpiryDigest(hold.id.RecordID), computeFingerprint(record), draft{record: record})
 	write.transaction.StartFloor = now
 	e.runningCount++
+	startTime, dueTimestamp := e.loop.Now(), row.ID.DueTimestamp
 	write.Start(e.ledger, e.getDeadline(), func() {
+		e.adjustLimits(&write.result, dueTimestamp, e.loop.Now()-startTime)
 		if e.runningCount--; write.result.Outcome == txn.OutcomeRefused {
 			e.Logger.Error("the expiry of a hold was refused", "hold_id", hold.id.RecordID, "reason", write.result.Reason)
 		}

@@ -76,3 +76,24 @@ func TestCallThatStartsJustAfterTheDeadlineIsRefused(t *testing.T) {
 	f.runUntilDue(voidedID)
 	f.voidHold(kaldenv1.Reason_HOLD_EXPIRED, voidedID)
 }
+
+// At this latency, the usual number of expiries in flight would leave some of these holds pending 4 s after their deadlines.
+func TestExpiriesKeepUpWithHoldsOnASlowCluster(t *testing.T) {
+	const holdCount = 12_000
+	f := newFixture(t)
+	f.commitTransfer("bank", "alice", holdCount)
+	for index := range holdCount {
+		holdResult := testcluster.StartCall(f.pickGateway(), ledger.NewCreateHoldCall(caller, &kaldenv1.CreateHoldRequest{
+			RequestKey: f.newRequestKey(), DebitAccountId: "alice", CreditAccountId: "bob", Amount: 1, Currency: "EUR", TimeoutSeconds: 2,
+		}))
+		if f.World.RunFor(time.Second / holdCount); index == holdCount-1 {
+			_, err := holdResult.WaitForResult()
+			require.NoError(t, err)
+		}
+	}
+	f.World.RunFor(100 * time.Millisecond)
+	f.requireFunds(0, holdCount, holdCount, 0)
+	f.World.Route = func(string, string, []byte) []time.Duration { return []time.Duration{40 * time.Millisecond} }
+	f.World.RunFor(5900 * time.Millisecond)
+	f.requireFunds(0, holdCount, 0, holdCount)
+}
