@@ -6,4 +6,10 @@
 
 **Cause.** The keepalive of grpc-go v1.85.0 compares wall-clock times, so after the step no read counts as activity.
 
-**Open.** No fix was tried. Without the keepalive, the calls of a vanished client would keep their memory. The script `clock-step-closes-grpc-connections` shows it.
+**Fix.** The gateway turns that keepalive off, and pings and closes these connections itself, by the monotonic clock. v1.86.0 has the same code. Without any keepalive, the calls of a
+vanished client would keep their memory. A mere timeout of our own would not do: after the step the library sends only one ping, so an idle client would look dead.
+The Go client keeps the library's keepalive, because it repeats the calls of a closed connection.
+
+**Test.** `TestFixedBugs/clock-step-closes-grpc-connections`, and the tests in `grpc_keepalive_test.go`.
+
+**Cost.** One reading of the clock per read, and one pass over the frame headers of each write.

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -37,7 +38,7 @@ func (s *Server) newGRPCServer(services []service) *grpc.Server {
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.StaticStreamWindowSize(flowControlBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: pingInterval, Timeout: pingTimeout}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: math.MaxInt64}), // keepaliveConnection pings.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval, PermitWithoutStream: true}),
 	)
 	for _, registered := range services {
@@ -97,7 +98,7 @@ type establishedTLS struct {
 }
 
 func (establishedTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return connection, connection.(*apiConnection), nil
+	return newKeepaliveConnection(connection, pingInterval, pingTimeout), connection.(*apiConnection), nil
 }
 
 // AuthType implements credentials.AuthInfo.
