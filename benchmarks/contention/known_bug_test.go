@@ -1,0 +1,31 @@
+package contention
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/operations/devcluster"
+	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/testing/knownbug"
+)
+
+func TestKnownBugEmptyAccountFailsCallsAtTheHighestRate(t *testing.T) {
+	knownbug.ExpectFailure(t, "calls fail on a nearly empty account with 30,000 transfers/s", func(t *testing.T) {
+		cluster := devclustertest.Start(t, devcluster.Options{RoundTrip: 10 * time.Millisecond, Resources: devcluster.Resources{MemoryMiB: 1024}})
+		goClient, err := client.Open(cluster.GetClusterFile())
+		require.NoError(t, err)
+		defer goClient.Close()
+		countFailures := func(name string) int {
+			selected := scenarios[slices.IndexFunc(scenarios, func(candidate scenario) bool { return candidate.name == name })]
+			return runScenario(t, &realCluster{goClient, time.Now(), make(chan func(), 1<<16)}, selected, 5*time.Second).failureCount
+		}
+		if failureCount := countFailures("hot_account_high"); failureCount > 0 {
+			t.Skipf("the machine does not sustain this rate with a high balance: failureCount=%d", failureCount)
+		}
+		require.Zero(t, countFailures("hot_account_empty"))
+	})
+}
