@@ -224,7 +224,18 @@ func (d *dispatcher[Request, Result]) selectStream(avoidedGatewayIndex int, isOv
 			fallback, bestScore = s, score
 		}
 	}
+	if fallback != nil && fallback.isUnready.Load() && d.isOpeningFirstStreams() {
+		return nil
+	}
 	return fallback
+}
+
+// maxFirstOpenDelay is how long a new client's calls wait for a ready gateway while one that is not ready has answered.
+const maxFirstOpenDelay = time.Second
+
+func (d *dispatcher[Request, Result]) isOpeningFirstStreams() bool {
+	return d.client.getTime() < min(maxFirstOpenDelay, d.client.options.Timeout/2) &&
+		slices.ContainsFunc(d.streams, func(s *stream[Request, Result]) bool { return !s.isOpen.Load() && s.openErr.Load() == nil })
 }
 
 // shouldSkipRun reports whether the call with number starts a run of s, and s has clearly more unanswered calls than
@@ -360,6 +371,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 			s.throttle.handleTick()
 			s.expireCalls()
 			s.leaveUnreadyGateway()
+			s.endHungSession()
 		}
 		d.releaseRetries()
 		d.dispatchDelayed()

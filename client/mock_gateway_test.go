@@ -39,6 +39,7 @@ type mockGateway struct {
 	openAccounts        func(context.Context, *kaldenv1.BatchOpenAccountsRequest) *kaldenv1.BatchOpenAccountsResponse
 	answerReads         func(*kaldenv1.StreamReadsRequest) *kaldenv1.StreamReadsResponse
 	failOpenAccount     func(context.Context) error
+	interceptStream     grpc.StreamServerInterceptor
 	isSilent, isUnready atomic.Bool
 	itemCount           atomic.Int64
 	messageCount        atomic.Int64
@@ -63,7 +64,8 @@ func (g *mockGateway) startServer(t testing.TB) *mockGateway {
 	require.NoError(t, err)
 	g.address = listener.Addr().String()
 	certificate := getTestCertificate()
-	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificate)), grpc.ForceServerCodecV2(kaldenv1.Codec{}), grpc.MaxConcurrentStreams(maxConnectionCallCount))
+	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificate)), grpc.ForceServerCodecV2(kaldenv1.Codec{}), grpc.MaxConcurrentStreams(maxConnectionCallCount),
+		grpc.StreamInterceptor(g.interceptStream))
 	kaldenv1.RegisterLedgerServer(server, g)
 	if g.admin != nil {
 		kaldenv1.RegisterAdminServer(server, g.admin)
@@ -151,8 +153,7 @@ func (g *mockGateway) OpenAccount(ctx context.Context, _ *kaldenv1.OpenAccountRe
 	return nil, g.failOpenAccount(ctx)
 }
 
-// connectClient returns a client whose streams to all gateways are open.
-func connectClient(t testing.TB, options Options, gateways ...*mockGateway) *Client {
+func createClient(t testing.TB, options Options, gateways ...*mockGateway) *Client {
 	options.Token, options.CAFile = "token", filepath.Join(t.TempDir(), "ca.pem")
 	require.NoError(t, os.WriteFile(options.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: getTestCertificate().Certificate[0]}), 0o600))
 	for _, gateway := range gateways {
@@ -164,6 +165,12 @@ func connectClient(t testing.TB, options Options, gateways ...*mockGateway) *Cli
 	c, err := New(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
+	return c
+}
+
+// connectClient returns a client whose streams to all gateways are open.
+func connectClient(t testing.TB, options Options, gateways ...*mockGateway) *Client {
+	c := createClient(t, options, gateways...)
 	bulk := c.selectDispatcher(buildTransfers(maxOnlinePostingCount + 1))
 	for index := range gateways {
 		waitUntil(t, func() bool {

@@ -1,9 +1,14 @@
 package client
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
@@ -36,4 +41,28 @@ func TestCallsInFlightLeaveUnreadyGateway(t *testing.T) {
 	c := connectClient(t, Options{}, stuck.startServer(t), (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
 	requireOutcomes(t, c, 4*runLength, kaldenv1.Outcome_COMMITTED)
 	require.Positive(t, stuck.itemCount.Load())
+}
+
+func TestFirstCallWaitsForAReadyGateway(t *testing.T) {
+	unready := &mockGateway{answerTransfer: commitTransfer, failOpenAccount: func(context.Context) error { return status.Error(codes.Internal, "not ready") }}
+	unready.isUnready.Store(true)
+	ready := &mockGateway{answerTransfer: commitTransfer, failOpenAccount: func(context.Context) error { return status.Error(codes.AlreadyExists, "ready") }}
+	var delayOnce sync.Once
+	c := createClient(t, Options{}, unready.startServer(t), startProxy(t, ready, func(bool, int) bool {
+		delayOnce.Do(func() { time.Sleep(100 * time.Millisecond) })
+		return true
+	}))
+	results := make(chan *kaldenv1.TransferResult, 1)
+	require.NoError(t, c.PostOperationAsync(buildTransfers(1)[0], func(result *kaldenv1.TransferResult) { results <- result }))
+	_, err := c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{})
+	require.Equal(t, codes.AlreadyExists, status.Code(err))
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, (<-results).Outcome)
+	require.Zero(t, unready.itemCount.Load())
+}
+
+func TestFirstCallUsesAnUnreadyGatewayIfTheOtherNeverAnswers(t *testing.T) {
+	unready, silent := &mockGateway{answerTransfer: commitTransfer}, &mockGateway{}
+	unready.isUnready.Store(true)
+	silent.isSilent.Store(true)
+	requireOutcomes(t, createClient(t, Options{}, unready.startServer(t), silent.startServer(t)), 1, kaldenv1.Outcome_COMMITTED)
 }

@@ -3,7 +3,9 @@ package client
 import (
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 )
 
 // A probe may take minProbeTimeout, and the upload time of the requests before it: at 100 Mbit/s if another gateway may be
@@ -105,5 +107,27 @@ func (s *stream[Request, Result]) leaveUnreadyGateway() {
 	} else if s.unreadyTickCount.Add(1) >= reopenTickCount {
 		s.session.Load().isEnding.Store(true)
 		s.wakeSender()
+	}
+}
+
+// minHangTimeout leaves most of the default Timeout for another attempt.
+const minHangTimeout = 2 * time.Second
+
+// endHungSession ends a silent stream even if no other gateway is known to respond, because a load balancer keeps the connection
+// alive, and can give the next stream to another one. An admin call in flight stays.
+func (s *stream[Request, Result]) endHungSession() {
+	options := &s.dispatcher.client.options
+	timeout := max(minHangTimeout, s.dispatcher.silenceTimeout)
+	if !options.canAttemptAgain(1) {
+		timeout = max(timeout, options.Timeout)
+	}
+	hung := s.openingSession.Load()
+	if hung != nil {
+		s.silentTickCount.Add(1) // detectSilence counts for an open stream.
+	} else if s.isOpen.Load() && s.adminCallCount.Load() == 0 {
+		hung = s.session.Load()
+	}
+	if hung != nil && s.silentTickCount.Load() > int64(timeout/tickInterval) {
+		hung.cancel(status.Errorf(codes.Unavailable, "gateway %s sent nothing for timeout=%s", s.getURL(), timeout))
 	}
 }

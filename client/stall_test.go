@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -220,4 +221,22 @@ func TestStreamToAnOnlyAddressStaysOpenForACallInFlight(t *testing.T) {
 	gateway.isUnready.Store(true)
 	time.Sleep(2 * time.Second)
 	require.NoError(t, first.ctx.Err())
+}
+
+// The mock stands for a load balancer whose first two transfer streams lead to a gateway that hangs.
+func TestSilentStreamToAnOnlyAddressIsReopened(t *testing.T) {
+	var hungStreamCount atomic.Int64
+	gateway := &mockGateway{answerTransfer: commitTransfer}
+	gateway.interceptStream = func(server any, rpc grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		if info.FullMethod != kaldenv1.Ledger_StreamTransfers_FullMethodName || hungStreamCount.Load() == 2 {
+			return handler(server, rpc)
+		}
+		if hungStreamCount.Add(1) == 1 {
+			_ = rpc.SendMsg(&kaldenv1.StreamTransfersResponse{})
+		}
+		<-rpc.Context().Done()
+		return nil
+	}
+	c := createClient(t, Options{Timeout: 15 * time.Second}, gateway.startServer(t))
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -33,6 +34,8 @@ type stream[Request, Result any] struct {
 	// isOpen is true from the gateway's first heartbeat until the session ends. It changes under mutex.
 	isOpen  atomic.Bool
 	session atomic.Pointer[session]
+	// openingSession is nil unless the stream awaits its first heartbeat.
+	openingSession atomic.Pointer[session]
 	// openErr is why the latest session failed to open, or nil if it did open.
 	openErr atomic.Pointer[error]
 	// silentTickCount counts the ticks for which the receiver has been waiting for a message.
@@ -136,7 +139,12 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	rpc, err := d.client.connections[s.gatewayIndex].NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, d.protocol.getMethod())
 	isUnready := false
 	if err == nil {
-		_, isUnready, err = d.protocol.receiveMessage(rpc, nil)
+		s.silentTickCount.Store(0)
+		s.openingSession.Store(&session{ctx: ctx, cancel: cancel})
+		if _, isUnready, err = d.protocol.receiveMessage(rpc, nil); err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		s.openingSession.Store(nil)
 	}
 	if err != nil {
 		err = s.describeError(credentials.handleRejection(presented, err))
