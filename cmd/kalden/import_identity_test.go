@@ -56,3 +56,31 @@ func TestContinuedImportChecksFundsAfterAnotherImportsDebit(t *testing.T) {
 	requireKaldenFailure(t, `line 5: account "shop" would fall to balance=-1`, buildArgs(deposit, ",EUR,,shop,bank,51,2019-01-03T00:00:00Z,")...)
 	runKalden(t, buildArgs(deposit, ",EUR,,shop,bank,50,2019-01-03T00:00:00Z,")...)
 }
+
+func TestImportRefusesAnOverflowOfAnExistingBalance(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(rows ...string) []string {
+		path := writeTemporaryFile(t, importHeader+"bank,EUR,true,,,,,\nfund,EUR,true,,,,,\nshop,EUR,,,,,,\n"+strings.Join(rows, "\n"))
+		return []string{"import", clusterFlag, "--allow-overdrawn", path}
+	}
+	runKalden(t, buildArgs(",EUR,,bank,shop,9223372036854775800,2019-01-01T00:00:00Z,")...)
+	deposit, withdrawal := ",EUR,,fund,shop,7,2019-01-02T00:00:00Z,", ",EUR,,shop,fund,100,2019-01-04T00:00:00Z,"
+	requireKaldenFailure(t, "written nothing:\nline 6: the balance of account \"shop\" would overflow", buildArgs(deposit, ",EUR,,fund,shop,1,2019-01-03T00:00:00Z,", withdrawal)...)
+	requireKaldenFailure(t, "written nothing:\nline 5: the balance of account \"bank\" would overflow", buildArgs(",EUR,,bank,fund,9,2019-01-02T00:00:00Z,")...)
+	runKalden(t, buildArgs(deposit)...)
+	runKalden(t, buildArgs(deposit, withdrawal)...)
+}
+
+func TestImportRefusesAnotherTimeOfAnOpening(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(originalTime string) []string {
+		return []string{"import", clusterFlag, writeTemporaryFile(t, importHeader+"bank,EUR,,,,,"+originalTime+",\nshop,EUR,,,,,"+originalTime+",\n")}
+	}
+	runKalden(t, "account", "open", clusterFlag, "bank", "--currency", "EUR")
+	for _, originalTime := range []string{"2019-01-01T00:00:00Z", "2019-01-01T01:00:00+01:00", ""} {
+		runKalden(t, buildArgs(originalTime)...)
+	}
+	requireKaldenFailure(t, "written nothing:\nline 3: account \"shop\" was opened with another original_time", buildArgs("2019-02-01T00:00:00Z")...)
+}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -31,9 +32,9 @@ type account struct {
 	firstLine, lastLine int
 	firstTime, lastTime time.Time
 	// change is the sum of its entries. lowestChange is the lowest negative sum after a debit, at lowestLine.
-	// skipCommittedLines limits them to the new rows.
-	change, lowestChange int64
-	lowestLine           int
+	// highestChange and highestLine are the same for credits. skipCommittedLines limits them to the new rows.
+	change, lowestChange, highestChange int64
+	lowestLine, highestLine             int
 	// The last entry that an earlier run has imported is at committedLine, and at committedIndex of the import.
 	committedLine, committedIndex int
 	exists                        bool
@@ -133,6 +134,8 @@ func (i *importer) addTransfer(next record) error {
 func (a *account) addChange(amount int64, line int) {
 	if a.change += amount; a.change < a.lowestChange {
 		a.lowestChange, a.lowestLine = a.change, line
+	} else if a.change > a.highestChange {
+		a.highestChange, a.highestLine = a.change, line
 	}
 }
 
@@ -164,7 +167,7 @@ func (i *importer) skipCommittedLines(ctx context.Context) error {
 		return nil
 	}
 	for _, changed := range i.accounts {
-		changed.change, changed.lowestChange, changed.lowestLine = 0, 0, 0
+		changed.change, changed.lowestChange, changed.lowestLine, changed.highestChange, changed.highestLine = 0, 0, 0, 0, 0
 	}
 	return i.readRecords(ctx, "finding the new rows", func(next record) bool {
 		if next.transfer == nil {
@@ -240,8 +243,13 @@ func (i *importer) checkAccount(ctx context.Context, checked *account) error {
 		}
 	}
 	fault := checked.checkSettings(existing)
+	if fault == nil && checked.exists && checked.opening.GetOriginalTime() != "" {
+		if fault, err = i.checkOpeningTime(ctx, checked); err != nil {
+			return err
+		}
+	}
 	if fault == nil && hasNewTransfers {
-		fault = checked.checkHistory(existing, lastEntry, allowsSameTime)
+		fault = cmp.Or(checked.checkHistory(existing, lastEntry, allowsSameTime), checked.checkOverflow(existing.GetBalance()))
 	}
 	if fault == nil && hasNewTransfers && !i.AllowOverdrawn {
 		fault = checked.checkFunds(existing)
@@ -266,6 +274,18 @@ func (a *account) checkSettings(existing *kaldenv1.Account) *LineError {
 	return nil
 }
 
+// checkOpeningTime repeats the opening of an existing account, which writes no record. An opening without an original time also matches.
+func (i *importer) checkOpeningTime(ctx context.Context, checked *account) (*LineError, error) {
+	opening := proto.CloneOf(checked.opening)
+	for _, originalTime := range []string{opening.OriginalTime, ""} {
+		opening.OriginalTime = originalTime
+		if _, err := i.Ledger.OpenAccount(ctx, opening); status.Code(err) != codes.AlreadyExists {
+			return nil, err
+		}
+	}
+	return newLineError(checked.openingLine, "account %q was opened with another original_time than %s, or another limit; an opening cannot change, so correct or remove this row", checked.id, checked.opening.OriginalTime), nil
+}
+
 // checkHistory refuses transfers that cannot follow lastEntry, which is nil if the account has none.
 func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.Entry, allowsSameTime bool) *LineError {
 	switch accountStatus := existing.GetStatus(); {
@@ -280,6 +300,16 @@ func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.E
 		return newLineError(a.firstLine, "account %q already has an entry at this time from another file; if this row is not a copy of it, import only the new rows, under a new --import-id", a.id)
 	}
 	return nil
+}
+
+func (a *account) checkOverflow(balance int64) *LineError {
+	line := a.highestLine
+	if balance < math.MinInt64-a.lowestChange {
+		line = a.lowestLine
+	} else if balance <= math.MaxInt64-a.highestChange {
+		return nil
+	}
+	return newLineError(line, "the balance of account %q would overflow 64 bits, from balance=%d", a.id, balance)
 }
 
 func (a *account) checkFunds(existing *kaldenv1.Account) *LineError {
