@@ -5,7 +5,7 @@
 - **Cause:** a store was trusted unless something suggested a copy, so that a power loss beside a dead node would recover unaided. A directory of format 1 was always trusted, so that an upgrade would.
 - **Fix:** after each log write, and before its acknowledgements, the store writes its sync counter to a file in `/dev/shm`. It is trusted only if that file has the last counter of its log. The file also records the trust, or a crash during the first start would launder an image. Format 1 has no exemption.
 - **Test:** `TestMachineImageFormsNoMajorityWithLaggingVoter`, `TestRebootedClusterRecoversAndIsTrustedAgain`, `TestUnownedStoreIsAcceptedOnlyByAnUpgrade`. The simulation's power losses erase the file, unless a store has been lost.
-- **Cost:** **after a reboot, or the first start of this release, a node's ranges wait for all their voters.** Beside a dead node or a lost disk they need `kalden node accept-data-loss`. Restarts of the process are unaffected. Each log batch costs one more write of 512 bytes to memory.
+- **Cost:** **after a reboot, or the first start of this release, a node's ranges wait for all their voters.** Beside a dead node or a lost disk that was not [fenced](#fences), they need `kalden node accept-data-loss`. Restarts of the process are unaffected. Each log batch costs one more write of 512 bytes to memory.
 
 ## Rejected options and wrong guesses
 
@@ -18,7 +18,7 @@
 ## Attempts to recover unaided in more cases
 
 A has rebooted, B has survived, and C is silent. A and B may serve only if A and C cannot have committed anything that both A's disk and B lack.
-None of these proofs holds, or its price is another promise, so no code was changed.
+None of these proofs holds. The one that does is under [Fences](#fences).
 
 | Evidence | Counterexample |
 |---|---|
@@ -28,13 +28,42 @@ None of these proofs holds, or its price is another promise, so no code was chan
 | At the first start after an upgrade, the anchor was written after the machine booted | A volume with data and anchor is rolled back without a reboot, as in `TestMachineImageFormsNoMajorityWithLaggingVoter`. Or a machine without a hardware clock boots at the image's time. The previous release leaves nothing in memory that could tell. |
 | C's disk is known to be erased, so an image of A would be a second lost replica | A range that has lost two replicas must give no answer. It would give wrong ones. |
 
-Two options are safe. Each lets A and B commit, while both run, the fact that C no longer counts. Neither helps if C dies while A is down, or if both lose power.
+Removing a dead voter before its replacement has a copy is safe too. But A and C could then not serve if B stops and C returns, which the guarantees promise,
+and a node that returns during its rebuild would delete all its replicas.
 
-- **Remove a dead voter before its replacement has a copy.** A and C could then not serve if B stops and C returns, which the guarantees promise.
-  A node that returns during its rebuild would delete all its replicas, and leave its ranges with two copies for up to an hour. That trades durability for availability.
-- **A ignores C until B, or a quorum of witnesses other than A, has durably seen a later sync counter of A.** No image from before could then rejoin.
-  With three nodes that quorum is B, at the same price as above. In a larger cluster it breaks no promise, but it needs a new log record, acknowledged witness writes before a peer counts
-  as up, and quorums that intersect while the oracle's hosts change. It was not built: a mistake in it loses transfers, and it saves an operator's command.
+## Fences
+
+The first design was: A ignores C until a quorum of witnesses has durably seen a later sync counter of A, so that no image from before can rejoin.
+Checking its proof before building it gave four counterexamples. Each has a test that fails without its remedy.
+
+| Counterexample | Remedy | Test |
+|---|---|---|
+| Only the link A-C is cut. B leads, commits with A and C before its own sync, and loses power. A returns on an image. A never talked to C, yet only C has the entry. | While A has a fence, its acknowledgements count only for entries that the leader has synced. | `TestLeaderCommitsNoUnsyncedEntryWithFencedVoters` |
+| B stores the promotion of a learner E and misses its commit. E leads A and C. A's image then asks only the voter B. | A round without C needs every other member, and a running replica on each that has a log. | `TestImageWaitsForLearnerThatMayHaveLed` |
+| A witness that took the release returns on an image of its own, and is trusted again later. | Witnesses hold the fence, not its end, and only in memory. A delayed request cannot restore it, because it must echo a challenge. | `TestImageWithEndedFenceWaits` |
+| The oracle's hosts change, and a quorum of the new ones takes the release. | A fence is valid for one generation of their descriptor. A host confirms it only if its log has no later change. | The same |
+
+Holding the fence at the witnesses also made the design smaller. It needs no log record and no witness write, and a restart ends all fences through the quorum that it already waits for.
+
+**Claim.** Let a disk of A have the counter n at which run I fenced C. If the hosts of generation g other than A that hold this fence when A's next run asks intersect every quorum of g,
+then A has accepted no message of C after n, and has sent it none.
+
+1. Run I talks to C again only after a quorum has dropped the fence. A later fence of C has a higher counter than any disk from before that.
+2. A later run talks to C only after a quorum has answered it, which drops the fence too. `store/fence-owner` keeps that quorum from being one of an earlier generation.
+3. A quorum of g contains a holder. A quorum of a later generation needs a change of g, which a quorum of g has stored, and so a holder.
+
+**Why the other members suffice.** C counts no vote or acknowledgement that A has forgotten. Another leader that counts one has synced the entry and its term, and if A led, the voter that it counted has.
+So every entry and term that depends on A's forgotten state is on a member that A has not fenced. If that member is not in the newest descriptor that the round finds, it was added by two later changes.
+The second carries the commit index of the first, and was stored by a quorum of that descriptor. The unfenced members form a quorum too, so that entry is on one of them, on A's disk, or on the leader that counted A. So the round would have found a newer descriptor.
+
+The proof assumes what the wait for all voters assumes: no second disk of the range is old, and the process on the original disk has ended.
+If a frozen original resumes after its image has run, that is a restored memory, and only the sync counters reveal it. So files that look copied get no proof.
+
+- **Test:** also `TestRebootBesideNodeThatDiedEarlierNeedsNoOperator`, `TestImageOfFencingStoreLosesNothing` (random partitions, restarts and changes, with the counters erased), and the script `reboot-beside-earlier-dead-node`.
+- **Cost:** a returning node is accepted one round trip later. If A has lost the majority of the oracle's hosts since it fenced C, it ignores C until it reaches them, as it would after a restart.
+  In ranges with a fenced voter a slow leader's disk is not bypassed, which matters only if just the link A-C is cut. A store with a silent peer sends each host two messages a second.
+- **Three nodes gain nothing.** There A and C are a quorum of the hosts, so no fence is set. With B as the only witness, A and C could not serve after B's death: one promise would be traded for another.
+- **An upgrade gains nothing.** The previous release keeps no fence, so its disk may be followed by any exchange.
 
 The simulation's power losses used to skip the reboot for the rest of a run once any store had been lost. They now skip it only until that store is replaced, and count both cases.
 The skipped case has `TestRebootBesideLostDiskWaitsAndLosesNothing`, and the expected failure `TestKnownBugRebootBesideLostDiskNeedsNoOperator`.

@@ -32,13 +32,18 @@ type Peer struct {
 	hasTimedOut     bool
 	hasSent         bool
 	isUp            bool
-	frameTime       time.Duration
+	// awaitsRelease is set from the first frame of a fenced store.
+	awaitsRelease bool
+	frameTime     time.Duration
 	suspicion
 }
 
 // IsUp reports whether frames currently pass in both directions and the peer has confirmed that
 // the local store is not an old copy. Raft messages are exchanged only with such a peer.
 func (p *Peer) IsUp() bool { return p.isUp }
+
+// IsSilent reports whether no frames of store arrive from the peer's address.
+func (p *Peer) IsSilent(store protocol.StoreID) bool { return !p.isReceiving() || p.Store != store }
 
 // GetFrameTime returns the arrival time of the latest frame, also of a peer that does not receive.
 func (p *Peer) GetFrameTime() time.Duration { return p.frameTime }
@@ -104,6 +109,10 @@ type Monitor struct {
 	checkTime     time.Duration
 	scheduleCheck func()
 	silenceLimit  silenceLimit
+	// fences and onFencedFrame belong to the Fencer. heldFences are those of other stores.
+	fences        map[protocol.StoreID]*fence
+	onFencedFrame func(store protocol.StoreID)
+	heldFences    map[protocol.StoreID]*heldFences
 }
 
 // NewMonitor returns a Monitor with no peers.
@@ -116,6 +125,8 @@ func NewMonitor(options Options) *Monitor {
 		silenceLimit: silenceLimit{tickCount: protocol.SilentHeartbeatLimit},
 		byAddress:    make(map[string]*Peer),
 		hasAnswered:  make(map[protocol.StoreID]bool),
+		fences:       make(map[protocol.StoreID]*fence),
+		heldFences:   make(map[protocol.StoreID]*heldFences),
 	}
 	m.scheduleCheck = eventloop.NewDelayedTrigger(options.Loop, options.Timing.Apply(suspicionCheckInterval), m.checkQuietPeers)
 	return m
@@ -214,12 +225,16 @@ func (m *Monitor) AbandonStores(stores []protocol.StoreID) {
 			continue
 		}
 		m.options.Witnesses.raiseCounter(store, abandonedCounter)
-		for _, peer := range m.peers {
-			if peer.Store == store {
-				m.setUp(peer, false)
-			}
-		}
+		m.setStoreDown(store)
 		m.options.OnAbandon(store)
+	}
+}
+
+func (m *Monitor) setStoreDown(store protocol.StoreID) {
+	for _, peer := range m.peers {
+		if peer.Store == store {
+			m.setUp(peer, false)
+		}
 	}
 }
 
@@ -233,7 +248,7 @@ func (m *Monitor) AppendHeader(buffer []byte, peer *Peer) []byte {
 		challenge:        peer.challenge,
 		echoedChallenge:  peer.last.challenge,
 		witnessedCounter: m.options.Witnesses.counters[peer.Store],
-		isReceiving:      peer.isReceiving(),
+		isReceiving:      peer.isReceiving() && !m.IsFenced(peer.Store),
 		isWatching:       peer.watchCount > 0,
 		isProbe:          peer.isProbeDue,
 		pace:             m.getPace(peer),
@@ -256,6 +271,9 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 	}
 	peer := m.getPeer(address)
 	hasRestarted := incoming.incarnation != peer.last.incarnation
+	if hasRestarted {
+		m.observeIncarnation(incoming.store, incoming.incarnation)
+	}
 	if hasRestarted && peer.last.incarnation != 0 {
 		peer.challenge = m.newChallenge()
 		m.setUp(peer, false)
@@ -268,13 +286,16 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 		m.options.SendHeartbeat(peer)
 	}
 	peer.Store, peer.last, peer.silentTickCount, peer.frameTime = incoming.store, incoming, 0, m.options.Loop.Now()
+	if peer.awaitsRelease = m.IsFenced(peer.Store); peer.awaitsRelease {
+		m.onFencedFrame(peer.Store)
+	}
 	// An abandoned store may know that the local one is old, but the operator has accepted that.
 	if !isAnswer || m.IsAbandoned(peer.Store) {
 		return nil
 	}
 	m.recordAnswer(address, peer.Store, incoming.witnessedCounter)
 	m.options.Witnesses.raiseCounter(peer.Store, incoming.counter)
-	if m.setUp(peer, incoming.isReceiving && !m.isSuperseded(peer.Store, incoming.counter)); !peer.isUp {
+	if m.setUp(peer, incoming.isReceiving && !peer.awaitsRelease && !m.isSuperseded(peer.Store, incoming.counter)); !peer.isUp {
 		return nil
 	}
 	m.recordFrame(peer, reader.Len() > 0)

@@ -93,15 +93,17 @@ func (g *WitnessGroup) HandleDisconnect(peer string) {
 
 // HasQuorumAnswered reports whether the hosts that have answered this incarnation form a quorum.
 // The local store counts if it is a host. Once an operator has given up their majority, all others suffice.
-func (g *WitnessGroup) HasQuorumAnswered() bool {
+func (g *WitnessGroup) HasQuorumAnswered() bool { return g.hasQuorum(g.hasAnswered) }
+
+func (g *WitnessGroup) hasQuorum(hasAnswered func(host protocol.Replica) bool) bool {
 	isRemaining := func(host protocol.Replica) bool { return !g.monitor.IsAbandoned(host.Store) }
 	isAwaited := func(host protocol.Replica) bool {
-		return host.Role != protocol.RoleLearner && isRemaining(host) && !g.hasAnswered(host)
+		return host.Role != protocol.RoleLearner && isRemaining(host) && !hasAnswered(host)
 	}
 	if g.descriptor != nil && !g.descriptor.HasQuorum(isRemaining) {
 		return !slices.ContainsFunc(g.descriptor.Replicas, isAwaited)
 	}
-	return g.descriptor != nil && g.descriptor.HasQuorum(g.hasAnswered)
+	return g.descriptor != nil && g.descriptor.HasQuorum(hasAnswered)
 }
 
 func (g *WitnessGroup) hasAnswered(host protocol.Replica) bool {
@@ -234,6 +236,7 @@ func (g *WitnessGroup) adoptMessage(incoming *witnessMessage) {
 
 func (g *WitnessGroup) handleReport(address string, report *witnessMessage) {
 	m := g.monitor
+	m.observeIncarnation(report.sender, report.incarnation)
 	g.statuses[address] = reportedStatus{report.status, report.sender, report.incarnation, g.tick}
 	isRecipient := report.recipient == m.options.Store
 	if isRecipient && report.sender != m.options.Store {

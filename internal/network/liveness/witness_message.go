@@ -50,7 +50,7 @@ func (w *witnessMessage) encodeFrame() []byte {
 
 // IsWitnessReport reports whether frame is a protocol.FrameWitness that is not an answer.
 func IsWitnessReport(frame []byte) bool {
-	return frame[0] == protocol.FrameWitness && len(frame) > 1 && frame[1] == 0
+	return frame[0] == protocol.FrameWitness && len(frame) > 1 && (frame[1] == 0 || frame[1] == fenceRequest)
 }
 
 func readWitnessMessage(reader *codec.Reader) witnessMessage {

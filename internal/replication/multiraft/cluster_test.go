@@ -86,6 +86,8 @@ type clusterOptions struct {
 	hasWaitingReads                                          bool
 	// logOutput, if set, receives the logs of all nodes.
 	logOutput io.Writer
+	// configureStore, if set, changes the options of each start.
+	configureStore func(*multiraft.Options)
 	// openMachine, if set, replaces keySet.
 	openMachine func(node *testNode, host multiraft.Host) multiraft.StateMachine
 }
@@ -173,7 +175,7 @@ func (c *testCluster) startNode(node *testNode) {
 		c.crashNode(node, true)
 		c.startNode(node)
 	}
-	store, err := multiraft.Open(multiraft.Options{
+	options := multiraft.Options{
 		Loop: concurrentLoop{node.process, &c.parallelCallCount}, Network: node.process, FS: errorfs.Wrap(limitedFS{node.fs, node}, errorfs.InjectorFunc(node.injectReadError)), Directory: "/data", Logger: logger,
 		Fail: node.process.Fail, IsDeterministic: true,
 		Provenance: provenancetest.NewOptions(node.address, node.fs),
@@ -187,7 +189,11 @@ func (c *testCluster) startNode(node *testNode) {
 			return keySet{host}
 		},
 		CacheBytes: 1 << 20, BufferBytes: c.bufferBytes, LogBytes: cmp.Or(c.logBytes, 2*c.bufferBytes),
-	})
+	}
+	if c.configureStore != nil {
+		c.configureStore(&options)
+	}
+	store, err := multiraft.Open(options)
 	require.NoError(c.t, err)
 	node.store, node.process.Handler = store, store
 	store.Start()

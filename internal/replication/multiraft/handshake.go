@@ -34,6 +34,9 @@ const (
 type handshake struct {
 	store        *Store
 	witnessGroup *liveness.WitnessGroup
+	fencer       *liveness.Fencer
+	// previousFenceOwner is the one that Open has read.
+	previousFenceOwner liveness.FenceOwner
 	// anchor belongs to a job while isWritingAnchor is set.
 	anchor              *provenance.Anchor
 	scheduleAnchorWrite func()
@@ -59,6 +62,12 @@ func (h *handshake) checkStore() error {
 	reason, err := h.anchor.CheckStore(s.id, s.logWriter.counter)
 	if err == nil && reason != "" {
 		err = dataDirectory{s.options.FS, s.options.Directory}.syncFiles() // They may be a copy that is still in the page cache.
+	}
+	if err == nil {
+		h.previousFenceOwner, err = dataDirectory{s.options.FS, s.options.Directory}.readFenceOwner()
+	}
+	if reason != "" && reason != provenance.ReasonNotCaughtUp {
+		h.previousFenceOwner.Incarnation = 0 // The process on the original may still run, and release its fences.
 	}
 	// The process may have stopped between the sync of a batch and its record.
 	recorded, found := h.volatileAnchor.ReadCounter(s.id)
@@ -99,6 +108,7 @@ func (h *handshake) startHandshake() {
 		return liveness.StoreStatus{Waits: s.listWaits(), HasSharedAnchor: s.options.HasSharedAnchor}
 	})
 	h.witnessGroup.ObserveDescriptor(h.probeDescriptor)
+	h.startFencer()
 	h.tickHandshake()
 }
 
@@ -115,6 +125,7 @@ func (h *handshake) tickWitnessGroup() {
 		h.witnessGroup.ObserveDescriptor(r.descriptor)
 	}
 	h.witnessGroup.Tick(s.tickCount, !h.canWrite)
+	h.tickFencer()
 	if !h.canWrite && s.tickCount == joinWarningTickCount {
 		s.options.Logger.Warn("store has not joined: a majority of the oracle's hosts has not confirmed it")
 	}

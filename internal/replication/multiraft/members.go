@@ -36,7 +36,7 @@ func isRemoved(descriptor *protocol.Descriptor, replicaID protocol.ReplicaID) bo
 
 func (ms *membership) setDescriptor(descriptor *protocol.Descriptor) {
 	r := ms.replica
-	r.descriptor = descriptor
+	r.descriptor, r.store.mayHaveSilentMember = descriptor, true
 	r.store.mayHaveIncompleteRange = r.store.mayHaveIncompleteRange || descriptor.IsIncomplete()
 	ms.members = slices.DeleteFunc(ms.members, func(m *member) bool {
 		if !isRemoved(descriptor, m.ID) {

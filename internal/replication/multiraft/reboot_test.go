@@ -58,7 +58,7 @@ func TestRebootedClusterRecoversAndIsTrustedAgain(t *testing.T) {
 }
 
 func TestKnownBugRebootBesideDeadNodeNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "a rebooted machine equals an old image of its disks, so its ranges wait for a dead voter", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a rebooted machine equals an old image of its disks, so its ranges wait for a dead voter that it has not fenced", func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		keys := c.writeKeys(1)
 		c.waitUntilRecovered()

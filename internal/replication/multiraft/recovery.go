@@ -29,6 +29,8 @@ const (
 //
 // The answers must be of one round, during which all voters stay up. Otherwise one voter could answer,
 // and the leader then commit an entry with it, lose the entry in a crash, and answer too.
+//
+// A round can do without the members that the store had fenced before it stopped: see fences.go.
 type recovery struct {
 	replica *replica
 	// descriptor is the newest of the replica and of any answer. Each of its replicas is a member.
@@ -53,10 +55,12 @@ type positionRound struct {
 	// id is zero until the first query.
 	id uint64
 	// isValid is set if all voters were up at that time. Other rounds only find newer descriptors and conflicts.
-	isValid  bool
-	answered []protocol.ReplicaID
-	term     uint64
-	highest  position
+	isValid bool
+	// skipsFenced is set on a valid round without some voter. It needs the answers of all members that are up.
+	skipsFenced bool
+	answered    []protocol.ReplicaID
+	term        uint64
+	highest     position
 }
 
 // beginRecovery makes a replica passive.
@@ -142,8 +146,12 @@ func (rc *recovery) isAwaited(listed protocol.Replica) bool {
 }
 
 func (rc *recovery) isAbsent(listed protocol.Replica) bool {
+	return rc.isAwaited(listed) && !rc.isUp(listed)
+}
+
+func (rc *recovery) isUp(listed protocol.Replica) bool {
 	m := rc.replica.membership.findMember(listed.ID)
-	return rc.isAwaited(listed) && (m == nil || !m.isUp())
+	return listed.ID == rc.replica.id || m != nil && m.isUp()
 }
 
 func (rc *recovery) hasAnswered(replicaID protocol.ReplicaID) bool {
@@ -184,6 +192,9 @@ func (rc *recovery) sendQueries() {
 	isPending := func(m *member) bool { return m.isUp() && !rc.hasAnswered(m.ID) }
 	if rc.round.id == 0 || !slices.ContainsFunc(r.membership.members, isPending) || rc.queryTickCount == maxQueryTickCount && !rc.round.isValid {
 		rc.round = positionRound{id: s.options.Loop.GetRandom().Uint64() | 1, isValid: !slices.ContainsFunc(rc.descriptor.Replicas, rc.isAbsent)}
+		if !rc.round.isValid && !s.handshake.isTrusted && rc.canSkipFencedMembers() {
+			rc.round.isValid, rc.round.skipsFenced = true, true
+		}
 	}
 	rc.queryTickCount = min(max(2*rc.queryTickCount, minQueryTickCount), maxQueryTickCount)
 	rc.queryTick = s.tickCount + rc.queryTickCount
@@ -204,6 +215,9 @@ func (rc *recovery) handleAnswer(m *member, answer positionAnswer) {
 	r := rc.replica
 	if answer.roundID == 0 || answer.roundID != rc.round.id || rc.hasAnswered(m.ID) {
 		return
+	}
+	if rc.round.skipsFenced && answer.term != 0 && answer.committed.term == 0 {
+		return // The member has a log but no running replica, so it cannot tell whether its descriptor is newer.
 	}
 	// The leader never sends again what it counts as acknowledged. A higher local term deposes it.
 	if answer.term >= r.log.term && r.log.lacksPosition(answer.match) {
@@ -226,8 +240,13 @@ func (rc *recovery) handleAnswer(m *member, answer positionAnswer) {
 
 func (rc *recovery) finishRoundIfComplete() {
 	r, s, round := rc.replica, rc.replica.store, rc.round
-	isMissing := func(listed protocol.Replica) bool { return rc.isAwaited(listed) && !rc.hasAnswered(listed.ID) }
-	if !round.isValid || r.hasConflict() || slices.ContainsFunc(rc.descriptor.Replicas, isMissing) {
+	isMissing := func(listed protocol.Replica) bool {
+		if round.skipsFenced {
+			return listed.ID != r.id && rc.isUp(listed) && !rc.hasAnswered(listed.ID)
+		}
+		return rc.isAwaited(listed) && !rc.hasAnswered(listed.ID)
+	}
+	if !round.isValid || r.hasConflict() || slices.ContainsFunc(rc.descriptor.Replicas, isMissing) || round.skipsFenced && r.hasUnappliedMembershipChange() {
 		return
 	}
 	rc.round, rc.highest, rc.silentSinceTick = positionRound{}, round.highest, s.tickCount
@@ -240,7 +259,9 @@ func (rc *recovery) finishRoundIfComplete() {
 	}
 	rc.needsAbandonedStore = r.isPassive && !s.handshake.isTrusted && !rc.hasLeader() && slices.ContainsFunc(rc.descriptor.Replicas, isAbandonedVoter)
 	if r.isPassive && !rc.needsAbandonedStore {
-		r.castOwnVote(max(round.term, r.log.term))
+		if r.castOwnVote(max(round.term, r.log.term)); round.skipsFenced {
+			r.scheduleTermSkip()
+		}
 		rc.endPassivity()
 	}
 }

@@ -122,9 +122,11 @@ func (r *replica) answerPositionQuery(asker *member, query positionQuery, answer
 	}
 }
 
-func (r *replica) hasUnappliedMembershipChange() bool {
+func (r *replica) hasUnappliedMembershipChange() bool { return r.hasMembershipChangeUpTo(r.log.commit) }
+
+func (r *replica) hasMembershipChangeUpTo(index uint64) bool {
 	l := r.log
-	unapplied := l.entries.items[r.applied.index-l.base.index : l.commit-l.base.index]
+	unapplied := l.entries.items[r.applied.index-l.base.index : index-l.base.index]
 	return slices.ContainsFunc(unapplied, func(item entryItem) bool { return item.entryType != raftpb.EntryNormal })
 }
 

@@ -173,6 +173,7 @@ func (r *replica) handleReady(ready *raft.Ready) {
 func (r *replica) routeRaftMessage(message *raftpb.Message) {
 	if message.GetTo() == uint64(r.id) {
 		r.stepRaft(message)
+		r.replicator.handleOwnMessage(message)
 		return
 	}
 	m := r.membership.findMember(protocol.ReplicaID(message.GetTo()))
@@ -200,6 +201,7 @@ func (r *replica) routeRaftMessage(message *raftpb.Message) {
 
 func (r *replica) encodeRaftMessage(outboxes *outboxSet, m *member, message *raftpb.Message) {
 	if m != nil && m.isUp() {
+		r.addCondition(message)
 		box := outboxes.getOutbox(getDestination(m.peer))
 		body, offset := codec.BeginBytes(r.newEnvelope(m, messageRaft).appendTo(box.body))
 		box.body = codec.EndBytes(appendRaftMessage(body, message), offset)

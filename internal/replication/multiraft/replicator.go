@@ -52,6 +52,8 @@ type replicator struct {
 	diskLagTickCount int
 	// entriesPerTick is the number of entries applied between the last two ticks, up to appliedIndexAtTick.
 	entriesPerTick, appliedIndexAtTick uint64
+	// syncedIndex is the last entry that the leader has synced in its term, or zero.
+	syncedIndex uint64
 }
 
 // followerState is what a leader tracks about a member, besides the library's Progress.
@@ -65,6 +67,8 @@ type followerState struct {
 	applyLag  applyLagReport
 	// pacedIndex is that of the last acknowledgement that went to the pacer.
 	pacedIndex uint64
+	// deferredIndex is that of the last acknowledgement that waited for the leader's own sync.
+	deferredIndex uint64
 	// missingTick is the store tick, plus one, at which the member reported that it does not exist.
 	missingTick int
 	// snapshot is the queued or running transfer to the member.
@@ -242,7 +246,7 @@ func (rp *replicator) handleFollowerChange(m *member) {
 		rp.sendHeartbeats()
 		return
 	}
-	m.pacedIndex, m.isSourceVerified = 0, false
+	m.pacedIndex, m.deferredIndex, m.isSourceVerified = 0, 0, false
 	r.checksummer.recordInterruption(m)
 	r.membership.abandonTransfer(m)
 	r.raft.ReportUnreachable(uint64(m.ID))
@@ -274,6 +278,7 @@ func (rp *replicator) handleMissing(m *member) {
 }
 
 func (rp *replicator) resetFollowers() {
+	rp.syncedIndex = 0
 	for _, m := range rp.replica.membership.members {
 		m.followerState = followerState{}
 	}

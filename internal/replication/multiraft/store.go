@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -37,6 +38,8 @@ type Options struct {
 	// asked for its descriptor. Without a WitnessKey, only the peers of a store are its witnesses.
 	WitnessKey []byte
 	Seeds      []string
+	// Version tracks the cluster version. nil means that versions.Latest is active.
+	Version *versions.Tracker
 	// Provenance names the directory's owner and anchors. HasSharedAnchor is reported to operators.
 	Provenance      provenance.Options
 	HasSharedAnchor bool
@@ -110,6 +113,8 @@ type Store struct {
 	isSlow             bool
 	// mayHaveIncompleteRange is set with each incomplete descriptor, and cleared by listWaits.
 	mayHaveIncompleteRange bool
+	// mayHaveSilentMember is set with each descriptor and change of a peer, and cleared by listSilentStores.
+	mayHaveSilentMember bool
 }
 
 func newStore(options Options) *Store {
@@ -159,6 +164,8 @@ func (s *Store) HandleFrame(peer string, frame []byte) {
 		s.requestRouter.handleRequestFrame(peer, &reader)
 	case frame[0] == protocol.FramePeer && transport.IsNode(peer):
 		s.peerRouter.handlePeerFrame(peer, &reader)
+	case liveness.IsFenceFrame(frame) && transport.IsNode(peer):
+		s.handshake.fencer.HandleFrame(peer, &reader)
 	case frame[0] == protocol.FrameWitness:
 		s.handshake.witnessGroup.HandleFrame(peer, &reader)
 		s.handshake.joinIfConfirmed()
@@ -204,7 +211,7 @@ func (s *Store) handleTick() {
 
 func (s *Store) handlePeerChange(peer *liveness.Peer) {
 	s.ticker.markActive()
-	if !s.handshake.hasJoined {
+	if s.mayHaveSilentMember = true; !s.handshake.hasJoined {
 		return
 	}
 	// Heartbeats end with the last shared range, which is no failure.

@@ -19,6 +19,9 @@ const sectorSize = 512
 // ErrOldCopy reports a store whose sync counter is below that of its anchor.
 var ErrOldCopy = errors.New("the data directory is an old copy")
 
+// ReasonNotCaughtUp is the only reason of CheckStore that does not suggest a copy.
+const ReasonNotCaughtUp = "it had not caught up when it stopped"
+
 // FileID differs between a file and a copy of it, unless the whole block device was copied.
 type FileID struct {
 	Inode uint64
@@ -61,7 +64,7 @@ func (r record) encodeSector() []byte {
 
 // readRecord returns the zero record, which is no store's, if path is missing or damaged.
 func readRecord(fs vfs.FS, path string) (stored record) {
-	sector, err := readFile(fs, path)
+	sector, err := ReadFile(fs, path)
 	if err != nil || len(sector) != sectorSize {
 		return record{}
 	}
@@ -137,7 +140,7 @@ func (a *Anchor) CheckStore(store protocol.StoreID, counter uint64) (distrustRea
 	case stored.OwnerFile != a.latest.OwnerFile:
 		return "its files have been copied", nil
 	case !stored.IsTrusted:
-		return "it had not caught up when it stopped", nil
+		return ReasonNotCaughtUp, nil
 	}
 	return "", nil
 }

@@ -49,7 +49,7 @@ func WriteOwner(fs vfs.FS, directory string, owner Owner) error {
 // FindPreviousAddress returns the address in the owner file if only that differs from expected, and otherwise "".
 func FindPreviousAddress(fs vfs.FS, directory string, expected Owner) string {
 	var actual Owner
-	content, err := readFile(fs, fs.PathJoin(directory, ownerFileName))
+	content, err := ReadFile(fs, fs.PathJoin(directory, ownerFileName))
 	// Open reports an unreadable file.
 	if err != nil || json.Unmarshal(content, &actual) != nil || actual.Cluster != expected.Cluster || actual.Name != expected.Name || actual.Address == expected.Address {
 		return ""
@@ -60,7 +60,7 @@ func FindPreviousAddress(fs vfs.FS, directory string, expected Owner) string {
 // checkOwner reports whether directory has an owner file, and fails if that does not name expected.
 func checkOwner(fs vfs.FS, directory string, expected Owner) (hasOwner bool, err error) {
 	path := fs.PathJoin(directory, ownerFileName)
-	content, err := readFile(fs, path)
+	content, err := ReadFile(fs, path)
 	if errors.Is(err, os.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
@@ -80,7 +80,8 @@ func checkOwner(fs vfs.FS, directory string, expected Owner) (hasOwner bool, err
 	return true, nil
 }
 
-func readFile(fs vfs.FS, path string) ([]byte, error) {
+// ReadFile is os.ReadFile for fs.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
 	file, err := fs.Open(path)
 	if err != nil {
 		return nil, err

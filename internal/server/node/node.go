@@ -134,7 +134,7 @@ func Open(options Options) (*Node, error) {
 		LogBytes:       int(options.MemoryBytes / logDivisor),
 		GetCachedRoute: n.findRoute,
 		// No call succeeds without a majority of the oracle's hosts, so waiting for them fails no further call.
-		WitnessKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds,
+		WitnessKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds, Version: n.Version,
 		Provenance: options.Provenance, HasSharedAnchor: options.HasSharedAnchor,
 		OpenStateMachine: func(host multiraft.Host, state []byte) multiraft.StateMachine {
 			switch keyspace.GetTable(host.GetDescriptor().StartKey) {

@@ -1,0 +1,74 @@
+package liveness
+
+import (
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// The second byte of a protocol.FrameWitness with a fenceMessage. That of a witnessMessage is 0 or 1.
+const (
+	fenceRequest byte = iota + 2
+	fenceAnswer
+)
+
+// fenceMessage asks a witness to hold the fences of a store, or answers that.
+type fenceMessage struct {
+	kind              byte
+	sender, recipient protocol.StoreID
+	// incarnation and counter are those of the fencing store.
+	incarnation, counter uint64
+	// challenge is that of the witness. A request takes effect only if it echoes it.
+	challenge uint64
+	// sequence orders the requests of an incarnation. An answer has the highest that has taken effect.
+	sequence uint64
+	// list is the store's current one in a request, and that of its previous incarnation in an answer.
+	list fenceList
+}
+
+// fenceList holds the fences of one incarnation, and is valid while the hosts' descriptor has generation.
+type fenceList struct {
+	incarnation, generation uint64
+	fences                  []listedFence
+}
+
+// listedFence states that the log up to counter has all that was exchanged with store.
+type listedFence struct {
+	store   protocol.StoreID
+	counter uint64
+}
+
+// IsFenceFrame reports whether frame belongs to Fencer.HandleFrame.
+func IsFenceFrame(frame []byte) bool {
+	return frame[0] == protocol.FrameWitness && len(frame) > 1 && (frame[1] == fenceRequest || frame[1] == fenceAnswer)
+}
+
+func (f *fenceMessage) encodeFrame() []byte {
+	frame := []byte{protocol.FrameWitness, f.kind}
+	for _, value := range [...]uint64{
+		uint64(f.sender), uint64(f.recipient), f.incarnation, f.counter, f.challenge, f.sequence, f.list.incarnation, f.list.generation,
+	} {
+		frame = codec.AppendUint64(frame, value)
+	}
+	frame = codec.AppendUvarint(frame, len(f.list.fences))
+	for _, listed := range f.list.fences {
+		frame = codec.AppendUvarint(codec.AppendUint64(frame, listed.store), listed.counter)
+	}
+	return frame
+}
+
+func readFenceMessage(reader *codec.Reader) fenceMessage {
+	message := fenceMessage{
+		kind:        reader.ReadUint8(),
+		sender:      protocol.StoreID(reader.ReadUint64()),
+		recipient:   protocol.StoreID(reader.ReadUint64()),
+		incarnation: reader.ReadUint64(),
+		counter:     reader.ReadUint64(),
+		challenge:   reader.ReadUint64(),
+		sequence:    reader.ReadUint64(),
+		list:        fenceList{incarnation: reader.ReadUint64(), generation: reader.ReadUint64()},
+	}
+	for range reader.ReadCount() {
+		message.list.fences = append(message.list.fences, listedFence{protocol.StoreID(reader.ReadUint64()), reader.ReadUvarint()})
+	}
+	return message
+}

@@ -1,0 +1,226 @@
+package liveness
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// Heartbeat intervals between two searches for silent stores, and between the requests of a release.
+const (
+	fenceTickCount   = 10
+	releaseTickCount = 2
+)
+
+// FenceOwner names the incarnation whose fences a disk may cite, and the hosts that were asked to hold them.
+type FenceOwner struct {
+	Incarnation uint64
+	Hosts       *protocol.Descriptor
+}
+
+// FencerOptions configures a Fencer.
+type FencerOptions struct {
+	// Previous is the argument of the last SaveOwner on this disk, or the zero value.
+	Previous FenceOwner
+	// SaveOwner makes owner durable. SyncLog makes all that the store has accepted durable, and raises the sync counter.
+	SaveOwner func(owner FenceOwner, done func())
+	SyncLog   func(done func())
+	// IsTrusted reports whether the disk is known to have all that the store has ever acknowledged.
+	IsTrusted func() bool
+	// ListSilentStores returns the stores that share a range with the local one, and are silent.
+	ListSilentStores func() []protocol.StoreID
+	// IsLatestGeneration reports whether the store is a host of that generation, and has accepted no later one.
+	IsLatestGeneration func(generation uint64) bool
+	// OnProof is called when WasFenced has become true for store.
+	OnProof func(store protocol.StoreID)
+}
+
+// Fencer collects the evidence with which a store can recover from a reboot without a peer that died before it.
+//
+// The store fences a silent peer: it exchanges no Raft message with it, syncs its log, and has the hosts of the
+// WitnessGroup hold the fence in memory. The fence ends only after a quorum of the hosts has dropped it: on request
+// when the peer returns, or by answering the store's next incarnation. So if the hosts that still hold a fence
+// intersect every quorum, then every copy of the disk from after that sync has all that was exchanged with the peer.
+type Fencer struct {
+	group   *WitnessGroup
+	options FencerOptions
+	// silentStores and searchSequence are the result of the search at searchTick, and the first request after it.
+	silentStores            []protocol.StoreID
+	sequence                uint64
+	searchSequence          uint64
+	searchTick, requestTick int
+	triggerRequests         func()
+	// savedGeneration is that of the hosts in the saved FenceOwner of this incarnation, or zero.
+	savedGeneration uint64
+	isSaving        bool
+	hosts           map[protocol.StoreID]fenceHost
+	// holders lists, for each store, the hosts that held a fence of the previous incarnation which the disk covers.
+	holders map[protocol.StoreID][]protocol.StoreID
+}
+
+// fenceHost has the fields of a host's latest fenceAnswer.
+type fenceHost struct{ challenge, sequence uint64 }
+
+type fence struct {
+	// counter is zero until the log is synced.
+	counter uint64
+	// releaseSequence is zero, or the first request that omits the fence for good.
+	releaseSequence uint64
+}
+
+// NewFencer must be called before the store joins.
+func NewFencer(group *WitnessGroup, options FencerOptions) *Fencer {
+	f := &Fencer{group: group, options: options, hosts: make(map[protocol.StoreID]fenceHost), holders: make(map[protocol.StoreID][]protocol.StoreID)}
+	f.triggerRequests = eventloop.NewTrigger(group.monitor.options.Loop, f.sendRequests)
+	group.monitor.onFencedFrame = f.beginRelease
+	// A quorum of earlier hosts could let the store join, and leave the previous fences held.
+	group.ObserveDescriptor(options.Previous.Hosts)
+	return f
+}
+
+// HasFences reports whether IsFenced is true for any store.
+func (m *Monitor) HasFences() bool { return len(m.fences) > 0 }
+
+// IsFenced reports whether store is kept from being up by a fence.
+func (m *Monitor) IsFenced(store protocol.StoreID) bool { return m.fences[store] != nil }
+
+// WasFenced reports whether the disk is proven to have had, at the start, all that was ever exchanged with store.
+func (f *Fencer) WasFenced(store protocol.StoreID) bool {
+	holders := f.holders[store]
+	return len(holders) > 0 && intersectsEveryQuorum(f.options.Previous.Hosts, func(host protocol.Replica) bool { return slices.Contains(holders, host.Store) })
+}
+
+func intersectsEveryQuorum(descriptor *protocol.Descriptor, isSelected func(protocol.Replica) bool) bool {
+	return !descriptor.HasQuorum(func(host protocol.Replica) bool { return !isSelected(host) })
+}
+
+// Tick must be called with Monitor.Tick, once the store has joined and every node supports fences.
+func (f *Fencer) Tick(tick int) {
+	if f.group.descriptor == nil {
+		return
+	}
+	m := f.group.monitor
+	if tick-f.searchTick >= fenceTickCount {
+		f.updateFences(f.options.ListSilentStores())
+		f.searchTick, f.searchSequence = tick, f.sequence+1
+	} else if tick-f.requestTick < releaseTickCount || !slices.ContainsFunc(slices.Collect(maps.Values(m.fences)), (*fence).isReleasing) {
+		return
+	}
+	if f.requestTick = tick; len(f.silentStores)+len(m.fences) > 0 {
+		f.triggerRequests()
+	}
+}
+
+func (c *fence) isReleasing() bool { return c.releaseSequence != 0 }
+
+// updateFences fences the stores that two searches in a row have found.
+func (f *Fencer) updateFences(silentStores []protocol.StoreID) {
+	m, hosts := f.group.monitor, f.group.descriptor
+	for store := range m.fences {
+		if !slices.Contains(silentStores, store) {
+			f.beginRelease(store)
+		}
+	}
+	// A fence that too few hosts can hold proves nothing, and would only make the peer's return depend on them.
+	canBeHeld := intersectsEveryQuorum(hosts, func(host protocol.Replica) bool { return f.hosts[host.Store].sequence >= f.searchSequence })
+	for _, store := range silentStores {
+		if canBeHeld && slices.Contains(f.silentStores, store) && !m.IsFenced(store) && (f.options.IsTrusted() || f.WasFenced(store)) {
+			f.addFence(store)
+		}
+	}
+	if f.silentStores = silentStores; m.HasFences() && f.savedGeneration != hosts.Generation && !f.isSaving {
+		f.isSaving = true
+		f.options.SaveOwner(FenceOwner{m.incarnation, hosts}, func() {
+			f.isSaving, f.savedGeneration = false, hosts.Generation
+			f.triggerRequests()
+		})
+	}
+}
+
+func (f *Fencer) addFence(store protocol.StoreID) {
+	m, added := f.group.monitor, &fence{}
+	m.fences[store] = added
+	m.setStoreDown(store)
+	f.options.SyncLog(func() {
+		added.counter = m.counter
+		f.triggerRequests()
+	})
+}
+
+func (f *Fencer) beginRelease(store protocol.StoreID) {
+	if released := f.group.monitor.fences[store]; !released.isReleasing() {
+		released.releaseSequence = f.sequence + 1
+		f.triggerRequests()
+	}
+}
+
+func (f *Fencer) sendRequests() {
+	m := f.group.monitor
+	f.sequence++
+	request := fenceMessage{
+		kind: fenceRequest, sender: m.options.Store, incarnation: m.incarnation, counter: m.counter, sequence: f.sequence,
+		list: fenceList{incarnation: m.incarnation, generation: f.savedGeneration},
+	}
+	for _, store := range slices.Sorted(maps.Keys(m.fences)) {
+		if listed := m.fences[store]; listed.counter != 0 && !listed.isReleasing() {
+			request.list.fences = append(request.list.fences, listedFence{store, listed.counter})
+		}
+	}
+	for _, host := range f.group.descriptor.Replicas {
+		// Before its first answer, a host must not learn a counter of this incarnation.
+		if host.Store != m.options.Store && m.hasAnswered[host.Store] {
+			request.recipient, request.challenge = host.Store, f.hosts[host.Store].challenge
+			f.group.send(host.Address, request.encodeFrame())
+		}
+	}
+	f.finishReleases() // The store may be the only remaining host.
+}
+
+// HandleFrame consumes the body of a frame from the node at address, for which IsFenceFrame is true.
+func (f *Fencer) HandleFrame(address string, reader *codec.Reader) {
+	m, incoming := f.group.monitor, readFenceMessage(reader)
+	switch {
+	case reader.Finish() != nil || incoming.recipient != m.options.Store || m.IsAbandoned(incoming.sender):
+	case incoming.kind == fenceRequest:
+		f.answerRequest(address, &incoming)
+	case incoming.incarnation == m.incarnation:
+		if incoming.challenge != f.hosts[incoming.sender].challenge {
+			f.triggerRequests()
+		}
+		f.hosts[incoming.sender] = fenceHost{incoming.challenge, max(incoming.sequence, f.hosts[incoming.sender].sequence)}
+		f.recordHolder(incoming.sender, incoming.list)
+		f.finishReleases()
+	}
+}
+
+func (f *Fencer) recordHolder(host protocol.StoreID, list fenceList) {
+	previous := f.options.Previous
+	if previous.Incarnation == 0 || list.incarnation != previous.Incarnation || list.generation != previous.Hosts.Generation {
+		return
+	}
+	for _, listed := range list.fences {
+		if listed.counter <= f.group.monitor.options.Counter && !f.WasFenced(listed.store) && !slices.Contains(f.holders[listed.store], host) {
+			if f.holders[listed.store] = append(f.holders[listed.store], host); f.WasFenced(listed.store) {
+				f.options.OnProof(listed.store)
+			}
+		}
+	}
+}
+
+func (f *Fencer) finishReleases() {
+	m := f.group.monitor
+	maps.DeleteFunc(m.fences, func(_ protocol.StoreID, released *fence) bool {
+		return released.isReleasing() && f.group.hasQuorum(func(host protocol.Replica) bool {
+			return host.Store == m.options.Store || f.hosts[host.Store].sequence >= released.releaseSequence
+		})
+	})
+	for _, peer := range m.peers {
+		if peer.awaitsRelease && !m.IsFenced(peer.Store) {
+			peer.awaitsRelease, peer.isProbeDue = false, true
+			m.options.SendHeartbeat(peer)
+		}
+	}
+}

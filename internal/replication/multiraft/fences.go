@@ -1,0 +1,147 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
+	"github.com/kalden/kalden/internal/replication/provenance"
+)
+
+// A store that has fenced a member (see liveness.Fencer) keeps this invariant: whatever it acknowledges from then on
+// is durable on a member that it has not fenced before it counts. After a reboot, the answers of those members
+// therefore cover all that the disk can have forgotten. journal/machine-image-is-trusted.md has the proof.
+
+// fenceOwnerName is the file in storeName that holds a liveness.FenceOwner after its CRC-32.
+const fenceOwnerName = "fence-owner"
+
+// readFenceOwner returns the zero value if the file is missing, or torn by a crash before any fence depended on it.
+func (d dataDirectory) readFenceOwner() (liveness.FenceOwner, error) {
+	content, err := provenance.ReadFile(d.fs, d.getPath(storeName, fenceOwnerName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return liveness.FenceOwner{}, fmt.Errorf("read %s: %w", fenceOwnerName, err)
+	}
+	reader := codec.NewReader(content)
+	checksum, body := reader.ReadUint64(), reader.ReadBytes()
+	if reader.Finish() != nil || len(body) == 0 || checksum != uint64(crc32.ChecksumIEEE(body)) {
+		return liveness.FenceOwner{}, nil
+	}
+	reader = codec.NewReader(body)
+	return liveness.FenceOwner{Incarnation: reader.ReadUint64(), Hosts: protocol.ReadDescriptor(&reader)}, reader.Finish()
+}
+
+func (d dataDirectory) writeFenceOwner(owner liveness.FenceOwner) error {
+	body := owner.Hosts.AppendTo(codec.AppendUint64(nil, owner.Incarnation))
+	return d.writeFile(codec.AppendBytes(codec.AppendUint64(nil, uint64(crc32.ChecksumIEEE(body))), body), storeName, fenceOwnerName)
+}
+
+func (h *handshake) startFencer() {
+	s := h.store
+	h.fencer = liveness.NewFencer(h.witnessGroup, liveness.FencerOptions{
+		Previous: h.previousFenceOwner,
+		SaveOwner: func(owner liveness.FenceOwner, done func()) {
+			s.options.Loop.Go(func() {
+				s.checkIO("write "+fenceOwnerName, dataDirectory{s.options.FS, s.options.Directory}.writeFenceOwner(owner))
+			}, done)
+		},
+		SyncLog: h.syncBatch, IsTrusted: s.IsTrusted, ListSilentStores: s.listSilentStores, IsLatestGeneration: s.isLatestWitnessGeneration,
+		OnProof: s.handleFenceProof,
+	})
+}
+
+func (h *handshake) tickFencer() {
+	if s := h.store; h.hasJoined && (s.options.Version == nil || s.options.Version.IsActive(versions.SafetyChecks)) {
+		h.fencer.Tick(s.tickCount)
+	}
+}
+
+func (s *Store) listSilentStores() (stores []protocol.StoreID) {
+	if s.mayHaveSilentMember {
+		s.byStartKey.Scan(func(_ string, r *replica) bool {
+			for _, m := range r.membership.members {
+				if m.peer.IsSilent(m.Store) && !slices.Contains(stores, m.Store) {
+					stores = append(stores, m.Store)
+				}
+			}
+			return true
+		})
+	}
+	s.mayHaveSilentMember = len(stores) > 0 || !s.monitor.AreAllPeersUp()
+	return stores
+}
+
+func (s *Store) isLatestWitnessGeneration(generation uint64) bool {
+	r := s.byStartKey.findReplica(s.options.WitnessKey)
+	return r != nil && r.isRunning() && r.recovery == nil && r.descriptor.Generation == generation && !r.hasMembershipChangeUpTo(r.log.getLastIndex())
+}
+
+func (s *Store) handleFenceProof(store protocol.StoreID) {
+	if !s.handshake.isTrusted {
+		s.options.Logger.Info("the witnesses confirm a fence from before the restart, so no range waits for that store", "fenced_store", store)
+	}
+	s.ticker.markActive()
+	for _, rc := range s.recoveries {
+		if _, isMember := rc.descriptor.FindStore(store); isMember && rc.replica.isRunning() {
+			rc.restartRound()
+		}
+	}
+}
+
+// canSkipFencedMembers reports whether the members that are up suffice for a round. That includes the learners,
+// because one of them may have been promoted, and have led, without the knowledge of any voter that is up.
+func (rc *recovery) canSkipFencedMembers() bool {
+	isUnproven := func(listed protocol.Replica) bool {
+		return !rc.isUp(listed) && !rc.replica.store.handshake.fencer.WasFenced(listed.Store)
+	}
+	return rc.descriptor.HasQuorum(rc.isUp) && !slices.ContainsFunc(rc.descriptor.Replicas, isUnproven)
+}
+
+// While a store has fences, its acknowledgements carry a condition in the field Commit, which the library leaves
+// unset. The leader must sync an entry before it counts one, unless the condition is 1 + its own generation.
+// Otherwise it could commit with this store and a fenced one, and then lose the entry in a crash.
+const conditionAlwaysSync = 1
+
+// addCondition is called for each Raft message that the replica sends.
+func (r *replica) addCondition(message *raftpb.Message) {
+	if monitor := r.store.monitor; monitor.HasFences() && message.GetType() == raftpb.MsgAppResp {
+		message.Commit = new(r.descriptor.Generation + 1)
+		if slices.ContainsFunc(r.descriptor.Replicas, func(listed protocol.Replica) bool { return monitor.IsFenced(listed.Store) }) {
+			*message.Commit = conditionAlwaysSync
+		}
+	}
+}
+
+// defersAcknowledgement limits a conditional acknowledgement to the synced entries, and reports whether none is left.
+func (rp *replicator) defersAcknowledgement(m *member, message *raftpb.Message) bool {
+	r := rp.replica
+	if message.GetType() != raftpb.MsgAppResp || message.GetCommit() == 0 || message.GetCommit() == r.descriptor.Generation+1 ||
+		message.GetReject() || message.GetIndex() <= rp.syncedIndex || !r.isLeader() || message.GetTerm() != r.log.term {
+		return false
+	}
+	m.deferredIndex = max(m.deferredIndex, message.GetIndex())
+	message.Index = new(rp.syncedIndex)
+	return rp.syncedIndex == 0
+}
+
+// handleOwnMessage counts the deferred acknowledgements of the entries that the leader has synced.
+func (rp *replicator) handleOwnMessage(message *raftpb.Message) {
+	r := rp.replica
+	if message.GetType() != raftpb.MsgAppResp || !r.isLeader() || message.GetTerm() != r.log.term {
+		return
+	}
+	previousIndex := rp.syncedIndex
+	rp.syncedIndex = max(previousIndex, message.GetIndex())
+	for _, m := range r.membership.members {
+		if m.deferredIndex > previousIndex {
+			r.stepRaft(&raftpb.Message{Type: message.Type, From: new(uint64(m.ID)), Term: message.Term, Index: new(min(m.deferredIndex, rp.syncedIndex))})
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package multiraft_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+// TestImageOfFencingStoreLosesNothing restores an image from a random time while a voter is absent. No sync counter reveals it.
+func TestImageOfFencingStoreLosesNothing(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runImageFaults(t, seed)
+		})
+	}
+}
+
+// imageFaults keeps writing, and checks that each read finds the latest acknowledged key.
+type imageFaults struct {
+	*fenceTest
+	acknowledged [][]byte
+}
+
+func runImageFaults(t *testing.T, seed uint64) {
+	f := &imageFaults{fenceTest: startFenceTest(t, seed, []int{0, 3, 5, 5}[seed%4], versions.Latest)}
+	world, random, route := f.world, f.world.GetRandom(), f.world.Route
+	world.PreserveOrder = false
+	world.Route = func(from, to string, frame []byte) []time.Duration {
+		delays := route(from, to, frame)
+		if delays != nil && len(frame) > 0 && frame[0] == protocol.FrameWitness && random.IntN(10) == 0 {
+			return append(delays[:random.IntN(2)], world.DrawDuration(0, 3*time.Second))
+		}
+		return delays
+	}
+	f.acknowledged = append(f.acknowledged, f.writeDataKey())
+	f.transferLeader(f.drawNodes(1, f.rebooted, f.survivor, f.survivor, f.dead)[0])
+	if random.IntN(2) == 0 {
+		f.cutLinks(f.dead)
+	} else {
+		f.cutLinks(f.dead, f.rebooted)
+	}
+	f.runTraffic(world.DrawDuration(time.Second, 4*time.Second))
+
+	var image *vfs.MemFS
+	for step := range 1 + random.IntN(3) {
+		if step == 0 || random.IntN(4) == 0 {
+			image = f.takeImage(f.rebooted)
+		}
+		f.drawPartition()
+		for range random.IntN(3) {
+			f.injectFault()
+		}
+		f.runTraffic(world.DrawDuration(0, 2*time.Second) >> random.IntN(4))
+	}
+
+	f.crashNodes(f.rebooted, f.survivor, f.dead)
+	if random.IntN(2) == 0 {
+		f.crashNodes(f.nodes[8:]...)
+	}
+	f.healNetwork()
+	f.startNode(f.survivor)
+	world.RunFor(3 * time.Second) // The delayed frames have sync counters.
+	f.restoreImage(image)
+	f.runTraffic(3 * time.Second)
+	t.Logf("is_recovering=%t failure=%v", f.rebooted.store.IsRecovering(), f.rebooted.failureCause)
+	f.requireNoLoss(f.acknowledged[len(f.acknowledged)-1])
+	f.requireKeys(f.acknowledged)
+	for _, node := range f.nodes {
+		require.False(t, node.hasWait(protocol.CauseConflict), "%s", node.address)
+	}
+}
+
+func (f *imageFaults) runTraffic(duration time.Duration) {
+	for endTime := f.world.Now() + duration; f.world.Now() < endTime; f.world.RunFor(f.world.DrawDuration(0, 60*time.Millisecond)) {
+		key, latest := f.newDataKey(), f.acknowledged[len(f.acknowledged)-1]
+		f.sendOperation(protocol.KindWrite, key, time.Second, func(_ []byte, err error) {
+			if err == nil {
+				f.acknowledged = append(f.acknowledged, key)
+			}
+		})
+		f.sendOperation(protocol.KindRead, latest, time.Second, func(result []byte, err error) {
+			require.True(f.t, err != nil || result[0] == 1, "acknowledged key=%q is missing", latest)
+		})
+	}
+}
+
+func (f *imageFaults) drawNodes(count int, candidates ...*testNode) []*testNode {
+	candidates = slices.Clone(candidates)
+	f.world.GetRandom().Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	return candidates[:count]
+}
+
+func (f *imageFaults) drawPartition() {
+	random := f.world.GetRandom()
+	f.healNetwork()
+	switch random.IntN(5) {
+	case 0:
+		f.cutLinks(f.dead)
+	case 1, 2:
+		f.cutLinks(f.dead, f.rebooted)
+	default:
+		f.cutLinks(f.survivor)
+	}
+	if random.IntN(3) != 0 {
+		others := slices.DeleteFunc(slices.Clone(f.witnesses), func(node *testNode) bool { return node == f.rebooted || node == f.dead })
+		f.cutLinks(f.rebooted, f.drawNodes(2+random.IntN(2), others...)...)
+	}
+}
+
+func (f *imageFaults) injectFault() {
+	random, drawNodes := f.world.GetRandom(), f.drawNodes
+	sendAdmin := func(action protocol.AdminAction, key []byte, targets []*testNode) {
+		request := newReplicaChange(targets...)
+		request.Action, request.Key = action, key
+		f.pollAdmin(request, f.client.Now()+time.Second, func(protocol.AdminResponse, error) {})
+	}
+	switch dataKey := f.newDataKey(); random.IntN(9) {
+	case 0, 1:
+		f.restartNodes(f.rebooted)
+	case 2:
+		f.restartNodes(drawNodes(1+random.IntN(3), f.nodes...)...)
+	case 3, 4:
+		f.survivor.delayJobs("startLogWrite", 400*time.Millisecond)
+	case 5:
+		sendAdmin(protocol.ActionTransferLeader, dataKey, drawNodes(1, f.rebooted, f.survivor, f.survivor, f.dead, f.nodes[8]))
+	case 6:
+		sendAdmin(protocol.ActionSetReplicas, dataKey, append(drawNodes(2, f.survivor, f.dead, f.nodes[8], f.nodes[9]), f.rebooted))
+	case 7:
+		sendAdmin(protocol.ActionSetReplicas, witnessKey, drawNodes(3+2*random.IntN(2), f.nodes...))
+	default:
+		sendAdmin(protocol.ActionSplit, dataKey, nil)
+	}
+}

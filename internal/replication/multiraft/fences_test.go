@@ -1,0 +1,315 @@
+package multiraft_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/provenance"
+	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
+)
+
+// fenceDelay lets the peers of a silent node fence it.
+const fenceDelay = 3 * time.Second
+
+// witnessKey is in the second of two ranges.
+var witnessKey = append(keyspace.TableRequest.GetStartKey(), "ffff"...)
+
+// fenceTest has a range on the nodes rebooted, survivor and dead, and another on the five witnesses.
+type fenceTest struct {
+	*testCluster
+	rebooted, survivor, dead *testNode
+	witnesses                []*testNode
+	// isDropped selects the frames that the network loses.
+	isDropped func(from, to *testNode, frame []byte) bool
+}
+
+// startFenceTest puts the first range on three of ten nodes from firstIndex. The first five are the witnesses.
+func startFenceTest(t *testing.T, seed uint64, firstIndex int, version versions.Version) *fenceTest {
+	c := startClusterWithOptions(t, seed, clusterOptions{
+		nodeCount: 10, voterCount: 5, rangeCount: 2, bufferBytes: 16 << 10,
+		configureStore: func(options *multiraft.Options) {
+			options.WitnessKey, options.Version = witnessKey, versions.NewTracker(version)
+			options.Seeds = []string{"node-0", "node-1", "node-2", "node-3", "node-4"}
+		},
+	})
+	f := &fenceTest{testCluster: c, rebooted: c.nodes[firstIndex], survivor: c.nodes[firstIndex+1], dead: c.nodes[firstIndex+2], witnesses: c.nodes[:5]}
+	f.healNetwork()
+	route := c.world.Route
+	c.world.Route = func(from, to string, frame []byte) []time.Duration {
+		if sender, recipient := f.findNode(from), f.findNode(to); sender != nil && recipient != nil && f.isDropped(sender, recipient, frame) {
+			return nil
+		}
+		return route(from, to, frame)
+	}
+	c.waitUntilRecovered()
+	c.setReplicas(f.rebooted, f.survivor, f.dead)
+	c.waitUntilRecovered()
+	return f
+}
+
+func (f *fenceTest) findNode(address string) *testNode {
+	if index := slices.IndexFunc(f.nodes, func(node *testNode) bool { return node.address == address }); index >= 0 {
+		return f.nodes[index]
+	}
+	return nil
+}
+
+func (f *fenceTest) healNetwork() { f.isDropped = func(_, _ *testNode, _ []byte) bool { return false } }
+
+// cutLinks adds a cut between node and each of others, or all nodes if there are none.
+func (f *fenceTest) cutLinks(node *testNode, others ...*testNode) {
+	wasDropped := f.isDropped
+	isOther := func(peer *testNode) bool { return len(others) == 0 || slices.Contains(others, peer) }
+	f.isDropped = func(from, to *testNode, frame []byte) bool {
+		return from == node && isOther(to) || to == node && isOther(from) || wasDropped(from, to, frame)
+	}
+}
+
+// newDataKey returns a key of the first range.
+func (f *fenceTest) newDataKey() []byte {
+	return fmt.Appendf(keyspace.TableRequest.GetStartKey(), "0%015x", f.world.GetRandom().Uint64()>>4)
+}
+
+func (f *fenceTest) writeDataKey() []byte {
+	key := f.newDataKey()
+	require.NoError(f.t, f.executeOperation(protocol.KindWrite, key))
+	return key
+}
+
+func (f *fenceTest) transferLeader(node *testNode) {
+	request := newReplicaChange(node)
+	request.Action = protocol.ActionTransferLeader
+	f.runAdmin(request)
+}
+
+// takeImage returns the disks of node, without its machine's memory.
+func (f *fenceTest) takeImage(node *testNode) *vfs.MemFS {
+	image := node.fs.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(f.t, image.RemoveAll(provenancetest.VolatileFile))
+	require.NoError(f.t, provenance.SyncAncestors(image, provenancetest.VolatileFile))
+	return image
+}
+
+func (f *fenceTest) rebootNodes(nodes ...*testNode) {
+	f.crashNodes(nodes...)
+	for _, node := range nodes {
+		node.fs = f.takeImage(node)
+		f.startNode(node)
+	}
+}
+
+// restoreImage starts rebooted on image, and lets no sync counter reveal that.
+func (f *fenceTest) restoreImage(image *vfs.MemFS) {
+	running := slices.DeleteFunc(slices.Clone(f.nodes), func(node *testNode) bool { return node.store == nil || node == f.rebooted })
+	f.restoreUnwitnessedCopy(f.rebooted, image, running...)
+}
+
+// requireNoLoss requires that no read misses key: neither now, nor after all nodes have returned.
+func (f *fenceTest) requireNoLoss(key []byte) {
+	f.sendOperation(protocol.KindRead, key, 5*time.Second, func(result []byte, err error) {
+		require.True(f.t, err != nil || result[0] == 1, "acknowledged key=%q is missing", key)
+	})
+	f.world.RunFor(6 * time.Second)
+	f.healNetwork()
+	for _, node := range f.nodes {
+		if node.store == nil {
+			f.startNode(node)
+		}
+	}
+	f.requireKeys([][]byte{key})
+}
+
+func TestRebootBesideNodeThatDiedEarlierNeedsNoOperator(t *testing.T) {
+	for _, firstIndex := range []int{0, 3, 5} {
+		for _, hasNewDisk := range []bool{false, true} {
+			f := startFenceTest(t, 1, firstIndex, versions.Latest)
+			if f.crashNodes(f.dead); hasNewDisk {
+				f.dead.fs = vfs.NewCrashableMem()
+				f.startNode(f.dead)
+			}
+			var keys [][]byte
+			for _, rebooted := range [][]*testNode{{f.rebooted}, {f.rebooted}, {f.survivor}} {
+				f.world.RunFor(fenceDelay)
+				keys = append(keys, f.writeDataKey())
+				f.rebootNodes(rebooted...)
+				startTime := f.world.Now()
+				f.requireKeys(keys)
+				require.Less(t, f.world.Now()-startTime, 2*time.Second)
+				f.waitUntilRecovered()
+			}
+		}
+	}
+}
+
+func TestBothSurvivorsRebootBesideFencedNode(t *testing.T) {
+	f := startFenceTest(t, 1, 5, versions.Latest)
+	f.crashNodes(f.dead)
+	key := f.writeDataKey()
+	f.world.RunFor(fenceDelay)
+	f.crashNodes(f.survivor)
+	// The store cannot become trusted alone, and must pass its evidence on to its next start.
+	f.rebootNodes(f.rebooted)
+	f.world.RunFor(fenceDelay)
+	f.rebootNodes(f.rebooted, f.survivor)
+	f.requireKeys([][]byte{key})
+}
+
+func TestNoFenceIsSetDuringAnUpgrade(t *testing.T) {
+	f := startFenceTest(t, 1, 5, versions.SafetyChecks-1)
+	f.isDropped = func(_, _ *testNode, frame []byte) bool {
+		require.False(t, len(frame) > 0 && liveness.IsFenceFrame(frame))
+		return false
+	}
+	f.crashNodes(f.dead)
+	key := f.writeDataKey()
+	f.world.RunFor(fenceDelay)
+	f.rebootNodes(f.rebooted)
+	f.requireWaitUntilReturn(key, f.rebooted, f.dead)
+}
+
+// The image has a fence of dead, which then returns, and commits with rebooted behind the back of survivor.
+func TestImageWithEndedFenceWaits(t *testing.T) {
+	for name, endFence := range map[string]func(f *fenceTest){
+		"release": func(*fenceTest) {},
+		"release by a bare quorum": func(f *fenceTest) {
+			f.cutLinks(f.rebooted, f.witnesses[:2]...)
+		},
+		"restart of the process": func(f *fenceTest) {
+			f.cutLinks(f.rebooted, f.witnesses[:2]...)
+			f.restartNodes(f.rebooted)
+		},
+		"restart of the witnesses that took the release": func(f *fenceTest) {
+			f.startNode(f.dead)
+			f.writeDataKey()
+			f.restartNodes(f.witnesses...)
+		},
+		"more witnesses": func(f *fenceTest) {
+			// Three of five witnesses hold the fence, and four of seven drop it.
+			f.isDropped = func(from, to *testNode, frame []byte) bool {
+				return from == f.rebooted && slices.Contains(f.witnesses[:3], to) && len(frame) > 0 && liveness.IsFenceFrame(frame)
+			}
+			request := newReplicaChange(slices.Concat(f.witnesses, f.nodes[8:])...)
+			request.Key = witnessKey
+			f.runAdmin(request)
+		},
+		"new fence": func(*fenceTest) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFenceTest(t, 1, 5, versions.Latest)
+			f.crashNodes(f.dead)
+			requests := map[*testNode][]byte{}
+			f.isDropped = func(from, to *testNode, frame []byte) bool {
+				if from == f.rebooted && len(frame) > 0 && liveness.IsFenceFrame(frame) {
+					requests[to] = frame
+				}
+				return false
+			}
+			f.world.RunFor(fenceDelay)
+			f.healNetwork()
+			image := f.takeImage(f.rebooted)
+			f.crashNodes(f.survivor)
+			if endFence(f); f.dead.store == nil {
+				f.startNode(f.dead)
+			}
+			key := f.writeDataKey()
+			if f.crashNodes(f.dead); name == "new fence" {
+				f.world.RunFor(fenceDelay)
+			}
+			f.crashNodes(f.rebooted)
+			f.healNetwork()
+			// A forwarder can deliver a request late, and twice.
+			for _, witness := range slices.Concat(f.witnesses, f.witnesses) {
+				witness.process.Post(func() { witness.store.HandleFrame(f.rebooted.address, requests[witness]) })
+			}
+			f.startNode(f.survivor)
+			f.restoreImage(image)
+			f.requireNoLoss(key)
+		})
+	}
+}
+
+func TestFenceEndsOnlyWithAQuorumOfWitnesses(t *testing.T) {
+	f := startFenceTest(t, 1, 5, versions.Latest)
+	f.crashNodes(f.dead)
+	f.world.RunFor(fenceDelay)
+	f.crashNodes(f.survivor)
+	f.cutLinks(f.rebooted, f.witnesses[:3]...)
+	f.startNode(f.dead)
+	require.Error(t, f.executeOperation(protocol.KindWrite, f.newDataKey()))
+	f.healNetwork()
+	startTime := f.world.Now()
+	f.writeDataKey()
+	require.Less(t, f.world.Now()-startTime, 500*time.Millisecond)
+}
+
+func TestNodeWithoutWitnessesSetsNoFence(t *testing.T) {
+	f := startFenceTest(t, 1, 5, versions.Latest)
+	f.cutLinks(f.rebooted, f.witnesses[:3]...)
+	f.crashNodes(f.dead)
+	f.world.RunFor(fenceDelay)
+	f.crashNodes(f.survivor)
+	f.startNode(f.dead)
+	f.writeDataKey()
+}
+
+// rebooted never talks to dead again, but survivor leads, and hears both.
+func TestLeaderCommitsNoUnsyncedEntryWithFencedVoters(t *testing.T) {
+	f := startFenceTest(t, 1, 5, versions.Latest)
+	f.transferLeader(f.survivor)
+	keys := [][]byte{f.writeDataKey()}
+	f.cutLinks(f.rebooted, f.dead)
+	f.world.RunFor(fenceDelay)
+	image, key := f.takeImage(f.rebooted), f.newDataKey()
+	f.survivor.delayJobs("startLogWrite", time.Hour)
+	f.sendOperation(protocol.KindWrite, key, 100*time.Millisecond, func(_ []byte, err error) {
+		if err == nil {
+			keys = append(keys, key)
+		}
+	})
+	f.world.RunFor(200 * time.Millisecond)
+	f.crashNodes(f.rebooted, f.survivor, f.dead)
+	f.startNode(f.survivor)
+	f.restoreImage(image)
+	f.requireKeys(keys)
+}
+
+// survivor stores the promotion of a learner, and misses its commit. The new voter then leads rebooted and dead.
+func TestImageWaitsForLearnerThatMayHaveLed(t *testing.T) {
+	f := startFenceTest(t, 1, 5, versions.Latest)
+	promoted := f.nodes[8]
+	f.transferLeader(f.survivor)
+	f.cutLinks(f.rebooted, f.dead)
+	f.world.RunFor(fenceDelay)
+	hasRole := func(node *testNode, role protocol.Role) bool {
+		descriptor := node.getStatus().Descriptor
+		if descriptor == nil {
+			return false
+		}
+		listed, found := descriptor.FindStore(promoted.store.GetID())
+		return found && listed.Role == role
+	}
+	image := f.takeImage(f.rebooted)
+	f.pollAdmin(newReplicaChange(f.rebooted, f.dead, promoted), f.client.Now()+time.Second, func(protocol.AdminResponse, error) {})
+	require.True(t, f.world.RunUntil(time.Second, func() bool { return hasRole(f.survivor, protocol.RoleIncoming) }))
+	survivorFiles := f.survivor.fs.CrashClone(vfs.CrashCloneCfg{})
+	f.survivor.delayJobs("startLogWrite", time.Hour)
+	require.True(t, f.world.RunUntil(time.Second, func() bool { return hasRole(promoted, protocol.RoleIncoming) }))
+	f.crashNodes(f.survivor)
+	key := f.writeDataKey()
+	f.crashNodes(f.rebooted, f.dead, promoted)
+	f.survivor.fs = survivorFiles
+	f.startNode(f.survivor)
+	f.restoreImage(image)
+	f.requireNoLoss(key)
+}
