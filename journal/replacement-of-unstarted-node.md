@@ -14,4 +14,20 @@ directory, would later form a majority with that third. Keeping the first direct
 
 **Test.** `TestFixedBugs/replaced-unstarted-node-cannot-be-removed`.
 
-**Cost.** None. With `--unchecked` the ranges still wait: the expected failure `TestKnownBugs/unchecked-replacement-of-unstarted-node-waits`.
+**Cost.** None.
+
+## While placement waits too
+
+In a cluster of three, placement is among the ranges that wait, so the command needs `--unchecked`, and the replacement was empty.
+
+**Fix.** The status needs no placement. Until the cluster has a version, it also surveys the nodes that wait, and sets `is_first_start` if none of their ranges with the awaited store has an entry.
+If two nodes show that, the replacement keeps the first data directory. Empty replacements show nothing, so three in a row still create no empty range. The diagnosis no longer suggests a loss there.
+
+If no gateway answers, a node that never started looks like one that has lost its disk, so its replacement stays empty, and the diagnosis names the remedy.
+The script now waits for the gateway's first answer before it runs the command.
+
+**Rejected.** A marked first directory that the node itself adopts or discards. The previous release would ignore the mark, and run it as an old copy.
+
+**Test.** `TestFixedBugs/unchecked-replacement-of-unstarted-node-waits`, `TestWaitIsAFirstStartOnlyIfNoSharedRangeHasRun`.
+
+**Cost.** One field. `init replace --unchecked` of a node takes up to 5 s, or one `--timeout`, longer.

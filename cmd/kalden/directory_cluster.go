@@ -42,6 +42,10 @@ func addUncheckedFlag(command *cobra.Command) *cobra.Command {
 	return command
 }
 
+func getDirectoryClusterFile(command *cobra.Command, layout provision.Layout) string {
+	return cmp.Or(command.Flag("cluster").Value.String(), layout.GetClusterFile(provision.AdminCredential))
+}
+
 // openDirectoryCluster connects to the cluster of layout. If that does not answer it fails, because silence does not show
 // that a cluster is stopped. With --unchecked, or with isOptional and without --cluster, it warns and returns nil instead.
 func openDirectoryCluster(command *cobra.Command, layout provision.Layout, isOptional bool) (*directoryCluster, error) {
@@ -49,8 +53,7 @@ func openDirectoryCluster(command *cobra.Command, layout provision.Layout, isOpt
 	if err != nil {
 		return nil, err
 	}
-	explicitPath, cluster := command.Flag("cluster").Value.String(), new(directoryCluster)
-	path := cmp.Or(explicitPath, layout.GetClusterFile(provision.AdminCredential))
+	explicitPath, path, cluster := command.Flag("cluster").Value.String(), getDirectoryClusterFile(command, layout), new(directoryCluster)
 	cluster.timeout, _ = command.Flags().GetDuration("timeout")
 	if cluster.Client, err = openClient(path, cluster.timeout); err == nil {
 		cluster.listed, err = cluster.Admin.ListProcesses(command.Context(), &kaldenv1.ListProcessesRequest{})

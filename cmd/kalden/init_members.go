@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"reflect"
 	"regexp"
 	"slices"
@@ -223,31 +222,13 @@ func (e *memberEditor) replaceMember(ctx context.Context, name, address string) 
 	} else {
 		change.Nodes = append(change.Nodes, moved)
 	}
-	if e.isUnstarted(member) {
-		// The ranges of a new cluster wait once for all their voters, and an empty store is none of them.
-		entries, _ := os.ReadDir(provision.GetDataDirectory(e.layout.GetNodeDirectory(name)))
-		if change.KeepsData = len(entries) > 0 && moved.Address == member.Address; !change.KeepsData {
-			if err := e.requireNoWait(ctx, member); err != nil {
-				return err
-			}
+	if len(change.Nodes) > 0 {
+		var err error
+		if change.KeepsData, err = e.needsFirstStore(ctx, member, moved.Address); err != nil {
+			return err
 		}
 	}
 	return e.createMembers(ctx, change)
-}
-
-// isUnstarted reports whether a store at the address of member has replicas, and has never reported. Placement lists it under that address.
-func (e *memberEditor) isUnstarted(member provision.Member) bool {
-	return e.cluster != nil && slices.ContainsFunc(e.cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool { return process.Name == member.Address })
-}
-
-// requireNoWait fails if ranges wait for the unstarted store of member.
-func (e *memberEditor) requireNoWait(ctx context.Context, member provision.Member) error {
-	status, err := e.cluster.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
-	if slices.ContainsFunc(status.GetWaitingRanges(), func(waiting *kaldenv1.WaitingRanges) bool { return waiting.AwaitedNode == member.Address }) {
-		return fmt.Errorf("the data of %s is still needed: it has never started, and ranges wait for its first store at address=%q: "+
-			"start its original directory once at that address, on any server, or run `kalden node accept-data-loss %[2]s`", member.Name, member.Address)
-	}
-	return err
 }
 
 func newInitRemoveCommand() *cobra.Command {

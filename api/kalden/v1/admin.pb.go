@@ -653,7 +653,9 @@ type WaitingRanges struct {
 	// "lost_entries": no voter can supply the entries that the disk of node, which is also awaited_node, has lost.
 	// "conflict": the two nodes have committed different entries, so acknowledged transfers were lost.
 	// "no_majority": too few voters are up, and awaited_node is one of the others.
-	Cause         string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	// With "absent_voter": these replicas are of a new or restored cluster, and have never had a leader.
+	IsFirstStart  bool `protobuf:"varint,5,opt,name=is_first_start,json=isFirstStart,proto3" json:"is_first_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +716,13 @@ func (x *WaitingRanges) GetCause() string {
 		return x.Cause
 	}
 	return ""
+}
+
+func (x *WaitingRanges) GetIsFirstStart() bool {
+	if x != nil {
+		return x.IsFirstStart
+	}
+	return false
 }
 
 type AcceptDataLossRequest struct {
@@ -2471,13 +2480,14 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"B\n" +
 	"\x0fStoppedReplicas\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
-	"\trange_ids\x18\x02 \x03(\x04R\brangeIds\"}\n" +
+	"\trange_ids\x18\x02 \x03(\x04R\brangeIds\"\xa3\x01\n" +
 	"\rWaitingRanges\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fawaited_node\x18\x02 \x01(\tR\vawaitedNode\x12\x1f\n" +
 	"\vrange_count\x18\x03 \x01(\rR\n" +
 	"rangeCount\x12\x14\n" +
-	"\x05cause\x18\x04 \x01(\tR\x05cause\"+\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\x12$\n" +
+	"\x0eis_first_start\x18\x05 \x01(\bR\fisFirstStart\"+\n" +
 	"\x15AcceptDataLossRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"S\n" +
 	"\x16AcceptDataLossResponse\x129\n" +

@@ -84,6 +84,11 @@ func (d *diagnosis) checkWaits() {
 		alternative := fmt.Sprintf(", or run `kalden node accept-data-loss %s`, which can lose acknowledged transfers.", awaited)
 		switch cause {
 		case causeNames[protocol.CauseAbsentVoter]:
+			if !slices.ContainsFunc(waitsByKey[key], func(wait *kaldenv1.WaitingRanges) bool { return !wait.IsFirstStart }) {
+				d.addProblem(cause, critical, describeWaits("wait for the first start of")+".",
+					"Start "+awaited+" with its original directory, on any server at that address. If `kalden init replace` has moved that directory, it is in `retired`.")
+				continue
+			}
 			d.addProblem(cause, critical, describeWaits("wait for")+", which may have acknowledged entries that their disk lacks.", "Start "+awaited+" with the disk that it had"+alternative)
 		case causeNames[protocol.CauseLostEntries]:
 			d.addProblem(cause, critical, describeWaits("lack entries that were lost by the disk of")+".", "Restore a backup"+alternative)

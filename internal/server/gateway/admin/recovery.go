@@ -56,15 +56,34 @@ func (s *Service) queryWaits(task *eventloop.Task, timeout time.Duration) (answe
 // ListWaits returns two fields of the status: waiting_ranges and shared_anchor_node_count.
 func (s *Service) ListWaits(task *eventloop.Task, timeout time.Duration) (waits []*kaldenv1.WaitingRanges, sharedAnchorCount uint32) {
 	answer, _ := s.queryWaits(task, timeout)
-	return buildWaits(answer), uint32(answer.SharedAnchorCount)
+	var surveys map[string]protocol.RecoveryAnswer
+	// The cluster has a version once all its nodes have started.
+	if len(answer.Reports) > 0 && s.core.Version.GetKnown() == 0 {
+		addresses := mapItems(answer.Reports, func(report protocol.WaitReport) string { return report.Address })
+		surveys = s.core.Recovery.CollectAnswers(task, slices.Compact(slices.Sorted(slices.Values(addresses))), protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{LacksQuorum: true}}, timeout/4)
+	}
+	return buildWaits(answer, surveys), uint32(answer.SharedAnchorCount)
 }
 
-func buildWaits(answer protocol.RecoveryAnswer) (waits []*kaldenv1.WaitingRanges) {
+// isFirstStart reports whether the replicas that share a range with the absent voter of wait are all as the cluster was created.
+func isFirstStart(wait protocol.Wait, replicas []protocol.SurveyedReplica) bool {
+	shared := filterItems(replicas, func(replica protocol.SurveyedReplica) bool {
+		_, isMember := replica.Descriptor.FindStore(wait.Awaited.Store)
+		return isMember
+	})
+	return wait.Cause == protocol.CauseAbsentVoter && len(shared) > 0 &&
+		!slices.ContainsFunc(shared, func(replica protocol.SurveyedReplica) bool {
+			return replica.LastIndex != 1 || replica.Descriptor.Generation != 1
+		})
+}
+
+// buildWaits takes the surveys of the reporting nodes by address, or nil.
+func buildWaits(answer protocol.RecoveryAnswer, surveys map[string]protocol.RecoveryAnswer) (waits []*kaldenv1.WaitingRanges) {
 	for _, report := range answer.Reports {
 		for _, wait := range report.Waits {
 			waits = append(waits, &kaldenv1.WaitingRanges{
 				Node: answer.Names[report.Address], AwaitedNode: answer.Names[wait.Awaited.Address],
-				RangeCount: uint32(wait.RangeCount), Cause: causeNames[wait.Cause],
+				RangeCount: uint32(wait.RangeCount), Cause: causeNames[wait.Cause], IsFirstStart: isFirstStart(wait, surveys[report.Address].Replicas),
 			})
 		}
 	}
@@ -129,7 +148,7 @@ func (s *Service) EndWaits(task *eventloop.Task, deadline time.Duration, name st
 	if !hasMajority {
 		return nil, errNoHostMajority
 	}
-	waits, err := SelectAcceptedWaits(buildWaits(answer), cmp.Or(answer.Names[name], name))
+	waits, err := SelectAcceptedWaits(buildWaits(answer, nil), cmp.Or(answer.Names[name], name))
 	if err != nil {
 		return nil, err
 	}
