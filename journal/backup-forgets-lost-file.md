@@ -24,13 +24,15 @@ with it.
 
 **How it showed.** The file `lost` could not be written either. Once the store accepted writes again, a restarted writer released receipts beside the lost file.
 
-**Fix.** The writer then sends the record to the cluster, which keeps it in the attachment and returns it in each `PrepareBackup`. Only a confirmation that
-names the record deletes it, so a delayed one does not. A revision orders it against an outdated file.
+**First fix, removed.** The writer sent the record to the cluster, which kept it in the attachment. That left the case in which neither accepts a write, and a
+backup that is not yet attached.
 
-**Test.** `TestLossThatTheStoreCannotRecordIsRememberedAcrossRestarts`, `TestLossRecordIsKeptUntilItsRepairIsConfirmed`.
+**Fix.** A write-ahead rule replaces it. The scan runs at most 16 steps beyond its stored position, and each writer that may attach repeats 16 steps before its first
+confirmation. Whatever its predecessor has found lost, it thus finds too. Rounds store the position in the manifest anyway. Only if they fall behind, as on an idle
+ledger, does the scan write the file `scan`; relying on rounds alone would have capped the scan's rate. The file `lost` stays for a segment that later rounds move to an older list.
 
-**Cost.** Three fields in the Backup service, and one in the attachment. A gateway of an earlier release refuses the record.
+**Test.** `TestLossThatCannotBeRecordedIsRememberedAcrossRestarts`, `TestUnrecordedLossFarAheadOfTheManifestIsRemembered`, `TestScanStopsWhileItsPositionCannotBeStored`.
+The second also took over the check that a pass resumes, which a backup of five steps no longer shows.
 
-**What remains.** If neither accepts a write, or the backup is not attached, the new writer sees what it would see had the scan not reached the file, and finds the loss
-when it does (`TestKnownBugLossThatNothingCanRecordIsForgotten`). Bounding how far the scan runs ahead of its stored position, and repeating that span at each start,
-would close it. It was not built: each restart would withhold receipts for that span, and an idle backup would be written every few seconds.
+**Cost.** A start of `backup run`, also with `--once`, reads up to 1,024 bundles (about 80 MB) or 4,096 segments before it releases a receipt. An idle backup gets one small write per 16 steps:
+every 2.5 s for a large one at the default rate, and once a minute for a small one. The Backup service and the attachment lose the four fields of the first fix, which no release had.

@@ -115,8 +115,6 @@ type PrepareBackupResponse struct {
 	ConfirmedTimestamp uint64 `protobuf:"varint,9,opt,name=confirmed_timestamp,json=confirmedTimestamp,proto3" json:"confirmed_timestamp,omitempty"`
 	// The log descends from a `kalden restore --allow-fork`.
 	IsFork bool `protobuf:"varint,10,opt,name=is_fork,json=isFork,proto3" json:"is_fork,omitempty"`
-	// The ConfirmBackupRequest.loss_record of the attached backup, until its repair is confirmed.
-	LossRecord []byte `protobuf:"bytes,11,opt,name=loss_record,json=lossRecord,proto3" json:"loss_record,omitempty"`
 	// A restore has created this cluster. False if an earlier release made that restore.
 	IsRestored bool `protobuf:"varint,12,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	// This gateway signs attestations. One of an earlier release rejects the fields of the scans that concern them.
@@ -223,13 +221,6 @@ func (x *PrepareBackupResponse) GetIsFork() bool {
 		return x.IsFork
 	}
 	return false
-}
-
-func (x *PrepareBackupResponse) GetLossRecord() []byte {
-	if x != nil {
-		return x.LossRecord
-	}
-	return nil
 }
 
 func (x *PrepareBackupResponse) GetIsRestored() bool {
@@ -830,13 +821,8 @@ type ConfirmBackupRequest struct {
 	// Instead of a checkpoint: the root key's statement that a cluster has been restored from this backup.
 	// If the backup is attached and that restore has all released checkpoints, this cluster stops posting.
 	RestoreNotice []byte `protobuf:"bytes,4,opt,name=restore_notice,json=restoreNotice,proto3" json:"restore_notice,omitempty"`
-	// Instead of a checkpoint: an opaque description of a lost file, at most 1,024 bytes, that the writer cannot store
-	// in the backup. The cluster keeps it for the next writer of the attached backup.
-	LossRecord []byte `protobuf:"bytes,5,opt,name=loss_record,json=lossRecord,proto3" json:"loss_record,omitempty"`
-	// With a checkpoint: the PrepareBackupResponse.loss_record of the round, which the cluster then deletes.
-	RepairedLossRecord []byte `protobuf:"bytes,6,opt,name=repaired_loss_record,json=repairedLossRecord,proto3" json:"repaired_loss_record,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmBackupRequest) Reset() {
@@ -893,20 +879,6 @@ func (x *ConfirmBackupRequest) GetScanTimestamp() uint64 {
 func (x *ConfirmBackupRequest) GetRestoreNotice() []byte {
 	if x != nil {
 		return x.RestoreNotice
-	}
-	return nil
-}
-
-func (x *ConfirmBackupRequest) GetLossRecord() []byte {
-	if x != nil {
-		return x.LossRecord
-	}
-	return nil
-}
-
-func (x *ConfirmBackupRequest) GetRepairedLossRecord() []byte {
-	if x != nil {
-		return x.RepairedLossRecord
 	}
 	return nil
 }
@@ -1127,7 +1099,7 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x16\n" +
 	"\x06attach\x18\x02 \x01(\bR\x06attach\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x95\x04\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xf4\x03\n" +
 	"\x15PrepareBackupResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.kalden.v1.SignedCheckpointR\n" +
@@ -1145,8 +1117,6 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\x13confirmed_timestamp\x18\t \x01(\x04R\x12confirmedTimestamp\x12\x17\n" +
 	"\ais_fork\x18\n" +
 	" \x01(\bR\x06isFork\x12\x1f\n" +
-	"\vloss_record\x18\v \x01(\fR\n" +
-	"lossRecord\x12\x1f\n" +
 	"\vis_restored\x18\f \x01(\bR\n" +
 	"isRestored\x12\x1d\n" +
 	"\n" +
@@ -1196,17 +1166,14 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\vattestation\x18\b \x01(\fR\vattestation\"a\n" +
 	"\x0fUndecidedImport\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12%\n" +
-	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\"\xf4\x01\n" +
+	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\"\xa1\x01\n" +
 	"\x14ConfirmBackupRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\tR\n" +
 	"checkpoint\x12%\n" +
 	"\x0escan_timestamp\x18\x03 \x01(\x04R\rscanTimestamp\x12%\n" +
-	"\x0erestore_notice\x18\x04 \x01(\fR\rrestoreNotice\x12\x1f\n" +
-	"\vloss_record\x18\x05 \x01(\fR\n" +
-	"lossRecord\x120\n" +
-	"\x14repaired_loss_record\x18\x06 \x01(\fR\x12repairedLossRecord\"\x17\n" +
+	"\x0erestore_notice\x18\x04 \x01(\fR\rrestoreNotice\"\x17\n" +
 	"\x15ConfirmBackupResponse\"\x1c\n" +
 	"\x1aGetBackupAttachmentRequest\"E\n" +
 	"\x10BackupAttachment\x12\x1b\n" +

@@ -38,8 +38,6 @@ type Attachment struct {
 	ConfirmedTimestamp uint64 `json:"confirmed_timestamp,omitempty"`
 	// IsSuperseded is set once another cluster has been restored from the backup. Gateways then sign no record.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
-	// LossRecord is that of kaldenv1.ConfirmBackupRequest.
-	LossRecord []byte `json:"loss_record,omitempty"`
 
 	version uint64
 }

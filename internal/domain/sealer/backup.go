@@ -1,7 +1,6 @@
 package sealer
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -20,7 +19,6 @@ import (
 
 const (
 	maxBackupLeafCount = 4096
-	maxLossRecordSize  = 1024
 	// MaxUndecidedCount records of the largest size fit in one response.
 	MaxUndecidedCount = 48
 )
@@ -59,7 +57,7 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 	response := &kaldenv1.PrepareBackupResponse{
 		Checkpoint:       &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp},
 		AttachedBackupId: current.BackupID, Epoch: current.Epoch, CurrentTimestamp: timestamp, MinUnsealedTimestamp: max(head.RescanTimestamp, 1),
-		IsFork: head.IsFork, IsRestored: head.IsRestored, LossRecord: current.LossRecord,
+		IsFork: head.IsFork, IsRestored: head.IsRestored,
 		CanAttest: s.canAttest(),
 	}
 	if current.ConfirmedTimestamp == current.Release.Timestamp {
@@ -195,9 +193,6 @@ func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBa
 	if len(request.RestoreNotice) > 0 {
 		return &kaldenv1.ConfirmBackupResponse{}, s.applyRestoreNotice(task, request.BackupId, request.RestoreNotice, deadline)
 	}
-	if len(request.LossRecord) > 0 {
-		return &kaldenv1.ConfirmBackupResponse{}, s.storeLossRecord(task, request.BackupId, request.LossRecord, deadline)
-	}
 	checkpoint, err := evidence.OpenCheckpoint([]byte(request.Checkpoint), head.RootKey)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
@@ -214,21 +209,7 @@ func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBa
 		}
 		current.Release = Release{SignedCheckpoint: []byte(request.Checkpoint), TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}
 		current.ScanTimestamp, current.ConfirmedTimestamp = request.ScanTimestamp, checkpoint.Timestamp
-		if bytes.Equal(current.LossRecord, request.RepairedLossRecord) {
-			current.LossRecord = nil
-		}
 		return true
-	})
-}
-
-func (s *Sealer) storeLossRecord(task *eventloop.Task, backupID uint64, record []byte, deadline time.Duration) error {
-	if len(record) > maxLossRecordSize {
-		return fmt.Errorf("%w: loss_record has size=%d, above %d", ErrInvalidArgument, len(record), maxLossRecordSize)
-	}
-	return s.updateAttachment(task, deadline, func(current *Attachment) bool {
-		isNew := !bytes.Equal(current.LossRecord, record)
-		current.LossRecord = record
-		return isNew && current.BackupID == backupID
 	})
 }
 

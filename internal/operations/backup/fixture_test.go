@@ -40,7 +40,6 @@ type mockCluster struct {
 	timestamp                      uint64
 	attachedID, epoch              uint64
 	releasedCheckpoint             string
-	lossRecord                     []byte
 }
 
 func getAccountID(index int) string { return fmt.Sprint("account-", index) }
@@ -124,7 +123,7 @@ func (c *mockCluster) PrepareBackup(_ context.Context, request *kaldenv1.Prepare
 	}
 	return &kaldenv1.PrepareBackupResponse{
 		Checkpoint: &kaldenv1.SignedCheckpoint{Checkpoint: string(c.signCheckpoint())}, AttachedBackupId: c.attachedID, Epoch: c.epoch,
-		CurrentTimestamp: c.timestamp, MinUnsealedTimestamp: c.timestamp + 1, LossRecord: c.lossRecord,
+		CurrentTimestamp: c.timestamp, MinUnsealedTimestamp: c.timestamp + 1,
 	}, nil
 }
 
@@ -141,9 +140,6 @@ func (c *mockCluster) ScanUncommittedRequests(
 }
 
 func (c *mockCluster) ConfirmBackup(_ context.Context, request *kaldenv1.ConfirmBackupRequest, _ ...grpc.CallOption) (*kaldenv1.ConfirmBackupResponse, error) {
-	if request.LossRecord != nil || request.RepairedLossRecord != nil {
-		c.lossRecord = request.LossRecord
-	}
 	if request.Checkpoint != "" {
 		c.releasedCheckpoint = request.Checkpoint
 	}

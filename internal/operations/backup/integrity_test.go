@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/domain/sealer"
@@ -109,32 +108,6 @@ func TestLostFileIsRememberedAcrossRestarts(t *testing.T) {
 		require.NoError(t, err)
 		cluster.requireRepair(t, cluster.newWriter(store), paths[0])
 	}
-}
-
-// findLossInReadOnlyStore removes a bundle, and returns its path once a writer that cannot write has found that.
-func (c *mockCluster) findLossInReadOnlyStore(t *testing.T, store backup.Store, service kaldenv1.BackupClient) string {
-	lostPath, writer := tiles.GetBundle(0, 300).GetPath(), c.newWriter(store)
-	require.NoError(t, store.RemoveAll(lostPath))
-	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
-	for writer.Store, writer.Service = newFailingStore(store, 0), service; err == nil; {
-		_, err = writer.RunScanStep(t.Context())
-	}
-	require.ErrorIs(t, err, errInjected)
-	return lostPath
-}
-
-func TestLossThatTheStoreCannotRecordIsRememberedAcrossRestarts(t *testing.T) {
-	cluster := newMockCluster(300)
-	store := cluster.writeBackup(t)
-	lostPath := cluster.findLossInReadOnlyStore(t, store, cluster)
-	cluster.addTransfers(1)
-	writer := cluster.newWriter(store)
-	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
-	require.ErrorContains(t, err, lostPath)
-	_, err = writer.RunScanStep(t.Context())
-	require.NoError(t, err)
-	cluster.requireRepair(t, writer, lostPath)
-	require.Empty(t, cluster.lossRecord)
 }
 
 // unreadableStore denies the reads of path until it has been written requiredWriteCount times.

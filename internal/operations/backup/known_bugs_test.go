@@ -1,15 +1,12 @@
 package backup_test
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
@@ -69,21 +66,5 @@ func TestKnownBugLiveCopyOfFormat1IsRestored(t *testing.T) {
 	knownbug.ExpectFailure(t, "a copy of format 1 that was made beside its writer, without file times, is restored with an equally old --checkpoint", func(t *testing.T) {
 		_, err := runRestore(t.Context(), newRestoreOfOldCopy(t, 0))
 		require.Error(t, err)
-	})
-}
-
-// readOnlyCluster fails each ConfirmBackup.
-type readOnlyCluster struct{ *mockCluster }
-
-func (readOnlyCluster) ConfirmBackup(context.Context, *kaldenv1.ConfirmBackupRequest, ...grpc.CallOption) (*kaldenv1.ConfirmBackupResponse, error) {
-	return nil, errInjected
-}
-
-func TestKnownBugLossThatNothingCanRecordIsForgotten(t *testing.T) {
-	knownbug.ExpectFailure(t, "a restarted writer confirms beside a lost file if neither the store nor the cluster accepted its predecessor's record", func(t *testing.T) {
-		cluster := newMockCluster(300)
-		store := cluster.writeBackup(t)
-		cluster.findLossInReadOnlyStore(t, store, readOnlyCluster{cluster})
-		require.Error(t, cluster.runRound(t.Context(), store))
 	})
 }

@@ -77,7 +77,7 @@ func (w *Writer) attestBackup(ctx context.Context) (needsRound bool, _ error) {
 	if err := w.copyRequests(ctx, w.attestedCopy); err != nil {
 		return false, fmt.Errorf("attest the backup: %w", err)
 	}
-	result := &scanResult{progress: previous.getProgress(stored), newCopy: w.attestedCopy, isAttestationOnly: true}
+	result := &scanResult{progress: previous.progress, newCopy: w.attestedCopy, isAttestationOnly: true}
 	if w.attestedCopy, result.progress.NextList = nil, ""; len(result.newCopy.scan.Attestation) == 0 {
 		return false, nil
 	}

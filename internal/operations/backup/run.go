@@ -48,13 +48,15 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 }
 
 // RunOnce starts a round every interval until the backup has what was acknowledged before the first. It does not wait
-// for the sealer, which an unavailable request range can stop. It repairs only a loss that an earlier writer has found.
+// for the sealer, which an unavailable request range can stop. It scans only the files that an earlier writer may have found lost.
 func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (Status, error) {
 	for hasAttested := false; ; {
 		startTime := time.Now()
 		status, err := w.RunRound(ctx, RoundOptions{StoresIdleCheckpoint: true})
-		if errors.Is(err, errUnrepaired) {
-			_, err = w.checkNextFiles(ctx)
+		if errors.Is(err, errUnrepaired) || errors.Is(err, errScanIsBehind) {
+			_, err = w.advanceScan(ctx)
+		} else if errors.Is(err, errSegmentLost) {
+			continue
 		} else if err == nil && !hasAttested {
 			var attestErr error
 			if hasAttested, attestErr = w.attestBackup(ctx); hasAttested {

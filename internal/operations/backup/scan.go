@@ -20,9 +20,10 @@ const (
 )
 
 var (
-	errScanWaits  = errors.New("the scan waits for a round")
-	errUnreadable = errors.New("the store answers reads of other files, but not of this one")
-	errUnrepaired = errors.New("is lost and not yet repaired, so no checkpoint is confirmed")
+	errScanWaits   = errors.New("the scan waits for a round")
+	errUnreadable  = errors.New("the store answers reads of other files, but not of this one")
+	errUnrepaired  = errors.New("is lost and not yet repaired, so no checkpoint is confirmed")
+	errSegmentLost = errors.New("a segment is lost, and the next round replaces it")
 )
 
 // scanProgress is the position of the scan. A pass checks the files of the manifest with which it began:
@@ -36,9 +37,11 @@ type scanProgress struct {
 	NextList         string `json:"next_list"`
 	NextUnsealedList string `json:"next_unsealed_list"`
 	NextBundle       uint64 `json:"next_bundle"`
+	// StepCount counts the steps of all passes.
+	StepCount uint64 `json:"step_count,omitempty"`
 }
 
-// scanResult is what the scan has for the next manifest. It is immutable once shared, and nil before the first step.
+// scanResult is what the scan has for the next manifest. It is immutable once shared, and nil before the first round.
 type scanResult struct {
 	progress scanProgress
 	// newCopy, if not nil, replaces the segments of its interval. One of them could not be repaired, unless isAttestationOnly.
@@ -48,20 +51,13 @@ type scanResult struct {
 	isUnsealedLost bool
 }
 
-func (r *scanResult) needsRound() bool { return r != nil && (r.newCopy != nil || r.isUnsealedLost) }
-
-func (r *scanResult) getProgress(stored *manifest) scanProgress {
-	if r == nil {
-		return stored.Scan
-	}
-	return r.progress
-}
+func (r *scanResult) needsRound() bool { return r.newCopy != nil || r.isUnsealedLost }
 
 func (r *scanResult) replaceLists(next *manifest) {
-	if r != nil && r.newCopy != nil {
+	if r.newCopy != nil {
 		next.segmentList, next.Timestamp, next.Attestation = r.newCopy.list, r.newCopy.scan.MaxTimestamp, r.newCopy.scan.Attestation
 	}
-	if r != nil && r.isUnsealedLost {
+	if r.isUnsealedLost {
 		next.Unsealed = unsealedOutcomes{}
 	}
 }
@@ -74,6 +70,20 @@ type sharedState struct {
 	scanned  *scanResult
 	// lostPath names a lost file from its detection until a step that checks it has succeeded.
 	lostPath string
+	// Nothing is confirmed before the scan has reached requiredStepCount.
+	requiredStepCount uint64
+}
+
+func (s *sharedState) setRequiredStepCount(stepCount uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requiredStepCount = stepCount
+}
+
+func (s *sharedState) isScanBehind() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.scanned != nil && s.scanned.progress.StepCount < s.requiredStepCount
 }
 
 func (s *sharedState) getManifest() *manifest {
@@ -117,7 +127,9 @@ func (s *sharedState) finishRound(stored *manifest, applied *scanResult) error {
 	case s.lostPath != "":
 		return fmt.Errorf("file %s %w", s.lostPath, errUnrepaired)
 	case s.scanned.needsRound() && !s.scanned.isAttestationOnly:
-		return errors.New("a segment is lost, and the next round replaces it")
+		return errSegmentLost
+	case s.scanned.progress.StepCount < s.requiredStepCount:
+		return errScanIsBehind
 	}
 	return nil
 }
@@ -179,21 +191,31 @@ func (w *Writer) RunScanStep(ctx context.Context) (ScanStep, error) {
 	if needsRound {
 		return ScanStep{}, nil
 	}
-	step, err := w.checkNextFiles(ctx)
+	step, err := w.advanceScan(ctx)
 	return step, errors.Join(err, attestErr)
 }
 
-func (w *Writer) checkNextFiles(ctx context.Context) (ScanStep, error) {
-	stored, previous := w.shared.getManifest(), w.shared.getScanResult()
+func (w *Writer) advanceScan(ctx context.Context) (ScanStep, error) {
+	stored := w.shared.getManifest()
+	step, err := w.checkNextFiles(ctx, stored)
+	if err == nil {
+		err = w.repeatScanSteps(ctx, stored)
+	}
+	return step, err
+}
+
+func (w *Writer) checkNextFiles(ctx context.Context, stored *manifest) (ScanStep, error) {
+	previous := w.shared.getScanResult()
 	if stored == nil || stored.getRecoveryPoint() == 0 || previous.needsRound() {
 		return ScanStep{}, errScanWaits
 	}
-	s, result := &scanner{Store: w.Store, writer: w, lostPath: w.shared.getLostPath()}, &scanResult{progress: previous.getProgress(stored)}
+	s, result := &scanner{Store: w.Store, writer: w, lostPath: w.shared.getLostPath()}, &scanResult{progress: previous.progress}
+	if err := w.storeScanPosition(stored.BackupID, previous.progress); err != nil {
+		return ScanStep{}, err
+	}
 	var firstLoss sync.Once
 	s.markLost = func(path string) {
-		firstLoss.Do(func() {
-			w.recordLoss(ctx, stored.BackupID, lossRecord{Path: path, Progress: previous.getProgress(stored)})
-		})
+		firstLoss.Do(func() { w.recordLoss(lossRecord{Path: path, Progress: previous.progress}) })
 	}
 	var step ScanStep
 	var err error
@@ -212,6 +234,7 @@ func (w *Writer) checkNextFiles(ctx context.Context) (ScanStep, error) {
 	default:
 		*progress, step.IsPassComplete = scanProgress{CompletedTimestamp: progress.Timestamp}, true
 	}
+	result.progress.StepCount = previous.progress.StepCount + 1
 	if step.ByteCount = s.byteCount.Load(); err == nil {
 		err = s.finishStep(result)
 	}
@@ -233,7 +256,9 @@ func (s *scanner) finishStep(result *scanResult) (err error) {
 }
 
 func (s *scanner) scanRequestList(ctx context.Context, stored *manifest, result *scanResult) (err error) {
-	if result.progress.NextList, err = s.repairList(ctx, stored.segmentList, result.progress.NextList); isLost(err) {
+	result.progress.NextList, err = s.repairList(ctx, stored.segmentList, result.progress.NextList)
+	// A whole copy can take hours, so it does not run within the first round.
+	if isLost(err) && s.writer.shared.getManifest() != nil {
 		result.newCopy = s.writer.newWholeCopy(stored)
 		return s.writer.copyRequests(ctx, result.newCopy)
 	}

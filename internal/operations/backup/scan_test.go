@@ -74,7 +74,7 @@ func TestEveryLostFileIsRepaired(t *testing.T) {
 	}
 }
 
-func TestScanResumesAndChecksBundlesAgainstTheirFullTile(t *testing.T) {
+func TestScanChecksBundlesAgainstTheirFullTile(t *testing.T) {
 	cluster := newMockCluster(10)
 	cluster.addTransfers(1 << 16)
 	store := cluster.writeBackup(t)
@@ -87,18 +87,7 @@ func TestScanResumesAndChecksBundlesAgainstTheirFullTile(t *testing.T) {
 	content, err := store.ReadFile("tile/1/000")
 	require.NoError(t, err)
 	require.NoError(t, store.WriteFile("tile/1/000", append(bytes.Repeat([]byte{1}, 32), content[32:]...)))
-	// The pass has one step for the segments and four for the bundles. Each gets a new writer.
-	for range 5 {
-		writer := cluster.newWriter(store)
-		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
-		require.NoError(t, err)
-		_, err = writer.RunScanStep(t.Context())
-		require.NoError(t, err)
-		_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
-		require.NoError(t, err)
-	}
-	_, err = backup.Verify(t.Context(), cluster.newVerifyOptions(store), t.TempDir())
-	require.NoError(t, err)
+	cluster.requireRepair(t, cluster.newWriter(store), "bundle 200")
 }
 
 func TestNothingIsReleasedWhileALostFileIsNotRepaired(t *testing.T) {

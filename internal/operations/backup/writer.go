@@ -48,10 +48,13 @@ type Writer struct {
 	shared            sharedState
 	// canAttest is that of the newest kaldenv1.PrepareBackupResponse.
 	canAttest atomic.Bool
-	// These belong to the scan. hasLossRecord is set if the store may have one.
-	hasLossRecord                    bool
-	lastLossRecord, storedLossRecord lossRecord
-	attestedCopy                     *requestCopy
+	// manifestStepCount is the scan's StepCount in the last manifest that this writer has stored.
+	manifestStepCount atomic.Uint64
+	// These belong to the scan. positionStepCount is that of the scanPosition which it has stored. hasLossRecord is set if the store may have one.
+	positionStepCount uint64
+	hasLossRecord     bool
+	storedLossRecord  lossRecord
+	attestedCopy      *requestCopy
 }
 
 // RoundOptions configures RunRound.
@@ -92,7 +95,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 		return Status{}, fmt.Errorf("get checkpoint: %w", err)
 	}
 	if err = w.checkOwner(&next, prepared, false); err == nil && w.shared.getManifest() == nil {
-		err = w.loadLossRecord(next.BackupID, prepared)
+		err = w.loadScanState(&stored)
 	}
 	if err != nil {
 		return Status{}, err
@@ -113,7 +116,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 	if len(prepared.Identities) > 0 {
 		next.Identities = prepared.Identities
 	}
-	if next.Format, next.Scan = manifestFormat, scanned.getProgress(&next); w.planWrite(&stored, &next, options) || !w.isManifestDurable {
+	if next.Format, next.Scan = manifestFormat, scanned.progress; w.planWrite(&stored, &next, options) || !w.isManifestDurable {
 		next.Clock = clockSample{Timestamp: prepared.CurrentTimestamp, WallTime: wallTime.UTC()}
 		if err := w.exportLog(ctx, stored.SignedCheckpoint, next.SignedCheckpoint); err != nil {
 			return Status{}, err
@@ -128,11 +131,15 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 		if w.isManifestDurable = err == nil; err != nil {
 			return Status{}, err
 		}
+		w.manifestStepCount.Store(next.Scan.StepCount)
 	}
-	if err := w.shared.finishRound(&next, scanned); err != nil {
+	if w.shared.getManifest() == nil {
+		err = w.repeatScanSteps(ctx, &next)
+	}
+	if err := errors.Join(w.shared.finishRound(&next, scanned), err); err != nil {
 		return Status{}, err
 	}
-	return next.getStatus(), w.confirmRound(ctx, &next, prepared.LossRecord)
+	return next.getStatus(), w.confirmRound(ctx, &next)
 }
 
 // loadManifest returns the stored manifest, which is zero if there is none, and the one to extend.
@@ -215,12 +222,12 @@ func (w *Writer) fetchLeaves(ctx context.Context, startIndex uint64, count int) 
 }
 
 // confirmRound lets the cluster release the checkpoint of a stored manifest, which has no known loss.
-func (w *Writer) confirmRound(ctx context.Context, stored *manifest, repairedLossRecord []byte) error {
+func (w *Writer) confirmRound(ctx context.Context, stored *manifest) error {
 	if err := checkNotRestored(w.Store); err != nil || !stored.IsAttached || w.NeverAttaches {
 		return err
 	}
 	request := &kaldenv1.ConfirmBackupRequest{
-		BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp, RepairedLossRecord: repairedLossRecord,
+		BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp,
 	}
 	if _, err := w.Service.ConfirmBackup(ctx, request); err != nil {
 		return fmt.Errorf("confirm checkpoint: %w", err)
