@@ -50,6 +50,8 @@ type Head struct {
 	// AnnouncedFrom is a timestamp above which every revocation of a signing key is announced through the oracle. It
 	// is zero until a round sets it for good, after the cluster has reached versions.SafetyChecks.
 	AnnouncedFrom uint64 `json:"announced_from,omitempty"`
+	// LacksRevocations is set only if the tree has no revocation of a signing key. A restore and earlier releases omit it.
+	LacksRevocations bool `json:"lacks_revocations,omitempty"`
 	// IsFork is set if a restore has created the log without fencing the original, which may go on.
 	IsFork bool `json:"is_fork,omitempty"`
 	// IsRestored is set if a restore has created the log. Earlier releases did not set it.
@@ -75,6 +77,8 @@ func (h *Head) applyKeyChange(change *evidence.KeyChange) {
 	delete(h.ActiveKeys, keyID)
 	if change.Purpose == evidence.PurposeCheckpoints {
 		h.RevokedKeys = append(h.RevokedKeys, keyID)
+	} else {
+		h.LacksRevocations = false
 	}
 }
 

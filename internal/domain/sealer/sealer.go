@@ -202,7 +202,7 @@ func (s *Sealer) openLog(task *eventloop.Task) error {
 	head, err := s.ReadHead(task, s.getDeadline())
 	if err == nil && head.version == 0 {
 		err = s.appendHead(task, 0, &Head{
-			Format: journalFormat, RootKey: rootKey, TailCount: tailCount, SealerID: s.sealerID, UncommittedFrom: 1,
+			Format: journalFormat, RootKey: rootKey, TailCount: tailCount, SealerID: s.sealerID, UncommittedFrom: 1, LacksRevocations: true,
 			SignedCheckpoint: s.options.CheckpointSigner.SignCheckpoint(0, evidence.ComputeRoot(nil), 0),
 		}, nil)
 		if errors.Is(err, txn.ErrJournalConflict) {

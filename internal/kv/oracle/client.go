@@ -51,8 +51,6 @@ type Client struct {
 	lastClockUptime time.Duration
 	// unsetError is the outcome of the latest batch that the oracle answered, if that wraps ErrClockUnset.
 	unsetError error
-	// followsRevocation is set if the first allocation has returned revocations.
-	followsRevocation bool
 	// tailChanges is complete up to highestTimestamp, the highest one received.
 	tailChanges      []keyspace.TailChange
 	highestTimestamp uint64

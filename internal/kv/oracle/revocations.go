@@ -97,16 +97,13 @@ func (c *Client) acceptRevocations(result []byte) (rest []byte, err error) {
 		return nil, fmt.Errorf("decode announced revocations: result=%.100x: %w", result, err)
 	}
 	if revocations.revision > c.revocations.revision {
-		c.revocations, c.followsRevocation = revocations, c.followsRevocation || c.highestTimestamp == 0
+		c.revocations = revocations
 	}
 	return rest, nil
 }
 
 // GetRevocations returns a list that is at least as new as each timestamp that the client has delivered.
 func (c *Client) GetRevocations() Revocations { return c.revocations }
-
-// FollowsRevocation reports whether a key may have been revoked before the client's first timestamp.
-func (c *Client) FollowsRevocation() bool { return c.followsRevocation }
 
 // AnnounceRevocation adds keyID to the list. GetRevocations shows that after the next timestamp.
 func (c *Client) AnnounceRevocation(task *eventloop.Task, keyID uint64, deadline time.Duration) error {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/versions"
 )
@@ -63,15 +64,29 @@ func (c Client) ListProcesses() (ProcessList, error) {
 	return result.Processes, err
 }
 
+// TimestampSource yields fresh timestamps of the oracle. *txn.Client implements it.
+type TimestampSource interface {
+	GetTimestamp(deadline time.Duration, done func(uint64, error))
+}
+
+// setRemovalTimestamp must follow findStoppedGateway.
+func (c Client) setRemovalTimestamp(change *processChange, source TimestampSource) (err error) {
+	change.RemovalTimestamp, err = eventloop.Await(c.Task, func(done func(uint64, error)) { source.GetTimestamp(c.Deadline, done) })
+	return err
+}
+
 // RemoveGateway makes the cluster forget a gateway that has stopped. It succeeds for an unknown name.
 // With isPermanent, and from cluster version versions.SafetyChecks on, its name then needs a higher server generation.
-func (c Client) RemoveGateway(name string, isPermanent bool) error {
+func (c Client) RemoveGateway(name string, isPermanent bool, source TimestampSource) error {
 	for {
 		gateway, err := c.findStoppedGateway(name)
 		if err != nil || !gateway.IsGateway {
 			return err
 		}
 		removal := request{Action: actionRemoveGateway, Process: processChange{Name: name, IsPermanent: isPermanent}, Revision: gateway.Revision}
+		if err := c.setRemovalTimestamp(&removal.Process, source); err != nil {
+			return err
+		}
 		if _, err := c.executeRequest(protocol.KindWrite, removal); err != nil {
 			return err
 		}
@@ -80,7 +95,7 @@ func (c Client) RemoveGateway(name string, isPermanent bool) error {
 
 // RaiseGatewayGeneration makes nodes refuse the servers of a stopped gateway, which need not have started, below minGeneration.
 // Unless isReplaced is set, the cluster also forgets the gateway, and refuses its last server whatever generation that has.
-func (c Client) RaiseGatewayGeneration(name string, minGeneration uint64, isReplaced bool) error {
+func (c Client) RaiseGatewayGeneration(name string, minGeneration uint64, isReplaced bool, source TimestampSource) error {
 	for {
 		// The revision is read first, so the write has no effect if the gateway has checked in since the list.
 		result, err := c.executeRequest(protocol.KindRead, request{Action: actionCheckIn, Process: processChange{Name: name}})
@@ -102,6 +117,11 @@ func (c Client) RaiseGatewayGeneration(name string, minGeneration uint64, isRepl
 		}
 		process.setServerGeneration(max(minGeneration, entry.ServerGeneration+1))
 		write := request{Action: actionDescribeProcess, Process: processChange{Name: name, Process: &process}, Revision: entry.Revision}
+		if isRemoval {
+			if err := c.setRemovalTimestamp(&write.Process, source); err != nil {
+				return err
+			}
+		}
 		if _, err := c.executeRequest(protocol.KindWrite, write); err != nil {
 			return err
 		}

@@ -68,6 +68,8 @@ type processChange struct {
 	Version versions.Version `json:"version,omitempty"`
 	// IsPermanent accompanies actionRemoveGateway.
 	IsPermanent bool `json:"is_permanent,omitempty"`
+	// RemovalTimestamp is set if the change ends the membership of a gateway.
+	RemovalTimestamp uint64 `json:"removal_timestamp,omitempty"`
 }
 
 // processTable holds the latest description of each process by name, and the cluster version.
@@ -82,6 +84,8 @@ type processTable struct {
 		// Version is zero until the first raise.
 		Version  versions.Version `json:"version"`
 		Revision uint64           `json:"revision"`
+		// RemovalTimestamp is that of Registry.
+		RemovalTimestamp uint64 `json:"removal_timestamp,omitempty"`
 	}
 }
 
@@ -125,6 +129,9 @@ func (t *processTable) applyChange(kind action, change processChange, expectedRe
 		t.rows.Delete(storage.ColumnData, key)
 	default:
 		return nil
+	}
+	if t.header.Version >= versions.SafetyChecks {
+		t.header.RemovalTimestamp = max(t.header.RemovalTimestamp, change.RemovalTimestamp)
 	}
 	t.header.Revision++
 	t.rows.Set(storage.ColumnData, makeRowKey(rowVersion), protocol.EncodeJSON(t.header))

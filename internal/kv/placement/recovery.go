@@ -73,6 +73,8 @@ func (a *Agent) FindNodeNames(addresses []string) map[string]string {
 type Registry struct {
 	Nodes    []NodeStatus `json:"nodes"`
 	Gateways []Gateway    `json:"gateways"`
+	// RemovalTimestamp follows the last answer of each gateway that was removed at cluster version versions.SafetyChecks.
+	RemovalTimestamp uint64 `json:"removal_timestamp,omitempty"`
 }
 
 // EncodeRegistry returns the Registry of the node's own replica of the placement group as JSON, or nil
@@ -81,7 +83,7 @@ func (a *Agent) EncodeRegistry() []byte {
 	if a.machine == nil || !a.machine.isLoaded.Load() {
 		return nil
 	}
-	var registry Registry
+	registry := Registry{RemovalTimestamp: a.machine.processes.header.RemovalTimestamp}
 	for _, entry := range a.machine.registry.byName.Values() {
 		registry.Nodes = append(registry.Nodes, NodeStatus{Node: entry.Node, State: entry.State})
 	}

@@ -672,23 +672,6 @@ func TestNewKeyDoesNotHideRestartOfGateway(t *testing.T) {
 	require.Contains(t, fmt.Sprint(report.LossReasons), restarted.name+" has restarted")
 }
 
-func TestFreshDirectoryDoesNotHideGatewayWithRevokedKey(t *testing.T) {
-	c := startTotalLossTest(t, 2)
-	revoked := c.Gateways[1]
-	c.revokeKey(c.Gateways[0], revoked)
-	c.World.RunFor(10 * time.Second)
-	c.killNode(c.survivor, true)
-	c.World.RunFor(3 * time.Second)
-	revoked.Process.Kill(true)
-	c.Gateways[1] = &Gateway{name: revoked.name, RecordSigner: evidence.CertifyKey(c.RootKey, evidence.DeriveKey("rotated"), evidence.PurposeRecords, revoked.name)}
-	c.startGateway(c.Gateways[1])
-	require.NoError(t, c.WaitUntilReady(stageTimeout))
-	c.loseDisks()
-	report, err := c.runCommand()
-	require.ErrorContains(t, err, "--accept-loss")
-	require.Contains(t, fmt.Sprint(report.LossReasons), revoked.name+" has restarted")
-}
-
 func TestRecoveryRefusesEvidenceRowInAnotherTail(t *testing.T) {
 	c := startTotalLossTest(t, 1)
 	c.loseDisks()

@@ -41,9 +41,9 @@ func (s *Service) RemoveGateway(ctx context.Context, request *kaldenv1.RemoveGat
 	}
 	return runAdminTask(ctx, s, func(client placement.Client) (_ *kaldenv1.RemoveGatewayResponse, err error) {
 		if request.MinServerGeneration > 0 {
-			err = client.RaiseGatewayGeneration(request.Name, request.MinServerGeneration, request.IsReplaced)
+			err = client.RaiseGatewayGeneration(request.Name, request.MinServerGeneration, request.IsReplaced, s.core.Transactions)
 		} else {
-			err = client.RemoveGateway(request.Name, request.IsPermanent)
+			err = client.RemoveGateway(request.Name, request.IsPermanent, s.core.Transactions)
 		}
 		return &kaldenv1.RemoveGatewayResponse{}, err
 	})

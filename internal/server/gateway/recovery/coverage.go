@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
@@ -86,7 +87,8 @@ type memoryGap struct {
 	evictedTimestamps [keyspace.MaxTailCount]uint64
 	// lockCoverage may be nil.
 	lockCoverage *txn.LockCoverage
-	name         string
+	// name is empty for the removed gateways.
+	name string
 }
 
 func (g *memoryGap) getTimestamp(tailIndex int) uint64 {
@@ -116,13 +118,16 @@ func (r *replay) findMemoryGaps() error {
 	for _, name := range r.listSilentGateways(names) {
 		r.memoryGaps = append(r.memoryGaps, &memoryGap{name: name, processTimestamp: math.MaxUint64})
 	}
+	// The holder of a revoked key still answers lookups and reads. It can have done so from another directory, or until its removal.
+	mayHaveRevocation := slices.ContainsFunc(r.journal.heads, func(head *sealer.Head) bool { return head.Timestamp > 0 && !head.LacksRevocations })
 	for _, state := range r.sources.Gateways {
 		gap := &memoryGap{name: state.Name, lockCoverage: state.LockCoverage}
-		if copy(gap.evictedTimestamps[:], state.EvictedTimestamps); !state.HasRecordedKey {
+		if copy(gap.evictedTimestamps[:], state.EvictedTimestamps); !state.HasRecordedKey || mayHaveRevocation {
 			gap.processTimestamp = state.FirstTimestamp
 		}
 		r.memoryGaps = append(r.memoryGaps, gap)
 	}
+	r.memoryGaps = append(r.memoryGaps, &memoryGap{processTimestamp: r.removalTimestamp})
 	return err
 }
 
@@ -197,6 +202,8 @@ func (r *replay) checkMemoryGaps(finalTimestamp uint64, getTimestamp func(*memor
 		switch {
 		case finalTimestamp > getTimestamp(gap):
 			continue
+		case gap.name == "":
+			r.addLossReason("a gateway that has been removed may have answered until timestamp=%d", gap.processTimestamp)
 		case slices.Contains(r.sources.EarlierGateways, gap.name):
 			r.addLossReason("gateway %s runs an earlier release: it has supplied its newest records, but cannot show that it has answered nothing else", gap.name)
 		case gap.processTimestamp == math.MaxUint64:

@@ -108,8 +108,6 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 	if err := s.describeUnanswered(state, recent.Unanswered); err != nil {
 		return nil, err
 	}
-	// The holder of a revoked key can have served under this name from another directory.
-	mayHavePredecessor := s.HasPredecessor || s.Oracle.FollowsRevocation()
 	var records, requests []outcome
 	s.task.RunBlocking(func() {
 		isListed := make(map[uint64]bool, len(recent.Committed))
@@ -117,7 +115,7 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 			var record evidence.Record
 			_, record, err = evidence.ParseStored(recent.Committed[index].Value)
 			records, isListed[record.TransferID] = append(records, newCommit(recent.Committed[index], record.RequestDigest)), true
-			state.HasRecordedKey = state.HasRecordedKey || !mayHavePredecessor && record.KeyChange != nil && record.KeyID == state.RecordKeyID && record.TransferID > inheritedTimestamp
+			state.HasRecordedKey = state.HasRecordedKey || !s.HasPredecessor && record.KeyChange != nil && record.KeyID == state.RecordKeyID && record.TransferID > inheritedTimestamp
 		}
 		for _, request := range recent.Requests {
 			if !isListed[request.StartTimestamp] {

@@ -75,6 +75,7 @@ func (s *step) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey {
 			for _, node := range registry.Nodes {
 				c.names[node.Address], addresses = node.Name, append(addresses, node.Address)
 			}
+			s.removalTimestamp = max(s.removalTimestamp, registry.RemovalTimestamp)
 			for _, gateway := range registry.Gateways {
 				s.gatewayURLs[gateway.Name] = gateway.URL
 			}

@@ -61,8 +61,10 @@ type step struct {
 	hasSurveyed, hasForced bool
 	// gatewayURLs has the gateways of all surveyed registries, by name.
 	gatewayURLs map[string]string
-	sources     sources
-	journal     journalView
+	// removalTimestamp is the highest of those registries.
+	removalTimestamp uint64
+	sources          sources
+	journal          journalView
 	// ignoresCoverage applies to all incomplete cold ranges, and not only to those with gaps.
 	ignoresCoverage bool
 }
