@@ -118,7 +118,7 @@ func (a *accountBuilder) appendEntries(root Root, secrets statetree.Secrets, pag
 			}
 		})
 		if a.timestamp = entry.CommitTimestamp; hashes != nil {
-			chunks = append(chunks, newWrite(getChunkName(root, a.ID, a.Entries.Size/chunkSize-1), a.timestamp, hashes))
+			chunks = append(chunks, newWrite(getChunkName(root, a.ID, a.Entries.Size/chunkSize-1), root.CutoffTimestamp, hashes))
 		}
 	}
 	return chunks, nil

@@ -1,6 +1,7 @@
 package proofs
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,16 @@ func (s *Service) AddLostEntry(task *eventloop.Task, root Root, accountID string
 	account := &statetree.Account{ID: accountID, Currency: "EUR"}
 	account.Entries.AppendSubtree(0, [32]byte{1}, nil)
 	return s.newStore(task, 0).putRows(newWrite(getRowName(kindPage, root, getPageIndex(accountID)), root.CutoffTimestamp+1, appendAccount(nil, account)))
+}
+
+// BuildWithLostSecret stores the rows of accountID's segment that root would have had with a secret that is not in the log.
+func (s *Service) BuildWithLostSecret(task *eventloop.Task, root Root, accountID string) (err error) {
+	rows, secrets := s.newStore(task, 0), statetree.Secrets{{LastTimestamp: math.MaxUint64}}
+	if root.CutoffTimestamp, err = rows.getTimestamp(); err != nil {
+		return err
+	}
+	builder := &segmentBuilder{store: rows, tree: &saltedTree{secrets: secrets}, root: root, index: getPageIndex(accountID) >> (pageLevel - segmentLevel)}
+	return builder.buildSegment()
 }
 
 func TestPositionsFollowTheAccountTable(t *testing.T) {

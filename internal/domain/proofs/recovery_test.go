@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/proofs"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 func (h *harness) prepareForLoss(loss proofs.Loss) bool {
@@ -35,6 +36,25 @@ func TestLossOfTheNewestRootsRecordRequestsAnother(t *testing.T) {
 	_, _, err = h.proveStatement(proofs.Query{AccountID: "merchant"})
 	require.NoError(t, err)
 	require.Equal(t, lost.RebuildTimestamp, h.gateway.Proofs.GetLastHead().Newest.RebuildTimestamp)
+}
+
+// The head's survivor has missed the first root, but another range has its chunks and the merchant's progress.
+func TestRowsOfALostSecretAreNotUsed(t *testing.T) {
+	for _, version := range []versions.Version{versions.Latest, versions.Oldest} {
+		h := newHarnessWithVersion(t, 1, version)
+		h.postPayments(2100)
+		_, err := runTask(h, func(task *eventloop.Task, _ time.Duration) (any, error) {
+			return nil, h.gateway.Proofs.BuildWithLostSecret(task, proofs.Root{Slot: 1, IsRotated: version == versions.Latest}, "merchant")
+		})
+		require.NoError(t, err)
+		require.True(t, h.prepareForLoss(proofs.Loss{}))
+		cutoff := h.publishState(proofs.Request{}).CutoffTimestamp
+		require.Equal(t, 1, h.countVerifiedRoots())
+		_, entries, err := h.proveStatement(proofs.Query{AccountID: "merchant"})
+		require.NoError(t, err)
+		_, _, err = h.proveStatement(proofs.Query{AccountID: "merchant", MinTimestamp: entries[1500].CommitTimestamp, MaxTimestamp: cutoff})
+		require.NoError(t, err)
+	}
 }
 
 func TestLossWaitsForEarlierGatewaysOnlyUnderAPendingRoot(t *testing.T) {

@@ -295,8 +295,9 @@ func (s *Service) beginRoot(rows *store, head *Head) error {
 	if err != nil {
 		return err
 	}
-	if isRotated && !head.Newest.IsRotated {
-		head.RebuildTimestamp = max(head.RebuildTimestamp, cutoff) // All entries get new salts.
+	// All entries get new salts. Other ranges can have rows of an earlier first root, whose head and secret a recovery has lost.
+	if isRotated && !head.Newest.IsRotated || head.Newest.CutoffTimestamp == 0 {
+		head.RebuildTimestamp = max(head.RebuildTimestamp, cutoff)
 	}
 	head.Pending = Root{CutoffTimestamp: cutoff, RebuildTimestamp: head.RebuildTimestamp, Slot: 1 - head.Newest.Slot, IsRotated: isRotated}
 	return s.writeHead(rows, head)

@@ -35,6 +35,7 @@ const (
 	// kindLease continues like them. Its version is its expiry, and its value the cutoff.
 	kindLease
 	// kindChunk continues with an account key and an index. It lists the subtrees of chunkHeight and above that end with the chunk.
+	// Its version is the cutoff of the root that stored it, so that it replaces one whose secret was lost. Earlier releases used its last commit timestamp.
 	kindChunk
 	// kindProgress continues with an account key and Root.RebuildTimestamp. It has the account as of its version, and all chunks up to then are stored.
 	kindProgress
