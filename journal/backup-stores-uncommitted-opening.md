@@ -16,3 +16,14 @@ bodies are equal, and is otherwise refused until one is omitted; a range recover
 
 **Wrong guess.** Whether openings are marked was first a property of the manifest, but a new writer continues the segments of an old one. Each segment
 now says it. The model that reviewed the fix found that.
+
+## An attempt of a revoked key
+
+**Found by.** A model that reviewed the fix, as a lead. A test confirmed it.
+
+**How it showed.** Of two inferred attempts with one body, the restore took the first, although its key had been revoked before the commit. The intact backup was
+then refused as `NOT VERIFIED`.
+
+**Fix.** Such an attempt cannot have committed, so it is not a candidate. The restore looks for revocations among the unsealed records, and in the log back to the attempts' start.
+
+**Test.** `TestInferredOpeningOfARevokedKeyIsNotSelected`.

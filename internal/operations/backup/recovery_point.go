@@ -176,8 +176,10 @@ func (s *source) appendUnsealed(ctx context.Context, appender *logAppender) (err
 
 // sortUnsealed stores the records between the checkpoint and the recovery point by commit timestamp.
 func (s *source) sortUnsealed(ctx context.Context, sorted *pebble.DB) error {
+	revocations := revocationSet{}
 	addLeaves := func(leaves [][]byte, _ []*kaldenv1.UncommittedRequest) error {
 		for _, leaf := range leaves {
+			revocations.addLeaf(leaf)
 			commitTimestamp, _, err := evidence.CutLeaf(leaf)
 			if err == nil && s.manifest.Timestamp < commitTimestamp && commitTimestamp <= s.manifest.getRecoveryPoint() {
 				err = sorted.Set(codec.AppendUint64(nil, commitTimestamp), leaf, pebble.NoSync)
@@ -190,9 +192,14 @@ func (s *source) sortUnsealed(ctx context.Context, sorted *pebble.DB) error {
 	}
 	ambiguous, err := s.manifest.visitUnsealed(ctx, s.Store, addLeaves)
 	ambiguous = slices.DeleteFunc(ambiguous, func(group []unsealedRecord) bool { return group[0].CommitTimestamp > s.manifest.getRecoveryPoint() })
+	if err == nil && len(ambiguous) > 0 {
+		// A gateway begins no attempt after the revocation of its key.
+		first := slices.MinFunc(slices.Concat(ambiguous...), func(left, right unsealedRecord) int { return cmp.Compare(left.TransferID, right.TransferID) })
+		err = revocations.addSealed(s.export, first.TransferID)
+	}
 	for index := 0; err == nil && index < len(ambiguous); index++ {
 		var selected [][]byte
-		if selected, err = selectOpening(ambiguous[index], s.OmittedTransferIDs); err == nil {
+		if selected, err = selectOpening(ambiguous[index], s.OmittedTransferIDs, revocations); err == nil {
 			err = addLeaves(selected, nil)
 		}
 	}

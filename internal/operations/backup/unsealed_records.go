@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -65,9 +66,43 @@ func (m *manifest) visitUnsealed(
 	return ambiguous, nil
 }
 
-// selectOpening returns any one of the attempts outside omittedIDs, if those have one body. No response names the attempt.
-func selectOpening(attempts []unsealedRecord, omittedIDs []uint64) ([][]byte, error) {
-	attempts = slices.DeleteFunc(attempts, func(attempt unsealedRecord) bool { return slices.Contains(omittedIDs, attempt.TransferID) })
+// revocationSet has the commit timestamp after which no record of a key has committed.
+type revocationSet map[evidence.KeyID]uint64
+
+func (r revocationSet) addLeaf(data []byte) {
+	if _, stored, err := evidence.CutLeaf(data); err != nil || !evidence.IsKeyChange(stored) {
+		return
+	}
+	if leaf, err := evidence.ParseLeaf(data); err == nil && leaf.IsImmediate {
+		r[leaf.KeyID] = min(leaf.CommitTimestamp, cmp.Or(r[leaf.KeyID], leaf.CommitTimestamp))
+	}
+}
+
+// addSealed adds the revocations from minTimestamp on, and some earlier ones.
+func (r revocationSet) addSealed(export *tiles.Snapshot, minTimestamp uint64) error {
+	treeSize := export.Checkpoint.TreeSize
+	for count := tiles.CountBundles(treeSize); count > 0; count-- {
+		leaves, err := tiles.ReadLeaves(export, tiles.GetBundle(count-1, treeSize))
+		if err != nil {
+			return err
+		}
+		for _, data := range leaves {
+			r.addLeaf(data)
+		}
+		if commitTimestamp, _, err := evidence.CutLeaf(leaves[0]); err != nil || commitTimestamp < minTimestamp {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectOpening returns any one of the attempts that are neither in omittedIDs nor aborted by a revocation, if those have one body.
+// No response names the attempt.
+func selectOpening(attempts []unsealedRecord, omittedIDs []uint64, revocations revocationSet) ([][]byte, error) {
+	attempts = slices.DeleteFunc(attempts, func(attempt unsealedRecord) bool {
+		revocationTimestamp, isRevoked := revocations[attempt.KeyID]
+		return slices.Contains(omittedIDs, attempt.TransferID) || isRevoked && revocationTimestamp < attempt.CommitTimestamp
+	})
 	if len(attempts) == 0 {
 		return nil, nil
 	}

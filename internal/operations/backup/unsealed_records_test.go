@@ -130,6 +130,35 @@ func TestInferredOpeningDoesNotReplaceTheCommittedOne(t *testing.T) {
 	}
 }
 
+// Both attempts have one body. The first was aborted, because its key was revoked before the commit.
+func TestInferredOpeningOfARevokedKeyIsNotSelected(t *testing.T) {
+	for _, isRevocationSealed := range []bool{false, true} {
+		c := newUndecidedCluster(t)
+		revoked := evidence.CertifyKey(c.rootKey, evidence.DeriveKey("revoked"), evidence.PurposeRecords, "gateway-2")
+		c.commitRecord(revoked.GetCertificate().AppendStored(nil, c.issueTimestamp(), "gateway-2"))
+		c.signedCheckpoint = c.signCheckpoint()
+		commitTimestamp := c.timestamp + 1e8
+		for _, signer := range []*evidence.Signer{revoked, c.recordSigner} {
+			header := c.newHeader(evidence.ComputeOpeningDigest("carol"))
+			header.KeyID = signer.GetKeyID()
+			record := evidence.AppendOpening(nil, header, &evidence.Opening{AccountID: "carol", Currency: "EUR"})
+			c.page.Leaves = append(c.page.Leaves, evidence.AppendLeaf(nil, commitTimestamp, signer.SignRecords([][]byte{record})[0]))
+			c.page.InferredTransferIds, c.page.ListsInferred = append(c.page.InferredTransferIds, header.TransferID), true
+		}
+		c.commitRecord(evidence.RevokeKey(c.rootKey, revoked.GetCertificate()).AppendStored(nil, c.issueTimestamp(), "admin"))
+		if isRevocationSealed {
+			c.addTransfers(600)
+			c.signedCheckpoint = c.signCheckpoint()
+		} else {
+			c.page.Leaves = append(c.page.Leaves, c.leaves[len(c.leaves)-1])
+		}
+		c.runOnce(t)
+		report, err := runRestore(t.Context(), c.newRestoreOptions(t, c.store))
+		require.NoError(t, err)
+		require.EqualValues(t, 4, report.AccountCount)
+	}
+}
+
 func TestSupplyHasItsStartBoundAndIsRefusedAfterARestore(t *testing.T) {
 	old, store := newMockCluster(3), newStore(t)
 	writer := old.newWriter(store)
