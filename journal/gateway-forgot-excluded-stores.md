@@ -13,3 +13,17 @@
 **Cost.** One small file. A gateway does not start if it is unreadable.
 
 **What remains.** A gateway that was down throughout, and then reaches only the excluded nodes, sees a cluster with one dead node, which must serve. No fix is possible, so the operator must name such a gateway as lost.
+
+## Beside a gateway that knew
+
+**Found by** a model that checked that argument. It holds only while no process that knows of the exclusion reaches the excluded nodes.
+
+**How it showed.** In the simulation, the survivor was down. A gateway that had saved the exclusion refused the two excluded nodes, but they kept running, and served a second gateway.
+
+**Cause.** Only nodes told a store that it was excluded.
+
+**Fix.** A gateway answers the witness report of an excluded store as a node does, and the store retires. Gateways learn exclusions only from nodes, so none is new.
+
+**Test.** `TestInformedGatewayRetiresExcludedStores`. The two tests of the routers now lose those answers, so that the excluded nodes keep running there.
+
+**Cost.** None.

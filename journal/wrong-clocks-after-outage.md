@@ -48,3 +48,7 @@ to 5 s for that, as does that of an upgrade from storage format 1.
 That check first compared a report with the last reading of its machine. Beside a node, which is probed every 50 ms, no objection ever counted, and records were misdated. The model that reviewed the
 fix found that. It now compares with the same gateway's report (`TestObjectionOfAGatewayOnANodesMachineCounts`), and the clock waits up to a second for the second report
 (`TestClockDoesNotStartBetweenAnObjectionAndItsConfirmation`).
+
+**A second reading** of both arguments, by another model, found no error, and two sources of further evidence. Neither is built.
+The kernel knows whether a time service has synchronized it (`adjtimex`), so one synchronized witness could stop unsynchronized voters. The test machines cannot show that state.
+Nodes without a voter could report a freeze as gateways do, which helps only if all voters and all gateways freeze while another node runs, and would end their idleness.

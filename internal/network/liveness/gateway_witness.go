@@ -1,6 +1,8 @@
 package liveness
 
 import (
+	"slices"
+
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -24,17 +26,21 @@ func NewGatewayWitness(owner protocol.OwnerID, send func(address string, frame [
 func (w *GatewayWitness) IsSuperseded(address string) bool { return w.isSuperseded[address] }
 
 // HandleFrame handles a protocol.FrameWitness from the node at address, and returns the abandoned stores that it lists.
-func (w *GatewayWitness) HandleFrame(address string, frame []byte) (abandoned []protocol.StoreID) {
+// It answers a store among excluded as a node would, so that the store retires.
+func (w *GatewayWitness) HandleFrame(address string, frame []byte, excluded []protocol.StoreID) (abandoned []protocol.StoreID) {
 	reader := codec.NewReader(frame[1:])
 	report := readWitnessMessage(&reader)
 	if reader.Finish() != nil {
 		return nil
 	}
 	w.isSuperseded[address] = isSuperseded(report.counter, w.counters[report.sender])
-	if report.recipient == w.id && !w.isSuperseded[address] {
+	answer := witnessMessage{isAnswer: true, sender: w.id, incarnation: report.incarnation, counter: w.counters[report.sender]}
+	if slices.Contains(excluded, report.sender) {
+		answer.counter = abandonedCounter
+	}
+	if report.recipient == w.id && !w.isSuperseded[address] && answer.counter != abandonedCounter {
 		w.counters[report.sender] = max(w.counters[report.sender], report.counter)
 	} else {
-		answer := witnessMessage{isAnswer: true, sender: w.id, incarnation: report.incarnation, counter: w.counters[report.sender]}
 		w.send(address, answer.encodeFrame())
 	}
 	return report.abandoned

@@ -62,7 +62,7 @@ func TestGatewayRefusesOriginalOfCopiedStore(t *testing.T) {
 		answers = append(answers, readWitnessMessage(&reader))
 	})
 	isRefused := func(counter uint64) bool {
-		gateway.HandleFrame("node", (&witnessMessage{sender: 2, recipient: 7, counter: counter}).encodeFrame())
+		gateway.HandleFrame("node", (&witnessMessage{sender: 2, recipient: 7, counter: counter}).encodeFrame(), nil)
 		return gateway.IsSuperseded("node")
 	}
 	require.False(t, isRefused(2*StartIncrement+9))

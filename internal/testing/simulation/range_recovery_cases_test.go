@@ -559,7 +559,7 @@ func TestRecoveryOfJournalKeepsAttachment(t *testing.T) {
 }
 
 // startExcludedStores begins a recovery, and then lets only the victims and a restarted gateway run. That keeps its saved exclusions if it has taken part.
-func startExcludedStores(t *testing.T, hasTakenPart bool) *Gateway {
+func startExcludedStores(t *testing.T, hasTakenPart bool) *rangeLossTest {
 	c := startTotalLossTest(t, 1)
 	var saved []protocol.StoreID
 	restoreExclusions := func() {
@@ -582,20 +582,31 @@ func startExcludedStores(t *testing.T, hasTakenPart bool) *Gateway {
 	c.killNode(c.survivor, true)
 	c.restartGateways()
 	restoreExclusions()
+	if hasTakenPart {
+		defer c.dropWitnessAnswers(c.Gateways[0])()
+	}
 	for _, victim := range c.victims {
 		c.startNode(victim)
 	}
 	c.World.RunFor(10 * time.Second)
-	return c.Gateways[0]
+	return c
 }
 
 func TestRestartedGatewayRejectsExcludedStores(t *testing.T) {
-	require.Error(t, startExcludedStores(t, true).CheckReadiness())
+	require.Error(t, startExcludedStores(t, true).Gateways[0].CheckReadiness())
+}
+
+func TestInformedGatewayRetiresExcludedStores(t *testing.T) {
+	c := startExcludedStores(t, true)
+	c.World.RunFor(3 * time.Second)
+	uninformed := c.AddGateway()
+	c.World.RunFor(10 * time.Second)
+	require.Error(t, uninformed.CheckReadiness())
 }
 
 func TestKnownBugGatewayThatMissedRecoveryServesExcludedStores(t *testing.T) {
 	knownbug.ExpectFailure(t, "a gateway that was down during a range recovery, and reaches only the excluded nodes, serves their old history", func(t *testing.T) {
-		require.Error(t, startExcludedStores(t, false).CheckReadiness())
+		require.Error(t, startExcludedStores(t, false).Gateways[0].CheckReadiness())
 	})
 }
 

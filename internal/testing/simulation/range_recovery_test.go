@@ -482,6 +482,18 @@ func TestCommitThatOnlyDeposedLeaderHasIsErased(t *testing.T) {
 	require.Equal(t, mvcc.StatusNotFound, status)
 }
 
+// dropWitnessAnswers keeps sender from retiring the victims, until restore is called. Only its router then protects it.
+func (c *rangeLossTest) dropWitnessAnswers(sender *Gateway) (restore func()) {
+	routeFrame := c.World.Route
+	c.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if from == sender.Process.GetName() && frame[0] == protocol.FrameWitness && slices.ContainsFunc(c.victims, func(n *Node) bool { return n.Address == to }) {
+			return nil
+		}
+		return routeFrame(from, to, frame)
+	}
+	return func() { c.World.Route = routeFrame }
+}
+
 // The victims still run, and form a majority of their old range. They reach only a gateway that has missed the recovery.
 func TestGatewayDropsRoutesToExcludedStores(t *testing.T) {
 	for seed := range *recoverySeedCount * 3 / 5 {
@@ -510,6 +522,7 @@ func TestGatewayDropsRoutesToExcludedStores(t *testing.T) {
 			c.Gateways = []*Gateway{current, outdated}
 			require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("later", "payer", "payee", 7)).Outcome)
 
+			c.dropWitnessAnswers(outdated)
 			c.Gateways = []*Gateway{outdated, current}
 			faultTarget{c.run}.CutLinks(0, false, func(from, to string) bool { return from == outdated.name || to == outdated.name })
 			c.World.RunFor(3 * time.Second)

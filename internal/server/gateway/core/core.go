@@ -172,7 +172,7 @@ func (c *Core) HandleFrame(peer string, frame []byte) {
 			c.Router.HandleFrame(peer, frame)
 		}
 	case protocol.FrameWitness:
-		c.Recovery.ExcludeStores(c.witness.HandleFrame(peer, frame))
+		c.Recovery.ExcludeStores(c.witness.HandleFrame(peer, frame, c.Recovery.stores))
 	case protocol.FrameHealth:
 		c.Health.HandleFrame(peer, frame)
 	case protocol.FrameRecovery:
