@@ -15,12 +15,11 @@ const frameHeaderBytes = 9
 // pingFrame has no flags and 8 bytes of zeros. The gRPC server ignores its acknowledgement.
 var pingFrame = [frameHeaderBytes + 8]byte{2: 8, 3: byte(http2.FramePing)}
 
-// keepaliveConnection pings an HTTP/2 client that has been silent for interval, and closes after a further timeout. It
+// keepaliveConnection pings an HTTP/2 client that has been silent for pingInterval, and closes after a further pingTimeout. It
 // replaces the keepalive of grpc-go, which compares wall times, and so after a backward step counts no input as activity.
 type keepaliveConnection struct {
 	net.Conn
-	interval, timeout time.Duration
-	startTime         time.Time
+	startTime time.Time
 	// readTime is that of the latest input, and pingTime that of the latest ping, as durations since startTime.
 	readTime, pingTime atomic.Int64
 	timer              *time.Timer
@@ -31,10 +30,10 @@ type keepaliveConnection struct {
 	needsPing  bool
 }
 
-func newKeepaliveConnection(connection net.Conn, interval, timeout time.Duration) *keepaliveConnection {
-	c := &keepaliveConnection{Conn: connection, interval: interval, timeout: timeout, startTime: time.Now()}
+func newKeepaliveConnection(connection net.Conn) *keepaliveConnection {
+	c := &keepaliveConnection{Conn: connection, startTime: time.Now()}
 	c.timer = time.AfterFunc(math.MaxInt64, c.checkActivity) // The callback reads c.timer.
-	c.timer.Reset(interval)
+	c.timer.Reset(pingInterval)
 	return c
 }
 
@@ -68,12 +67,12 @@ func (c *keepaliveConnection) checkActivity() {
 	switch {
 	case time.Duration(c.pingTime.Load()) > readTime:
 		_ = c.Close()
-	case now-readTime < c.interval:
-		c.timer.Reset(readTime + c.interval - now)
+	case now-readTime < pingInterval:
+		c.timer.Reset(readTime + pingInterval - now)
 	default:
 		// The timer is set first, because a client that does not read blocks the write.
 		c.pingTime.Store(int64(now))
-		c.timer.Reset(c.timeout)
+		c.timer.Reset(pingTimeout)
 		c.writeMutex.Lock()
 		defer c.writeMutex.Unlock()
 		c.needsPing = true

@@ -15,7 +15,7 @@ import (
 func TestKeepaliveClosesOnlyAConnectionThatAnswersNoPing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, client := net.Pipe()
-		connection, framer := newKeepaliveConnection(server, pingInterval, pingTimeout), http2.NewFramer(client, client)
+		connection, framer := newKeepaliveConnection(server), http2.NewFramer(client, client)
 		go func() { _, _ = io.Copy(io.Discard, connection) }()
 		for _, isAnswered := range []bool{true, true, false} {
 			startTime := time.Now()
@@ -38,7 +38,7 @@ func TestKeepaliveClosesAConnectionThatDoesNotRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, _ := net.Pipe()
 		startTime := time.Now()
-		_, err := newKeepaliveConnection(server, pingInterval, pingTimeout).Read(make([]byte, 1))
+		_, err := newKeepaliveConnection(server).Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.ErrClosedPipe)
 		require.Equal(t, pingInterval+pingTimeout, time.Since(startTime))
 	})
@@ -52,7 +52,7 @@ func TestKeepalivePingInterruptsNoFrame(t *testing.T) {
 	for splitIndex := 1; splitIndex < output.Len(); splitIndex++ {
 		synctest.Test(t, func(t *testing.T) {
 			server, client := net.Pipe()
-			connection := newKeepaliveConnection(server, pingInterval, pingTimeout)
+			connection := newKeepaliveConnection(server)
 			go func() {
 				_, _ = connection.Write(output.Bytes()[:splitIndex])
 				time.Sleep(pingInterval + time.Second)

@@ -98,7 +98,7 @@ type establishedTLS struct {
 }
 
 func (establishedTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return newKeepaliveConnection(connection, pingInterval, pingTimeout), connection.(*apiConnection), nil
+	return newKeepaliveConnection(connection), connection.(*apiConnection), nil
 }
 
 // AuthType implements credentials.AuthInfo.
