@@ -20,3 +20,18 @@ Both rules were first skipped if any gateway had kept its memory. A paused one k
 **Cost.** The cluster then has one tail, also if no change was missed, until its load or the operator adds more.
 
 **Limit.** A record from between a missed change and the first row that shows it can still select a complete tail, as can one after several missed changes. The checks then refuse, or it is part of the listed loss: `TestKnownBugSeveralMissedTailChangesBlockRecovery`.
+
+## A lost tail that the recovered oracle never selects
+
+**Found by** a review, a model, as a suspicion. A simulation then showed it.
+
+**How it showed.** Both tails were lost. The survivors of the oracle and of tail 1 had missed an increase to two tails and the return to one, and that of tail 0 had missed nothing. A sealed record was lost without a finding.
+
+**Cause.** The checks begin at the lowest watermark of the tails that the changes select. Tail 0 explained every row, so the watermark of tail 1 did not count.
+
+**Fix.** The recovered oracle selects every lost tail, if only for one timestamp above all known ones. Each then has a window, so the checks of the log and of the request table cover the time that its survivor has missed.
+An unused tail is not closed, so its watermark can be months old. It is raised to the survivor's limit first: up to there the changes are known, and they put no attempt in that tail.
+
+**Test.** `TestRecoveryChecksLostTailThatOracleHasNotSelected`.
+
+**Cost.** Two of the 1,024 changes.

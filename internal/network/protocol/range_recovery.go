@@ -18,7 +18,7 @@ const (
 type RangeRecovery struct {
 	Stage RecoveryStage `json:"stage"`
 	// Timestamp is the watermark: a bound up to which the survivor's committed entries had every outcome. The force
-	// sets it, and it never changes. It bounds commit timestamps in an account range, and start timestamps elsewhere.
+	// sets it, and from StageMeasured on it never changes. It bounds commit timestamps in an account range, and start timestamps elsewhere.
 	Timestamp uint64 `json:"timestamp"`
 }
 

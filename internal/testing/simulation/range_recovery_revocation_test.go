@@ -136,8 +136,12 @@ func TestRecoveryReportsAnswersOfRemovedGatewayWithRevokedKey(t *testing.T) {
 	}
 }
 
+func (c *rangeLossTest) listOtherNodes() []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == c.survivor || slices.Contains(c.victims, n) })
+}
+
 func (c *rangeLossTest) moveSystemRangesOffVictims() {
-	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == c.survivor || slices.Contains(c.victims, n) })
+	others := c.listOtherNodes()
 	c.moveTo(keyspace.TablePlacement.GetStartKey(), others)
 	c.moveTo(keyspace.TableOracle.GetStartKey(), others)
 }

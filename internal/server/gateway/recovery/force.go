@@ -259,7 +259,7 @@ func (s *step) planForces(lostNodes []string) (*planner, error) {
 			spans = append(spans, replica.Descriptor)
 		}
 	}
-	leaderless := p.replicas
+	leaderless, firstStores := p.replicas, p.stores
 	if len(spans) > 0 {
 		p.clusterSurvey = s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{Spans: spans}})
 	}
@@ -311,13 +311,11 @@ func (s *step) planForces(lostNodes []string) (*planner, error) {
 			p.adoptedStores, s.response.Ranges = append(p.adoptedStores, replica.Store), append(s.response.Ranges, convertRange(replica.Descriptor, p.getName(replica.Address)))
 		}
 	}
-	// Two silent nodes can hold the majority of a range that has split off a survivor's, and only placement would know it.
-	unnamed := slices.DeleteFunc(slices.Clone(s.silentAddresses), func(address string) bool {
-		return p.names[address] == "" || p.isNamed(address)
-	})
-	if len(p.commands) > 0 && directoryErr != nil && len(unnamed) > 1 {
-		return nil, fmt.Errorf("%w: placement is unavailable, and %d further nodes do not answer, such as %s and %s; start them, or name them as lost too",
-			ErrRefused, len(unnamed), p.getName(unnamed[0]), p.getName(unnamed[1]))
+	// A placement range that has just been forced has yet to learn what its survivor has missed.
+	if s.lacksDirectory = s.lacksDirectory || directoryErr != nil; len(p.commands) > 0 {
+		if err := cmp.Or(p.requireNoConflict(), p.requireSurveyedRanges(firstStores, s.lacksDirectory)); err != nil {
+			return nil, err
+		}
 	}
 	if len(s.response.Ranges) > 0 {
 		return p, nil
@@ -328,7 +326,41 @@ func (s *step) planForces(lostNodes []string) (*planner, error) {
 	return p, waitErr
 }
 
-var errNotLost = fmt.Errorf("%w: no range has lost its majority with the named nodes", ErrRefused)
+// requireNoConflict precedes each force. Excluding a store would end its conflicts, also those of ranges that are not lost.
+func (p *planner) requireNoConflict() error {
+	for _, replica := range p.waiting {
+		if index := slices.IndexFunc(replica.Waits, func(wait protocol.Wait) bool { return wait.Cause == protocol.CauseConflict }); index >= 0 {
+			return fmt.Errorf("%w: range %d on %s conflicts with its replica on %s, and clients have had answers of both histories; restore a backup",
+				ErrRefused, replica.Descriptor.ID, p.getName(replica.Address), p.getName(replica.Waits[index].Awaited.Address))
+		}
+	}
+	return nil
+}
+
+// requireSurveyedRanges fails if two silent nodes can hold the majority of an unknown range that has split off a survivor's.
+// The directory shows such a range, but is used only for those that had no quorum among firstStores.
+func (p *planner) requireSurveyedRanges(firstStores map[string]protocol.StoreID, lacksDirectory bool) error {
+	var names []string
+	hasFallenSilent := false
+	for _, address := range slices.Sorted(maps.Keys(p.names)) {
+		if p.stores[address] == 0 && !p.isNamed(address) {
+			names, hasFallenSilent = append(names, p.names[address]), hasFallenSilent || firstStores[address] != 0
+		}
+	}
+	switch {
+	case len(names) > 1 && hasFallenSilent:
+		return fmt.Errorf("%w: the nodes %q may have a range that a survivor has missed; repeat the command", errIncompleteSurvey, names)
+	case len(names) > 1 && lacksDirectory:
+		return fmt.Errorf("%w: placement is unavailable, and %d further nodes do not answer, such as %s and %s; start them, or name them as lost too",
+			ErrRefused, len(names), names[0], names[1])
+	}
+	return nil
+}
+
+var (
+	errNotLost          = fmt.Errorf("%w: no range has lost its majority with the named nodes", ErrRefused)
+	errIncompleteSurvey = errors.New("a survey lacks answers")
+)
 
 func (p *planner) describeWait(descriptor *protocol.Descriptor) error {
 	var names []string
@@ -345,6 +377,9 @@ func (s *step) startRecovery(lostNodes []string) error {
 	var forced []*kaldenv1.RecoveredRange
 	for endTime := min(s.deadline, s.Loop.Now()+s.Timing.Apply(2*retryTimeout)); ; s.sleep(retryInterval) {
 		p, err := s.planForces(lostNodes)
+		if errors.Is(err, errIncompleteSurvey) && s.Loop.Now() < endTime {
+			continue
+		}
 		if err != nil && (len(forced) == 0 || !errors.Is(err, errNotLost)) {
 			return err
 		}

@@ -73,6 +73,11 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 			return nil, err
 		}
 	}
+	if lacksGatewayMemory && len(s.listRanges(keyspace.TableEvidence)) > 0 {
+		if highest, err = s.findHighestOutcome(max(highest, knownTimestamp)); err != nil {
+			return nil, err
+		}
+	}
 	schedule := keyspace.TailSchedule{InitialCount: s.Transactions.GetTailSchedule().InitialCount, Changes: changes}
 	if schedule.Changes = inferTailChanges(schedule, laterKeys); lacksGatewayMemory {
 		var lastRowTimestamp uint64
@@ -89,12 +94,62 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 			}
 			schedule.Changes, highest = append(schedule.Changes, *change), max(highest, change.MinTimestamp)
 		}
+		if err := s.raiseUnusedWatermarks(schedule, knownTimestamp); err != nil {
+			return nil, err
+		}
+		schedule.Changes = s.selectAllLostTails(schedule, max(highest, knownTimestamp)+1)
 	}
 	if len(s.sources.EarlierGateways) > 0 {
 		schedule.Changes = repeatLastChange(schedule)
 	}
 	limit := max(highest, knownTimestamp) + uint64(s.Timing.Apply(oracleLead))
 	return oracle.EncodeRecovery(limit, schedule.Changes, s.Version.IsActive(versions.SafetyChecks)), nil
+}
+
+// findHighestOutcome returns the highest of minTimestamp and the final timestamps in the hot ranges, which a lost tail may lack.
+func (s *step) findHighestOutcome(minTimestamp uint64) (highest uint64, err error) {
+	highest = minTimestamp
+	for _, table := range []keyspace.Table{keyspace.TableRequest, keyspace.TableAccount} {
+		if err == nil {
+			err = s.visitTraces(table.GetStartKey(), table.GetEndKey(), highest, func(row mvcc.Trace) { highest = max(highest, row.Timestamp) })
+		}
+	}
+	return highest, err
+}
+
+// raiseUnusedWatermarks spares the replay the time up to knownTimestamp in which a lost tail was not in use, and so was not closed.
+func (s *step) raiseUnusedWatermarks(schedule keyspace.TailSchedule, knownTimestamp uint64) error {
+	raised := knownTimestamp - knownTimestamp%protocol.WatermarkUnit
+	for _, tail := range s.listRanges(keyspace.TableEvidence) {
+		if watermark := tail.Recovery.GetWatermark(); len(tail.StartKey) > 1 && watermark < raised && schedule.GetMaxCount(watermark+1, raised) <= int(tail.StartKey[1]) {
+			tail.Descriptor = new(*tail.Descriptor)
+			tail.Recovery.Timestamp = raised
+			if err := s.setStage(tail, protocol.StageMeasured); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// selectAllLostTails returns the changes of schedule, and further ones that select every lost tail for the single timestamp unissued.
+// The survivor may have missed all changes that used such a tail, and the replay checks only those that the changes select.
+func (s *step) selectAllLostTails(schedule keyspace.TailSchedule, unissued uint64) []keyspace.TailChange {
+	tailCount := 0
+	for index := range keyspace.MaxTailCount {
+		if tail := s.findTail(index); tail != nil && (index == 0 || tail != s.findTail(index-1)) && schedule.GetMaxCount(tail.Recovery.GetWatermark()+1, math.MaxUint64) <= index {
+			tailCount = index + 1
+		}
+	}
+	if tailCount == 0 {
+		return schedule.Changes
+	}
+	for _, earlier := range schedule.Changes {
+		unissued = max(unissued, earlier.MinTimestamp)
+	}
+	return append(slices.Clip(schedule.Changes),
+		keyspace.TailChange{MinTimestamp: unissued, TailCount: tailCount, IsAutomatic: true},
+		keyspace.TailChange{MinTimestamp: unissued + 1, TailCount: schedule.GetLatestCount(), IsAutomatic: true})
 }
 
 // planReturnToFirstTail returns a change to one tail, or nil. After explainedTimestamp no row shows the number of tails, so the

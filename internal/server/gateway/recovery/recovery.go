@@ -59,6 +59,8 @@ type step struct {
 	// silentAddresses have not answered a survey, and would delay each further one by its timeout.
 	silentAddresses        []string
 	hasSurveyed, hasForced bool
+	// lacksDirectory reports that placement has failed to answer during the step.
+	lacksDirectory bool
 	// gatewayURLs has the gateways of all surveyed registries, by name.
 	gatewayURLs map[string]string
 	// removalTimestamp is the highest of those registries.

@@ -14,12 +14,14 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
-// checkTails fails for a row that no read would find. A gateway of an earlier release supplies such rows if it keeps changes of the tails that the oracle has lost.
+// checkTails fails for a row that no read would find. A gateway of an earlier release supplies such rows if it keeps timestamps or changes of the tails that the oracle has lost.
 func (r *replay) checkTails() error {
 	var violation error
 	for _, target := range r.listRanges(keyspace.TableEvidence) {
 		if err := r.visitTraces(target.StartKey, target.EndKey, target.Recovery.GetWatermark()+1, func(row mvcc.Trace) {
-			if violation == nil && row.StartTimestamp <= r.bound && !bytes.Equal(row.Key, r.client.GetEvidenceKey(row.StartTimestamp)) {
+			if violation == nil && row.StartTimestamp > r.bound {
+				violation = fmt.Errorf("%w: a source has supplied transfer_id=%d, but the oracle is at timestamp=%d; correct the clocks, and repeat the command", ErrRefused, row.StartTimestamp, r.bound)
+			} else if violation == nil && !bytes.Equal(row.Key, r.client.GetEvidenceKey(row.StartTimestamp)) {
 				violation = fmt.Errorf("%w: transfer_id=%d has its evidence row in tail_index=%d, which the oracle's changes of the tails do not select; restore a backup",
 					ErrRefused, row.StartTimestamp, row.Key[1])
 			}
