@@ -20,8 +20,25 @@ only as safe as the checkpoint that the operator gives.
 
 **Wrong guesses.** The first fix raised the manifest's format, so a writer could not return to the previous binary during an upgrade. The times are
 now a field that it ignores (`TestPreviousReleaseCanContinueAManifest`). It also missed `cp -a COPY/. BACKUP`, which keeps `location/`; a file that
-is named for the last round survives that (`TestOldCopyOverTheOriginalIsRefused`). The model that reviewed the fix found both. A copy that also deletes
-files, or one on S3, still equals an old snapshot (`TestKnownBugOldSnapshotIsRestored`).
+is named for the last round survives that (`TestOldCopyOverTheOriginalIsRefused`). The model that reviewed the fix found both.
+
+## An old copy that is mirrored over the backup
+
+**Found by.** A model that read the arguments for the bugs that "cannot be fixed".
+
+**How it showed.** After `rsync --delete` of an old copy, or any copy on S3, the restore succeeded without the later receipts.
+
+**Cause.** The argument that this equals an old snapshot considered only the bytes. A mirror cannot set a birth time, or S3's `Last-Modified`.
+
+**Fix.** The manifest has the time of its write, and a restore needs `--moved` if the store created that file over 5 s later. The writer converts its clock to the store's by the
+offset that its previous write has shown, so skew refuses nothing.
+
+**Test.** `TestOldCopyThatIsMirroredOverTheOriginalIsRefused`, `TestBackupOfAWriterWithASlowClockIsNoOldCopy`.
+
+**Cost.** One `HEAD` per stored round on S3. An intact backup needs `--moved` if its last write was delayed by 5 s, or was the first of a writer whose clock is that far behind the store's.
+
+**Rejected, and what remains.** The manifest's inode in the round marker needs no clock, but a mirror of a running backup often has no matching marker, and neither has a backup after a crash.
+A snapshot of the file system restores the times too, so no input of the restore differs from that of a backup whose cluster stopped then (`TestKnownBugOldSnapshotIsRestored`).
 
 ## An old copy of format 1 with an old checkpoint
 

@@ -82,7 +82,7 @@ func (s *source) checkCanFence(restoreID string, options *RestoreOptions) error 
 		err = s.checkNoWriter()
 	}
 	if err == nil && !options.IsMoved {
-		err = s.checkRoundMarker()
+		err = cmp.Or(s.checkRoundMarker(), s.checkWriteTime())
 	}
 	return err
 }

@@ -2,6 +2,9 @@ package backup_test
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -49,15 +52,16 @@ func TestKnownBugRestoreWithASlowClockStartsBelowOldTimestamps(t *testing.T) {
 }
 
 func TestKnownBugOldSnapshotIsRestored(t *testing.T) {
-	knownbug.ExpectFailure(t, "a location that was returned to an earlier state is restored without --moved, and lacks released receipts", func(t *testing.T) {
-		cluster, store := newMockCluster(3), openMemoryS3Store(t)
-		cluster.attachBackup(t, store)
-		oldManifest, err := store.ReadFile("manifest")
-		require.NoError(t, err)
+	knownbug.ExpectFailure(t, "a directory whose file system was returned to a snapshot is restored without --moved, and lacks released receipts", func(t *testing.T) {
+		cluster := newMockCluster(3)
+		store := cluster.writeBackup(t)
+		// Like a snapshot, the link keeps the file's inode and times.
+		manifestPath, snapshotPath := filepath.Join(fmt.Sprint(store), "manifest"), filepath.Join(t.TempDir(), "manifest")
+		require.NoError(t, os.Link(manifestPath, snapshotPath))
 		cluster.addTransfers(1)
 		require.NoError(t, cluster.runRound(t.Context(), store))
-		require.NoError(t, store.WriteFile("manifest", oldManifest))
-		_, err = runRestore(t.Context(), cluster.newRestoreOptions(t, store))
+		require.NoError(t, os.Rename(snapshotPath, manifestPath))
+		_, err := runRestore(t.Context(), cluster.newRestoreOptions(t, store))
 		require.Error(t, err)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -14,7 +15,7 @@ import (
 const (
 	manifestPath = "manifest"
 	// manifestFormat covers the manifest and the segments. Format 1 has only the fields up to segmentList.
-	// Earlier writers of format 2 ignore and drop LocationTimes, MinUnsealedTimestamp, Attestation, ClusterID, Revision and the marks of unsealed outcomes.
+	// Earlier writers of format 2 ignore and drop LocationTimes, MinUnsealedTimestamp, Attestation, ClusterID, WriteTime, Revision and the marks of unsealed outcomes.
 	manifestFormat = 2
 )
 
@@ -53,6 +54,8 @@ type manifest struct {
 	Attestation []byte `json:"attestation,omitempty"`
 	// ClusterID repeats the content of ownerPath, which may be lost.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// WriteTime is the time of the last round's write, by the store's clock.
+	WriteTime time.Time `json:"write_time,omitzero"`
 	// Revision rises with every write, so no content repeats, and a delayed conditional write finds another ETag.
 	Revision uint64 `json:"revision"`
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -22,20 +23,25 @@ import (
 // openMemoryS3Store returns a store on a loopback server that has conditional writes, and denies removals.
 func openMemoryS3Store(t *testing.T) backup.Store {
 	var mutex sync.Mutex
-	objects := map[string][]byte{}
+	objects, writeTimes := map[string][]byte{}, map[string]time.Time{}
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		content, isPresent := objects[request.URL.Path]
 		etag, expectedETag := fmt.Sprintf(`"%x"`, sha256.Sum256(content)), request.Header.Get("If-Match")
-		response.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
+		response.Header().Set("Last-Modified", writeTimes[request.URL.Path].UTC().Format(http.TimeFormat))
 		response.Header().Set("ETag", etag)
+		isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
+		if !isRead {
+			writeTimes[request.URL.Path] = time.Now()
+		}
 		switch {
 		case request.URL.Query().Has("prefix"):
 			response.WriteHeader(http.StatusForbidden)
-		case request.Method == http.MethodGet && !isPresent:
+		case isRead && !isPresent:
 			response.WriteHeader(http.StatusNotFound)
-		case request.Method == http.MethodGet:
+		case isRead:
+			response.Header().Set("Content-Length", fmt.Sprint(len(content)))
 			_, _ = response.Write(content)
 		case isPresent && request.Header.Get("If-None-Match") != "" || expectedETag != "" && expectedETag != etag:
 			response.WriteHeader(http.StatusPreconditionFailed)

@@ -45,7 +45,9 @@ type Writer struct {
 	// isManifestDurable is set if the last write of the manifest was this writer's, and succeeded. A manifest that
 	// is only readable may have been renamed without a sync, by a failed write or a killed process.
 	isManifestDurable bool
-	shared            sharedState
+	// storeClockOffset is the lead of the store's clock over GetWallTime at the last write of the manifest.
+	storeClockOffset time.Duration
+	shared           sharedState
 	// canAttest is that of the newest kaldenv1.PrepareBackupResponse.
 	canAttest atomic.Bool
 	// manifestStepCount is the scan's StepCount in the last manifest that this writer has stored.
@@ -124,7 +126,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 		if err := w.checkOwner(&next, prepared, true); err != nil {
 			return Status{}, err
 		}
-		err := next.writeTo(w.Store)
+		err := w.writeManifest(&next)
 		if err == nil {
 			err = moveRoundMarker(w.Store, next.Timestamp)
 		}

@@ -1,0 +1,53 @@
+package backup_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/operations/backup"
+)
+
+func TestOldCopyThatIsMirroredOverTheOriginalIsRefused(t *testing.T) {
+	for name, openStore := range map[string]func(*testing.T) backup.Store{
+		"directory": func(t *testing.T) backup.Store { return newStore(t) }, "s3": openMemoryS3Store,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, store := newMockCluster(3), openStore(t)
+			cluster.attachBackup(t, store)
+			oldFiles := map[string][]byte{"manifest": nil, "checkpoint": nil}
+			for path := range oldFiles {
+				var err error
+				oldFiles[path], err = store.ReadFile(path)
+				require.NoError(t, err)
+			}
+			cluster.addCancellation("released later")
+			require.NoError(t, cluster.runRound(t.Context(), store))
+			time.Sleep(7 * time.Second)
+			for path, content := range oldFiles {
+				require.NoError(t, store.WriteFile(path, content))
+			}
+			options := cluster.newRestoreOptions(t, store)
+			requireRefusal(t.Context(), t, options, "but its writer dated it")
+			options.IsMoved = true
+			_, err := runRestore(t.Context(), options)
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestBackupOfAWriterWithASlowClockIsNoOldCopy(t *testing.T) {
+	for _, store := range []backup.Store{newStore(t), openMemoryS3Store(t)} {
+		cluster := newMockCluster(3)
+		writer := cluster.newWriter(store)
+		writer.GetWallTime = func() time.Time { return time.Now().Add(-time.Hour) }
+		for range 2 {
+			_, err := writer.RunRound(t.Context(), backup.RoundOptions{ShouldAttach: true})
+			require.NoError(t, err)
+		}
+		_, err := runRestore(t.Context(), cluster.newRestoreOptions(t, store))
+		require.NoError(t, err)
+	}
+}
