@@ -14,4 +14,8 @@ exports, backups and restores carry it. The verifier defers that one check to th
 
 **Tests.** `TestEndorsedRecordOfTheFirstReleaseVerifiesAfterAClockJump`, `TestEndorsementAdmitsNoOtherRecord`, `TestOnlyPastRecordsOfARevokedKeyAreEndorsed`.
 
-**Cost.** A step for the holder of the root key, on a running cluster. An export or backup that ends before the endorsement still fails, so the backup of a cluster that is gone cannot be restored: `TestKnownBugClockJumpInvalidatesARecordOfTheFirstRelease`. Earlier releases reject the record.
+**Cost.** A step for the holder of the root key, on a running cluster. An export that ends before the endorsement still fails: `TestKnownBugClockJumpInvalidatesARecordOfTheFirstRelease`. Earlier releases reject the record.
+
+**Wrong guess.** The backup of a cluster that is gone was first thought beyond repair, since only a cluster commits records. But a restore has the root key, and builds the next
+cluster's log. `restore --endorse-until` appends the endorsement above the old cluster's timestamps, at the cost of one more read of the log:
+`TestRestoreEndorsesARecordOfTheFirstReleaseAfterAClockJump`.

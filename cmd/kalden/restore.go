@@ -75,6 +75,8 @@ func newRestoreCommand() *cobra.Command {
 		"RFC 3339 `TIME` after the old cluster's last timestamp, at which new timestamps start (default: computed from the clock)")
 	isParallel := command.Flags().Bool("parallel", false, "leave the work to \"kalden restore-node\" on every node, and wait for them")
 	keepsPlan := command.Flags().Bool("keep-plan", false, "finish an interrupted --parallel --allow-fork at its recovery point, although the backup has grown")
+	endorsements := command.Flags().StringToInt64("endorse-until", nil,
+		"state that the records of a key that an earlier release revoked are genuine, as `KEY_ID=COMMIT_TIMESTAMP`")
 	applyMemoryLimit := addRestoreMemoryFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		memoryBytes, err := applyMemoryLimit()
@@ -88,6 +90,9 @@ func newRestoreCommand() *cobra.Command {
 			AllowsFork: *allowsFork, IsMoved: *isMoved, StartTime: *startTime, MemoryBytes: memoryBytes,
 			IsParallel: *isParallel, KeepsPlan: *keepsPlan, Logger: newRestoreLogger(),
 			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
+		}
+		if options.EndorsedTimestamps, err = parseEndorsements(*endorsements); err != nil {
+			return err
 		}
 		topology, err := readTopology()
 		if err != nil {
@@ -122,4 +127,19 @@ func newRestoreCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+func parseEndorsements(values map[string]int64) (map[evidence.KeyID]uint64, error) {
+	timestamps := map[evidence.KeyID]uint64{}
+	for text, timestamp := range values {
+		keyID, err := evidence.ParseKeyID(text)
+		if err != nil {
+			return nil, fmt.Errorf("--endorse-until: %w", err)
+		}
+		if timestamp <= 0 {
+			return nil, fmt.Errorf("--endorse-until: commit_timestamp=%d must be positive", timestamp)
+		}
+		timestamps[keyID] = uint64(timestamp)
+	}
+	return timestamps, nil
 }

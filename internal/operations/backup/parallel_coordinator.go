@@ -43,7 +43,7 @@ func coordinateRestore(ctx context.Context, options RestoreOptions, topology pro
 	layout := provision.Layout(filepath.Join(workDirectory, clusterName))
 	arguments := computeHash(protocol.EncodeJSON([]any{
 		topology, options.RootKey, options.ReleasedCheckpoint, options.IsSealedOnly, options.OmittedTransferIDs, options.StartTime.UTC(), options.AllowsFork,
-		options.AllowsUnattested,
+		options.AllowsUnattested, options.EndorsedTimestamps,
 	}))
 	plan, err := readPlan(workDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -135,7 +135,7 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 	if err := backup.alignExport(ctx); err != nil {
 		return err
 	}
-	if err := options.signExport(backup); err != nil {
+	if err := options.finishExport(ctx, backup); err != nil {
 		return err
 	}
 	export := backup.export

@@ -74,11 +74,7 @@ func (s *source) alignExport(ctx context.Context) error {
 	if signed.Timestamp == s.manifest.Timestamp && signed.Timestamp == s.manifest.getRecoveryPoint() {
 		return nil
 	}
-	store := overlayStore{tiles.Directory(filepath.Join(s.workDirectory, overlayName)), s.export}
-	appender := &logAppender{store: store, maxTimestamp: s.manifest.Timestamp}
-	appender.builder.Emit = func(tile tiles.Tile, hashes []tlog.Hash) error {
-		return store.WriteFile(tile.GetPath(), tiles.EncodeHashes(hashes))
-	}
+	appender := s.newLogAppender(s.manifest.Timestamp)
 	if err := s.appendSealedEnd(appender); err != nil {
 		return err
 	}
@@ -89,10 +85,25 @@ func (s *source) alignExport(ctx context.Context) error {
 	if err := s.appendUnsealed(ctx, appender); err != nil {
 		return fmt.Errorf("unsealed records: %w", err)
 	}
-	aligned := signed
+	return s.replaceExport(appender)
+}
+
+func (s *source) newLogAppender(maxTimestamp uint64) *logAppender {
+	store := overlayStore{tiles.Directory(filepath.Join(s.workDirectory, overlayName)), s.export}
+	appender := &logAppender{store: store, maxTimestamp: maxTimestamp}
+	appender.builder.Emit = func(tile tiles.Tile, hashes []tlog.Hash) error {
+		return store.WriteFile(tile.GetPath(), tiles.EncodeHashes(hashes))
+	}
+	return appender
+}
+
+// replaceExport makes s.export the log of appender, without a signature.
+func (s *source) replaceExport(appender *logAppender) error {
+	aligned := s.export.Checkpoint
 	aligned.TreeSize, aligned.Timestamp = appender.getTreeSize(), appender.maxTimestamp
 	aligned.RootHash = appender.computeRoot()
-	s.export = &tiles.Snapshot{Store: store, Checkpoint: aligned}
+	s.export = &tiles.Snapshot{Store: appender.store, Checkpoint: aligned}
+	s.report.TreeSize = aligned.TreeSize
 	return errors.Join(appender.writeBundle(), appender.builder.EmitPartialTiles())
 }
 

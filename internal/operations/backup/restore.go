@@ -35,8 +35,10 @@ type RestoreOptions struct {
 	// writer's last round, and that the original will be neither continued nor restored.
 	IsMoved bool
 	// StartTime, if not zero, replaces the computed bound of the old cluster's timestamps.
-	StartTime   time.Time
-	MemoryBytes int64
+	StartTime time.Time
+	// EndorsedTimestamps adds an evidence.EndorseRecords for each key to the log.
+	EndorsedTimestamps map[evidence.KeyID]uint64
+	MemoryBytes        int64
 	// RangeBytes is the size of the initial ranges. Zero selects the default.
 	RangeBytes int
 	// IsParallel makes RestoreToDirectory leave the work to RestoreNode on each node, and wait for it.
@@ -107,7 +109,7 @@ func buildCluster(ctx context.Context, backup *source, options RestoreOptions, t
 	if err := backup.prepareExport(ctx); err != nil {
 		return err
 	}
-	if err := options.signExport(backup); err != nil {
+	if err := options.finishExport(ctx, backup); err != nil {
 		return err
 	}
 	staged, err := openStaging(target.RowsFS, filepath.Join(target.WorkDirectory, "rows"), options.MemoryBytes, options.Fail)
