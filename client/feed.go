@@ -32,7 +32,8 @@ func (c *Client) FollowFeed(ctx context.Context, request *kaldenv1.FeedRequest) 
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		next := proto.CloneOf(request)
-		next.PageSize = cmp.Or(next.PageSize, defaultFeedPageSize)
+		maxPageSize := cmp.Or(next.PageSize, defaultFeedPageSize)
+		next.PageSize = maxPageSize
 		// ahead holds the reads of the pages from next on, up to aheadIndex.
 		var ahead []<-chan feedResult
 		var aheadIndex uint64
@@ -46,6 +47,14 @@ func (c *Client) FollowFeed(ctx context.Context, request *kaldenv1.FeedRequest) 
 				result, ahead = <-c.startFeedRead(ctx, next), nil
 				// Concurrent pages share the link, and must arrive within half of their timeout.
 				maxAheadCount = int(min(maxReadAheadCount, c.options.Timeout/(2*time.Since(startTime)+1)))
+				// On a slow link, a full page can outlast its timeout.
+				if status.Code(result.err) == codes.DeadlineExceeded {
+					next.PageSize = max(next.PageSize/4, 1)
+				} else if result.err == nil && next.PageSize < maxPageSize {
+					if maxAheadCount = 0; time.Since(startTime) < c.options.Timeout/3 {
+						next.PageSize = min(2*next.PageSize, maxPageSize)
+					}
+				}
 			}
 			if page := result.page; result.err == nil {
 				next, failureCount = &kaldenv1.FeedRequest{Cursor: page.NextCursor, PageSize: next.PageSize, Wait: true}, 0

@@ -92,3 +92,31 @@ func TestFollowFeedReadsNoFurtherAheadThanItsLinkAllows(t *testing.T) {
 		}
 	}
 }
+
+// limitedFeed times out for the first 20 records unless a page has at most 2.
+type limitedFeed struct{ mockFeed }
+
+func (l *limitedFeed) ReadFeed(ctx context.Context, request *kaldenv1.FeedRequest, _ ...grpc.CallOption) (*kaldenv1.FeedPage, error) {
+	page, err := l.mockFeed.ReadFeed(ctx, request)
+	if len(page.GetRecords()) > 2 && page.Records[0].Index < 20 {
+		return nil, status.Error(codes.DeadlineExceeded, "slow link")
+	}
+	return page, err
+}
+
+func TestFollowFeedShrinksPagesThatTimeOut(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	recordCount, maxPageSize := 0, 0
+	for page := range (&Client{Feed: &limitedFeed{mockFeed{forkIndex: 1000}}, options: Options{Timeout: time.Minute}}).FollowFeed(ctx, &kaldenv1.FeedRequest{PageSize: 16}) {
+		for _, record := range page.GetRecords() {
+			require.EqualValues(t, recordCount, record.Index)
+			recordCount++
+		}
+		if maxPageSize = max(maxPageSize, len(page.GetRecords())); recordCount == 100 {
+			break
+		}
+	}
+	require.Equal(t, 100, recordCount)
+	require.Equal(t, 16, maxPageSize)
+}

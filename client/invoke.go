@@ -151,6 +151,10 @@ func (c *Client) invokeInSession(ctx context.Context, current *session, gatewayI
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
 		return status.Error(codes.Unavailable, status.Convert(context.Cause(current.ctx)).Message())
 	}
+	// A proxy resets the stream if its gateway fails during the response. gRPC has no error type for that.
+	if message := status.Convert(err).Message(); status.Code(err) == codes.Internal && strings.HasPrefix(message, "stream terminated by RST_STREAM") {
+		return status.Error(codes.Unavailable, message)
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -26,14 +27,12 @@ func (s *stream[Request, Result]) isProbeOverdue(probeAge time.Duration) bool {
 	c := s.dispatcher.client
 	now := c.getTime()
 	c.slowUploadEndTimes[s.gatewayIndex].Store(int64(now + slowUploadDuration))
-	hasReadyGateway, hasSlowGateway := false, false
-	for _, other := range s.dispatcher.streams {
-		if other.gatewayIndex != s.gatewayIndex {
-			hasReadyGateway = hasReadyGateway || other.isOpen.Load() && !other.isUnready.Load()
-			hasSlowGateway = hasSlowGateway || int64(now) < c.slowUploadEndTimes[other.gatewayIndex].Load()
-		}
+	hasSlowGateway := false
+	for index := range c.slowUploadEndTimes {
+		hasSlowGateway = hasSlowGateway || index != s.gatewayIndex && int64(now) < c.slowUploadEndTimes[index].Load()
 	}
-	return hasReadyGateway && !hasSlowGateway && c.options.canAttemptAgain(1) || probeAge > minProbeTimeout+time.Duration(s.bytesBeforeProbe)*slowUploadTimePerByte
+	return !hasSlowGateway && s.dispatcher.hasReadyGateway(s.gatewayIndex) && c.options.canAttemptAgain(1) ||
+		probeAge > minProbeTimeout+time.Duration(s.bytesBeforeProbe)*slowUploadTimePerByte
 }
 
 func (s *stream[Request, Result]) countBytesInFlight() int64 {
@@ -95,19 +94,31 @@ func (s *stream[Request, Result]) observeProgress() {
 	}
 }
 
-// reopenTickCount is one second.
-const reopenTickCount = int64(time.Second / tickInterval)
+// After reopenTickCount ticks, a stream sends nothing for up to drainTickCount ticks, so that its calls in flight can end.
+const (
+	reopenTickCount = int64(time.Second / tickInterval)
+	drainTickCount  = reopenTickCount / 2
+)
 
-// leaveUnreadyGateway ends the stream to a client's only address while its gateway is not ready and finishes no call, because a load
-// balancer can give the next stream to another one. It ends only without calls in flight, so none becomes ambiguous.
-// An admin call in flight also restarts the second.
+// leaveUnreadyGateway ends a stream that finishes no call while no gateway is ready, because a load balancer can give the next stream
+// to another one. It ends only without calls in flight, so none becomes ambiguous. An admin call in flight also restarts the second.
 func (s *stream[Request, Result]) leaveUnreadyGateway() {
-	if len(s.dispatcher.client.options.URLs) > 1 || !s.isOpen.Load() || !s.isUnready.Load() || s.adminCallCount.Load() > 0 {
+	if !s.isOpen.Load() {
+		return
+	}
+	if !s.isUnready.Load() || s.adminCallCount.Load() > 0 || s.dispatcher.hasReadyGateway(s.gatewayIndex) {
 		s.unreadyTickCount.Store(0)
-	} else if s.unreadyTickCount.Add(1) >= reopenTickCount {
-		s.session.Load().isEnding.Store(true)
+	}
+	isEnding := s.unreadyTickCount.Add(1)%(reopenTickCount+drainTickCount) >= reopenTickCount
+	if s.session.Load().isEnding.Swap(isEnding) || isEnding {
 		s.wakeSender()
 	}
+}
+
+func (d *dispatcher[Request, Result]) hasReadyGateway(excludedGatewayIndex int) bool {
+	return slices.ContainsFunc(d.streams, func(s *stream[Request, Result]) bool {
+		return s.gatewayIndex != excludedGatewayIndex && s.isOpen.Load() && !s.isUnready.Load()
+	})
 }
 
 // minHangTimeout leaves most of the default Timeout for another attempt.

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -239,4 +241,52 @@ func TestSilentStreamToAnOnlyAddressIsReopened(t *testing.T) {
 	}
 	c := createClient(t, Options{Timeout: 15 * time.Second}, gateway.startServer(t))
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome)
+}
+
+func TestBusyStreamToAnOnlyAddressIsReopenedWhileItsGatewayIsNotReady(t *testing.T) {
+	gateway := &mockGateway{answerTransfer: func(transfer *kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) {
+		return answerWith(kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Reason_UNAVAILABLE)(transfer)
+	}}
+	gateway.isUnready.Store(true)
+	c := connectClient(t, Options{}, startProxy(t, gateway, func(isRequest bool, _ int) bool {
+		if !isRequest {
+			time.Sleep(50 * time.Millisecond)
+		}
+		return true
+	}))
+	first := c.transfers.streams[0].session.Load()
+	for endTime := time.Now().Add(10 * time.Second); c.transfers.streams[0].session.Load() == first; time.Sleep(5 * time.Millisecond) {
+		require.True(t, time.Now().Before(endTime), "the stream is still open")
+		require.NoError(t, c.PostOperationAsync(buildTransfers(1)[0], func(*kaldenv1.TransferResult) {}))
+	}
+}
+
+func TestStreamsToSeveralAddressesAreReopenedOnlyWhileNoGatewayIsReady(t *testing.T) {
+	gateways := []*mockGateway{{}, {}}
+	gateways[0].isUnready.Store(true)
+	c := connectClient(t, Options{}, gateways[0].startServer(t), gateways[1].startServer(t))
+	first := c.transfers.streams[0].session.Load()
+	time.Sleep(1500 * time.Millisecond)
+	require.Same(t, first, c.transfers.streams[0].session.Load())
+	gateways[1].isUnready.Store(true)
+	waitUntil(t, func() bool { return c.transfers.streams[0].session.Load() != first })
+}
+
+// nginx resets a stream if its gateway dies after the response headers.
+func TestUnaryCallIsRepeatedAfterAProxyResetsIt(t *testing.T) {
+	var callCount atomic.Int64
+	server := grpc.NewServer(grpc.ForceServerCodecV2(kaldenv1.Codec{}))
+	kaldenv1.RegisterLedgerServer(server, &mockGateway{failOpenAccount: func(context.Context) error { return status.Error(codes.Internal, "the gateway has answered") }})
+	proxy := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == kaldenv1.Ledger_OpenAccount_FullMethodName && callCount.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		server.ServeHTTP(writer, request)
+	}))
+	proxy.EnableHTTP2 = true
+	proxy.StartTLS()
+	t.Cleanup(proxy.Close)
+	_, err := connectClient(t, Options{}, &mockGateway{address: proxy.Listener.Addr().String()}).Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{})
+	require.ErrorContains(t, err, "the gateway has answered")
+	require.EqualValues(t, 2, callCount.Load())
 }

@@ -78,7 +78,7 @@ type stream[Request, Result any] struct {
 type session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// isEnding makes the sender close its side, unless a call is in flight, for which all later ones would wait.
+	// isEnding makes the sender hold back new calls, and end the session once none is in flight.
 	isEnding atomic.Bool
 }
 
@@ -112,6 +112,13 @@ func (s *stream[Request, Result]) wakeSender() {
 	select {
 	case s.wakeup <- struct{}{}:
 	default:
+	}
+}
+
+func (s *stream[Request, Result]) waitForWakeup(ctx context.Context) {
+	select {
+	case <-s.wakeup:
+	case <-ctx.Done():
 	}
 }
 
@@ -182,9 +189,12 @@ func (s *stream[Request, Result]) describeError(err error) error {
 func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.CancelCauseFunc, rpc grpc.ClientStream) {
 	var batch []*call[Request, Result]
 	for ctx.Err() == nil {
-		if s.session.Load().isEnding.Swap(false) && !s.hasCallsInFlight() {
-			_ = rpc.CloseSend() // It always returns nil.
-			return
+		if s.session.Load().isEnding.Load() && s.unaryBytes.Load() == 0 && s.adminCallCount.Load() == 0 {
+			if !s.hasCallsInFlight() {
+				cancel(status.Errorf(codes.Unavailable, "gateway %s is not ready", s.getURL()))
+			}
+			s.waitForWakeup(ctx)
+			continue
 		}
 		var message grpc.PreparedMsg
 		var firstID uint64
@@ -196,10 +206,7 @@ func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.
 		}
 		s.encodeMutex.Unlock()
 		if len(batch) == 0 {
-			select {
-			case <-s.wakeup:
-			case <-ctx.Done():
-			}
+			s.waitForWakeup(ctx)
 			continue
 		}
 		clear(batch)

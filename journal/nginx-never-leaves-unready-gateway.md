@@ -13,3 +13,7 @@
 **Cost.** Behind this nginx, an HTTP call that needs a dead range is tried on each gateway.
 
 The first version also cancelled unary calls each second, so `range recover` through a single gateway never ended; a developer found that within minutes. A review by another model found that a closed stream made later calls wait for the oldest one in flight. Any call in flight now keeps its stream (`TestStreamToAnOnlyAddressStaysOpenForACallInFlight`).
+
+**Busy clients, and two load balancers.** A later independent client test, a model, showed that a client's own retries always kept a call in flight at 200 transfers/s and a round trip of 20 ms, and that a client
+with two nginx addresses never reopened a stream. A stream now holds back new calls for up to 0.5 s, and is reopened whenever no gateway is ready. In an outage of the cluster, that can delay a call by those 0.5 s.
+`TestBusyStreamToAnOnlyAddressIsReopenedWhileItsGatewayIsNotReady` and `TestStreamsToSeveralAddressesAreReopenedOnlyWhileNoGatewayIsReady` fail without this.
