@@ -1,11 +1,13 @@
 package router
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -184,4 +186,33 @@ func TestTermOfRemovedReplicaHidesNoLeader(t *testing.T) {
 	cluster.router.AddRoutes(cluster.routes)
 	route, _ := cluster.router.GetRoute(makeKey(1))
 	require.Equal(t, cluster.routes[0], route)
+}
+
+func TestLateRangesOfAServingNodeArePolledSparingly(t *testing.T) {
+	const rangeCount = 200
+	cluster := newFakeCluster(t, 1, 3)
+	for index := 1; index < rangeCount; index++ {
+		cluster.splitRange(makeKey(byte(index)))
+	}
+	cluster.router.AddRoutes(cluster.routes)
+	cluster.nodes[0].intercept = func(request protocol.Request) bool { return request.RangeID != 1 }
+	answerCounts := make([]int, rangeCount)
+	sendWrite := func(index int) {
+		key := makeKey(byte(index))
+		cluster.router.Send(protocol.KindWrite, cluster.gateway.Now()+testTimeout, &protocol.EncodedOperation{Key: key, Payload: key, Done: func(_ []byte, err error) {
+			require.NoError(t, err)
+			answerCounts[index]++
+		}})
+	}
+	eventloop.Repeat(cluster.gateway, 20*time.Millisecond, func() { sendWrite(0) })
+	for index := 1; index < rangeCount; index++ {
+		cluster.gateway.Post(func() { sendWrite(index) })
+	}
+	cluster.world.RunFor(2 * time.Second)
+	require.Less(t, cluster.nodes[1].locateCount, 5*rangeCount)
+
+	for index := 1; index < rangeCount; index++ {
+		cluster.electLeader(index, 1)
+	}
+	require.True(t, cluster.world.RunUntil(probeAfter+3*sweepInterval, func() bool { return !slices.Contains(answerCounts, 0) }))
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -31,8 +32,11 @@ type node struct {
 	hasSent, hasReceived bool
 	// idleCount and silentCount count consecutive intervals without use and without a response.
 	idleCount, silentCount int
-	latency                latencyEstimate
-	replicaLoad            replicaLoad
+	// Until servingEndTime the node counts as serving. rationedPollCount covers the current heartbeat interval.
+	servingEndTime    time.Duration
+	rationedPollCount int
+	latency           latencyEstimate
+	replicaLoad       replicaLoad
 }
 
 func (r *Router) getNode(address string) *node {
@@ -147,5 +151,5 @@ func (r *Router) checkNode(target *node) {
 	} else if !target.hasSent || !target.hasReceived {
 		r.sendHeartbeat(target)
 	}
-	target.hasSent, target.hasReceived = false, false
+	target.hasSent, target.hasReceived, target.rationedPollCount = false, false, 0
 }

@@ -212,6 +212,7 @@ func (r *Router) handleResponse(sent transmission, response *protocol.Response) 
 	case protocol.StatusOK:
 		r.recordAnswer(batch)
 		batch.isAcknowledged, entry.overloadCount = true, 0
+		batch.target.servingEndTime = r.loop.Now() + r.timing.Apply(leaderPollInterval)
 		r.reportToPacer(batch, response)
 		completeOperations(sent, response)
 		if batch.unansweredCount > 0 {

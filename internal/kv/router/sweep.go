@@ -24,6 +24,10 @@ const (
 	maxResendDoublings = 2
 )
 
+// maxRationedPollCount bounds the polls per heartbeat interval for the late ranges of a node that serves others.
+// Such a node is probably overloaded, and so are the followers. Its other late ranges are polled every probeAfter.
+const maxRationedPollCount = 4
+
 // sweepOperations enforces deadlines and retransmits. It runs every sweepInterval while operations are pending.
 func (r *Router) sweepOperations() {
 	now := r.loop.Now()
@@ -112,7 +116,7 @@ func (r *Router) sweepRequest(batch *request, now time.Duration) {
 		entry.recordUnanswered(now, r.timing.Apply(unavailableAfter))
 		unansweredDuration := min(age, entry.getUnansweredDuration())
 		if unansweredDuration >= r.timing.Apply(leaderPollInterval) {
-			r.pollLeader(entry, batch.target, now)
+			r.pollLateLeader(batch, unansweredDuration, now)
 		}
 		if unansweredDuration >= r.timing.Apply(probeAfter) && !entry.isRemoved {
 			r.probeRange(entry, now)
@@ -132,6 +136,20 @@ func (r *Router) expireInFlight(batch *request, now time.Duration) {
 		default:
 			batch.earliestDeadline = min(batch.earliestDeadline, pending.deadline)
 		}
+	}
+}
+
+func (r *Router) pollLateLeader(batch *request, unansweredDuration, now time.Duration) {
+	switch entry, target := batch.entry, batch.target; {
+	case now < entry.nextLeaderPollTime:
+	case now >= target.servingEndTime:
+		r.pollLeader(entry, target, now)
+	case target.rationedPollCount < maxRationedPollCount:
+		target.rationedPollCount++
+		r.pollLeader(entry, target, now)
+	case unansweredDuration >= r.timing.Apply(probeAfter):
+		r.pollLeader(entry, target, now)
+		entry.nextLeaderPollTime = now + r.timing.Apply(probeAfter)
 	}
 }
 

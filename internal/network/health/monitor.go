@@ -48,8 +48,9 @@ type Monitor struct {
 	startTime  time.Duration
 	isDraining bool
 	// blocked is from the latest period.
-	blocked     blockedDegradation
-	degradation degradation
+	blocked        blockedDegradation
+	degradation    degradation
+	peerStarvation peerStarvation
 	// livePeers is from the latest tick.
 	livePeers []string
 	// gateways holds the peer names of the connected gateways that have ever sent a probe.
@@ -183,8 +184,8 @@ func (m *Monitor) endPeriod() {
 	}
 	normal, isCPUUsageHigh := getUpperMedians(peers), m.isCPUUsageHigh(elapsed)
 	cause := m.findCause(normal, timerDelay)
-	if isCPUUsageHigh && cause == CauseCPU {
-		cause = "" // Its own flushes, merges and scans delay it, and nothing else takes its CPUs.
+	if arePeersStarved := m.peerStarvation.addPeriod(peers, m.getMinPauseDuration()); cause == CauseCPU && (isCPUUsageHigh || arePeersStarved) {
+		cause = "" // Its own flushes, merges and scans delay it, or no other node would do better.
 	} else if !isCPUUsageHigh && cause == "" && m.hasSteadyDelay(normal, timerDelay) {
 		cause = CauseDelay
 	}

@@ -234,3 +234,21 @@ func TestReconnectedNodeDoesNotDelayTheHandoverOfASlowOne(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	require.True(t, c.nodes[1].wasDegraded)
 }
+
+// All nodes share saturated processors, and the one with the most leaders waits longest for them.
+func TestNodeKeepsItsLeadersWhileItsPeersAreStarvedToo(t *testing.T) {
+	c := startCluster()
+	for c.Now() < time.Minute {
+		for _, peer := range c.nodes[1:] {
+			peer.process.SetPaused(true)
+		}
+		c.pauseFirstNode(1, 70*time.Millisecond, 0)
+		for _, peer := range c.nodes[1:] {
+			peer.process.SetPaused(false)
+		}
+		c.pauseFirstNode(10, 40*time.Millisecond, 3*time.Millisecond)
+	}
+	require.False(t, c.nodes[0].wasDegraded)
+	c.pauseFirstNode(300, 40*time.Millisecond, 3*time.Millisecond)
+	require.Equal(t, CauseCPU, c.nodes[0].GetStatus().Cause)
+}

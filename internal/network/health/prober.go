@@ -64,11 +64,15 @@ func (p *prober) isRecent(eventTime, maxAge time.Duration) bool {
 // countTick reports whether the tick ends a period.
 func (p *prober) countTick() (isPeriodOver bool) {
 	now := p.Loop.Now()
-	if interval := now - p.tickTime; interval > p.Timing.GetHeartbeatInterval()+p.Timing.Apply(maxTickDelay) {
+	if interval := now - p.tickTime; interval > p.getMinPauseDuration() {
 		p.pauseTime, p.pauseDuration, p.own.peakDelay = now, interval, max(p.own.peakDelay, interval)
 	}
 	p.tickTime, p.tickCount = now, p.tickCount+1
 	return now-p.periodStartTime >= p.Timing.Apply(period)
+}
+
+func (p *prober) getMinPauseDuration() time.Duration {
+	return p.Timing.GetHeartbeatInterval() + p.Timing.Apply(maxTickDelay)
 }
 
 // getRecentPause bounds the delay that a pause has caused to the probes whose results are still reported.

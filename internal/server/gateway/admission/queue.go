@@ -102,6 +102,7 @@ type Queue[I Item] struct {
 	// heavyCost is the part of active in the flows with isHeavy.
 	heavyCost  int
 	window     window
+	congestion congestion
 	latency    latencySampler
 	keyBuckets [keyBucketCount]keyBucket
 	// Until responsiveEndTick, a recent quick completion shows that stalled items have their own cause.
@@ -121,7 +122,7 @@ type Queue[I Item] struct {
 func newQueue[I Item](loop eventloop.Loop, timing protocol.Timing, processorCount int, share *capacityShare[I]) *Queue[I] {
 	q := &Queue[I]{loop: loop, share: share, tickInterval: timing.Apply(TickInterval), window: newWindow(processorCount), maxInFlightCost: MaxInFlightCost}
 	q.active, q.activeBulk = newSlidingSum(stallTickCount), newSlidingSum(stallTickCount)
-	q.newlyStalled = newSlidingSum(stallTickCount)
+	q.newlyStalled, q.congestion = newSlidingSum(stallTickCount), newCongestion()
 	q.scheduleStart = eventloop.NewTrigger(loop, func() {
 		q.completionTime = 0
 		share.yield.updateLimits()
@@ -185,8 +186,8 @@ func (q *Queue[I]) SubmitJob(submitted *Job[I]) {
 	}
 }
 
-// canStartItem always allows the flows minWindowCost of active work, in equal parts. That probes
-// whether the cluster responds, and a flow with few calls never waits for another's.
+// canStartItem always allows the flows minWindowCost of active work, in equal parts, or of all work in a congested
+// cluster. That probes whether the cluster responds, and a flow with few calls never waits for another's.
 func (q *Queue[I]) canStartItem(starting *flow[I], now time.Duration) bool {
 	activeCost := starting.active.total
 	if len(starting.jobs) == 0 || exceedsShare(starting.inFlightCost, q.maxInFlightCost-q.inFlightCost) {
@@ -205,6 +206,9 @@ func (q *Queue[I]) canStartItem(starting *flow[I], now time.Duration) bool {
 			q.schedulePacedStart()
 			return false
 		}
+	}
+	if q.congestion.isCongested() && q.inFlightCost >= q.window.getCost() && starting.inFlightCost*len(q.flows) >= minWindowCost {
+		return activeCost*len(q.flows) < minProbeCost
 	}
 	if activeCost*len(q.flows) < minWindowCost {
 		return true
@@ -265,7 +269,7 @@ func (q *Queue[I]) startItem(owner *flow[I], job *Job[I], started I, startTime t
 	q.isStarting = true
 	job.Start(started, func() {
 		q.addStartedCost(owner, -cost, startTick, isActive && q.tick-startTick < stallTickCount)
-		q.recordCompletion(started, startTick, startTime, heavyCost)
+		q.recordCompletion(started, startTick, startTime, heavyCost, isActive)
 		if q.completionTime-job.ArrivalTime >= slowtrace.MinCallDuration && q.OnSlowItem != nil {
 			q.OnSlowItem(started, job.ArrivalTime, startTime, q.completionTime)
 		}
@@ -295,7 +299,7 @@ func (q *Queue[I]) addStartedCost(owner *flow[I], cost, startTick int, isActive 
 	}
 }
 
-func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Duration, startHeavyCost int) {
+func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Duration, startHeavyCost int, wasActive bool) {
 	if q.completionTime == 0 {
 		q.completionTime = q.loop.Now()
 		q.scheduleStart()
@@ -309,7 +313,9 @@ func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Durat
 	if !isServed {
 		return
 	}
-	q.window.recordCompletion(cost, startTick, q.tick)
+	if q.window.recordCompletion(cost, startTick, q.tick); wasActive { // Otherwise it has waited for its key.
+		q.congestion.recordCompletion(cost, startTick, q.tick)
+	}
 	if tickCount < responsiveTickCount {
 		q.responsiveEndTick = q.tick + windowTickCount
 	} else if tickCount >= stallTickCount {
@@ -326,6 +332,7 @@ func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Durat
 func (q *Queue[I]) advanceTick() {
 	q.tick++
 	q.window.beginTick(q.tick)
+	q.congestion.beginTick(q.tick)
 	activeCost := q.active.total
 	q.active.beginTick(q.tick)
 	q.newlyStalled.beginTick(q.tick)

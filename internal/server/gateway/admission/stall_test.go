@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,4 +24,31 @@ func TestBacklogOfABusyRangeStillFillsTheWindow(t *testing.T) {
 		m.offerLoad(50_000, 20*time.Millisecond)
 		require.LessOrEqual(t, m.queue.GetActiveCost(), m.queue.window.maxCost)
 	}
+}
+
+func TestOverloadOfASlowClusterEndsWithItsCause(t *testing.T) {
+	const capacity = 400
+	m := newAdmissionModel(t, capacity)
+	m.offerLoad(5*capacity, 30*time.Second)
+	m.latencies = nil
+	m.offerLoad(5*capacity, 10*time.Second)
+	require.Greater(t, len(m.latencies), 9*capacity, "calls that were served within their deadline")
+	m.offerLoad(capacity/2, 5*time.Second)
+	m.latencies, m.refusalDelays = nil, nil
+	m.offerLoad(capacity/2, time.Second)
+	require.Empty(t, m.refusalDelays)
+	require.Less(t, slices.Max(m.latencies), 100*time.Millisecond)
+}
+
+func TestStalledCallsDoNotHideTheEndOfCongestion(t *testing.T) {
+	m := newAdmissionModel(t, 100_000)
+	m.stuckInterval, m.lateLatency = 1, 1500*time.Millisecond
+	m.offerLoad(2000, 5*time.Second)
+	m.lateLatency = 0
+	m.offerLoad(2000, time.Second)
+	m.stuckInterval = 0
+	m.offerLoad(2000, time.Second)
+	m.refusalDelays = nil
+	m.offerLoad(2000, 5*time.Second)
+	require.Empty(t, m.refusalDelays)
 }
