@@ -96,6 +96,21 @@ func (m *manifest) checkAttestation(options *VerifyOptions, stored evidence.Chec
 	return state, err
 }
 
+// errAttestationMissing is reported by a writer, which stores its rounds nevertheless.
+var errAttestationMissing = errors.New("the backup lacks the attestation that its checkpoint key requires, so a restore needs --allow-unattested; " +
+	"a new one needs a running sealer, and a gateway in the cluster file whose checkpoint key is not revoked")
+
+func (m *manifest) checkHasAttestation(rootKey ed25519.PublicKey) error {
+	if len(m.Attestation) > 0 || m.getRecoveryPoint() == 0 {
+		return nil
+	}
+	checkpoint, err := evidence.OpenCheckpoint([]byte(m.SignedCheckpoint), rootKey)
+	if err == nil && checkpoint.Certificate.Name == evidence.AttestingKeyName {
+		return errAttestationMissing
+	}
+	return err
+}
+
 // noOlderList is the minTimestamp at which checkPreviousLists reads none.
 const noOlderList = math.MaxUint64
 

@@ -6,9 +6,11 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +33,7 @@ type attestingCluster struct {
 	store    backup.Store
 	// failingPageToken makes the next request for that page fail.
 	failingPageToken string
+	hasRevokedKey    bool
 }
 
 const attestedPageSize = 5000
@@ -44,7 +47,7 @@ func newAttestingCluster(t *testing.T) *attestingCluster {
 func (c *attestingCluster) PrepareBackup(ctx context.Context, request *kaldenv1.PrepareBackupRequest, _ ...grpc.CallOption) (*kaldenv1.PrepareBackupResponse, error) {
 	prepared, err := c.service.PrepareBackup(ctx, request)
 	checkpoint, _ := evidence.OpenCheckpoint([]byte(prepared.Checkpoint.Checkpoint), evidence.GetPublicKey(c.rootKey))
-	prepared.CanAttest, c.attester.SealedTimestamp, c.attester.MinUnsealedTimestamp = true, checkpoint.Timestamp, prepared.MinUnsealedTimestamp
+	prepared.CanAttest, c.attester.SealedTimestamp, c.attester.MinUnsealedTimestamp = !c.hasRevokedKey, checkpoint.Timestamp, prepared.MinUnsealedTimestamp
 	return prepared, err
 }
 
@@ -258,6 +261,30 @@ func TestWriterAttestsTheBackupOfAnEarlierOneWithoutDelayingReleases(t *testing.
 	writer = c.newWriter(c.store)
 	writer.Service, writer.NeverAttaches = c, true
 	_, err := writer.RunOnce(t.Context(), 0)
+	require.NoError(t, err)
+	c.requireAttested(t)
+}
+
+func TestWriterReportsAMissingAttestation(t *testing.T) {
+	c := newAttestingCluster(t)
+	writer := c.startWriter(t)
+	c.hasRevokedKey = true
+	c.addCancellation("stored")
+	_, err := writer.RunOnce(t.Context(), 0)
+	require.ErrorContains(t, err, "--allow-unattested")
+
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	writer.Logger = slog.New(logHook(func(record slog.Record) {
+		if record.Level == slog.LevelError && strings.Contains(record.Message, "--allow-unattested") {
+			cancel()
+		}
+	}))
+	require.NoError(t, writer.Run(ctx, time.Millisecond, 1<<30))
+	require.ErrorIs(t, ctx.Err(), context.Canceled)
+
+	c.hasRevokedKey = false
+	_, err = writer.RunOnce(t.Context(), 0)
 	require.NoError(t, err)
 	c.requireAttested(t)
 }

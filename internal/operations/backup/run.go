@@ -26,7 +26,7 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 	scan.Go(func() { w.runScan(ctx, scanBytesPerSecond) })
 
 	var options RoundOptions
-	var wasAttached, wasSealing bool
+	var wasAttached, wasSealing, wasAttestationMissing bool
 	for needsReport := true; ; {
 		startTime := time.Now()
 		status, err := w.RunRound(ctx, options)
@@ -42,6 +42,13 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 			w.Logger.Info("backup is current", "tree_size", status.TreeSize, "timestamp", status.Timestamp, "is_attached", status.IsAttached,
 				"sealed_timestamp", status.SealedTimestamp, "undecided_count", status.UndecidedCount)
 			needsReport, wasAttached, wasSealing, options.ShouldAttach = false, status.IsAttached, isSealing, true
+		}
+		if err == nil {
+			attestationErr := w.shared.getManifest().checkHasAttestation(w.RootKey)
+			if attestationErr != nil && !wasAttestationMissing {
+				w.Logger.Error(attestationErr.Error())
+			}
+			wasAttestationMissing = attestationErr != nil
 		}
 		sleepUntil(ctx, startTime.Add(interval))
 	}
@@ -66,8 +73,10 @@ func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (Status, e
 			}
 		}
 		switch err = cmp.Or(err, ctx.Err()); {
-		case err != nil || status.CompleteTimestamp >= w.firstTimestamp:
+		case err != nil:
 			return status, err
+		case status.CompleteTimestamp >= w.firstTimestamp:
+			return status, w.shared.getManifest().checkHasAttestation(w.RootKey)
 		case status.Timestamp >= w.firstTimestamp+sealingStallSpan:
 			return status, fmt.Errorf("%w: it is valid and has the other outcomes, but only an unavailable range knows those of %d attempts since %s; repeat this command when the range is back",
 				ErrIncomplete, status.UndecidedCount, formatTime(convertTimestamp(status.CompleteTimestamp)))
