@@ -13,7 +13,7 @@ with a gateway's keys. Old nodes beside a lost replica are refused by name befor
 
 **Cost.** The flag `--gateway-config`, a field in a node's survey, and one scan of each lost evidence range. If a request range is lost the operator must accept a possible loss, because an old gateway keeps no refusals.
 
-A review found that the operator's copy of a gateway's directory can have a revoked checkpoint key, with which the release fails. The error now names `--gateway-config`.
+A review found that the operator's copy of a gateway's directory can have a revoked checkpoint key, with which the release fails. The error now names `--gateway-config` (`TestLocalCoordinatorNamesGatewayConfigFlag`).
 
 ## Rejected options and wrong guesses
 

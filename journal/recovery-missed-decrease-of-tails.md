@@ -19,7 +19,20 @@ Both rules were first skipped if any gateway had kept its memory. A paused one k
 
 **Cost.** The cluster then has one tail, also if no change was missed, until its load or the operator adds more.
 
-**Limit.** A record from between a missed change and the first row that shows it can still select a complete tail, as can one after several missed changes. The checks then refuse, or it is part of the listed loss: `TestKnownBugSeveralMissedTailChangesBlockRecovery`.
+**Limit.** A record from between a missed change and the first row that shows it can still select a complete tail, as can one after several missed changes. The checks then refuse, or it is part of the listed loss.
+
+## Several missed changes
+
+No inference from the rows can find them, but whatever has the missing records can have the changes too. A gateway writes them to `recent-outcomes`, and signs them into each attestation of a backup.
+If neither has the records, the recovery is refused anyway. A stored list is used only if it continues the known one above the known timestamps, so one from before an earlier recovery is ignored.
+The inference and both rules above still apply after it, and so do all checks.
+
+**Test.** `TestRecoveryTakesMissedTailChangesFromBackup`, `TestRecoveryTakesMissedTailChangesFromEarlierProcess`, `TestStoredTailChangesOfReplacedHistoryAreIgnored`. `TestPausedGatewayHidesNoMissedIncreaseOfTails` covers the increase beside a paused gateway.
+
+**Cost.** About 70 bytes per change in a backup's manifest.
+
+**Open.** A gateway of `0ed8e51` describes no changes, and its backup has no attestation: `TestKnownBugSeveralMissedTailChangesBlockRecovery`. It could supply its records before the oracle is forced, so that their rows show the changes. That was not tried.
+The earlier form of that test had stopped failing, because placement moved the second tail when it came into use again.
 
 ## A lost tail that the recovered oracle never selects
 

@@ -16,6 +16,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
 // SegmentRequestCount is the number of requests in a full segment, which has about 1 MB. It is part of the
@@ -54,10 +55,33 @@ type State struct {
 	RootHash  tlog.Hash `json:"root_hash"`
 	Segments  Digest    `json:"segments,omitempty"`
 	Unsealed  Unsealed  `json:"unsealed,omitzero"`
+	// Head is the newest known one up to Timestamp, and LaterHead one that a later State can take for that. Both may be zero.
+	Head      Head `json:"head,omitzero"`
+	LaterHead Head `json:"later_head,omitzero"`
+	// TailChanges has those that the signer knew, for the recovery of an oracle that has missed some.
+	TailChanges []keyspace.TailChange `json:"tail_changes,omitempty"`
 	// Scan is zero unless a scan has more pages.
 	Scan Scan `json:"scan,omitzero"`
 	// KeyID is that of the signer. Open sets it.
 	KeyID evidence.KeyID `json:"key_id,string,omitempty"`
+}
+
+// Head describes a head of the log. Each record that committed after Timestamp started at MinUnsealedTimestamp or later.
+type Head struct {
+	Timestamp            uint64 `json:"timestamp,string"`
+	MinUnsealedTimestamp uint64 `json:"min_unsealed,string"`
+}
+
+// addHead takes the signer's, which is usually ahead of the backup's checkpoint.
+func (s *State) addHead(current Head) {
+	for _, head := range []Head{s.LaterHead, current} {
+		if head.Timestamp > s.Head.Timestamp && head.Timestamp <= s.Timestamp {
+			s.Head = head
+		}
+	}
+	if s.LaterHead.Timestamp <= s.Timestamp {
+		s.LaterHead = current
+	}
 }
 
 // Unsealed describes the attempts after the checkpoint that started by Timestamp.

@@ -12,6 +12,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
 // ErrSealingResumed reports a first scan of unsealed outcomes after a checkpoint that is no longer the newest.
@@ -24,6 +25,7 @@ type Attester struct {
 	// RevokedKeys, SealedTimestamp and MinUnsealedTimestamp are those of one head of the log.
 	RevokedKeys                           []evidence.KeyID
 	SealedTimestamp, MinUnsealedTimestamp uint64
+	TailChanges                           []keyspace.TailChange
 }
 
 func (a *Attester) openState(signed []byte) (state State, isValid bool) {
@@ -32,7 +34,7 @@ func (a *Attester) openState(signed []byte) (state State, isValid bool) {
 }
 
 func (a *Attester) signState(state *State) ([]byte, error) {
-	state.KeyID = 0
+	state.KeyID, state.TailChanges = 0, a.TailChanges
 	content, err := json.Marshal(state)
 	if err != nil || slices.Contains(a.RevokedKeys, a.Signer.GetKeyID()) {
 		return nil, err
@@ -69,6 +71,7 @@ func (a *Attester) AttestRequests(scan *kaldenv1.ScanUncommittedRequestsRequest,
 	}
 	if state.Scan.NextPage = identifyPage(scanRequests, scan.MinTimestamp, scan.MaxTimestamp, page.NextPageToken); state.Scan.NextPage == "" {
 		state.Timestamp, state.RootHash, state.Scan = scan.MaxTimestamp, rootHash, Scan{}
+		state.addHead(Head{a.SealedTimestamp, a.MinUnsealedTimestamp})
 	}
 	return a.signState(&state)
 }

@@ -48,7 +48,8 @@ type recentRecords struct {
 	// firstTimestamp is the client's first timestamp, which follows all outcomes of earlier processes.
 	firstTimestamp uint64
 	// inheritedTimestamp is the highest one of those outcomes that the logs have taken over.
-	inheritedTimestamp uint64
+	inheritedTimestamp   uint64
+	inheritedTailChanges []keyspace.TailChange
 }
 
 type outcomeLog struct {

@@ -14,6 +14,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/domain/attestation"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
@@ -57,8 +58,10 @@ type Supply struct {
 	manifest manifest
 	export   *tiles.Snapshot
 	// clusterID is empty if the backup names no owner.
-	clusterID  string
-	isAttested bool
+	clusterID string
+	// attested is the zero value for a backup that needs no attestation.
+	attested         attestation.State
+	allowsUnattested bool
 }
 
 // OpenSupply reads the manifest and verifies the checkpoint. A writer may continue the backup meanwhile.
@@ -87,7 +90,7 @@ func OpenSupply(ctx context.Context, store Store, rootKey ed25519.PublicKey, all
 	for _, attempt := range slices.Concat(ambiguous...) {
 		current.Unsealed.UndecidedTimestamps = append(current.Unsealed.UndecidedTimestamps, attempt.TransferID)
 	}
-	supply := &Supply{store: store, manifest: current, export: export, isAttested: attested.Timestamp != 0}
+	supply := &Supply{store: store, manifest: current, export: export, attested: attested, allowsUnattested: allowsUnattested}
 	owner, ownerErr := store.ReadFile(ownerPath)
 	if !decodeHashedJSON(owner, &supply.clusterID) && err == nil && !isLost(ownerErr) {
 		err = ownerErr
@@ -98,12 +101,19 @@ func OpenSupply(ctx context.Context, store Store, rootKey ed25519.PublicKey, all
 
 // GetState returns what the backup covers.
 func (s *Supply) GetState() *recovery.BackupState {
-	checkpoint := s.export.Checkpoint
+	checkpoint, minUnsealed := s.export.Checkpoint, s.manifest.MinUnsealedTimestamp
+	var signerKeyIDs []evidence.KeyID
+	if !s.allowsUnattested {
+		signerKeyIDs = append(signerKeyIDs, checkpoint.Certificate.GetKeyID())
+	}
+	if s.attested.Timestamp != 0 {
+		minUnsealed, signerKeyIDs = s.attested.Head.MinUnsealedTimestamp, append(signerKeyIDs, s.attested.KeyID)
+	}
 	return &recovery.BackupState{
 		ID: s.manifest.BackupID, IsAttached: s.manifest.IsAttached, RootHash: checkpoint.RootHash, CheckpointKeyID: checkpoint.Certificate.GetKeyID(),
 		Release:       sealer.Release{SignedCheckpoint: s.export.SignedCheckpoint, TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp},
 		RecoveryPoint: s.manifest.getRecoveryPoint(), UndecidedTimestamps: s.manifest.Unsealed.UndecidedTimestamps, ReleaseLimit: s.manifest.ReleaseLimit,
-		ClusterID: s.clusterID, MinUncoveredTimestamp: max(s.manifest.MinUnsealedTimestamp, s.manifest.Unsealed.Timestamp+1),
+		ClusterID: s.clusterID, MinUncoveredTimestamp: max(minUnsealed, s.manifest.Unsealed.Timestamp+1), SignerKeyIDs: signerKeyIDs, TailChanges: s.attested.TailChanges,
 	}
 }
 
@@ -125,7 +135,7 @@ func (s *Supply) VisitOutcomes(ctx context.Context, minTimestamp uint64, visit f
 	if err == nil {
 		_, err = current.visitUnsealed(ctx, store, visit)
 	}
-	if err == nil && s.isAttested {
+	if err == nil && s.attested.Timestamp != 0 {
 		err = current.checkPreviousLists(store, minTimestamp)
 	}
 	for list := current.segmentList; err == nil; {

@@ -501,27 +501,6 @@ func TestPausedGatewayHidesNoMissedChangeOfTails(t *testing.T) {
 	c.requireValidLog()
 }
 
-func TestKnownBugSeveralMissedTailChangesBlockRecovery(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range recovery is refused if the oracle's survivor has missed a decrease and an increase of the tails, and no gateway knows them", func(t *testing.T) {
-		c := startFirstTailLossTest(t)
-		c.killNode(c.survivor, true)
-		c.World.RunFor(time.Second)
-		for _, tailCount := range []int{1, 2} {
-			require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error { return g.SetTailCount(admin, tailCount) }))
-			for index := range 10 {
-				c.postTransfer(fmt.Sprint(tailCount, "-", index), 1)
-			}
-		}
-		c.takeBackup()
-		c.loseDisks()
-		c.restartGateways()
-		_, err := c.recoverRanges()
-		require.NoError(t, err)
-		c.World.RunFor(recoveryDuration)
-		require.EqualValues(t, 20, c.readPayee().Balance)
-	})
-}
-
 func TestRecoveryOfJournalKeepsAttachment(t *testing.T) {
 	const backupID = 7
 	for _, restartsGateway := range []bool{false, true} {

@@ -12,10 +12,18 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
+// setTailCount leaves SetTailCount only the wait for the change, so placement moves no tail.
 func (c *rangeLossTest) setTailCount(tailCount int) {
-	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error { return g.SetTailCount(admin, tailCount) }))
+	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
+		if err := g.Oracle.ProposeTailCount(admin.Task, len(g.Transactions.GetTailSchedule().Changes), tailCount, false, admin.Deadline); err != nil {
+			return err
+		}
+		return g.SetTailCount(admin, tailCount)
+	}))
 }
 
 // Only the request range and the accounts show the timestamps after a step of the clock, which the machines have taken back since.
@@ -73,10 +81,6 @@ func TestRecoveryChecksLostTailThatOracleHasNotSelected(t *testing.T) {
 	c.moveTo(keyspace.AppendEvidenceKey(nil, 1, 1<<63), c.Nodes[:3])
 	c.killNode(c.survivor, true)
 	c.moveTo(keyspace.AppendEvidenceKey(nil, 0, 1<<63), []*Node{c.Nodes[0], c.Nodes[1], c.Nodes[3]})
-	// SetTailCount then only waits, and does not make placement move the second tail.
-	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
-		return g.Oracle.ProposeTailCount(admin.Task, 1, 2, false, admin.Deadline)
-	}))
 	c.setTailCount(2)
 	for index := 0; keyspace.GetTailIndex(c.postTransfer(fmt.Sprint("first-", index), 1).TransferId, 2) != 1; index++ {
 	}
@@ -93,4 +97,108 @@ func TestRecoveryChecksLostTailThatOracleHasNotSelected(t *testing.T) {
 	started, err := c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START})
 	require.NoError(t, err)
 	require.Greater(t, started.SupplyTimestamp, unusedTimestamp, "the replay covers a time in which the second tail was unused")
+}
+
+// takeAttestedBackup returns after a round of a real writer.
+func (c *rangeLossTest) takeAttestedBackup() {
+	c.World.RunFor(time.Second)
+	target := c.newLocation(map[string][]byte{})
+	writer := c.startWriter(target, true)
+	require.True(c.t, c.World.RunUntil(stageTimeout, func() bool { return len(target.files["checkpoint"]) > 0 }))
+	c.World.RunFor(time.Second)
+	writer.Kill()
+	supply, err := backup.OpenSupply(c.t.Context(), storedLocation{location: target}, evidence.GetPublicKey(c.RootKey), false)
+	require.NoError(c.t, err)
+	c.command.Backup = supply.GetState()
+	c.command.Backup.ClusterID = ""
+	c.command.VisitBackup = func(minTimestamp uint64, visit func([][]byte, []*kaldenv1.UncommittedRequest) error) error {
+		return supply.VisitOutcomes(c.t.Context(), minTimestamp, visit)
+	}
+}
+
+// storedLocation reads a backup outside the simulation.
+type storedLocation struct {
+	*command
+	location *location
+}
+
+func (l storedLocation) ReadFile(path string) ([]byte, error) { return l.location.ReadFile(path) }
+
+// missTailChanges leaves rows in the second tail that fit the survivor's count, and records from between the changes in the first.
+func (c *rangeLossTest) missTailChanges() {
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	for _, tailCount := range []int{1, 2} {
+		c.setTailCount(tailCount)
+		for index := range 10 {
+			c.postTransfer(fmt.Sprint(tailCount, "-", index), 1)
+		}
+	}
+}
+
+func (c *rangeLossTest) requireRecoveredTransfers(transferCount int) {
+	_, err := c.recoverRanges()
+	require.NoError(c.t, err)
+	c.World.RunFor(recoveryDuration)
+	require.EqualValues(c.t, transferCount, c.readPayee().Balance)
+	require.EqualValues(c.t, transferCount, c.requireValidLog().TransferCount)
+}
+
+func TestRecoveryTakesMissedTailChangesFromBackup(t *testing.T) {
+	c := startFirstTailLossTest(t)
+	c.missTailChanges()
+	c.takeAttestedBackup()
+	c.loseDisks()
+	c.restartGateways()
+	c.requireRecoveredTransfers(20)
+}
+
+func TestRecoveryTakesMissedTailChangesFromEarlierProcess(t *testing.T) {
+	c := startFirstTailLossTest(t)
+	c.missTailChanges()
+	c.loseDisks()
+	for range 2 {
+		recent := c.Gateways[0].Transactions.AppendRecentOutcomes(nil)
+		c.restartGateways()
+		require.NoError(t, c.Gateways[0].Transactions.InheritOutcomes(recent))
+	}
+	c.requireRecoveredTransfers(20)
+}
+
+// Like those of an earlier release, the gateway and the backup describe no changes.
+func TestKnownBugSeveralMissedTailChangesBlockRecovery(t *testing.T) {
+	knownbug.ExpectFailure(t, "a range recovery is refused if the oracle's survivor has missed a decrease and an increase of the tails, and no source describes them", func(t *testing.T) {
+		c := startFirstTailLossTest(t)
+		c.missTailChanges()
+		c.takeBackup()
+		c.loseDisks()
+		c.restartGateways()
+		c.requireRecoveredTransfers(20)
+	})
+}
+
+// The paused gateway has had a timestamp since the survivor's last entry, but none since the increase into the lost tail.
+func TestPausedGatewayHidesNoMissedIncreaseOfTails(t *testing.T) {
+	c := startFirstTailLossTest(t)
+	paused := c.AddGateway()
+	require.NoError(t, c.WaitUntilReady(stageTimeout))
+	c.setTailCount(1)
+	c.moveTo(keyspace.AppendEvidenceKey(nil, 0, 1<<63), c.Nodes[1:])
+	c.moveTo(keyspace.AppendEvidenceKey(nil, 1, 1<<63), c.Nodes[:3])
+	c.killNode(c.survivor, true)
+	c.World.RunFor(3 * time.Second)
+	paused.Process.SetPaused(true)
+	c.Gateways = c.Gateways[:1]
+	c.setTailCount(2)
+	for index := range 10 {
+		c.postTransfer(fmt.Sprint(index), 1)
+	}
+	c.takeBackup()
+	c.loseDisks()
+	c.restartGateways()
+	paused.Process.SetPaused(false)
+	c.Gateways = append(c.Gateways, paused)
+	c.requireRecoveredTransfers(10)
+	changes := c.Gateways[0].Transactions.GetTailSchedule().Changes
+	require.True(t, changes[len(changes)-1].IsAutomatic, "the oracle has not lost the change")
 }

@@ -145,3 +145,17 @@ func (c *rangeLossTest) moveSystemRangesOffVictims() {
 	c.moveTo(keyspace.TablePlacement.GetStartKey(), others)
 	c.moveTo(keyspace.TableOracle.GetStartKey(), others)
 }
+
+func TestRecoveryRefusesBackupOfRevokedKey(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	stolen := evidence.CertifyKey(c.RootKey, evidence.DeriveKey("stolen"), evidence.PurposeCheckpoints, evidence.AttestingKeyName)
+	c.revokeKeyWithoutAnnouncement(nil, &Gateway{RecordSigner: stolen})
+	c.takeAttestedBackup()
+	c.loseDisks()
+	ownKeyIDs := c.command.Backup.SignerKeyIDs
+	c.command.Backup.SignerKeyIDs = []evidence.KeyID{ownKeyIDs[0], stolen.GetKeyID()}
+	_, err := c.runCommand()
+	require.ErrorContains(t, err, "signed by the revoked key "+stolen.GetKeyID().String())
+	c.command.Backup.SignerKeyIDs = ownKeyIDs
+	c.requireRecovery(false)
+}

@@ -53,14 +53,18 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 	}
 	// Another gateway is no substitute for one without a memory: it may have been paused since before a change.
 	highest, lacksGatewayMemory := s.journal.sealedTimestamp, len(s.sources.SilentGateways)+len(s.sources.EarlierGateways) > 0
-	for _, state := range append(slices.Clip(s.sources.Gateways), s.describeGateway()) {
+	states := append(slices.Clip(s.sources.Gateways), s.describeGateway())
+	for _, state := range states {
 		lacksGatewayMemory = lacksGatewayMemory || state.KnownTimestamp == 0
 		if knownTimestamp, highest = max(knownTimestamp, state.KnownTimestamp), max(highest, state.EstimatedTimestamp); len(state.TailChanges) > len(changes) {
 			changes = state.TailChanges
 		}
 	}
+	for _, state := range states {
+		changes = extendTailChanges(changes, knownTimestamp, state.InheritedTailChanges)
+	}
 	if backup := s.sources.Backup; backup != nil {
-		highest = max(highest, backup.RecoveryPoint, backup.Release.Timestamp)
+		highest, changes = max(highest, backup.RecoveryPoint, backup.Release.Timestamp), extendTailChanges(changes, knownTimestamp, backup.TailChanges)
 	}
 	var laterKeys [][]byte
 	for tailIndex := range keyspace.MaxTailCount {
@@ -102,8 +106,20 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 	if len(s.sources.EarlierGateways) > 0 {
 		schedule.Changes = repeatLastChange(schedule)
 	}
+	if count := len(schedule.Changes); count > 0 {
+		highest = max(highest, schedule.Changes[count-1].MinTimestamp) // The next change must not precede it.
+	}
 	limit := max(highest, knownTimestamp) + uint64(s.Timing.Apply(oracleLead))
 	return oracle.EncodeRecovery(limit, schedule.Changes, s.Version.IsActive(versions.SafetyChecks)), nil
+}
+
+// extendTailChanges returns stored if that continues changes, which has every one up to knownTimestamp, and otherwise changes.
+// A stored list can be of a history that an earlier recovery has replaced.
+func extendTailChanges(changes []keyspace.TailChange, knownTimestamp uint64, stored []keyspace.TailChange) []keyspace.TailChange {
+	if count := len(changes); len(stored) > count && slices.Equal(stored[:count], changes) && stored[count].MinTimestamp > knownTimestamp {
+		return stored
+	}
+	return changes
 }
 
 // findHighestOutcome returns the highest of minTimestamp and the final timestamps in the hot ranges, which a lost tail may lack.

@@ -39,6 +39,8 @@ type gatewayState struct {
 	// TailChanges has every change up to KnownTimestamp. EstimatedTimestamp adds the time since that was issued.
 	TailChanges                        []keyspace.TailChange
 	KnownTimestamp, EstimatedTimestamp uint64
+	// InheritedTailChanges is the result of txn.Client.GetInheritedTailChanges.
+	InheritedTailChanges []keyspace.TailChange
 
 	// The other fields are set once the gateway has supplied its outcomes. The first two are those of txn.RecentOutcomes.
 	FirstTimestamp    uint64
@@ -79,13 +81,17 @@ type BackupState struct {
 	MinUncoveredTimestamp uint64
 	// ReleaseLimit bounds the checkpoints that it has confirmed without storing them, because they add nothing.
 	ReleaseLimit uint64
+	// SignerKeyIDs has the keys of its checkpoint and its attestation, unless the operator has waived their check.
+	SignerKeyIDs []evidence.KeyID
+	// TailChanges is that of its attestation.
+	TailChanges []keyspace.TailChange
 }
 
 func (s *step) describeGateway() *gatewayState {
 	records, checkpoints := s.Sealer.GetCertificates()
 	state := &gatewayState{Name: records.Name, RecordKeyID: records.GetKeyID(), CheckpointKeyID: checkpoints.GetKeyID(), Journal: s.Sealer.GetJournalState()}
 	state.TailChanges, state.KnownTimestamp = s.Oracle.GetTailChanges()
-	state.EstimatedTimestamp = s.Transactions.GetInheritedTimestamp()
+	state.EstimatedTimestamp, state.InheritedTailChanges = s.Transactions.GetInheritedTimestamp(), s.Transactions.GetInheritedTailChanges()
 	if sample, arrivalTime := s.Sealer.GetNewestSample(); sample > 0 {
 		state.EstimatedTimestamp = max(state.EstimatedTimestamp, sample+uint64(s.Loop.Now()-arrivalTime))
 	}
@@ -141,6 +147,16 @@ func (s *step) readJournal() error {
 		return fmt.Errorf("%w: the backup belongs to another cluster, such as a rehearsal: this one knows neither its backup_id=%d nor its checkpoint key %s",
 			ErrRefused, backup.ID, backup.CheckpointKeyID)
 	}
+	return backup.checkSigners(view.heads)
+}
+
+// checkSigners accepts a nil backup. Whoever has a revoked key can sign any content, with any timestamp.
+func (b *BackupState) checkSigners(heads []*sealer.Head) error {
+	for index := 0; b != nil && index < len(b.SignerKeyIDs); index++ {
+		if keyID := b.SignerKeyIDs[index]; slices.ContainsFunc(heads, func(head *sealer.Head) bool { return slices.Contains(head.RevokedKeys, keyID) }) {
+			return fmt.Errorf("%w: the backup was signed by the revoked key %s, so its outcomes may have been removed or changed; --allow-unattested accepts that", ErrRefused, keyID)
+		}
+	}
 	return nil
 }
 
@@ -157,16 +173,21 @@ func (s *sources) isBackupKnown() bool {
 	})
 }
 
+func hasInvalidCount(change keyspace.TailChange) bool {
+	return change.TailCount < 1 || change.TailCount > keyspace.MaxTailCount
+}
+
 func (s *sources) validateFields() error {
 	for index, state := range s.Gateways {
 		if state == nil || state.Journal.Head == nil || len(state.Journal.Head.Tree.Subtrees) != bits.OnesCount64(state.Journal.Head.Tree.Size) {
 			return fmt.Errorf("gateways[%d] has no valid head", index)
 		}
-		if slices.ContainsFunc(state.TailChanges, func(change keyspace.TailChange) bool {
-			return change.TailCount < 1 || change.TailCount > keyspace.MaxTailCount
-		}) {
+		if slices.ContainsFunc(slices.Concat(state.TailChanges, state.InheritedTailChanges), hasInvalidCount) {
 			return fmt.Errorf("gateways[%d] has a tail count that is not from 1 to %d", index, keyspace.MaxTailCount)
 		}
+	}
+	if s.Backup != nil && slices.ContainsFunc(s.Backup.TailChanges, hasInvalidCount) {
+		return fmt.Errorf("backup has a tail count that is not from 1 to %d", keyspace.MaxTailCount)
 	}
 	if slices.ContainsFunc(s.RangeKeys, func(key []byte) bool { return len(key) == 0 }) {
 		return fmt.Errorf("range_keys=%.32x has an empty key", s.RangeKeys)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -23,4 +24,13 @@ func TestSupplyNeedsAVerifiedTailCount(t *testing.T) {
 		_, err = (&step{Core: &core.Core{Loop: loop}, task: task, client: client}).supplyOutcomes(make([]outcome, 1))
 	})
 	require.ErrorIs(t, err, txn.ErrUnavailable)
+}
+
+func TestStoredTailChangesOfReplacedHistoryAreIgnored(t *testing.T) {
+	known, later := []keyspace.TailChange{{MinTimestamp: 5, TailCount: 2}}, keyspace.TailChange{MinTimestamp: 9, TailCount: 3}
+	continued := []keyspace.TailChange{known[0], later}
+	require.Equal(t, continued, extendTailChanges(known, 8, continued))
+	require.Equal(t, known, extendTailChanges(known, 9, continued))
+	require.Equal(t, known, extendTailChanges(known, 8, []keyspace.TailChange{{MinTimestamp: 6, TailCount: 2}, later}))
+	require.Equal(t, known, extendTailChanges(known, 8, nil))
 }
