@@ -11,3 +11,8 @@
 **Test.** `TestBacklogOfPagesRefusesNoOtherIdentity`.
 
 **Cost.** A map update per page.
+
+## Pages of proofs
+
+**Found by** the independent test of the clients, a model, as a lead. The pages of proofs use the same window, but named no identity, so all shared one queue. They now
+name it: `TestBacklogOfProofPagesRefusesNoOtherIdentity`.

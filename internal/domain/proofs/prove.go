@@ -34,6 +34,8 @@ type Query struct {
 	IsCosigned bool
 	// IsRotated is that of the root, and selects the salts of ReadLines.
 	IsRotated bool
+	// Identity is that of txn.StatementQuery.
+	Identity string
 }
 
 // ProveStatement returns the header of a proof against the newest root. A MaxTimestamp that is zero or in the future selects
@@ -218,7 +220,7 @@ func (s *Service) ReadLines(task *eventloop.Task, query Query, deadline time.Dur
 		return lines, err
 	}
 	page, err := callClient(rows, (*txn.Client).ReadStatementWithEvidence, txn.StatementQuery{
-		AccountID: query.AccountID, MinTimestamp: query.MinTimestamp, MaxTimestamp: query.MaxTimestamp, Limit: PageSize,
+		AccountID: query.AccountID, MinTimestamp: query.MinTimestamp, MaxTimestamp: query.MaxTimestamp, Limit: PageSize, Identity: query.Identity,
 	})
 	if err != nil {
 		return lines, err

@@ -17,6 +17,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -77,7 +78,7 @@ func (s *proofsService) ProveStatement(ctx context.Context, request *kaldenv1.Pr
 	if err != nil {
 		return nil, err
 	}
-	query.IsCosigned = request.Cosigned
+	query.IsCosigned, query.Identity = request.Cosigned, authentication.GetCaller(ctx).Identity
 	var text []byte
 	if request.PageToken == "" {
 		type proof struct {
