@@ -37,3 +37,6 @@ reads the lists once more. A backup of an earlier writer needs one scan of the w
 
 **Wrong guess.** `init add` first always gave the new name, so in a half-upgraded cluster an intact backup was refused. The model that reviewed the fix found that. It now keeps the
 old name while the cluster lists a process of an earlier release (`TestCheckpointKeyRequiresAttestationsOnlyAfterTheUpgrade`).
+
+**The tests without the fix.** Of 36 mutations that each remove one check, the tests first noticed 19, including the removal of the whole check. They missed, for example, an
+earlier attestation under a later timestamp, a key that the root key has not certified, and every check of the gateway's own. All 36 now fail a test.

@@ -28,6 +28,10 @@ func attestRequests(t *testing.T, attester *attestation.Attester, previous []byt
 func TestOnlyTheNextPageOfRequestsIsAttested(t *testing.T) {
 	attester, otherGateway, otherCluster, afterRevocation := newAttester("a"), newAttester("b"), newAttester("a"), newAttester("b")
 	otherCluster.ClusterID, afterRevocation.RevokedKeys = "other", []evidence.KeyID{attester.Signer.GetKeyID()}
+	revoked, ofRecords, ofOtherRoot := newAttester("a"), newAttester("a"), newAttester("a")
+	revoked.RevokedKeys = afterRevocation.RevokedKeys
+	ofRecords.Signer = evidence.CertifyKey(rootKey, evidence.DeriveKey("c"), evidence.PurposeRecords, "gateway")
+	ofOtherRoot.Signer = evidence.CertifyKey(evidence.DeriveKey("other root"), evidence.DeriveKey("d"), evidence.PurposeCheckpoints, evidence.AttestingKeyName)
 	unfinished := attestRequests(t, attester, nil, 1, 10, "", "second")
 	finished := attestRequests(t, attester, unfinished, 1, 10, "second", "")
 	require.NotEmpty(t, attestRequests(t, otherGateway, finished, 11, 20, "", ""))
@@ -40,6 +44,9 @@ func TestOnlyTheNextPageOfRequestsIsAttested(t *testing.T) {
 		"skipped interval": attestRequests(t, attester, finished, 12, 20, "", ""),
 		"changed content":  attestRequests(t, attester, append(finished, ' '), 11, 20, "", ""),
 		"other cluster":    attestRequests(t, otherCluster, finished, 11, 20, "", ""),
+		"own key revoked":  attestRequests(t, revoked, nil, 1, 10, "", ""),
+		"key for records":  attestRequests(t, attester, attestRequests(t, ofRecords, nil, 1, 10, "", ""), 11, 20, "", ""),
+		"other root key":   attestRequests(t, attester, attestRequests(t, ofOtherRoot, nil, 1, 10, "", ""), 11, 20, "", ""),
 		"revoked key":      attestRequests(t, afterRevocation, finished, 11, 20, "", ""),
 	} {
 		require.Empty(t, signed, description)
@@ -64,7 +71,17 @@ func TestOnlyTheNextPageOfUnsealedOutcomesIsAttested(t *testing.T) {
 	require.Empty(t, attestPage(&kaldenv1.ScanUnsealedRequest{Attestation: scanned, MinTimestamp: 22, MaxTimestamp: 30}))
 	require.Empty(t, attestPage(&kaldenv1.ScanUnsealedRequest{Attestation: scanned, MinTimestamp: 21, MaxTimestamp: 30, PageToken: []byte("second")}))
 
-	require.False(t, openState(attestPage(&kaldenv1.ScanUnsealedRequest{Attestation: scanned, UndecidedTimestamps: []uint64{13}})).IsComplete())
+	partlyReread := attestPage(&kaldenv1.ScanUnsealedRequest{Attestation: scanned, UndecidedTimestamps: []uint64{13}})
+	require.False(t, openState(partlyReread).IsComplete())
+	partlyScanned := attestRequests(t, attester, scanned, 11, 20, "", "second")
+	for description, signed := range map[string][]byte{
+		"requests during a reread": attestRequests(t, attester, partlyReread, 11, 20, "", ""),
+		"scan during a reread":     attestPage(&kaldenv1.ScanUnsealedRequest{Attestation: partlyReread, MinTimestamp: 21, MaxTimestamp: 30}),
+		"discard during a reread":  attestPage(&kaldenv1.ScanUnsealedRequest{Attestation: partlyReread, DiscardsOutcomes: true}),
+		"reread during a scan":     attestPage(&kaldenv1.ScanUnsealedRequest{Attestation: partlyScanned, UndecidedTimestamps: []uint64{12, 13}}),
+	} {
+		require.Empty(t, signed, description)
+	}
 	reread := openState(attestPage(&kaldenv1.ScanUnsealedRequest{Attestation: scanned, UndecidedTimestamps: []uint64{12, 13}}, 13))
 	require.True(t, reread.IsComplete())
 	require.Equal(t, attestation.Digest("").AddTimestamps([]uint64{13}), reread.Unsealed.Undecided)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -145,7 +147,11 @@ func forgeObject(t *testing.T, store backup.Store, hash any, change func([]byte)
 func TestRemovedCancellationIsNoticed(t *testing.T) {
 	c := newAttestingCluster(t)
 	writer := c.startWriter(t)
+	var earlier jsonObject
 	for index := range 258 {
+		if index == 257 {
+			forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) { earlier = fields })
+		}
 		c.addCancellation(fmt.Sprint(index))
 		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
 		require.NoError(t, err)
@@ -156,6 +162,21 @@ func TestRemovedCancellationIsNoticed(t *testing.T) {
 		"previous list": func(_ backup.Store, fields jsonObject) { delete(fields, "previous") },
 		"attestation":   func(_ backup.Store, fields jsonObject) { delete(fields, "attestation") },
 		"format":        func(_ backup.Store, fields jsonObject) { delete(fields, "attestation"); fields["format"] = 1 },
+		"earlier attestation": func(_ backup.Store, fields jsonObject) {
+			for _, name := range []string{"segments", "intervals", "attestation"} {
+				fields[name] = earlier[name]
+			}
+		},
+		"unfinished scan": func(_ backup.Store, fields jsonObject) {
+			signed, err := base64.StdEncoding.DecodeString(fields["attestation"].(string))
+			require.NoError(t, err)
+			scan := &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: c.timestamp + 1, MaxTimestamp: c.timestamp + 1, Attestation: signed}
+			fields["attestation"], err = c.attester.AttestRequests(scan, &kaldenv1.ScanUncommittedRequestsResponse{NextPageToken: []byte("next")}, tlog.Hash{})
+			require.NoError(t, err)
+			require.NotEmpty(t, fields["attestation"])
+		},
+		// A range recovery would skip that segment.
+		"interval": func(_ backup.Store, fields jsonObject) { fields["intervals"].([]any)[1].(jsonObject)["max"] = "1" },
 		"content of a segment": func(forged backup.Store, fields jsonObject) {
 			segments := fields["segments"].([]any)
 			segments[0] = forgeObject(t, forged, segments[0], func([]byte) []byte { return nil })
@@ -233,10 +254,45 @@ func TestAttestationOfAForkOrOfARevokedKeyIsRefused(t *testing.T) {
 	require.NoError(t, forged.WriteFile("manifest", manifest))
 	c.requireRefused(t, forged, "fork")
 
+	// After a killed round, the export is ahead of the manifest.
+	c.issueTimestamp()
+	require.NoError(t, forged.WriteFile("checkpoint", c.signCheckpoint()))
+	_, err = backup.Verify(t.Context(), c.newVerifyOptions(forged), t.TempDir())
+	require.ErrorContains(t, err, "belongs to another log")
+
 	c.attester.Signer = evidence.CertifyKey(c.rootKey, evidence.DeriveKey("stolen"), evidence.PurposeCheckpoints, evidence.AttestingKeyName)
 	c.commitRecord(evidence.RevokeKey(c.rootKey, c.attester.Signer.GetCertificate()).AppendStored(nil, c.issueTimestamp(), "admin"))
 	c.startWriter(t)
-	requireRefusal(t.Context(), t, c.newRestoreOptions(t, c.store), "revoked key")
+	options := c.newRestoreOptions(t, c.store)
+	requireRefusal(t.Context(), t, options, "revoked key")
+	options.Topology, _ = reserveTopology(t)
+	_, err = runParallelRestore(t, options)
+	require.ErrorContains(t, err, "revoked key")
+}
+
+func TestKeyOfTheReleasedCheckpointRequiresAnAttestation(t *testing.T) {
+	c := newMockCluster(3)
+	options := c.newVerifyOptions(c.writeBackup(t))
+	_, err := backup.Verify(t.Context(), options, t.TempDir())
+	require.NoError(t, err)
+	options.ReleasedCheckpoint = newAttestingCluster(t).checkpointSigner.SignCheckpoint(c.tree.Size, c.tree.ComputeRoot(nil), c.timestamp)
+	_, err = backup.Verify(t.Context(), options, t.TempDir())
+	require.ErrorContains(t, err, "--allow-unattested")
+}
+
+func TestRemovedListOfUnsealedOutcomesIsNoticed(t *testing.T) {
+	c := newAttestingCluster(t)
+	stalled := &stalledCluster{mockCluster: c.mockCluster, signedCheckpoint: c.signCheckpoint()}
+	c.service = stalled
+	writer := c.startWriter(t)
+	for range 257 {
+		c.addTransfers(1)
+		c.timestamp, stalled.unsealedLeaves = c.timestamp+uint64(3*time.Second), c.leaves[len(c.leaves)-1:]
+		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 257, c.requireAttested(t).TransferCount)
+	c.requireRefused(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) { delete(fields["unsealed"].(jsonObject), "previous") }), "list")
 }
 
 func TestWriterAttestsTheBackupOfAnEarlierOneWithoutDelayingReleases(t *testing.T) {
