@@ -82,6 +82,10 @@ func (e *environment) Send(_ int, message proto.Message, onResponse func(proto.M
 		startUnaryCall(e.ctx, e.client.Evidence.GetReceipt, request, done)
 	case *kaldenv1.ListSealedRecordsRequest:
 		startUnaryCall(e.ctx, e.client.Evidence.ListSealedRecords, request, done)
+	case *kaldenv1.ImportTransfersRequest:
+		startUnaryCall(e.ctx, e.client.Import.ImportTransfers, request, done)
+	case *kaldenv1.FeedRequest:
+		startUnaryCall(e.ctx, e.client.Feed.ReadFeed, request, done)
 	default:
 		done(nil, status.Errorf(codes.Unimplemented, "request type %T is not supported", message))
 	}

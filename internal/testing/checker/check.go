@@ -24,6 +24,8 @@ const (
 	CheckAudits      = "audits"
 	CheckEvidence    = "evidence"
 	CheckCheckpoints = "checkpoints"
+	CheckImports     = "imports"
+	CheckFeed        = "feed"
 	CheckProgress    = "progress"
 )
 
@@ -63,12 +65,14 @@ type checker struct {
 	violationCounts map[string]int
 	ledger          ledgerModel
 	keys            []keyState
+	imports         []importState
 	order           realTimeOrder
 }
 
 // Check verifies a history that Traffic.Finish completed.
 func Check(history *History) Report {
 	c := &checker{History: history, violationCounts: map[string]int{}, keys: make([]keyState, history.Keys.Length)}
+	c.imports = make([]importState, history.ImportedTransfers.Length)
 	c.report.Counts = map[string]int{"sealed_record": len(history.Log)}
 	for _, message := range history.Malformed {
 		c.addViolation(CheckResponses, "%s", message)
@@ -78,10 +82,12 @@ func Check(history *History) Report {
 	c.checkSignatures()
 	c.collectOutcomes()
 	c.checkOrigins()
+	c.checkImportOrigins()
 	c.checkTimestamps()
 	c.checkDates()
 	c.checkKeyCalls()
 	c.checkRefusals()
+	c.checkImportFailures()
 	c.checkLinks()
 	c.countOperations()
 	c.checkOpenings()
@@ -90,6 +96,7 @@ func Check(history *History) Report {
 	c.checkAudits()
 	c.checkEvidence()
 	c.checkCheckpoints()
+	c.checkFeed()
 	return c.report
 }
 

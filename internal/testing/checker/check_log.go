@@ -88,6 +88,8 @@ func (c *checker) replayLog() {
 		case leaf.Type == evidence.TypeKeyChange, leaf.Type == evidence.TypeStateSecret, leaf.Type == evidence.TypeStateRoot:
 		case leaf.Type == evidence.TypeExpiry:
 			committed = c.replayExpiry(leaf)
+		case leaf.ImportedNumber != 0:
+			committed = c.replayImported(leaf)
 		case leaf.Type != evidence.TypeOpening && leaf.Subject < c.Keys.Length:
 			committed = c.replayRequest(leaf)
 		case leaf.Type != evidence.TypeOpening || leaf.Subject >= c.Accounts.Length:

@@ -88,7 +88,7 @@ func (f forger) findEvidence() *checker.EvidenceCall {
 			return false
 		}
 		leaf := f.Log[f.findLeaf(call.TransferID)]
-		return leaf.Type == evidence.TypeTransfer && f.isPlainTransfer(leaf.Subject)
+		return leaf.Type == evidence.TypeTransfer && leaf.ImportedNumber == 0 && f.isPlainTransfer(leaf.Subject)
 	})
 }
 

@@ -39,11 +39,12 @@ type History struct {
 	// Excused exempts the calls that overlap it from Progress.
 	Excused Span
 
-	Accounts   Table[Account]
-	Keys       Table[Key]
-	Postings   Table[Posting]
-	Balances   Table[Balance]
-	Operations Table[Operation]
+	Accounts          Table[Account]
+	Keys              Table[Key]
+	Postings          Table[Posting]
+	Balances          Table[Balance]
+	Operations        Table[Operation]
+	ImportedTransfers Table[ImportedTransfer]
 
 	KeyCalls        Table[KeyCall]
 	OpeningCalls    Table[OpeningCall]
@@ -53,6 +54,8 @@ type History struct {
 	EvidenceCalls   Table[EvidenceCall]
 	CheckpointCalls Table[CheckpointCall]
 	LinkCalls       Table[LinkCall]
+	ImportCalls     Table[ImportCall]
+	FeedCalls       Table[FeedCall]
 
 	// Log is the sealed log, read after every request key had a final outcome.
 	Log []Leaf
@@ -198,6 +201,10 @@ type Leaf struct {
 	TransferID, CommitTimestamp uint64
 	// Fingerprint covers the type, the caller, the request digest and the body.
 	Fingerprint uint64
+	// FeedFingerprint is that of computeFeedFingerprint.
+	FeedFingerprint uint64
+	// ImportedNumber counts the rows of History.ImportedTransfers from 1. It is zero for other records.
+	ImportedNumber uint32
 	// TargetID is the hold of an expiry, or the transfer that a reversal reverses.
 	TargetID uint64
 	// Subject is the request key, or the account of an opening, or unknownIndex.

@@ -116,6 +116,7 @@ func (t *Traffic) Finish(done func(*History, error)) {
 		{"wait for calls in flight", 1, t.planDrain},
 		{"settle request keys", stepConcurrency, t.planCancellations},
 		{"settle openings", stepConcurrency, t.planOpeningRetries},
+		{"complete imports", pageConcurrency, t.planImportCompletions},
 		{"wait for expiries", stepConcurrency, t.planLinks},
 		{"read the final checkpoint", 1, t.planFinalCheckpoint},
 		{"read the sealed log", pageConcurrency, t.planLog},

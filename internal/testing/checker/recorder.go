@@ -276,7 +276,10 @@ func (t *Traffic) convertLeaf(data []byte) (Leaf, error) {
 	} else {
 		leaf.Subject, leaf.Fingerprint = parseReference(parsed.Transfer.Reference), computeFingerprint(&parsed.Record)
 	}
-	if key, isOperation := t.operationKeys[parsed.RequestDigest]; isOperation {
+	leaf.FeedFingerprint = computeFeedFingerprint(parsed.Type.String(), parsed.CommitTimestamp, parsed.Header, parsed.Transfer)
+	if row, isImported := t.history.findImportedRow(&parsed.Record); isImported {
+		leaf.ImportedNumber, t.history.ImportedTransfers.GetRow(row).RequestDigest = row+1, parsed.RequestDigest
+	} else if key, isOperation := t.operationKeys[parsed.RequestDigest]; isOperation {
 		leaf.Subject, leaf.TargetID = key, parsed.Transfer.Reverses
 	} else if err == nil && parsed.Type == evidence.TypeExpiry {
 		leaf.TargetID = parsed.Release.HoldID

@@ -76,6 +76,7 @@ type Traffic struct {
 	operationIDs  []uint64
 	// isFinishing ends the follow-ups of operations.
 	isFinishing bool
+	feed        feedState
 }
 
 // NewTraffic returns a Traffic that has made no call yet.

@@ -23,6 +23,8 @@ func (t *Traffic) startOperation() {
 		t.postOperation(t.drawUpdate())
 	case choice < 82:
 		t.startAccountLifecycle()
+	case choice < 88:
+		t.startImportChains()
 	case len(t.operationIDs) > 0:
 		t.followUpRecord(t.operationIDs[t.random.IntN(len(t.operationIDs))], t.drawChance(0.5))
 	}

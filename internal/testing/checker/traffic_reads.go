@@ -13,6 +13,8 @@ func (t *Traffic) StartRead() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch choice := t.random.IntN(100); {
+	case choice < 6 && t.feed.readCount < maxFeedReadCount:
+		t.startFeedRead()
 	case choice < 45:
 		t.readAccount(t.drawReadAccount(), t.drawTimestamp(), ignoreCall)
 	case choice < 70:

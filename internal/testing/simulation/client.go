@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/apiserver"
 )
 
 const (
@@ -117,6 +118,8 @@ func startCall(target *Gateway, caller string, message proto.Message, deadline t
 		runCall(target, ledger.NewCancelRequestCall(caller, request), deadline, done)
 	case *kaldenv1.GetEvidenceRequest:
 		runCall(target, ledger.NewGetEvidenceCall(request), deadline, done)
+	case *kaldenv1.ImportTransfersRequest:
+		runCall(target, ledger.NewImportCall(caller, request), deadline, done)
 	default:
 		eventloop.Spawn(target.Process, func(task *eventloop.Task) {
 			response, err := callSealer(task, target, message, deadline)
@@ -131,7 +134,7 @@ func startCall(target *Gateway, caller string, message proto.Message, deadline t
 	}
 }
 
-// callSealer stands in for the Evidence service, whose handlers block on goroutines.
+// callSealer stands in for the Evidence and Feed services, whose handlers block on goroutines.
 func callSealer(task *eventloop.Task, target *Gateway, message proto.Message, deadline time.Duration) (proto.Message, error) {
 	switch request := message.(type) {
 	case *kaldenv1.GetCheckpointRequest:
@@ -156,6 +159,31 @@ func callSealer(task *eventloop.Task, target *Gateway, message proto.Message, de
 			response.Records = append(response.Records, &kaldenv1.SealedRecord{Index: request.StartIndex + uint64(offset), Leaf: leaf})
 		}
 		return response, err
+	case *kaldenv1.FeedRequest:
+		page, err := readFeedPage(task, target.Sealer, request, deadline)
+		if err != nil {
+			return nil, err
+		}
+		return apiserver.ConvertFeedPage(page)
 	}
 	return nil, fmt.Errorf("request type %T is not supported", message)
+}
+
+// readFeedPage ignores request.Wait.
+func readFeedPage(task *eventloop.Task, log *sealer.Sealer, request *kaldenv1.FeedRequest, deadline time.Duration) (sealer.ReleasedPage, error) {
+	cursor, err := &sealer.Cursor{}, error(nil)
+	switch {
+	case request.FromEnd:
+		*cursor, err = log.ReadEndCursor(task, deadline)
+	case request.Cursor != "":
+		cursor, err = sealer.ParseCursor(request.Cursor)
+	default:
+		if _, err = log.WaitForRelease(task, 0, deadline); err == nil {
+			return log.ReadReleasedLeaves(task, request.StartIndex, int(request.PageSize), deadline)
+		}
+	}
+	if err != nil {
+		return sealer.ReleasedPage{}, err
+	}
+	return log.ReadAfterCursor(task, *cursor, int(request.PageSize), deadline)
 }

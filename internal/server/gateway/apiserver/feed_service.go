@@ -86,7 +86,7 @@ func (f *feedService) ReadFeed(ctx context.Context, request *kaldenv1.FeedReques
 	if err != nil {
 		return nil, err
 	}
-	return convertFeedPage(page)
+	return ConvertFeedPage(page)
 }
 
 func (f *feedService) findStartCursor(ctx context.Context, request *kaldenv1.FeedRequest) (sealer.Cursor, error) {
@@ -121,9 +121,9 @@ func (f *feedService) waitForGrowth(ctx context.Context, known sealer.Release) (
 	})
 }
 
-// convertFeedPage returns the records of page. A cursor takes about 20 hashes, and the next page
+// ConvertFeedPage returns the records of page. A cursor takes about 20 hashes, and the next page
 // waits for the last one, so chunks are converted concurrently.
-func convertFeedPage(page sealer.ReleasedPage) (*kaldenv1.FeedPage, error) {
+func ConvertFeedPage(page sealer.ReleasedPage) (*kaldenv1.FeedPage, error) {
 	cursor := sealer.NewCursor(page.Prefix, nil).String()
 	response := &kaldenv1.FeedPage{StartCursor: cursor, NextCursor: cursor, Records: make([]*kaldenv1.SealedRecord, len(page.Leaves))}
 	var converters errgroup.Group
