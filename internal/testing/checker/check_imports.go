@@ -51,32 +51,31 @@ func (c *checker) replayImported(leaf *Leaf) plan {
 	return plan{}
 }
 
-// countMatchingRows returns how many rows of call, from its first, have committed in its version.
-func (c *checker) countMatchingRows(call *ImportCall) (count uint32) {
-	for ; count < call.Count; count++ {
-		if state := c.imports[call.FirstRow+count]; state.leaf == nil || state.isAltered != call.isAltered(call.FirstRow+count) {
-			break
-		}
-	}
-	return count
+// hasVersionOf reports whether row has committed in the version that call has.
+func (c *checker) hasVersionOf(call *ImportCall, row uint32) bool {
+	return c.imports[row].leaf != nil && c.imports[row].isAltered == call.isAltered(row)
+}
+
+// canCommitRow is false if the preceding row of call has committed in another version.
+func (c *checker) canCommitRow(call *ImportCall, row uint32) bool {
+	isRejected := call.Code == codes.OK && row == call.FirstRow+call.CommittedCount && call.Failure.Outcome != kaldenv1.Outcome_UNKNOWN && !c.HasHiddenRetries
+	return !call.IsCompareOnly && !isRejected && call.CallerIndex == c.imports[row].callerIndex &&
+		c.hasVersionOf(call, row) && (row == call.FirstRow || c.hasVersionOf(call, row-1))
 }
 
 // checkImportOrigins requires a call for each committed row, and adds what the calls show of the real-time order.
-// A call cannot commit a row after one that has another version.
 func (c *checker) checkImportOrigins() {
 	origins := make([]*ImportCall, len(c.imports))
 	for call := range c.ImportCalls.IterateRows() {
-		matchingCount := c.countMatchingRows(call)
-		if call.CommittedCount > matchingCount {
-			c.addViolation(CheckImports, "import %+v acknowledges row %d, which the log lacks in that version", *call, call.FirstRow+matchingCount)
-		} else if call.CommittedCount > 0 {
-			c.order.returned = append(c.order.returned, observation{call.End, c.imports[call.FirstRow+call.CommittedCount-1].leaf.CommitTimestamp})
-		}
-		isRejected := call.Code == codes.OK && call.Failure.Outcome != kaldenv1.Outcome_UNKNOWN && !c.HasHiddenRetries
-		for offset := range matchingCount {
-			row := call.FirstRow + offset
-			canBeOrigin := !call.IsCompareOnly && call.CallerIndex == c.imports[row].callerIndex && (!isRejected || offset != call.CommittedCount)
-			if canBeOrigin && (origins[row] == nil || call.Start < origins[row].Start) {
+		for row := call.FirstRow; row < call.FirstRow+call.Count; row++ {
+			switch {
+			case row >= call.FirstRow+call.CommittedCount:
+			case c.hasVersionOf(call, row):
+				c.order.returned = append(c.order.returned, observation{call.End, c.imports[row].leaf.CommitTimestamp})
+			default:
+				c.addViolation(CheckImports, "import %+v acknowledges row %d, which the log lacks in that version", *call, row)
+			}
+			if c.canCommitRow(call, row) && (origins[row] == nil || call.Start < origins[row].Start) {
 				origins[row] = call
 			}
 		}

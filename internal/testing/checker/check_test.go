@@ -96,6 +96,15 @@ func (f forger) findCheckpoint() *checker.CheckpointCall {
 	return findLast(f, &f.CheckpointCalls, func(call *checker.CheckpointCall) bool { return call.Code == codes.OK })
 }
 
+// findImport returns the last call that has acknowledged several transfers of an original import.
+func (f forger) findImport() *checker.ImportCall {
+	return findLast(f, &f.ImportCalls, func(call *checker.ImportCall) bool { return call.CommittedCount > 1 && call.AlteredCount == 0 })
+}
+
+func (f forger) findFeedPage() *checker.FeedCall {
+	return findLast(f, &f.FeedCalls, func(call *checker.FeedCall) bool { return call.RecordCount > 0 && call.StartIndex > 0 })
+}
+
 func (f forger) findLeaf(transferID uint64) int {
 	return slices.IndexFunc(f.Log, func(leaf checker.Leaf) bool { return leaf.TransferID == transferID })
 }
@@ -114,7 +123,7 @@ func getLaterSpan() checker.Span { return checker.Span{Start: time.Hour, End: ti
 func TestCorrectHistoryPasses(t *testing.T) {
 	report := checker.Check(newForger(t).History)
 	require.NoError(t, report.Err())
-	for _, name := range []string{"transfer_committed", "transfer_refused", "transfer_invalid", "cancel", "snapshot", "statement_page", "evidence", "checkpoint"} {
+	for _, name := range []string{"transfer_committed", "transfer_refused", "transfer_invalid", "cancel", "snapshot", "statement_page", "evidence", "checkpoint", "record_imported", "feed_record"} {
 		require.Positive(t, report.Counts[name], name)
 	}
 }
@@ -263,6 +272,39 @@ func TestForgedHistoriesFail(t *testing.T) {
 		{"conflicting checkpoint", checker.CheckCheckpoints, "is not the tree", func(f forger) { f.findCheckpoint().RootHash[0] ^= 1 }},
 		{"checkpoint went back", checker.CheckCheckpoints, "is older", func(f forger) {
 			f.CheckpointCalls.Append(checker.CheckpointCall{Call: checker.Call{Span: getLaterSpan()}, RootHash: evidence.ComputeRoot(nil)})
+		}},
+
+		{"imported transfer out of order", checker.CheckImports, "before its predecessor", func(f forger) {
+			number := f.findImport().FirstRow + 1
+			f.Log = slices.DeleteFunc(f.Log, func(leaf checker.Leaf) bool { return leaf.ImportedNumber == number })
+		}},
+		{"imported transfer applied twice", checker.CheckImports, "and as transfer_id", func(f forger) {
+			f.Log = append(f.Log, f.Log[slices.IndexFunc(f.Log, func(leaf checker.Leaf) bool { return leaf.ImportedNumber != 0 })])
+		}},
+		{"imported transfer altered", checker.CheckImports, "differs from both versions", func(f forger) {
+			f.ImportedTransfers.GetRow(f.findImport().FirstRow).Posting.Amount += 2
+		}},
+		{"other version of an import acknowledged", checker.CheckImports, "lacks in that version", func(f forger) {
+			call := f.findImport()
+			call.AlteredCount = call.Count
+		}},
+		{"comparison that commits", checker.CheckImports, "no call can have committed", func(f forger) {
+			for call := range f.ImportCalls.IterateRows() {
+				call.IsCompareOnly = true
+			}
+		}},
+		{"committed import not found", checker.CheckImports, "held at no timestamp", func(f forger) {
+			f.ImportCalls.Append(checker.ImportCall{
+				Call: checker.Call{Span: getLaterSpan()}, FirstRow: f.findImport().FirstRow, Count: 1, IsCompareOnly: true, Failure: checker.Result{Outcome: kaldenv1.Outcome_NOT_FOUND},
+			})
+		}},
+
+		{"feed skips a record", checker.CheckFeed, "differs from the log", func(f forger) { f.findFeedPage().StartIndex-- }},
+		{"feed ahead of the log", checker.CheckFeed, "wrong length", func(f forger) { f.findFeedPage().RemainingCount += uint64(len(f.Log)) }},
+		{"feed went back", checker.CheckFeed, "released before it", func(f forger) { f.FeedCalls.Append(checker.FeedCall{Call: checker.Call{Span: getLaterSpan()}}) }},
+		{"feed repeats old records", checker.CheckFeed, "before the end", func(f forger) {
+			call := f.findFeedPage()
+			call.IsFromEnd, call.FromEndTime = true, getLaterSpan().Start
 		}},
 
 		{"unanswered read", checker.CheckProgress, "has no answer", func(f forger) {

@@ -1,14 +1,11 @@
 package simulation
 
 import (
-	"errors"
 	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/kalden/kalden/internal/replication/provenance"
-	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
 
@@ -59,28 +56,11 @@ func (r *run) cutNodePower(n *Node, random *rand.Rand) {
 			// must not be recorded.
 			r.reportFailure(n.killProcess(false))
 		}
-		if r.areLostStoresReplaced() {
-			r.replacedStoreCount = len(r.lostStores)
-		}
 		r.stopNode(n, false, r.injector.DrawFaultDuration()/2, func() {
 			n.disk.files, n.poweredOffFiles = n.poweredOffFiles, nil
-			// A reboot before a lost store is replaced needs an operator (TestRebootBesideLostDiskWaitsAndLosesNothing),
-			// so only the process and its unsynced writes are lost then.
-			if r.replacedStoreCount < len(r.lostStores) {
-				r.counts["power_loss_without_reboot"]++
-				return
-			}
-			r.counts["reboot"]++
-			r.counts["reboot_after_lost_store"] += min(r.replacedStoreCount, 1)
-			r.reportFailure(n.eraseMemory())
+			r.rebootNode(n)
 		})
 	})
-}
-
-// eraseMemory makes the next start of a stopped node follow a reboot.
-func (n *Node) eraseMemory() error {
-	n.wasUntrusted = true
-	return errors.Join(n.disk.files.RemoveAll(provenancetest.VolatileFile), provenance.SyncAncestors(n.disk.files, provenancetest.VolatileFile))
 }
 
 // interruptOperation calls action inside a later file operation of target, or after a timeout. The

@@ -65,8 +65,6 @@ type run struct {
 	pauseEndTimes    map[*simworld.Process]time.Duration
 	// lostStores holds the stores whose disks were erased, restored or corrupted.
 	lostStores []protocol.StoreID
-	// replacedStoreCount is the length of lostStores when a power loss last found them all replaced.
-	replacedStoreCount int
 	// damagedLogNode is the latest node whose log was damaged.
 	damagedLogNode *Node
 	rowDamage      rowDamage

@@ -1,6 +1,6 @@
 package main
 
-// These bugs are in the order of a chain, which the seeds of the simulation do not execute.
+// These bugs are in the order of a chain, which few seeds of the simulation disturb.
 func init() {
 	for _, bug := range []mutation{
 		{"chain_commits_unconditionally", "internal/kv/txn", "", "link != nil && link.isConditional", "link != nil && false"},

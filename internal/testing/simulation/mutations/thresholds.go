@@ -21,6 +21,8 @@ var lowThresholds = []mutation{
 	{directory: "internal/kv/mvcc", original: "maxLinearSearchCount = 32", replacement: "maxLinearSearchCount = 1"},
 	{directory: "internal/kv/mvcc", original: "minSpilledEntryCount = 16384", replacement: "minSpilledEntryCount = 1"},
 	{directory: "internal/kv/mvcc", original: "spillStepEntryCount = 8192", replacement: "spillStepEntryCount = 64"},
+	{directory: "internal/domain/ledger", original: "importSegmentSize = 1 << 12", replacement: "importSegmentSize = 1 << 2"},
+	{directory: "internal/kv/txn", original: "chainBatchSize = 256", replacement: "chainBatchSize = 2"},
 }
 
 func newThreshold(constant string, value int) mutation {
