@@ -4,7 +4,7 @@
 - **How it showed:** nodes A and C acknowledged a transfer while B lagged. A returned on an image of its disks while C was silent, formed a majority with B, and the transfer was gone. A file copy from before the upgrade from format 1 did the same, and so did a damaged last batch of that format.
 - **Cause:** a store was trusted unless something suggested a copy, so that a power loss beside a dead node would recover unaided. A directory of format 1 was always trusted, so that an upgrade would.
 - **Fix:** after each log write, and before its acknowledgements, the store writes its sync counter to a file in `/dev/shm`. It is trusted only if that file has the last counter of its log. The file also records the trust, or a crash during the first start would launder an image. Format 1 has no exemption.
-- **Test:** `TestMachineImageFormsNoMajorityWithLaggingVoter`, `TestRebootedClusterRecoversAndIsTrustedAgain`, `TestUnownedStoreIsAcceptedOnlyByAnUpgrade`. The simulation's power losses erase the file, unless a store has been lost.
+- **Test:** `TestMachineImageFormsNoMajorityWithLaggingVoter`, `TestRebootedClusterRecoversAndIsTrustedAgain`, `TestUnownedStoreIsAcceptedOnlyByAnUpgrade`. The simulation's power losses erase the file.
 - **Cost:** **after a reboot, or the first start of this release, a node's ranges wait for all their voters.** Beside a dead node or a lost disk that was not [fenced](#fences), they need `kalden node accept-data-loss`. Restarts of the process are unaffected. Each log batch costs one more write of 512 bytes to memory.
 
 ## Rejected options and wrong guesses
@@ -65,5 +65,9 @@ If a frozen original resumes after its image has run, that is a restored memory,
 - **Three nodes gain nothing.** There A and C are a quorum of the hosts, so no fence is set. With B as the only witness, A and C could not serve after B's death: one promise would be traded for another.
 - **An upgrade gains nothing.** The previous release keeps no fence, so its disk may be followed by any exchange.
 
-The simulation's power losses used to skip the reboot for the rest of a run once any store had been lost. They now skip it only until that store is replaced, and count both cases.
-The skipped case has `TestRebootBesideLostDiskWaitsAndLosesNothing`, and the expected failure `TestKnownBugRebootBesideLostDiskNeedsNoOperator`.
+## The simulation's power losses
+
+They used to skip the reboot while a lost store was not replaced. Now each one reboots, so a store also waits beside a lost voter, or proves its fence, under random faults.
+After 1.5 s, or when the faults end, the simulation gives a store that still waits its volatile anchor back: it knows that the disk is current, and an operator's recovery would end the history's checks.
+With only disk, power, kill, split and handover faults, 914 of 1,210 reboots in 150 seeds were beside a lost store, and 248 needed that. A fence that fails to end such a wait therefore fails no seed; only its own tests show that.
+The operator's case has `TestRebootBesideLostDiskWaitsAndLosesNothing`, and the expected failure `TestKnownBugRebootBesideLostDiskNeedsNoOperator`.
