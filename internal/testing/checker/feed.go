@@ -60,10 +60,10 @@ func (t *Traffic) startFeedRead() {
 	if !isFollower {
 		cursor = feed.earlier[t.random.IntN(len(feed.earlier))]
 	}
-	switch {
-	case choice == 0:
+	switch choice {
+	case 0:
 		request.StartIndex, cursor = cursor.StartIndex, feedCursor{FeedCall: FeedCall{StartIndex: cursor.StartIndex}}
-	case choice == 9:
+	case 9:
 		request.FromEnd, cursor = true, feedCursor{FeedCall: FeedCall{IsFromEnd: true, FromEndTime: t.environment.Now()}}
 	default:
 		request.Cursor = cursor.text
