@@ -13,7 +13,7 @@
 //     A location belongs to one cluster (owner.go).
 //  4. Fence. One restore creates the marker and then reads the manifest. A round or a detach writes the
 //     manifest and then reads the marker. At least one of the two sees the other and stops (fence.go).
-//  5. Integrity. A writer confirms nothing while it or an earlier one knows of a lost file (scan.go, loss_record.go).
+//  5. Integrity. A writer confirms nothing while it or an earlier one knows of a lost file (scan.go, scan_position.go, loss_record.go).
 //  6. Progress. A round reads only the oracle, the journal and the evidence of its interval. If an
 //     unavailable request range stops the sealer, it copies the outcomes beyond the checkpoint (unsealed.go).
 //  7. Time. A restored cluster issues timestamps only above those of the old one (start_timestamp.go).
