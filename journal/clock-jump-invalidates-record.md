@@ -19,3 +19,4 @@ exports, backups and restores carry it. The verifier defers that one check to th
 **Wrong guess.** The backup of a cluster that is gone was first thought beyond repair, since only a cluster commits records. But a restore has the root key, and builds the next
 cluster's log. `restore --endorse-until` appends the endorsement above the old cluster's timestamps, at the cost of one more read of the log:
 `TestRestoreEndorsesARecordOfTheFirstReleaseAfterAClockJump`.
+Its first version repeated an endorsement that the log already had, and then refused its own log. The model that reviewed it found that (`TestRestoreDoesNotRepeatAnEndorsement`).

@@ -25,7 +25,7 @@ func (o *RestoreOptions) finishExport(ctx context.Context, backup *source) error
 
 // appendEndorsements commits them above all timestamps of the old cluster, so they contradict no released checkpoint.
 func (o *RestoreOptions) appendEndorsements(ctx context.Context, backup *source) error {
-	revocations, err := listRevocations(ctx, backup.export)
+	revocations, coveredTimestamps, err := listRevocations(ctx, backup.export)
 	if err != nil {
 		return err
 	}
@@ -42,6 +42,9 @@ func (o *RestoreOptions) appendEndorsements(ctx context.Context, backup *source)
 		if endorsedTimestamp > endTimestamp {
 			return fmt.Errorf("--endorse-until: commit_timestamp=%d is after %d, where the backup ends", endorsedTimestamp, endTimestamp)
 		}
+		if endorsedTimestamp <= coveredTimestamps[keyID] {
+			continue
+		}
 		stored := evidence.EndorseRecords(o.RootPrivateKey, revocations[keyID], endorsedTimestamp).AppendStored(nil, timestamp+1, "restore")
 		timestamp += 2
 		if err := appender.appendLeaf(evidence.AppendLeaf(nil, timestamp, stored)); err != nil {
@@ -51,15 +54,21 @@ func (o *RestoreOptions) appendEndorsements(ctx context.Context, backup *source)
 	return backup.replaceExport(appender)
 }
 
-// listRevocations returns those of the keys for records. The verifier checks their signatures later.
-func listRevocations(ctx context.Context, export *tiles.Snapshot) (map[evidence.KeyID]*evidence.KeyChange, error) {
+// listRevocations returns those of the keys for records, and up to when each key is endorsed. The verifier checks the signatures later.
+func listRevocations(
+	ctx context.Context, export *tiles.Snapshot,
+) (revocations map[evidence.KeyID]*evidence.KeyChange, endorsedTimestamps map[evidence.KeyID]uint64, err error) {
 	changes, err := verifier.ListKeyChanges(ctx, export, verifier.Slice{EndBundle: tiles.CountBundles(export.Checkpoint.TreeSize), WorkerCount: readWorkerCount})
-	revocations := map[evidence.KeyID]*evidence.KeyChange{}
+	revocations, endorsedTimestamps = map[evidence.KeyID]*evidence.KeyChange{}, map[evidence.KeyID]uint64{}
 	for _, change := range changes {
-		leaf, parseErr := evidence.ParseLeaf(change.Data)
-		if err = errors.Join(err, parseErr); parseErr == nil && leaf.KeyChange != nil && leaf.KeyChange.RevokesRecordKey() {
+		switch leaf, parseErr := evidence.ParseLeaf(change.Data); {
+		case parseErr != nil || leaf.KeyChange == nil:
+			err = errors.Join(err, parseErr)
+		case leaf.KeyChange.RevokesRecordKey():
 			revocations[leaf.KeyID] = leaf.KeyChange
+		default:
+			endorsedTimestamps[leaf.KeyID] = max(endorsedTimestamps[leaf.KeyID], leaf.KeyChange.EndorsedTimestamp)
 		}
 	}
-	return revocations, err
+	return revocations, endorsedTimestamps, err
 }

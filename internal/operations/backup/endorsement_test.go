@@ -52,3 +52,15 @@ func TestRestoreEndorsesARecordOfTheFirstReleaseAfterAClockJump(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreDoesNotRepeatAnEndorsement(t *testing.T) {
+	c := newMockCluster(3)
+	certificate, endorsedTimestamp := c.recordSigner.GetCertificate(), c.timestamp
+	c.commitRecord(evidence.RevokeKey(c.rootKey, certificate).AppendStored(nil, c.issueTimestamp(), "admin"))
+	c.commitRecord(evidence.EndorseRecords(c.rootKey, certificate, endorsedTimestamp).AppendStored(nil, c.issueTimestamp(), "admin"))
+	options := c.newRestoreOptions(t, c.writeBackup(t))
+	options.EndorsedTimestamps = map[evidence.KeyID]uint64{certificate.GetKeyID(): endorsedTimestamp}
+	report, err := runRestore(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, c.tree.Size, report.TreeSize)
+}
