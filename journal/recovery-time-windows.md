@@ -12,6 +12,8 @@ Each range is then read back and compared with the evidence table.
 
 **Test.** `TestRecoveryReplaysAttemptAcrossClockStep`, `TestRecoveryOfColdRangeReplaysEntryOfOldLock`, `TestRecoveryKeepsRangeIncompleteThatDiffersFromEvidence`.
 
-**Cost.** The recovery of a cold range that lacks a period reads the whole evidence table four times, through one gateway. That was not measured at scale; at the bank's size a restore is probably faster.
+**Cost.** The recovery of a cold range that lacks a period reads the whole evidence table four times, through one gateway. At the bank's size a restore is probably faster.
+A tester saw 109 s for 310,000 records. On four shared cores, with all entries in one cold range, the whole command took 18 s for 100,000 transfers, 30 s for 300,000 and 192 s for 900,000.
+Of the last, about 150 s went at a constant rate into one seek per entry, which reads several blocks once the range exceeds the cache. It is no wait and no quadratic step, and the size of a range bounds it.
 
 **Wrong guess.** A cold survivor's coverage looked like a bound, but a lock can outlive any number of periods. A bound needs the oldest lock of each freeze, which no range stores.
