@@ -10,4 +10,7 @@
 
 **Test.** `TestRecoveryEndsNoConflict`.
 
-**Cost.** Such a cluster must be restored, as the docs already said.
+A restart had the same effect while the other side was down: the conflict was only in memory, and the remaining two replicas served their history again. A replica now writes it to the store's metadata at once
+(`TestConflictOutlastsRestartsWhileItsPeerIsDown`). It stays unless the other store is excluded.
+
+**Cost.** A new kind of metadata key. Such a cluster must be restored, as the docs already said.

@@ -6,12 +6,13 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // An old copy that nothing distinguishes from the current store can form a majority with a lagging
 // replica. When the voter with the lost entries returns, the range has two committed histories. The
 // raft library would not notice, and a snapshot would overwrite one of them. Instead both sides become
-// passive and keep their data, until an operator abandons one. After a restart they find the conflict again.
+// passive and keep their data, until an operator abandons one. Each stores the conflict, because the other may be down after a restart.
 
 // contradictsCommitted reports whether a log that contains p cannot contain all committed entries of l.
 func (l *rangeLog) contradictsCommitted(p position) bool {
@@ -85,6 +86,14 @@ func (r *replica) stopForConflict(m *member) {
 	r.beginRecovery()
 	r.recovery.conflict = m.Location
 	r.castOwnVote(r.raft.BasicStatus().GetTerm() + 1)
+	r.store.flusher.enqueueStorageJob(storageJob{metadata: []storage.MetadataWrite{storedConflict{r.id, m.Location}.newWrite(r.rangeID)}, done: func() {}})
+}
+
+// restoreConflict must follow beginRecovery.
+func (r *replica) restoreConflict() {
+	if stored := r.store.conflicts[r.rangeID]; stored.replicaID == r.id && !r.store.monitor.IsAbandoned(stored.peer.Store) {
+		r.recovery.conflict = stored.peer
+	}
 }
 
 func (r *replica) hasConflict() bool { return r.recovery != nil && r.recovery.conflict.Store != 0 }

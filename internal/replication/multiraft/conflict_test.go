@@ -143,3 +143,21 @@ func (c *testCluster) splitAndWriteLeftSide(writeCount int) []byte {
 	c.world.RunFor(time.Second)
 	return splitKey
 }
+
+func TestConflictOutlastsRestartsWhileItsPeerIsDown(t *testing.T) {
+	c := startCluster(t, 1, 3)
+	var lostKey []byte
+	c.forkHistory(func() { lostKey = c.writeKeys(1)[0] })
+	for range 3 { // Otherwise node 0 retires the copy, and the range lacks a majority anyway.
+		c.restartNodes(c.nodes[1:]...)
+		c.writeKeys(1)
+	}
+	c.nodes[0].process.SetPaused(false)
+	c.requireStoppedRange(lostKey, 1)
+	c.crashNodes(c.nodes[0])
+	c.restartNodes(c.nodes[1:]...)
+	c.world.RunFor(5 * time.Second)
+	c.distributeDescriptors()
+	require.Error(t, c.executeOperation(protocol.KindWrite, lostKey))
+	require.True(t, c.nodes[1].hasWait(protocol.CauseConflict) || c.nodes[2].hasWait(protocol.CauseConflict))
+}

@@ -12,11 +12,12 @@ import (
 // batches and the entries in them, and also increases with the format of the rows or the log files.
 const FormatVersion = 3
 
-// The first byte of a metadata key gives its type. A range ID follows in the last two.
+// The first byte of a metadata key gives its type. A range ID follows in all but the first.
 const (
 	metadataStore byte = iota + 1
 	metadataReplica
 	metadataTombstone
+	metadataConflict
 )
 
 // storeMetadata is written with every flush. With the header of each log batch, it reveals rows
@@ -71,4 +72,19 @@ func newReplicaDeletion(rangeID protocol.RangeID) storage.MetadataWrite {
 
 func newTombstoneWrite(rangeID protocol.RangeID, replicaID protocol.ReplicaID) storage.MetadataWrite {
 	return storage.MetadataWrite{Key: codec.AppendUint64([]byte{metadataTombstone}, rangeID), Value: codec.AppendUvarint(nil, replicaID)}
+}
+
+// storedConflict states that the replica with replicaID has committed other entries than that of peer.
+type storedConflict struct {
+	replicaID protocol.ReplicaID
+	peer      protocol.Location
+}
+
+func (c storedConflict) newWrite(rangeID protocol.RangeID) storage.MetadataWrite {
+	value := codec.AppendUint64(codec.AppendUvarint(nil, c.replicaID), c.peer.Store)
+	return storage.MetadataWrite{Key: codec.AppendUint64([]byte{metadataConflict}, rangeID), Value: append(value, c.peer.Address...)}
+}
+
+func readStoredConflict(reader *codec.Reader) storedConflict {
+	return storedConflict{protocol.ReplicaID(reader.ReadUvarint()), protocol.Location{Store: protocol.StoreID(reader.ReadUint64()), Address: string(reader.ReadRest())}}
 }

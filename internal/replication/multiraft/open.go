@@ -103,7 +103,7 @@ func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err err
 	return s, s.handshake.checkStore()
 }
 
-// loadMetadata fills s.recovered and s.tombstones. The result has no ID if the rows are empty.
+// loadMetadata fills s.recovered, s.tombstones and s.conflicts. The result has no ID if the rows are empty.
 func (s *Store) loadMetadata() (stored storeMetadata, err error) {
 	err = s.engine.ScanMetadata(func(key, value []byte) error {
 		keyReader, reader := codec.NewReader(key[1:]), codec.NewReader(value)
@@ -118,6 +118,8 @@ func (s *Store) loadMetadata() (stored storeMetadata, err error) {
 			s.recovered = append(s.recovered, readReplicaMetadata(&reader))
 		case metadataTombstone:
 			s.tombstones[protocol.RangeID(keyReader.ReadUint64())] = protocol.ReplicaID(reader.ReadUvarint())
+		case metadataConflict:
+			s.conflicts[protocol.RangeID(keyReader.ReadUint64())] = readStoredConflict(&reader)
 		}
 		if err := reader.Finish(); err != nil {
 			return fmt.Errorf("%w: metadata key %x: %w", errInconsistent, key, err)
@@ -164,7 +166,9 @@ func (s *Store) Start() {
 		OnRollback:    s.retireStore,
 	})
 	for _, metadata := range s.recovered {
-		s.openReplica(metadata, s.engine.OpenRange(metadata.descriptor.StartKey, metadata.descriptor.EndKey)).beginRecovery()
+		r := s.openReplica(metadata, s.engine.OpenRange(metadata.descriptor.StartKey, metadata.descriptor.EndKey))
+		r.beginRecovery()
+		r.restoreConflict()
 	}
 	s.recovered = nil
 	s.handshake.startHandshake()

@@ -72,6 +72,8 @@ type Store struct {
 	logs       map[protocol.RangeID]*rangeLog
 	// tombstones holds the ID of the last removed replica of each range, which must not come back.
 	tombstones map[protocol.RangeID]protocol.ReplicaID
+	// conflicts holds those of earlier processes.
+	conflicts map[protocol.RangeID]storedConflict
 
 	// pending replicas may have requests to dispatch or a Raft Ready; ticking ones get handleTick.
 	pending, ticking replicaList
@@ -125,6 +127,7 @@ func newStore(options Options) *Store {
 		replicas:     make(map[protocol.RangeID]*replica),
 		logs:         make(map[protocol.RangeID]*rangeLog),
 		tombstones:   make(map[protocol.RangeID]protocol.ReplicaID),
+		conflicts:    make(map[protocol.RangeID]storedConflict),
 		onBusyLeader: func() {},
 		onTick:       func() {},
 	}
