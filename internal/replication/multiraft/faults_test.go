@@ -116,8 +116,8 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	require.Zero(t, peerMessageBytes, "idle ranges must send nothing")
 }
 
-// distributeDescriptors does the part of placement for a replica that has missed its removal: like the
-// routine check, it shows each replica the descriptors that the other stores hold.
+// distributeDescriptors does the part of placement for a replica whose former peers are all gone:
+// it shows each replica without a leader the descriptors that the other stores hold.
 func (c *testCluster) distributeDescriptors() {
 	byRange := map[protocol.RangeID][]*protocol.Descriptor{}
 	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.store == nil })
@@ -129,7 +129,9 @@ func (c *testCluster) distributeDescriptors() {
 	for _, node := range nodes {
 		node.store.VisitRanges(func(status protocol.RangeStatus) {
 			for _, descriptor := range byRange[status.Descriptor.ID] {
-				node.store.ObserveDescriptor(descriptor)
+				if status.Leader == 0 {
+					node.store.ObserveDescriptor(descriptor)
+				}
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -42,7 +43,7 @@ func (ms *membership) setDescriptor(descriptor *protocol.Descriptor) {
 		if !isRemoved(descriptor, m.ID) {
 			return false
 		}
-		r.sendMessage(m, messageRemoved, r.log.termGaps.appendTo(nil))
+		ms.announceRemoval(m, minRemovalNoticeInterval)
 		r.store.monitor.Unwatch(m.peer)
 		return true
 	})
@@ -54,6 +55,23 @@ func (ms *membership) setDescriptor(descriptor *protocol.Descriptor) {
 		}
 	}
 	r.store.changed.addReplica(r)
+}
+
+// The notice of a removal is repeated at intervals that double between these bounds, before scaling. A replica
+// that misses it keeps an idle leader, and would not ask.
+const minRemovalNoticeInterval, maxRemovalNoticeInterval = 500 * time.Millisecond, 2 * time.Second
+
+func (ms *membership) announceRemoval(m *member, interval time.Duration) {
+	r, options := ms.replica, &ms.replica.store.options
+	if r.sendMessage(m, messageRemoved, r.log.termGaps.appendTo(nil)); interval > maxRemovalNoticeInterval {
+		return
+	}
+	options.Loop.After(options.Timing.Apply(interval), func() {
+		if r.isRunning() && isRemoved(r.descriptor, m.ID) {
+			ms.announceRemoval(m, 2*interval)
+			r.store.scheduler.triggerStep()
+		}
+	})
 }
 
 func (ms *membership) addMember(listed protocol.Replica) *member {

@@ -10,7 +10,7 @@ import (
 )
 
 // The second range keeps the stores peers, so the removed replica never doubts its idle leader.
-func TestRemovedReplicaIsDeletedByItsNoticeOrByPlacement(t *testing.T) {
+func TestRemovedReplicaIsDeletedAlthoughItsNoticeIsLost(t *testing.T) {
 	for _, isNoticeLost := range []bool{false, true} {
 		c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 4, rangeCount: 2, bufferBytes: 16 << 10})
 		c.world.RunFor(time.Second)
@@ -24,12 +24,8 @@ func TestRemovedReplicaIsDeletedByItsNoticeOrByPlacement(t *testing.T) {
 		}}
 		c.runAdmin(newReplicaChange(c.nodes[0], c.nodes[1], c.nodes[3]))
 		removed.process.Handler = removed.store
-		if c.world.RunFor(10 * time.Second); isNoticeLost {
-			require.Equal(t, 2, removed.store.GetReplicaCount())
-			removed.store.VisitRanges(func(status protocol.RangeStatus) { require.NotZero(t, status.Leader) })
-			c.distributeDescriptors()
-			c.world.RunFor(time.Second)
-		}
+		require.Equal(t, !isNoticeLost, c.world.RunUntil(100*time.Millisecond, func() bool { return removed.store.GetReplicaCount() == 1 }))
+		c.world.RunFor(10 * time.Second)
 		require.Equal(t, 1, removed.store.GetReplicaCount())
 	}
 }
