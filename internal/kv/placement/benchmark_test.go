@@ -19,7 +19,7 @@ import (
 var (
 	benchmarkNodeCount = flag.Int("nodes", 600, "nodes of BenchmarkTenYearsOfData, each with 2 TB")
 	weekCount          = flag.Int("weeks", 8, "server deaths that BenchmarkTenYearsOfData simulates")
-	copyMiB            = flag.Float64("copy-mib", 150, "MiB of stored data that a node sends or receives per second")
+	copyMiB            = flag.Float64("copy-mib", 100, "MiB of stored data that a node sends or receives per second")
 )
 
 // BenchmarkTenYearsOfData runs placement for a cluster that has grown to 2 TB per node. Each week a cold server
