@@ -63,6 +63,8 @@ type account struct {
 	entries                     []recentEntry
 	backlog                     *backlog
 	numberedCount, unsavedCount int
+	// spilledCount is the number of unnumbered entries while the account is spilled.
+	spilledCount int
 
 	// These back key, row and entries when they fit, which saves three cache misses.
 	inlineKey     [40]byte

@@ -19,15 +19,21 @@ import (
 // spillStepEntryCount bounds the work of one step. Replicas must agree on it.
 const spillStepEntryCount = 8192
 
+// maxResumedEntryCount bounds the entries that the last step leaves in memory, behind locks that are still held. Replicas must agree on it.
+const maxResumedEntryCount = maxUnnumberedCount / 2
+
+// maxPassEntryCount bounds the entries that a store has numbered in one pass, because the end of an outage frees all accounts at once.
+const maxPassEntryCount = 2 * spillStepEntryCount
+
 // minSpilledEntryCount is the number of unnumbered entries from which an account behind a lock in doubt is spilled.
 const minSpilledEntryCount = 16384
 
 // maxUnspilledEntryCount bounds the sum of those entries over all ranges that a store leads.
 const maxUnspilledEntryCount = 1 << 17
 
-// SpillBudget applies maxUnspilledEntryCount to the calls of CollectOrphans between two calls of EndPass.
+// SpillBudget applies maxUnspilledEntryCount and maxPassEntryCount to the calls of CollectOrphans between two calls of EndPass.
 type SpillBudget struct {
-	entryCount, accountCount int
+	entryCount, accountCount, numberedCount int
 	// entryShare replaces minSpilledEntryCount after a pass that exceeded the bound, and is otherwise zero.
 	entryShare int
 }
@@ -44,6 +50,15 @@ func (b *SpillBudget) EndPass() {
 func (b *SpillBudget) addAccount(entryCount int) bool {
 	b.entryCount, b.accountCount = b.entryCount+entryCount, b.accountCount+1
 	return entryCount >= cmp.Or(b.entryShare, minSpilledEntryCount)
+}
+
+// addStep reports whether the pass has room for a step of target.
+func (b *SpillBudget) addStep(target *account) bool {
+	if b.numberedCount >= maxPassEntryCount {
+		return false
+	}
+	b.numberedCount += min(target.spilledCount, spillStepEntryCount)
+	return true
 }
 
 // AppendSpillEntries encodes the write that spills an account if it has unnumbered entries. It yields StatusOK.
@@ -75,13 +90,17 @@ func (t *accountTable) applySpillWrite(operationCode code, key []byte, reader *c
 
 func (t *accountTable) spillEntries(target *account) {
 	t.saveUnnumberedEntries(target)
-	target.entries, target.index = slices.Clone(target.entries[:target.numberedCount]), nil
+	target.spilledCount = target.countUnnumbered()
+	target.dropEntries()
 	// The arrival number 0 keeps the lock the oldest when the range is opened again.
 	added := t.insertLock(lockContent{kind: lockSpill}, target.key, nil, target)
 	added.sequence, added.createdAt = 0, t.locks.oldest.createdAt
 	t.locks.makeOldest(added, scopeRange)
 	target.locks.makeOldest(added, scopeAccount)
 }
+
+// dropEntries frees the entries of an account, which must all have rows.
+func (a *account) dropEntries() { a.entries, a.numberedCount, a.index = a.inlineEntries[:0], 0, nil }
 
 // recordCommit is account.addEntry for an account that may be spilled.
 func (t *accountTable) recordCommit(target *account, entry recentEntry) {
@@ -94,23 +113,36 @@ func (t *accountTable) recordCommit(target *account, entry recentEntry) {
 	}
 	t.storeUnnumberedEntry(target, &entry)
 	target.addToTotals(&entry)
+	target.spilledCount++
 	target.locks.newest.raiseNumberingBound(entry.CommitTimestamp)
 }
 
 func (t *accountTable) numberSpilledEntries(target *account) {
-	spill, hasMore := target.locks.oldest, false
-	t.visitSpilled(target, 0, maxTimestamp, false, func(entry recentEntry) bool {
-		if hasMore = target.countUnnumbered() == spillStepEntryCount; !hasMore {
-			target.entries = append(target.entries, entry)
-		}
-		return !hasMore
-	})
-	if hasMore {
-		t.numberEntries(target, spill.numberingBound)
-		target.entries = target.entries[:target.numberedCount]
-		return
+	spill, hasMore := target.locks.oldest, t.loadSpilled(target, spillStepEntryCount)
+	// Under load, more than a step's entries may always wait for the latest locks.
+	if hasMore && target.entries[len(target.entries)-1].CommitTimestamp >= spill.numberingBound {
+		hasMore = t.loadSpilled(target, maxResumedEntryCount)
 	}
-	t.resolveAccountLock(spill, spill.StartTimestamp)
+	target.spilledCount -= target.countUnnumbered()
+	t.numberEntries(target, spill.numberingBound)
+	remaining := target.getUnnumbered()
+	target.spilledCount += len(remaining)
+	if target.dropEntries(); !hasMore {
+		target.entries = append(target.entries, remaining...)
+		t.resolveAccountLock(spill, spill.StartTimestamp)
+	}
+}
+
+// loadSpilled replaces the entries in memory by the oldest spilled ones, up to maxCount.
+func (t *accountTable) loadSpilled(target *account, maxCount int) (hasMore bool) {
+	target.dropEntries()
+	return !t.visitSpilled(target, 0, maxTimestamp, false, func(entry recentEntry) bool {
+		if len(target.entries) == maxCount {
+			return false
+		}
+		target.entries = append(target.entries, entry)
+		return true
+	})
 }
 
 // visitSpilled visits the entries in [low, high] of an account if it is spilled. They have no sequence number or balance.
@@ -160,7 +192,7 @@ func getSpilledPrefix(key []byte) []byte {
 // findSpillWrite returns the write that the leader owes the account of held, or nil.
 func findSpillWrite(held *lock, budget *SpillBudget) []byte {
 	switch target := held.account; {
-	case held.kind == lockSpill && held.numberingBound > target.head.commitTimestamp:
+	case held.kind == lockSpill && held.numberingBound > target.head.commitTimestamp && budget.addStep(target):
 		return AppendNumberSpilledEntries(nil, held.key)
 	// A lock that outlasts one check is in doubt.
 	case target != nil && target.locks.oldest == held && held.checkCount > 1 && budget.addAccount(target.countUnnumbered()):

@@ -2,6 +2,7 @@ package mvcc_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -15,13 +16,16 @@ import (
 
 const inDoubtStart = uint64(1 << 40)
 
-// applySpillWrites is one tick of a resolver whose checks get no answer.
-func (f *fixture) applySpillWrites(now time.Duration) (writeCount int) {
-	policy := &mvcc.OrphanPolicy{
+func newInDoubtPolicy() *mvcc.OrphanPolicy {
+	return &mvcc.OrphanPolicy{
 		IsOwnerAlive:    func(owner protocol.OwnerID) bool { return owner == testOwner },
 		BlockerAgeLimit: 250 * time.Millisecond, AgeLimit: 2 * time.Second, RetryInterval: time.Second, ReadTimeout: time.Hour,
 	}
-	for _, orphan := range f.GetMachine(accountKey).CollectOrphans(nil, 10, now, policy) {
+}
+
+// applySpillWrites is one tick of a resolver whose checks get no answer.
+func (f *fixture) applySpillWrites(now time.Duration) (writeCount int) {
+	for _, orphan := range f.GetMachine(accountKey).CollectOrphans(nil, 10, now, newInDoubtPolicy()) {
 		if orphan.SpillWrite != nil {
 			f.requireStatus(mvcc.StatusOK, orphan.Key, orphan.SpillWrite)
 			writeCount++
@@ -136,4 +140,58 @@ func TestRecoveryDropsSpilledEntries(t *testing.T) {
 	f.GetMachine(accountKey).DropAccountLocks()
 	require.Empty(t, f.Dump(storage.ColumnLock))
 	f.requireBalance(100, f.startAccountRead(2*inDoubtStart))
+}
+
+func TestAccountLeavesTheSpillWhileManyEntriesKeepWaiting(t *testing.T) {
+	const entryCount, lockInterval = 20_000, 5000
+	f := newSpilledFixture(t, entryCount)
+	// Each lock lasts for three intervals, so at least 10,000 entries always wait.
+	heldStarts := []uint64{inDoubtStart}
+	for index := entryCount; index < entryCount+10*lockInterval; index++ {
+		if index%lockInterval != 0 {
+			f.commitAdd(getSpilledStart(index), getSpilledStart(index)+1, 1)
+			continue
+		}
+		f.prewriteAdd(mvcc.StatusOK, getSpilledStart(index), 1)
+		if heldStarts = append(heldStarts, getSpilledStart(index)); len(heldStarts) > 3 {
+			f.resolveLock(accountKey, heldStarts[0], heldStarts[0]+1)
+			heldStarts = heldStarts[1:]
+		}
+		for f.applySpillWrites(20*time.Second) > 0 {
+		}
+	}
+	read := f.startAccountRead(heldStarts[0] + 5)
+	f.resolveLock(accountKey, heldStarts[0], heldStarts[0]+1)
+	f.requireBalance(100+7+entryCount+7*lockInterval+1, read)
+}
+
+func TestManySpilledAccountsAreNumberedInBoundedPasses(t *testing.T) {
+	const accountCount, entryCount = 40, 2000
+	f, policy := newFixture(t), newInDoubtPolicy()
+	prewriteAdd := func(key []byte, start uint64) {
+		f.requireStatus(mvcc.StatusOK, key, mvcc.AppendPrewriteAdd(nil, key, newAttempt(start), 1, testGuard, 0))
+	}
+	for index := range accountCount {
+		key := keyspace.AppendAccountKey(nil, fmt.Sprint(index))
+		f.openAccount(key, 0)
+		prewriteAdd(key, inDoubtStart)
+		for entryIndex := range entryCount {
+			prewriteAdd(key, getSpilledStart(entryIndex))
+			if f.resolveLock(key, getSpilledStart(entryIndex), getSpilledStart(entryIndex)+1); entryIndex == entryCount/2 {
+				f.requireStatus(mvcc.StatusOK, key, mvcc.AppendSpillEntries(nil, key))
+			}
+		}
+		if f.resolveLock(key, inDoubtStart, 0); index == accountCount/2 {
+			f.Reopen(key)
+		}
+	}
+	for passCount := 0; f.GetMachine(accountKey).IsBusy(); passCount++ {
+		require.Less(t, passCount, 5)
+		policy.SpillBudget.EndPass()
+		orphans := f.GetMachine(accountKey).CollectOrphans(nil, 1000, time.Minute, policy)
+		require.Less(t, len(orphans)*entryCount, 20_000)
+		for _, orphan := range orphans {
+			f.requireStatus(mvcc.StatusOK, orphan.Key, orphan.SpillWrite)
+		}
+	}
 }

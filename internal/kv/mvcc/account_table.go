@@ -166,6 +166,7 @@ func (t *accountTable) restoreMemory(rows []storedRow) {
 	for locked := range t.iterateLockedAccounts {
 		t.visitSpilled(locked, 0, maxTimestamp, false, func(entry recentEntry) bool {
 			locked.addToTotals(&entry)
+			locked.spilledCount++
 			return true
 		})
 	}
