@@ -14,22 +14,45 @@ import (
 // maxCommitWaitTickCount is the time without a commit after which a range counts as dependent on the snapshots of its voters.
 const maxCommitWaitTickCount = 40
 
+const lateConfirmationTickCount = 40
+
 // errOutvoted is the failure of a replica whose rows must be replaced although they can be read.
 var errOutvoted = errors.New("the other voters form a quorum and agree on a different checksum of the rows")
 
-// verifySources starts the comparisons of the oldest queued snapshots, while earlier ones are sent.
+// verifySources starts the comparisons of the oldest queued snapshots, while earlier ones are sent. One that
+// waits for slow voters counts against a limit of theirs instead of the store's, and so delays no other voter's ranges.
 func (ss *snapshotSender) verifySources() {
-	weight := 0
+	weight, lateWeights := 0, map[protocol.StoreID]int{}
+	hasRoom := func(m *member) bool { return m.canConfirmSource() && lateWeights[m.Store] < maxOutgoingWeight }
 	for _, o := range ss.queued {
-		c := &o.replica.checksummer
+		c, members := &o.replica.checksummer, o.replica.membership.members
 		switch {
 		case weight >= maxOutgoingWeight:
 			return
 		case o.weight == 0 || !o.isNeeded() || !o.member.isUp() || !o.replica.isLeader() || o.isExempt:
-		case o.member.isSourceVerified || !c.isDisputed() && c.beginChecksum(o.weight):
+		case o.member.isSourceVerified:
+			weight += o.weight
+		case c.isConfirmationLate():
+			for _, m := range members {
+				if m.canConfirmSource() {
+					lateWeights[m.Store] += o.weight
+				}
+			}
+		case slices.ContainsFunc(members, (*member).canConfirmSource) && !slices.ContainsFunc(members, hasRoom):
+		case !c.isDisputed() && c.beginChecksum(o.weight):
 			weight += o.weight
 		}
 	}
+}
+
+// isConfirmationLate reports whether the leader has hashed its rows for a snapshot, and waited lateConfirmationTickCount since.
+func (c *checksummer) isConfirmationLate() bool {
+	round, s := c.checksum, c.replica.store
+	return round != nil && round.isForSnapshot && round.digests[s.id] != "" && s.tickCount-round.progressTick >= lateConfirmationTickCount
+}
+
+func (m *member) canConfirmSource() bool {
+	return m.canReportChecksum() && m.Role != protocol.RoleLearner
 }
 
 // updateExemption decides whether o may start without a comparison.

@@ -139,3 +139,22 @@ func TestKnownBugSlowFollowerDelaysASnapshot(t *testing.T) {
 		catchUpBesideSlowFollower(t, 15*time.Second)
 	})
 }
+
+func TestSlowFollowerDelaysOnlyTheSnapshotsOfItsOwnRanges(t *testing.T) {
+	const rangeCount = 6
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 4, rangeCount: rangeCount, bufferBytes: 16 << 10})
+	leader, slow, outdated := c.nodes[0], c.nodes[1], c.nodes[2]
+	descriptors := newDescriptors(rangeCount, c.nodes[:3])
+	for _, descriptor := range descriptors {
+		c.runAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: descriptor.StartKey, Targets: []protocol.Location{leader.getLocation()}})
+	}
+	change := newReplicaChange(leader, outdated, c.nodes[3])
+	change.Key = descriptors[rangeCount-1].StartKey
+	c.runAdmin(change)
+	c.crashNodes(outdated)
+	c.writeKeysWithPrefix("", 30_000)
+	index := leader.store.GetAppliedIndex(rangeCount)
+	slow.process.Post(func() { slow.store.OccupySnapshotJobs(func() { slow.process.AddJobTime(45 * time.Second) }) })
+	c.restartNodes(outdated)
+	require.True(t, c.world.RunUntil(10*time.Second, func() bool { return outdated.store.GetAppliedIndex(rangeCount) >= index }))
+}
