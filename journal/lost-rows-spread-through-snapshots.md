@@ -24,3 +24,7 @@ Refusing would stop every such range for one dead node. `TestKnownBugOnlyCurrent
 **A slow follower.** An independent test, a model, showed that reads of 50 ms on the other follower kept a restarted node behind for over 40 s, instead of 1.5. A scan that exceeded
 the round's timeout never confirmed anything; that timeout now doubles (`TestSnapshotIsConfirmedByAFollowerThatIsSlowerThanTheTimeout`). The delay remains
 (`TestKnownBugSlowFollowerDelaysASnapshot`): sending without the confirmation would bring the loss back, which is worse.
+
+Sending first and comparing afterwards was considered again, and not built. If only the leader remembers the open comparison, a change of leader leaves two equal replicas that confirm each other.
+So the receiver would need a durable mark that names its source, which keeps their checksums from counting as two, and a rule for a slow follower that then dies. It would also have to keep its old rows until then.
+That changes the replica's format and the protocol, to shorten a delay during which the range serves from two replicas.

@@ -28,6 +28,8 @@ So the first limit was a regression, and removing it gives most of the gain in t
 ## Open
 
 In the third row the load far exceeds the processors. Ranges were repaired steadily, but their rounds took up to 5 s, placement's requests timed out behind them, and one node after another was degraded.
+Since the fixes for [overload after a restart](overload-outlasts-restart.md), that setting passed twice, in 31 and 34 s for the whole test. The build before them also passed on that host, once, in 54 s.
+On one core it still failed after 181 s: peers kept timing out, terms reached 48, and repairs were abandoned.
 `TestKnownBugSlowRoundsStarveARepair` therefore remains an expected failure on a very busy machine.
 
 ## Wrong guesses

@@ -138,7 +138,7 @@ func TestLoopNeverWaitsForFile(t *testing.T) { checkLoopUnderLoad(t, 1000, 200) 
 
 // TestKnownBugSlowRoundsStarveARepair passes while the machine has spare CPUs.
 func TestKnownBugSlowRoundsStarveARepair(t *testing.T) {
-	knownbug.ExpectFailure(t, "while the load far exceeds the processors of all nodes, degraded nodes pass their leaders around and a repair takes minutes", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "while the load far exceeds the processors of all nodes, they keep electing leaders and a repair takes minutes", func(t *testing.T) {
 		checkLoopUnderLoad(t, 5000, 500)
 	})
 }
