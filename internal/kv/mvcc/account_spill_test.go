@@ -157,7 +157,8 @@ func TestAccountLeavesTheSpillWhileManyEntriesKeepWaiting(t *testing.T) {
 			f.resolveLock(accountKey, heldStarts[0], heldStarts[0]+1)
 			heldStarts = heldStarts[1:]
 		}
-		for f.applySpillWrites(20*time.Second) > 0 {
+		for stepCount := 0; f.applySpillWrites(20*time.Second) > 0; stepCount++ {
+			require.Less(t, stepCount, 10)
 		}
 	}
 	read := f.startAccountRead(heldStarts[0] + 5)
