@@ -19,7 +19,7 @@
 **How it showed.** The survivors of the oracle, the journal and the tail had missed a step of the clock by an hour, which the machines had taken back since. The recovered oracle continued below an acknowledged transfer.
 The replay ends at the oracle's time, so it reported nothing, and the balance lacked the transfer.
 
-**Fix.** If a gateway cannot describe its timestamps and an evidence range is lost, the limit also exceeds every row of the hot request and account ranges. An old gateway supplies its records only after that,
+**Fix.** If a gateway cannot describe its timestamps and an evidence range is lost, the limit also exceeds every row of the hot request and account ranges, and their purged bounds, which a review found missing. An old gateway supplies its records only after that,
 so the replay is refused while a lost evidence range has a row above the oracle. No attempt can have written such a row: the range has been incomplete since before that timestamp.
 
 **Test.** `TestRecoveredOracleFollowsOutcomesThatLostTailLacks`, `TestRecoveryRefusesEvidenceRowAboveTheOracle`.

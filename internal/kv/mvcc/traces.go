@@ -41,6 +41,8 @@ const (
 	TracesInPeriods TraceSource = iota + 2
 	// TracesRetained selects the account rows and the open cells that no purge drops.
 	TracesRetained
+	// TracesArchived selects those account rows too. Each has only the Timestamp of the account's newest archived commit.
+	TracesArchived
 )
 
 // AppendScanTraces encodes a read of the traces in [key, endKey) whose Timestamp is at least minTimestamp. It waits for
@@ -52,7 +54,7 @@ func AppendScanTraces(buffer, key, endKey []byte, source TraceSource, minTimesta
 func (m *Machine) scanTraces(startKey []byte, source TraceSource, reader *codec.Reader, result []byte) []byte {
 	minTimestamp, rowCount := max(reader.ReadUint64(), 1), 0
 	page := TracePage{EndKey: getLowerKey(reader.ReadRest(), m.span.EndKey)}
-	if reader.Err() != nil || source > TracesRetained || bytes.Compare(startKey, page.EndKey) >= 0 {
+	if reader.Err() != nil || source > TracesArchived || bytes.Compare(startKey, page.EndKey) >= 0 {
 		return appendStatus(result, StatusMalformed)
 	}
 	addTrace := func(key, row []byte) {
@@ -69,7 +71,7 @@ func (m *Machine) scanTraces(startKey []byte, source TraceSource, reader *codec.
 		addTrace(key, row)
 		return true
 	}
-	if source == TracesRetained {
+	if source >= TracesRetained {
 		m.rows.Scan(storage.ColumnRetained, startKey, page.EndKey, visitRow)
 		return append(appendStatus(result, StatusOK), protocol.EncodeJSON(page)...)
 	}
@@ -109,6 +111,11 @@ func decodeTrace(key, row []byte, source TraceSource) Trace {
 		return Trace{Key: key, StartTimestamp: request.StartTimestamp, Timestamp: request.Timestamp, IsUncommitted: request.State != RequestCommitted}
 	case table != keyspace.TableAccount:
 		return Trace{}
+	case source == TracesArchived && keyspace.IsInCellShard(key):
+		return Trace{}
+	case source == TracesArchived:
+		reader := codec.NewReader(row)
+		return Trace{Key: key, Timestamp: readHead(&reader).commitTimestamp}
 	case keyspace.IsInCellShard(key):
 		cell, err := DecodeCell(row)
 		assertRowDecoded(err, key)

@@ -152,6 +152,56 @@ func TestRecoveryOfTailAndArchiveNeedsNoBackupOfPurgedBound(t *testing.T) {
 	require.Equal(t, []int64{7}, c.listPayeeBalances())
 }
 
+// The balances have a transfer of which no table has a row. Its record is lost, or only the checkpoint shows that none is.
+func TestRecoveryGivesUpNoCommitThatAccountsHavePurged(t *testing.T) {
+	for _, sequel := range []string{"crash", "orderly restart"} {
+		t.Run(sequel, func(t *testing.T) {
+			c := startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: frequentPasses}, 1)
+			c.separateRanges(keyspace.GetArchiveStartKey(), keyspace.TableEvidence.GetStartKey(), keyspace.AppendJournalKey(nil, 0))
+			c.killNode(c.survivor, true)
+			c.World.RunFor(time.Second)
+			c.postTransfer("purged", 7)
+			c.World.RunFor(3 * time.Second)
+			c.loseDisks()
+			head, recent := c.Gateways[0].Sealer.GetLastHead(), c.Gateways[0].Transactions.AppendRecentOutcomes(nil)
+			if c.restartGateways(); sequel != "crash" {
+				require.NoError(t, c.Gateways[0].Transactions.InheritOutcomes(recent))
+			}
+			report, err := c.runCommand()
+			require.ErrorContains(t, err, "has archived a commit after timestamp=")
+			require.Empty(t, report.GetLossId())
+			if c.requireNoRelease(); sequel != "crash" {
+				c.command.KeptCheckpoint = &evidence.Checkpoint{TreeSize: head.Tree.Size, RootHash: head.Tree.ComputeRoot(nil), Timestamp: head.Timestamp}
+				c.requireRecovery(true)
+				require.Equal(t, []int64{7}, c.listPayeeBalances())
+			}
+		})
+	}
+}
+
+// The complete range has purged the cell of a voided hold, whose account is in the lost one.
+func TestRecoveryGivesUpNoVoidWhoseCellIsPurged(t *testing.T) {
+	c := startSeededIdleLossTest(t, 1, ClusterOptions{NodeCount: 6, Archive: frequentPasses, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2}}, 1)
+	accountKey, holdID := keyspace.AppendAccountKey(nil, "payee"), uint64(0)
+	for index := 0; holdID == 0 || keyspace.AppendCellKey(nil, keyspace.CellID{RecordID: holdID})[1]>>7 == accountKey[1]>>7; index++ {
+		holdID = callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.CreateHoldRequest{
+			RequestKey: fmt.Sprint(index), DebitAccountId: "payee", CreditAccountId: "payer", Amount: 7, Currency: "EUR", TimeoutSeconds: 3600,
+		}).TransferId
+	}
+	c.World.RunFor(3 * time.Second)
+	c.separateRanges(keyspace.GetArchiveStartKey(), keyspace.TableEvidence.GetStartKey(), keyspace.AppendJournalKey(nil, 0), accountKey)
+	c.lostKeys = nil // Placement may move a request range to the victims.
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.VoidHoldRequest{RequestKey: "void", HoldId: holdID}).Outcome)
+	c.World.RunFor(3 * time.Second)
+	c.loseDisks()
+	c.restartGateways()
+	report, err := c.runCommand()
+	require.ErrorContains(t, err, "may have closed a hold")
+	require.Empty(t, report.GetLossId())
+}
+
 func TestRecoveryOfFullEvidenceRangeTakesBackupInSecondRun(t *testing.T) {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
 	c.separateRanges(keyspace.TableEvidence.GetStartKey())

@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -397,7 +398,11 @@ func TestRecoveryOfOracleSurvivesTailChangesAndIgnoresGatewayClock(t *testing.T)
 
 // startFirstTailLossTest gives the victims the majority of the oracle and of the first of two tails.
 func startFirstTailLossTest(t *testing.T) *rangeLossTest {
-	c := startIdleLossTest(t, ClusterOptions{NodeCount: 4, Bootstrap: placement.BootstrapOptions{TailCount: 2}}, 1)
+	return startFirstTailLossTestWithArchive(t, archive.Settings{})
+}
+
+func startFirstTailLossTestWithArchive(t *testing.T, settings archive.Settings) *rangeLossTest {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 4, Bootstrap: placement.BootstrapOptions{TailCount: 2}, Archive: settings}, 1)
 	c.victims, c.survivor = c.Nodes[:2], c.Nodes[2]
 	c.moveTo(keyspace.TableOracle.GetStartKey(), c.Nodes[:3])
 	c.moveTo(keyspace.AppendEvidenceKey(nil, 0, 1<<63), c.Nodes[:3])

@@ -10,9 +10,11 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
@@ -28,25 +30,30 @@ func (c *rangeLossTest) setTailCount(tailCount int) {
 
 // Only the request range and the accounts show the timestamps after a step of the clock, which the machines have taken back since.
 func TestRecoveredOracleFollowsOutcomesThatLostTailLacks(t *testing.T) {
-	c := startFirstTailLossTest(t)
-	c.setTailCount(1)
-	c.moveTo(keyspace.AppendJournalKey(nil, 0), c.Nodes[:3])
-	c.moveTo(keyspace.TableRequest.GetStartKey(), c.Nodes[1:])
-	c.moveTo(keyspace.TableAccount.GetStartKey(), c.Nodes[1:])
-	c.killNode(c.survivor, true)
-	c.prepareClockStep(time.Hour)()
-	paid := c.postTransfer("lost", 7)
-	require.Equal(t, kaldenv1.Outcome_COMMITTED, paid.Outcome)
-	for _, n := range c.Nodes {
-		n.Process.ClockStep = 0
+	for name, settings := range map[string]archive.Settings{"hot": {}, "purged": frequentPasses} {
+		t.Run(name, func(t *testing.T) {
+			c := startFirstTailLossTestWithArchive(t, settings)
+			c.setTailCount(1)
+			c.moveTo(keyspace.AppendJournalKey(nil, 0), c.Nodes[:3])
+			c.moveTo(keyspace.TableRequest.GetStartKey(), c.Nodes[1:])
+			c.moveTo(keyspace.TableAccount.GetStartKey(), c.Nodes[1:])
+			c.killNode(c.survivor, true)
+			c.prepareClockStep(time.Hour)()
+			paid := c.postTransfer("lost", 7)
+			require.Equal(t, kaldenv1.Outcome_COMMITTED, paid.Outcome)
+			c.World.RunFor(3 * time.Second)
+			for _, n := range c.Nodes {
+				n.Process.ClockStep = 0
+			}
+			c.Gateways[0].Process.Kill(true)
+			c.loseDisks()
+			c.startGateway(c.Gateways[0])
+			_, err := c.runCommand()
+			require.ErrorIs(t, err, recovery.ErrRefused)
+			require.Greater(t, c.fetchTimestamp(), paid.CommitTimestamp)
+			require.EqualValues(t, 7, c.readPayee().Balance)
+		})
 	}
-	c.Gateways[0].Process.Kill(true)
-	c.loseDisks()
-	c.startGateway(c.Gateways[0])
-	report, err := c.runCommand()
-	require.ErrorContains(t, err, "lack their signed record")
-	require.Equal(t, paid.TransferId, report.MissingRecords[0].TransferId)
-	require.EqualValues(t, 7, c.readPayee().Balance)
 }
 
 // A gateway of an earlier release supplies its records without a comparison with the oracle.

@@ -25,6 +25,8 @@ var errIntervalTooLong = errors.New("the interval has too many rows")
 type coverageGap struct {
 	startKey, endKey []byte
 	periodID         uint64
+	// purgedBound is that of the hot range if the span lacks a period which that has purged, and otherwise 0.
+	purgedBound uint64
 }
 
 // findGaps compares the coverage of each cold range with the periods of its hot ranges.
@@ -39,7 +41,7 @@ func (r *replay) findGaps() error {
 				}
 				hotEndKey := getLowerKey(endKey, keyspace.AppendArchiveKey(nil, hot.EndKey))
 				cursor := getLowerKey(hotEndKey, getHigherKey(key, keyspace.AppendArchiveKey(nil, hot.Cursor)))
-				if err := cmp.Or(r.checkCoverage(cold, &hot, coverageGap{key, cursor, hot.FrozenID}), r.checkCoverage(cold, &hot, coverageGap{cursor, hotEndKey, hot.PurgedID})); err != nil {
+				if err := cmp.Or(r.checkCoverage(cold, &hot, coverageGap{key, cursor, hot.FrozenID, 0}), r.checkCoverage(cold, &hot, coverageGap{cursor, hotEndKey, hot.PurgedID, 0})); err != nil {
 					return err
 				}
 				key = hotEndKey
@@ -54,6 +56,9 @@ func (r *replay) checkCoverage(cold *incompleteRange, hot *mvcc.Survey, required
 		return nil
 	}
 	survey, err := r.surveyRange(required.startKey, required.endKey)
+	if survey.CoveredID < hot.PurgedID {
+		required.purgedBound = hot.PurgedBound
+	}
 	if err == nil && survey.CoveredID < required.periodID {
 		cold.gaps = append(cold.gaps, required)
 	}

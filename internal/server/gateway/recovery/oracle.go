@@ -122,12 +122,17 @@ func extendTailChanges(changes []keyspace.TailChange, knownTimestamp uint64, sto
 	return changes
 }
 
-// findHighestOutcome returns the highest of minTimestamp and the final timestamps in the hot ranges, which a lost tail may lack.
+// findHighestOutcome returns the highest of minTimestamp and the final timestamps that the hot ranges have or have purged, which a lost tail may lack.
 func (s *step) findHighestOutcome(minTimestamp uint64) (highest uint64, err error) {
 	highest = minTimestamp
 	for _, table := range []keyspace.Table{keyspace.TableRequest, keyspace.TableAccount} {
-		if err == nil {
-			err = s.visitTraces(table.GetStartKey(), table.GetEndKey(), highest, func(row mvcc.Trace) { highest = max(highest, row.Timestamp) })
+		for key := table.GetStartKey(); err == nil && keyspace.GetTable(key) == table; {
+			var hot mvcc.Survey
+			if hot, err = s.surveyRange(key, nil); err == nil {
+				highest = max(highest, hot.PurgedBound)
+				err = s.visitTraces(key, hot.EndKey, highest, func(row mvcc.Trace) { highest = max(highest, row.Timestamp) })
+			}
+			key = hot.EndKey
 		}
 	}
 	return highest, err

@@ -71,7 +71,7 @@ func (s *step) replayOutcomes(request *kaldenv1.RecoverRangesRequest) error {
 		return err
 	}
 	r.isDecided = r.isDecided || len(deciding) > 0 && !slices.ContainsFunc(deciding, isUnfinished) && r.lostRowBound == 0
-	err := runPhases(r.checkTails, r.collectUnanswered, r.collectAttempts, r.matchEvidence, r.findMemoryGaps, r.findUnverifiedTimestamp, r.decideAttempts, r.checkLogWithSealedAttempts, r.checkAccounts)
+	err := runPhases(r.checkTails, r.collectUnanswered, r.collectAttempts, r.matchEvidence, r.findMemoryGaps, r.findUnverifiedTimestamp, r.decideAttempts, r.checkLogWithSealedAttempts, r.checkPurgedRows, r.checkAccounts)
 	var attachment *sealer.Attachment
 	if err == nil && len(r.missing) == 0 {
 		attachment, err = r.chooseAttachment()

@@ -220,21 +220,26 @@ func decodeTracePage(payload []byte) (page mvcc.TracePage, err error) {
 
 // visitTraces yields the traces in [startKey, endKey) from minTimestamp on. A row that moves meanwhile is seen once or twice.
 func (s *step) visitTraces(startKey, endKey []byte, minTimestamp uint64, visit func(mvcc.Trace)) error {
-	for _, source := range []mvcc.TraceSource{mvcc.TracesInPeriods, mvcc.TracesRetained} {
-		for key := startKey; bytes.Compare(key, endKey) < 0 && (source == mvcc.TracesInPeriods || keyspace.GetTable(key) == keyspace.TableAccount); {
-			var page mvcc.TracePage
-			payload, err := s.execute(protocol.KindRead, mvcc.AppendScanTraces(nil, key, endKey, source, minTimestamp))
-			if err == nil {
-				s.task.RunBlocking(func() { page, err = decodeTracePage(payload) })
-			}
-			if err != nil {
-				return err
-			}
-			for _, trace := range page.Traces {
-				visit(trace)
-			}
-			key = page.EndKey
+	if err := s.visitTracesOf(mvcc.TracesInPeriods, startKey, endKey, minTimestamp, visit); err != nil {
+		return err
+	}
+	return s.visitTracesOf(mvcc.TracesRetained, startKey, endKey, minTimestamp, visit)
+}
+
+func (s *step) visitTracesOf(source mvcc.TraceSource, startKey, endKey []byte, minTimestamp uint64, visit func(mvcc.Trace)) error {
+	for key := startKey; bytes.Compare(key, endKey) < 0 && (source == mvcc.TracesInPeriods || keyspace.GetTable(key) == keyspace.TableAccount); {
+		var page mvcc.TracePage
+		payload, err := s.execute(protocol.KindRead, mvcc.AppendScanTraces(nil, key, endKey, source, minTimestamp))
+		if err == nil {
+			s.task.RunBlocking(func() { page, err = decodeTracePage(payload) })
 		}
+		if err != nil {
+			return err
+		}
+		for _, trace := range page.Traces {
+			visit(trace)
+		}
+		key = page.EndKey
 	}
 	return nil
 }

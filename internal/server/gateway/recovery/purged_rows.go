@@ -1,0 +1,63 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+)
+
+// An account keeps the effect of the entries that its range has purged. If the archive has lost them too, no row shows
+// which commits those were, so the accounts can have a commit that the recovery gives up.
+
+// findUnprovenTimestamp returns a timestamp up to which no commit is given up.
+func (r *replay) findUnprovenTimestamp() uint64 {
+	timestamp := cmp.Or(r.response.UnverifiedTimestamp, math.MaxUint64)
+	for _, next := range r.attempts {
+		if next.isUndecided && (next.record != nil || !next.isLocked) {
+			timestamp = min(timestamp, max(next.start, next.getSentCommit())-1)
+		}
+	}
+	for _, known := range r.listCheckpoints() {
+		timestamp = max(timestamp, known.Timestamp)
+	}
+	return timestamp
+}
+
+// checkPurgedRows must follow checkLog, which compares the checkpoints.
+func (r *replay) checkPurgedRows() (err error) {
+	if r.isDecided || len(r.missing) > 0 {
+		return nil
+	}
+	unproven := r.findUnprovenTimestamp()
+	for _, cold := range r.ranges {
+		for _, gap := range cold.gaps {
+			if startKey := keyspace.GetHotKey(gap.startKey); err == nil && gap.purgedBound > unproven && keyspace.GetTable(startKey) == keyspace.TableAccount {
+				err = r.requireNoArchivedCommit(startKey, keyspace.GetHotKey(gap.endKey), unproven)
+			}
+		}
+	}
+	return err
+}
+
+// requireNoArchivedCommit fails if an account in [startKey, endKey) may have archived a commit after timestamp.
+func (r *replay) requireNoArchivedCommit(startKey, endKey []byte, timestamp uint64) (err error) {
+	// The cell of a closed hold leaves nothing, so only its account can show that commit.
+	if len(r.listRanges(keyspace.TableAccount)) > 0 {
+		return newViolation("an account range has purged rows after timestamp=%d, which the archive has lost and no checkpoint covers, so a lost transfer may have closed a hold", timestamp)
+	}
+	var foundKey []byte
+	// The older part of a history has no account row.
+	if accountKey, _, _ := keyspace.CutAccountKey(startKey); isInsideHistory(startKey) && !keyspace.IsInCellShard(startKey) && bytes.Compare(startKey, keyspace.AppendDescending(bytes.Clone(accountKey), timestamp)) < 0 {
+		foundKey = accountKey
+	} else {
+		err = r.visitTracesOf(mvcc.TracesArchived, startKey, endKey, timestamp+1, func(row mvcc.Trace) { foundKey = row.Key })
+	}
+	if foundKey != nil {
+		return newViolation("account_id=%q has archived a commit after timestamp=%d, which the archive has lost and no checkpoint covers, so its balance may include a lost transfer",
+			keyspace.GetAccountID(foundKey), timestamp)
+	}
+	return err
+}
