@@ -10,6 +10,8 @@
 ## Rejected options and wrong guesses
 
 - **Keep both promises.** Take an image of A at time t. In one run A and C then commit without B, C stops, and A returns on the image. In another, A loses power at t and C dies. A and B see the same in both. Durability forbids serving in the first, and unaided recovery demands it in the second. With three voters and commits by two, one must go, and durability is the requirement.
+- **Pass the review's script `restart-beside-dead-node`,** which was to stand for a power loss. It is the first of those two runs: with B paused, A and C give a client a final outcome,
+  A's files are set back to before it, and C never returns. The volatile anchor shows that, and the ranges wait. Without the step that sets the files back, the script passes.
 - **Make an interrupted upgrade resume beside a dead node.** The durability test found that it waited. The same proof applies to a directory of format 1, so now every such upgrade waits.
 - **Retire a store that is behind the file in memory.** Restoring all nodes of a test cluster on one machine would then retire them all. Distrust is enough.
 - **More witnesses, or a longer timeout,** only make the first run rarer.
@@ -38,21 +40,21 @@ Checking its proof before building it gave four counterexamples. Each has a test
 
 | Counterexample | Remedy | Test |
 |---|---|---|
-| Only the link A-C is cut. B leads, commits with A and C before its own sync, and loses power. A returns on an image. A never talked to C, yet only C has the entry. | While A has a fence, its acknowledgements count only for entries that the leader has synced. | `TestLeaderCommitsNoUnsyncedEntryWithFencedVoters` |
+| Only the link A-C is cut. B leads, commits with A and C before its own sync, and loses power. A returns on an image. A never talked to C, yet only C has the entry. | If A and the voters that it has fenced form a quorum, its acknowledgements count only for entries that the leader has synced. | `TestLeaderCommitsNoUnsyncedEntryWithFencedVoters` |
 | B stores the promotion of a learner E and misses its commit. E leads A and C. A's image then asks only the voter B. | A round without C needs every other member, and a running replica on each that has a log. | `TestImageWaitsForLearnerThatMayHaveLed` |
 | A witness that took the release returns on an image of its own, and is trusted again later. | Witnesses hold the fence, not its end, and only in memory. A delayed request cannot restore it, because it must echo a challenge. | `TestImageWithEndedFenceWaits` |
-| The oracle's hosts change, and a quorum of the new ones takes the release. | A fence is valid for one generation of their descriptor. A host confirms it only if its log has no later change. | The same |
+| The oracle's hosts change, and a quorum of the new ones takes the release. | A host confirms a fence only if it has been one of as many voters in every generation of their descriptor since, and its log has no later change. | The same |
 
 Holding the fence at the witnesses also made the design smaller. It needs no log record and no witness write, and a restart ends all fences through the quorum that it already waits for.
 
-**Claim.** Let a disk of A have the counter n at which run I fenced C. If the hosts of generation g other than A that hold this fence when A's next run asks intersect every quorum of g,
-then A has accepted no message of C after n, and has sent it none.
+**Claim.** Let a disk of A have the counter n at which run I fenced C. Let the hosts of generation g other than A that hold this fence when A's next run asks intersect every quorum of g,
+and let each have been a voter from g to one latest generation h, among as many voters. Then A has accepted no message of C after n, and has sent it none.
 
 1. Run I talks to C again only after a quorum has dropped the fence. A later fence of C has a higher counter than any disk from before that.
 2. A later run talks to C only after a quorum has answered it, which drops the fence too. `store/fence-owner` keeps that quorum from being one of an earlier generation.
-3. A quorum of g contains a holder. A quorum of a later generation needs a change of g, which a quorum of g has stored, and so a holder.
+3. A quorum of any generation from g to h contains a holder. A later one needs a change of h, which a quorum of h has stored, and so a holder.
 
-**Why the other members suffice.** C counts no vote or acknowledgement that A has forgotten. Another leader that counts one has synced the entry and its term, and if A led, the voter that it counted has.
+**Why the other members suffice.** C counts no vote or acknowledgement that A has forgotten. Another leader that counts one has synced its term, and the entry is synced by it or by another unfenced voter of the quorum. If A led, a voter that it counted has both.
 So every entry and term that depends on A's forgotten state is on a member that A has not fenced. If that member is not in the newest descriptor that the round finds, it was added by two later changes.
 The second carries the commit index of the first, and was stored by a quorum of that descriptor. The unfenced members form a quorum too, so that entry is on one of them, on A's disk, or on the leader that counted A. So the round would have found a newer descriptor.
 
@@ -60,8 +62,13 @@ The proof assumes what the wait for all voters assumes: no second disk of the ra
 If a frozen original resumes after its image has run, that is a restored memory, and only the sync counters reveal it. So files that look copied get no proof.
 
 - **Test:** also `TestRebootBesideNodeThatDiedEarlierNeedsNoOperator`, `TestImageOfFencingStoreLosesNothing` (random partitions, restarts and changes, with the counters erased), and the script `reboot-beside-earlier-dead-node`.
-- **Cost:** a returning node is accepted one round trip later. If A has lost the majority of the oracle's hosts since it fenced C, it ignores C until it reaches them, as it would after a restart.
-  In ranges with a fenced voter a slow leader's disk is not bypassed, which matters only if just the link A-C is cut. A store with a silent peer sends each host two messages a second.
+- **Cost:** a returning node is accepted one round trip later. A ignores it while neither A nor a gateway reaches a majority of the oracle's hosts, when no call succeeds anyway.
+  With three voters of which one is fenced, a slow leader's disk is not bypassed, which matters only if just the link A-C is cut. A store with a silent peer sends each host two messages a second.
+- **Three faults of the first version,** found by the independent review of the fences, a model:
+  - A that could not reach a majority of the hosts ignored the returned C, although a gateway reached both and the oracle. That outage was new. A late release now also goes through the gateways.
+    A detour through C or another node would not do, because only a gateway is sure to reach the hosts. Test: `TestGatewayRelaysTheReleaseOfAFence`.
+  - A fence was valid for one generation. A hot host is replaced after 5 s, so its own reboot voided its fences. Test: `TestFenceOutlastsReplacementOfWitnessesDuringTheReboot`.
+  - Any fenced member made the acknowledgements conditional. Beside one dead host of five, transfers then waited for each sync of the oracle's slow leader. Test: `TestFiveVotersBypassSlowLeaderBesideFencedVoter`.
 - **Three nodes gain nothing.** There A and C are a quorum of the hosts, so no fence is set. With B as the only witness, A and C could not serve after B's death: one promise would be traded for another.
 - **An upgrade gains nothing.** The previous release keeps no fence, so its disk may be followed by any exchange.
 

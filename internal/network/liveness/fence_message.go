@@ -3,12 +3,15 @@ package liveness
 import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
 )
 
 // The second byte of a protocol.FrameWitness with a fenceMessage. That of a witnessMessage is 0 or 1.
 const (
 	fenceRequest byte = iota + 2
 	fenceAnswer
+	// fenceRelay is followed by an address and a frame of another kind. A gateway sends it on to that address, and names the sender there.
+	fenceRelay
 )
 
 // fenceMessage asks a witness to hold the fences of a store, or answers that.
@@ -21,11 +24,13 @@ type fenceMessage struct {
 	challenge uint64
 	// sequence orders the requests of an incarnation. An answer has the highest that has taken effect.
 	sequence uint64
+	// hostGeneration, in an answer with fences, is the latest generation of the hosts' descriptor that the witness has accepted.
+	hostGeneration uint64
 	// list is the store's current one in a request, and that of its previous incarnation in an answer.
 	list fenceList
 }
 
-// fenceList holds the fences of one incarnation, and is valid while the hosts' descriptor has generation.
+// fenceList holds the fences of one incarnation, for the hosts whose descriptor has generation.
 type fenceList struct {
 	incarnation, generation uint64
 	fences                  []listedFence
@@ -39,13 +44,28 @@ type listedFence struct {
 
 // IsFenceFrame reports whether frame belongs to Fencer.HandleFrame.
 func IsFenceFrame(frame []byte) bool {
-	return frame[0] == protocol.FrameWitness && len(frame) > 1 && (frame[1] == fenceRequest || frame[1] == fenceAnswer)
+	return len(frame) > 1 && frame[0] == protocol.FrameWitness && frame[1] >= fenceRequest && frame[1] <= fenceRelay
+}
+
+func encodeRelayFrame(address string, frame []byte) []byte {
+	return append(codec.AppendBytes([]byte{protocol.FrameWitness, fenceRelay}, address), frame...)
+}
+
+// readRelayFrame decodes the output of encodeRelayFrame. address is empty if frame is of another kind, or malformed.
+func readRelayFrame(frame []byte) (address string, inner []byte) {
+	reader := codec.NewReader(frame[1:])
+	isRelay := reader.ReadUint8() == fenceRelay
+	address, inner = string(reader.ReadBytes()), reader.ReadFixed(reader.Len())
+	if !isRelay || reader.Finish() != nil || !IsFenceFrame(inner) || !transport.IsNode(address) {
+		return "", nil
+	}
+	return address, inner
 }
 
 func (f *fenceMessage) encodeFrame() []byte {
 	frame := []byte{protocol.FrameWitness, f.kind}
 	for _, value := range [...]uint64{
-		uint64(f.sender), uint64(f.recipient), f.incarnation, f.counter, f.challenge, f.sequence, f.list.incarnation, f.list.generation,
+		uint64(f.sender), uint64(f.recipient), f.incarnation, f.counter, f.challenge, f.sequence, f.hostGeneration, f.list.incarnation, f.list.generation,
 	} {
 		frame = codec.AppendUint64(frame, value)
 	}
@@ -58,14 +78,15 @@ func (f *fenceMessage) encodeFrame() []byte {
 
 func readFenceMessage(reader *codec.Reader) fenceMessage {
 	message := fenceMessage{
-		kind:        reader.ReadUint8(),
-		sender:      protocol.StoreID(reader.ReadUint64()),
-		recipient:   protocol.StoreID(reader.ReadUint64()),
-		incarnation: reader.ReadUint64(),
-		counter:     reader.ReadUint64(),
-		challenge:   reader.ReadUint64(),
-		sequence:    reader.ReadUint64(),
-		list:        fenceList{incarnation: reader.ReadUint64(), generation: reader.ReadUint64()},
+		kind:           reader.ReadUint8(),
+		sender:         protocol.StoreID(reader.ReadUint64()),
+		recipient:      protocol.StoreID(reader.ReadUint64()),
+		incarnation:    reader.ReadUint64(),
+		counter:        reader.ReadUint64(),
+		challenge:      reader.ReadUint64(),
+		sequence:       reader.ReadUint64(),
+		hostGeneration: reader.ReadUint64(),
+		list:           fenceList{incarnation: reader.ReadUint64(), generation: reader.ReadUint64()},
 	}
 	for range reader.ReadCount() {
 		message.list.fences = append(message.list.fences, listedFence{protocol.StoreID(reader.ReadUint64()), reader.ReadUvarint()})

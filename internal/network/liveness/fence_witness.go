@@ -18,10 +18,11 @@ func (m *Monitor) observeIncarnation(store protocol.StoreID, incarnation uint64)
 	}
 }
 
-func (f *Fencer) answerRequest(address string, request *fenceMessage) {
+// answerRequest returns the frame of the answer, or nil.
+func (f *Fencer) answerRequest(request *fenceMessage) []byte {
 	m := f.group.monitor
 	if m.isSuperseded(request.sender, request.counter) {
-		return
+		return nil
 	}
 	m.options.Witnesses.raiseCounter(request.sender, request.counter)
 	if m.heldFences[request.sender] == nil {
@@ -36,9 +37,33 @@ func (f *Fencer) answerRequest(address string, request *fenceMessage) {
 		kind: fenceAnswer, sender: m.options.Store, recipient: request.sender,
 		incarnation: held.incarnation, challenge: held.challenge, sequence: held.sequence,
 	}
-	// Under a later descriptor, a quorum without this witness may have taken a release.
-	if len(held.previous.fences) > 0 && f.options.IsLatestGeneration(held.previous.generation) {
-		answer.list = held.previous
+	// A quorum of any later generation may have taken a release, so the witness must have had the same weight in each.
+	if tenure := f.tenure; tenure.firstGeneration <= held.previous.generation && held.previous.generation <= tenure.lastGeneration && f.options.IsLatestGeneration(tenure.lastGeneration) {
+		answer.list, answer.hostGeneration = held.previous, tenure.lastGeneration
 	}
-	f.group.send(address, answer.encodeFrame())
+	return answer.encodeFrame()
+}
+
+// hostTenure is the latest run of generations of the hosts' descriptor in which the local store was one of voterCount voters.
+type hostTenure struct {
+	firstGeneration, lastGeneration uint64
+	// voterCount is zero unless the store is in both halves of a joint configuration, and these are of one size.
+	voterCount int
+}
+
+// ObserveHosts must be called with each descriptor that the local replica of the hosts' range applies.
+func (f *Fencer) ObserveHosts(descriptor *protocol.Descriptor) {
+	roleCounts := map[protocol.Role]int{}
+	for _, host := range descriptor.Replicas {
+		roleCounts[host.Role]++
+	}
+	next := hostTenure{firstGeneration: descriptor.Generation, lastGeneration: descriptor.Generation}
+	self, isHost := descriptor.FindStore(f.group.monitor.options.Store)
+	if isHost && self.Role == protocol.RoleVoter && roleCounts[protocol.RoleIncoming] == roleCounts[protocol.RoleOutgoing] {
+		next.voterCount = roleCounts[protocol.RoleVoter] + roleCounts[protocol.RoleIncoming]
+	}
+	if next.voterCount != 0 && next.voterCount == f.tenure.voterCount && next.lastGeneration-f.tenure.lastGeneration <= 1 {
+		next.firstGeneration = f.tenure.firstGeneration
+	}
+	f.tenure = next
 }

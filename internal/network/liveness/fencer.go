@@ -7,12 +7,13 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
 )
 
 // Heartbeat intervals between two searches for silent stores, and between the requests of a release.
 const (
 	fenceTickCount   = 10
-	releaseTickCount = 2
+	releaseTickCount = 3
 )
 
 // FenceOwner names the incarnation whose fences a disk may cite, and the hosts that were asked to hold them.
@@ -57,8 +58,17 @@ type Fencer struct {
 	savedGeneration uint64
 	isSaving        bool
 	hosts           map[protocol.StoreID]fenceHost
-	// holders lists, for each store, the hosts that held a fence of the previous incarnation which the disk covers.
-	holders map[protocol.StoreID][]protocol.StoreID
+	// isReleaseLate is set once a release has to be repeated, until none is left.
+	isReleaseLate bool
+	holdings      map[holding]bool
+	provenStores  []protocol.StoreID
+	tenure        hostTenure
+}
+
+// holding states that host held a fence of the previous incarnation against store, which the disk covers.
+type holding struct {
+	store, host    protocol.StoreID
+	hostGeneration uint64
 }
 
 // fenceHost has the fields of a host's latest fenceAnswer.
@@ -73,7 +83,7 @@ type fence struct {
 
 // NewFencer must be called before the store joins.
 func NewFencer(group *WitnessGroup, options FencerOptions) *Fencer {
-	f := &Fencer{group: group, options: options, hosts: make(map[protocol.StoreID]fenceHost), holders: make(map[protocol.StoreID][]protocol.StoreID)}
+	f := &Fencer{group: group, options: options, hosts: make(map[protocol.StoreID]fenceHost), holdings: make(map[holding]bool)}
 	f.triggerRequests = eventloop.NewTrigger(group.monitor.options.Loop, f.sendRequests)
 	group.monitor.onFencedFrame = f.beginRelease
 	// A quorum of earlier hosts could let the store join, and leave the previous fences held.
@@ -89,8 +99,7 @@ func (m *Monitor) IsFenced(store protocol.StoreID) bool { return m.fences[store]
 
 // WasFenced reports whether the disk is proven to have had, at the start, all that was ever exchanged with store.
 func (f *Fencer) WasFenced(store protocol.StoreID) bool {
-	holders := f.holders[store]
-	return len(holders) > 0 && intersectsEveryQuorum(f.options.Previous.Hosts, func(host protocol.Replica) bool { return slices.Contains(holders, host.Store) })
+	return slices.Contains(f.provenStores, store)
 }
 
 func intersectsEveryQuorum(descriptor *protocol.Descriptor, isSelected func(protocol.Replica) bool) bool {
@@ -103,15 +112,20 @@ func (f *Fencer) Tick(tick int) {
 		return
 	}
 	m := f.group.monitor
-	if tick-f.searchTick >= fenceTickCount {
+	isReleaseDue := tick-f.requestTick >= releaseTickCount && f.hasRelease()
+	if f.isReleaseLate = f.isReleaseLate || isReleaseDue; tick-f.searchTick >= fenceTickCount {
 		f.updateFences(f.options.ListSilentStores())
 		f.searchTick, f.searchSequence = tick, f.sequence+1
-	} else if tick-f.requestTick < releaseTickCount || !slices.ContainsFunc(slices.Collect(maps.Values(m.fences)), (*fence).isReleasing) {
+	} else if !isReleaseDue {
 		return
 	}
 	if f.requestTick = tick; len(f.silentStores)+len(m.fences) > 0 {
 		f.triggerRequests()
 	}
+}
+
+func (f *Fencer) hasRelease() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(f.group.monitor.fences)), (*fence).isReleasing)
 }
 
 func (c *fence) isReleasing() bool { return c.releaseSequence != 0 }
@@ -170,42 +184,75 @@ func (f *Fencer) sendRequests() {
 		}
 	}
 	for _, host := range f.group.descriptor.Replicas {
-		// Before its first answer, a host must not learn a counter of this incarnation.
-		if host.Store != m.options.Store && m.hasAnswered[host.Store] {
-			request.recipient, request.challenge = host.Store, f.hosts[host.Store].challenge
-			f.group.send(host.Address, request.encodeFrame())
+		if host.Store != m.options.Store {
+			f.sendRequest(host, request)
 		}
 	}
 	f.finishReleases() // The store may be the only remaining host.
 }
 
-// HandleFrame consumes the body of a frame from the node at address, for which IsFenceFrame is true.
-func (f *Fencer) HandleFrame(address string, reader *codec.Reader) {
-	m, incoming := f.group.monitor, readFenceMessage(reader)
+// sendRequest also uses the gateways for a late release. A gateway that could make a call reaches a quorum of the hosts.
+func (f *Fencer) sendRequest(host protocol.Replica, request fenceMessage) {
+	m := f.group.monitor
+	if request.recipient, request.challenge = host.Store, f.hosts[host.Store].challenge; m.hasAnswered[host.Store] {
+		f.group.send(host.Address, request.encodeFrame())
+	} else {
+		request.counter = m.options.Counter // Before its first answer, a host must not learn a counter of this incarnation.
+	}
+	if f.isReleaseLate {
+		for _, peer := range slices.Sorted(maps.Keys(f.group.answeredStores)) {
+			if !transport.IsNode(peer) {
+				f.group.send(peer, encodeRelayFrame(host.Address, request.encodeFrame()))
+			}
+		}
+	}
+}
+
+// HandleFrame handles a frame from peer for which IsFenceFrame is true.
+func (f *Fencer) HandleFrame(peer string, frame []byte) {
+	origin, isRelayed := "", !transport.IsNode(peer)
+	if isRelayed {
+		if origin, frame = readRelayFrame(frame); origin == "" {
+			return
+		}
+	}
+	reader := codec.NewReader(frame[1:])
+	m, incoming := f.group.monitor, readFenceMessage(&reader)
 	switch {
 	case reader.Finish() != nil || incoming.recipient != m.options.Store || m.IsAbandoned(incoming.sender):
 	case incoming.kind == fenceRequest:
-		f.answerRequest(address, &incoming)
-	case incoming.incarnation == m.incarnation:
+		if answer := f.answerRequest(&incoming); answer != nil && isRelayed {
+			f.group.send(peer, encodeRelayFrame(origin, answer))
+		} else if answer != nil {
+			f.group.send(peer, answer)
+		}
+	case incoming.kind == fenceAnswer && incoming.incarnation == m.incarnation:
 		if incoming.challenge != f.hosts[incoming.sender].challenge {
 			f.triggerRequests()
 		}
 		f.hosts[incoming.sender] = fenceHost{incoming.challenge, max(incoming.sequence, f.hosts[incoming.sender].sequence)}
-		f.recordHolder(incoming.sender, incoming.list)
+		if !isRelayed {
+			f.recordHolder(&incoming)
+		}
 		f.finishReleases()
 	}
 }
 
-func (f *Fencer) recordHolder(host protocol.StoreID, list fenceList) {
-	previous := f.options.Previous
+func (f *Fencer) recordHolder(answer *fenceMessage) {
+	previous, list := f.options.Previous, answer.list
 	if previous.Incarnation == 0 || list.incarnation != previous.Incarnation || list.generation != previous.Hosts.Generation {
 		return
 	}
 	for _, listed := range list.fences {
-		if listed.counter <= f.group.monitor.options.Counter && !f.WasFenced(listed.store) && !slices.Contains(f.holders[listed.store], host) {
-			if f.holders[listed.store] = append(f.holders[listed.store], host); f.WasFenced(listed.store) {
-				f.options.OnProof(listed.store)
-			}
+		if listed.counter > f.group.monitor.options.Counter || f.WasFenced(listed.store) {
+			continue
+		}
+		f.holdings[holding{listed.store, answer.sender, answer.hostGeneration}] = true
+		if intersectsEveryQuorum(previous.Hosts, func(host protocol.Replica) bool {
+			return f.holdings[holding{listed.store, host.Store, answer.hostGeneration}]
+		}) {
+			f.provenStores = append(f.provenStores, listed.store)
+			f.options.OnProof(listed.store)
 		}
 	}
 }
@@ -217,6 +264,7 @@ func (f *Fencer) finishReleases() {
 			return host.Store == m.options.Store || f.hosts[host.Store].sequence >= released.releaseSequence
 		})
 	})
+	f.isReleaseLate = f.isReleaseLate && f.hasRelease()
 	for _, peer := range m.peers {
 		if peer.awaitsRelease && !m.IsFenced(peer.Store) {
 			peer.awaitsRelease, peer.isProbeDue = false, true

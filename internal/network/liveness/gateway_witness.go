@@ -28,6 +28,10 @@ func (w *GatewayWitness) IsSuperseded(address string) bool { return w.isSupersed
 // HandleFrame handles a protocol.FrameWitness from the node at address, and returns the abandoned stores that it lists.
 // It answers a store among excluded as a node would, so that the store retires.
 func (w *GatewayWitness) HandleFrame(address string, frame []byte, excluded []protocol.StoreID) (abandoned []protocol.StoreID) {
+	if destination, inner := readRelayFrame(frame); destination != "" {
+		w.send(destination, encodeRelayFrame(address, inner))
+		return nil
+	}
 	reader := codec.NewReader(frame[1:])
 	report := readWitnessMessage(&reader)
 	if reader.Finish() != nil {

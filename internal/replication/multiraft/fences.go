@@ -23,7 +23,7 @@ import (
 // fenceOwnerName is the file in storeName that holds a liveness.FenceOwner after its CRC-32.
 const fenceOwnerName = "fence-owner"
 
-// readFenceOwner returns the zero value if the file is missing, or torn by a crash before any fence depended on it.
+// readFenceOwner returns the zero value if the file is missing or damaged.
 func (d dataDirectory) readFenceOwner() (liveness.FenceOwner, error) {
 	content, err := provenance.ReadFile(d.fs, d.getPath(storeName, fenceOwnerName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -40,7 +40,14 @@ func (d dataDirectory) readFenceOwner() (liveness.FenceOwner, error) {
 
 func (d dataDirectory) writeFenceOwner(owner liveness.FenceOwner) error {
 	body := owner.Hosts.AppendTo(codec.AppendUint64(nil, owner.Incarnation))
-	return d.writeFile(codec.AppendBytes(codec.AppendUint64(nil, uint64(crc32.ChecksumIEEE(body))), body), storeName, fenceOwnerName)
+	if err := d.writeFile(codec.AppendBytes(codec.AppendUint64(nil, uint64(crc32.ChecksumIEEE(body))), body), storeName, fenceOwnerName+".tmp"); err != nil {
+		return err
+	}
+	path := d.getPath(storeName, fenceOwnerName)
+	if err := d.fs.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	return d.syncDirectory(d.getPath(storeName))
 }
 
 func (h *handshake) startFencer() {
@@ -55,6 +62,16 @@ func (h *handshake) startFencer() {
 		SyncLog: h.syncBatch, IsTrusted: s.IsTrusted, ListSilentStores: s.listSilentStores, IsLatestGeneration: s.isLatestWitnessGeneration,
 		OnProof: s.handleFenceProof,
 	})
+	if r := s.byStartKey.findReplica(s.options.WitnessKey); r != nil {
+		h.observeDescriptor(r.descriptor)
+	}
+}
+
+// observeDescriptor is called with each descriptor that a replica applies.
+func (h *handshake) observeDescriptor(descriptor *protocol.Descriptor) {
+	if h.fencer != nil && descriptor.ContainsKey(h.store.options.WitnessKey) {
+		h.fencer.ObserveHosts(descriptor)
+	}
 }
 
 func (h *handshake) tickFencer() {
@@ -106,14 +123,14 @@ func (rc *recovery) canSkipFencedMembers() bool {
 
 // While a store has fences, its acknowledgements carry a condition in the field Commit, which the library leaves
 // unset. The leader must sync an entry before it counts one, unless the condition is 1 + its own generation.
-// Otherwise it could commit with this store and a fenced one, and then lose the entry in a crash.
+// Otherwise it could commit with only this store and fenced ones, and then lose the entry in a crash.
 const conditionAlwaysSync = 1
 
 // addCondition is called for each Raft message that the replica sends.
 func (r *replica) addCondition(message *raftpb.Message) {
 	if monitor := r.store.monitor; monitor.HasFences() && message.GetType() == raftpb.MsgAppResp {
 		message.Commit = new(r.descriptor.Generation + 1)
-		if slices.ContainsFunc(r.descriptor.Replicas, func(listed protocol.Replica) bool { return monitor.IsFenced(listed.Store) }) {
+		if r.descriptor.HasQuorum(func(listed protocol.Replica) bool { return listed.ID == r.id || monitor.IsFenced(listed.Store) }) {
 			*message.Commit = conditionAlwaysSync
 		}
 	}

@@ -40,6 +40,10 @@ func runImageFaults(t *testing.T, seed uint64) {
 		}
 		return delays
 	}
+	if seed%4 == 3 {
+		f.setReplicas(f.nodes[5:]...)
+		f.cutLinks(f.rebooted, f.nodes[8])
+	}
 	f.acknowledged = append(f.acknowledged, f.writeDataKey())
 	f.transferLeader(f.drawNodes(1, f.rebooted, f.survivor, f.survivor, f.dead)[0])
 	if random.IntN(2) == 0 {
@@ -63,7 +67,7 @@ func runImageFaults(t *testing.T, seed uint64) {
 
 	f.crashNodes(f.rebooted, f.survivor, f.dead)
 	if random.IntN(2) == 0 {
-		f.crashNodes(f.nodes[8:]...)
+		f.crashNodes(f.nodes[8 : 9+random.IntN(2)]...)
 	}
 	f.healNetwork()
 	f.startNode(f.survivor)
@@ -109,6 +113,9 @@ func (f *imageFaults) drawPartition() {
 	default:
 		f.cutLinks(f.survivor)
 	}
+	if random.IntN(3) == 0 {
+		f.cutLinks(f.nodes[8], f.rebooted)
+	}
 	if random.IntN(3) != 0 {
 		others := slices.DeleteFunc(slices.Clone(f.witnesses), func(node *testNode) bool { return node == f.rebooted || node == f.dead })
 		f.cutLinks(f.rebooted, f.drawNodes(2+random.IntN(2), others...)...)
@@ -122,7 +129,7 @@ func (f *imageFaults) injectFault() {
 		request.Action, request.Key = action, key
 		f.pollAdmin(request, f.client.Now()+time.Second, func(protocol.AdminResponse, error) {})
 	}
-	switch dataKey := f.newDataKey(); random.IntN(9) {
+	switch dataKey := f.newDataKey(); random.IntN(10) {
 	case 0, 1:
 		f.restartNodes(f.rebooted)
 	case 2:
@@ -133,6 +140,8 @@ func (f *imageFaults) injectFault() {
 		sendAdmin(protocol.ActionTransferLeader, dataKey, drawNodes(1, f.rebooted, f.survivor, f.survivor, f.dead, f.nodes[8]))
 	case 6:
 		sendAdmin(protocol.ActionSetReplicas, dataKey, append(drawNodes(2, f.survivor, f.dead, f.nodes[8], f.nodes[9]), f.rebooted))
+	case 9:
+		sendAdmin(protocol.ActionSetReplicas, witnessKey, append(drawNodes(4, f.witnesses...), f.nodes[8]))
 	case 7:
 		sendAdmin(protocol.ActionSetReplicas, witnessKey, drawNodes(3+2*random.IntN(2), f.nodes...))
 	default:

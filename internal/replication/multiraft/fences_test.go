@@ -92,6 +92,12 @@ func (f *fenceTest) transferLeader(node *testNode) {
 	f.runAdmin(request)
 }
 
+func (f *fenceTest) setWitnesses(nodes ...*testNode) {
+	request := newReplicaChange(nodes...)
+	request.Key = witnessKey
+	f.runAdmin(request)
+}
+
 // takeImage returns the disks of node, without its machine's memory.
 func (f *fenceTest) takeImage(node *testNode) *vfs.MemFS {
 	image := node.fs.CrashClone(vfs.CrashCloneCfg{})
@@ -164,10 +170,22 @@ func TestBothSurvivorsRebootBesideFencedNode(t *testing.T) {
 	f.requireKeys([][]byte{key})
 }
 
+func TestFenceOutlastsReplacementOfWitnessesDuringTheReboot(t *testing.T) {
+	f := startFenceTest(t, 1, 4, versions.Latest)
+	f.crashNodes(f.dead)
+	key := f.writeDataKey()
+	f.world.RunFor(fenceDelay)
+	f.crashNodes(f.rebooted)
+	f.setWitnesses(f.nodes[0], f.nodes[1], f.nodes[2], f.nodes[3], f.nodes[8])
+	f.setWitnesses(f.nodes[0], f.nodes[1], f.nodes[2], f.nodes[9], f.nodes[8])
+	f.rebootNodes(f.rebooted)
+	f.requireKeys([][]byte{key})
+}
+
 func TestNoFenceIsSetDuringAnUpgrade(t *testing.T) {
 	f := startFenceTest(t, 1, 5, versions.SafetyChecks-1)
 	f.isDropped = func(_, _ *testNode, frame []byte) bool {
-		require.False(t, len(frame) > 0 && liveness.IsFenceFrame(frame))
+		require.False(t, liveness.IsFenceFrame(frame))
 		return false
 	}
 	f.crashNodes(f.dead)
@@ -196,11 +214,18 @@ func TestImageWithEndedFenceWaits(t *testing.T) {
 		"more witnesses": func(f *fenceTest) {
 			// Three of five witnesses hold the fence, and four of seven drop it.
 			f.isDropped = func(from, to *testNode, frame []byte) bool {
-				return from == f.rebooted && slices.Contains(f.witnesses[:3], to) && len(frame) > 0 && liveness.IsFenceFrame(frame)
+				return from == f.rebooted && slices.Contains(f.witnesses[:3], to) && liveness.IsFenceFrame(frame)
 			}
-			request := newReplicaChange(slices.Concat(f.witnesses, f.nodes[8:])...)
-			request.Key = witnessKey
-			f.runAdmin(request)
+			f.setWitnesses(slices.Concat(f.witnesses, f.nodes[8:])...)
+		},
+		"other witnesses, and then the first again": func(f *fenceTest) {
+			f.isDropped = func(from, to *testNode, frame []byte) bool {
+				return from == f.rebooted && slices.Contains(f.witnesses[:3], to) && liveness.IsFenceFrame(frame)
+			}
+			f.setWitnesses(slices.Concat(f.witnesses, f.nodes[8:])...)
+			f.startNode(f.dead)
+			f.writeDataKey()
+			f.setWitnesses(f.witnesses...)
 		},
 		"new fence": func(*fenceTest) {},
 	} {
@@ -210,7 +235,7 @@ func TestImageWithEndedFenceWaits(t *testing.T) {
 			f.crashNodes(f.dead)
 			requests := map[*testNode][]byte{}
 			f.isDropped = func(from, to *testNode, frame []byte) bool {
-				if from == f.rebooted && len(frame) > 0 && liveness.IsFenceFrame(frame) {
+				if from == f.rebooted && liveness.IsFenceFrame(frame) {
 					requests[to] = frame
 				}
 				return false
@@ -265,23 +290,42 @@ func TestNodeWithoutWitnessesSetsNoFence(t *testing.T) {
 
 // rebooted never talks to dead again, but survivor leads, and hears both.
 func TestLeaderCommitsNoUnsyncedEntryWithFencedVoters(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		f := startFenceTest(t, 1, 5, versions.Latest)
+		voters := f.nodes[5 : 5+voterCount]
+		fenced, lagging := voters[2:2+voterCount/2], voters[2+voterCount/2:]
+		f.setReplicas(voters...)
+		f.transferLeader(f.survivor)
+		keys := [][]byte{f.writeDataKey()}
+		f.cutLinks(f.rebooted, fenced...)
+		f.world.RunFor(fenceDelay)
+		image, key := f.takeImage(f.rebooted), f.newDataKey()
+		f.crashNodes(lagging...)
+		f.survivor.delayJobs("startLogWrite", time.Hour)
+		f.sendOperation(protocol.KindWrite, key, 100*time.Millisecond, func(_ []byte, err error) {
+			if err == nil {
+				keys = append(keys, key)
+			}
+		})
+		f.world.RunFor(200 * time.Millisecond)
+		f.crashNodes(voters...)
+		f.restartNodes(append([]*testNode{f.survivor}, lagging...)...)
+		f.restoreImage(image)
+		f.requireKeys(keys)
+	}
+}
+
+func TestFiveVotersBypassSlowLeaderBesideFencedVoter(t *testing.T) {
 	f := startFenceTest(t, 1, 5, versions.Latest)
+	f.setReplicas(f.nodes[5:]...)
 	f.transferLeader(f.survivor)
-	keys := [][]byte{f.writeDataKey()}
-	f.cutLinks(f.rebooted, f.dead)
+	f.crashNodes(f.dead)
 	f.world.RunFor(fenceDelay)
-	image, key := f.takeImage(f.rebooted), f.newDataKey()
+	f.writeDataKey()
 	f.survivor.delayJobs("startLogWrite", time.Hour)
-	f.sendOperation(protocol.KindWrite, key, 100*time.Millisecond, func(_ []byte, err error) {
-		if err == nil {
-			keys = append(keys, key)
-		}
-	})
-	f.world.RunFor(200 * time.Millisecond)
-	f.crashNodes(f.rebooted, f.survivor, f.dead)
-	f.startNode(f.survivor)
-	f.restoreImage(image)
-	f.requireKeys(keys)
+	startTime := f.world.Now()
+	f.writeDataKey()
+	require.Less(t, f.world.Now()-startTime, 20*time.Millisecond)
 }
 
 // survivor stores the promotion of a learner, and misses its commit. The new voter then leads rebooted and dead.

@@ -38,6 +38,7 @@ func isRemoved(descriptor *protocol.Descriptor, replicaID protocol.ReplicaID) bo
 func (ms *membership) setDescriptor(descriptor *protocol.Descriptor) {
 	r := ms.replica
 	r.descriptor, r.store.mayHaveSilentMember = descriptor, true
+	r.store.handshake.observeDescriptor(descriptor)
 	r.store.mayHaveIncompleteRange = r.store.mayHaveIncompleteRange || descriptor.IsIncomplete()
 	ms.members = slices.DeleteFunc(ms.members, func(m *member) bool {
 		if !isRemoved(descriptor, m.ID) {

@@ -167,8 +167,8 @@ func (s *Store) HandleFrame(peer string, frame []byte) {
 		s.requestRouter.handleRequestFrame(peer, &reader)
 	case frame[0] == protocol.FramePeer && transport.IsNode(peer):
 		s.peerRouter.handlePeerFrame(peer, &reader)
-	case liveness.IsFenceFrame(frame) && transport.IsNode(peer):
-		s.handshake.fencer.HandleFrame(peer, &reader)
+	case liveness.IsFenceFrame(frame):
+		s.handshake.fencer.HandleFrame(peer, frame)
 	case frame[0] == protocol.FrameWitness:
 		s.handshake.witnessGroup.HandleFrame(peer, &reader)
 		s.handshake.joinIfConfirmed()
