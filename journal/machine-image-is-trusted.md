@@ -25,7 +25,7 @@ None of these proofs holds. The one that does is under [Fences](#fences).
 | Evidence | Counterexample |
 |---|---|
 | B ran throughout, led, and committed with A after C had gone silent | C is only cut off from B. Then A is cut off from B too, elects C, commits, and returns on an image. B sees the same as in a power loss of A. |
-| A shut down cleanly, and said so | A's process starts again before the reboot, is trusted, and commits with C. Making every start wait for B would stop process restarts beside a dead node too. |
+| A shut down cleanly, and said so | A's process starts again before the reboot, is trusted, and commits with C. Making every start wait for B would stop process restarts beside a dead node too. It holds if the witnesses are told in place of B, because every start waits for them already. |
 | No gateway has seen a later commit | Nodes commit without any gateway: they roll back a primary lock, or archive a period, and then change other ranges because of it. A silent C can also still commit with A's forgotten acknowledgement, and answer afterwards. And the list of gateways is in placement, which may be waiting itself. |
 | At the first start after an upgrade, the anchor was written after the machine booted | A volume with data and anchor is rolled back without a reboot, as in `TestMachineImageFormsNoMajorityWithLaggingVoter`. Or a machine without a hardware clock boots at the image's time. The previous release leaves nothing in memory that could tell. |
 | C's disk is known to be erased, so an image of A would be a second lost replica | A range that has lost two replicas must give no answer. It would give wrong ones. |
@@ -61,9 +61,12 @@ The second carries the commit index of the first, and was stored by a quorum of 
 The proof assumes what the wait for all voters assumes: no second disk of the range is old, and the process on the original disk has ended.
 If a frozen original resumes after its image has run, that is a restored memory, and only the sync counters reveal it. So files that look copied get no proof.
 
-- **Test:** also `TestRebootBesideNodeThatDiedEarlierNeedsNoOperator`, `TestImageOfFencingStoreLosesNothing` (random partitions, restarts and changes, with the counters erased), and the script `reboot-beside-earlier-dead-node`.
+A clean stop fences all peers, so the same proof covers a node that dies during a planned reboot. The stop stays a crash in every other respect.
+
+- **Test:** also `TestFenceOfCleanStopCoversNodeThatDiesDuringTheReboot`, `TestImageFromCleanStopWaitsAfterAnotherRun`, `TestRebootBesideNodeThatDiedEarlierNeedsNoOperator`, `TestImageOfFencingStoreLosesNothing` (random partitions, restarts and changes, with the counters erased), and the script `reboot-beside-earlier-dead-node`.
 - **Cost:** a returning node is accepted one round trip later. A ignores it while neither A nor a gateway reaches a majority of the oracle's hosts, when no call succeeds anyway.
   With three voters of which one is fenced, a slow leader's disk is not bypassed, which matters only if just the link A-C is cut. A store with a silent peer sends each host two messages a second.
+  A clean stop takes a few syncs and round trips longer, or 0.5 s without the hosts.
 - **Three faults of the first version,** found by the independent review of the fences, a model:
   - A that could not reach a majority of the hosts ignored the returned C, although a gateway reached both and the oracle. That outage was new. A late release now also goes through the gateways.
     A detour through C or another node would not do, because only a gateway is sure to reach the hosts. Test: `TestGatewayRelaysTheReleaseOfAFence`.

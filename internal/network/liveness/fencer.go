@@ -63,6 +63,9 @@ type Fencer struct {
 	holdings      map[holding]bool
 	provenStores  []protocol.StoreID
 	tenure        hostTenure
+	// onHeld is set by FenceBeforeStop. finalSequence is then zero, or the first request that lists all its fences.
+	onHeld        func()
+	finalSequence uint64
 }
 
 // holding states that host held a fence of the previous incarnation against store, which the disk covers.
@@ -108,11 +111,11 @@ func intersectsEveryQuorum(descriptor *protocol.Descriptor, isSelected func(prot
 
 // Tick must be called with Monitor.Tick, once the store has joined and every node supports fences.
 func (f *Fencer) Tick(tick int) {
-	if f.group.descriptor == nil {
+	if f.group.descriptor == nil || f.onHeld != nil {
 		return
 	}
 	m := f.group.monitor
-	isReleaseDue := tick-f.requestTick >= releaseTickCount && f.hasRelease()
+	isReleaseDue := tick-f.requestTick >= releaseTickCount && f.hasFence((*fence).isReleasing)
 	if f.isReleaseLate = f.isReleaseLate || isReleaseDue; tick-f.searchTick >= fenceTickCount {
 		f.updateFences(f.options.ListSilentStores())
 		f.searchTick, f.searchSequence = tick, f.sequence+1
@@ -124,28 +127,56 @@ func (f *Fencer) Tick(tick int) {
 	}
 }
 
-func (f *Fencer) hasRelease() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(f.group.monitor.fences)), (*fence).isReleasing)
+func (f *Fencer) hasFence(matches func(*fence) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(f.group.monitor.fences)), matches)
 }
 
 func (c *fence) isReleasing() bool { return c.releaseSequence != 0 }
 
 // updateFences fences the stores that two searches in a row have found.
 func (f *Fencer) updateFences(silentStores []protocol.StoreID) {
-	m, hosts := f.group.monitor, f.group.descriptor
+	m := f.group.monitor
 	for store := range m.fences {
 		if !slices.Contains(silentStores, store) {
 			f.beginRelease(store)
 		}
 	}
 	// A fence that too few hosts can hold proves nothing, and would only make the peer's return depend on them.
-	canBeHeld := intersectsEveryQuorum(hosts, func(host protocol.Replica) bool { return f.hosts[host.Store].sequence >= f.searchSequence })
+	canBeHeld := f.isHeld(f.searchSequence)
 	for _, store := range silentStores {
 		if canBeHeld && slices.Contains(f.silentStores, store) && !m.IsFenced(store) && (f.options.IsTrusted() || f.WasFenced(store)) {
 			f.addFence(store)
 		}
 	}
-	if f.silentStores = silentStores; m.HasFences() && f.savedGeneration != hosts.Generation && !f.isSaving {
+	f.silentStores = silentStores
+	f.saveOwner()
+}
+
+// isHeld reports whether the hosts that have taken the request with sequence, or a later one, are enough for a proof.
+func (f *Fencer) isHeld(sequence uint64) bool {
+	return intersectsEveryQuorum(f.group.descriptor, func(host protocol.Replica) bool { return f.hosts[host.Store].sequence >= sequence })
+}
+
+// FenceBeforeStop fences stores until the process ends, so that one of them may also die while the local store is down.
+// It calls done, at least once, when enough hosts hold the fences. The store must be trusted.
+func (f *Fencer) FenceBeforeStop(stores []protocol.StoreID, done func()) {
+	if f.group.descriptor == nil || len(stores) == 0 {
+		done()
+		return
+	}
+	f.onHeld = done
+	for _, store := range stores {
+		f.addFence(store)
+	}
+	for _, peer := range f.group.monitor.peers {
+		f.group.monitor.options.SendHeartbeat(peer) // It makes the peer elect other leaders at once.
+	}
+	f.saveOwner()
+	f.triggerRequests()
+}
+
+func (f *Fencer) saveOwner() {
+	if m, hosts := f.group.monitor, f.group.descriptor; m.HasFences() && f.savedGeneration != hosts.Generation && !f.isSaving {
 		f.isSaving = true
 		f.options.SaveOwner(FenceOwner{m.incarnation, hosts}, func() {
 			f.isSaving, f.savedGeneration = false, hosts.Generation
@@ -165,7 +196,7 @@ func (f *Fencer) addFence(store protocol.StoreID) {
 }
 
 func (f *Fencer) beginRelease(store protocol.StoreID) {
-	if released := f.group.monitor.fences[store]; !released.isReleasing() {
+	if released := f.group.monitor.fences[store]; !released.isReleasing() && f.onHeld == nil {
 		released.releaseSequence = f.sequence + 1
 		f.triggerRequests()
 	}
@@ -182,6 +213,9 @@ func (f *Fencer) sendRequests() {
 		if listed := m.fences[store]; listed.counter != 0 && !listed.isReleasing() {
 			request.list.fences = append(request.list.fences, listedFence{store, listed.counter})
 		}
+	}
+	if f.onHeld != nil && f.finalSequence == 0 && !f.isSaving && !f.hasFence(func(c *fence) bool { return c.counter == 0 }) {
+		f.finalSequence = f.sequence
 	}
 	for _, host := range f.group.descriptor.Replicas {
 		if host.Store != m.options.Store {
@@ -234,7 +268,9 @@ func (f *Fencer) HandleFrame(peer string, frame []byte) {
 		if !isRelayed {
 			f.recordHolder(&incoming)
 		}
-		f.finishReleases()
+		if f.finishReleases(); f.finalSequence != 0 && f.isHeld(f.finalSequence) {
+			f.onHeld()
+		}
 	}
 }
 
@@ -264,7 +300,7 @@ func (f *Fencer) finishReleases() {
 			return host.Store == m.options.Store || f.hosts[host.Store].sequence >= released.releaseSequence
 		})
 	})
-	f.isReleaseLate = f.isReleaseLate && f.hasRelease()
+	f.isReleaseLate = f.isReleaseLate && f.hasFence((*fence).isReleasing)
 	for _, peer := range m.peers {
 		if peer.awaitsRelease && !m.IsFenced(peer.Store) {
 			peer.awaitsRelease, peer.isProbeDue = false, true

@@ -74,22 +74,35 @@ func (h *handshake) observeDescriptor(descriptor *protocol.Descriptor) {
 	}
 }
 
-func (h *handshake) tickFencer() {
-	if s := h.store; h.hasJoined && (s.options.Version == nil || s.options.Version.IsActive(versions.SafetyChecks)) {
-		h.fencer.Tick(s.tickCount)
+func (h *handshake) canFence() bool {
+	return h.hasJoined && (h.store.options.Version == nil || h.store.options.Version.IsActive(versions.SafetyChecks))
+}
+
+// FenceBeforeStop ends the store's part in all its ranges, and calls done once it could recover from a reboot
+// without any of its peers. It calls done at once if that cannot be, and never if too few witnesses answer.
+func (s *Store) FenceBeforeStop(done func()) {
+	if !s.handshake.canFence() || !s.handshake.isTrusted {
+		done()
+		return
 	}
+	s.handshake.fencer.FenceBeforeStop(s.listMemberStores(func(*member) bool { return true }), done)
+}
+
+func (s *Store) listMemberStores(isSelected func(*member) bool) (stores []protocol.StoreID) {
+	s.byStartKey.Scan(func(_ string, r *replica) bool {
+		for _, m := range r.membership.members {
+			if isSelected(m) && !slices.Contains(stores, m.Store) {
+				stores = append(stores, m.Store)
+			}
+		}
+		return true
+	})
+	return stores
 }
 
 func (s *Store) listSilentStores() (stores []protocol.StoreID) {
 	if s.mayHaveSilentMember {
-		s.byStartKey.Scan(func(_ string, r *replica) bool {
-			for _, m := range r.membership.members {
-				if m.peer.IsSilent(m.Store) && !slices.Contains(stores, m.Store) {
-					stores = append(stores, m.Store)
-				}
-			}
-			return true
-		})
+		stores = s.listMemberStores(func(m *member) bool { return m.peer.IsSilent(m.Store) })
 	}
 	s.mayHaveSilentMember = len(stores) > 0 || !s.monitor.AreAllPeersUp()
 	return stores
@@ -101,14 +114,16 @@ func (s *Store) isLatestWitnessGeneration(generation uint64) bool {
 }
 
 func (s *Store) handleFenceProof(store protocol.StoreID) {
-	if !s.handshake.isTrusted {
-		s.options.Logger.Info("the witnesses confirm a fence from before the restart, so no range waits for that store", "fenced_store", store)
-	}
-	s.ticker.markActive()
+	isAwaited := false
 	for _, rc := range s.recoveries {
-		if _, isMember := rc.descriptor.FindStore(store); isMember && rc.replica.isRunning() {
+		if listed, isMember := rc.descriptor.FindStore(store); isMember && rc.replica.isRunning() && !rc.isUp(listed) {
+			isAwaited = true
 			rc.restartRound()
 		}
+	}
+	if isAwaited && !s.handshake.isTrusted {
+		s.options.Logger.Info("the witnesses confirm a fence from before the restart, so no range waits for that store", "fenced_store", store)
+		s.ticker.markActive()
 	}
 }
 

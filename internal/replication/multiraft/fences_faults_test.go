@@ -27,6 +27,7 @@ func TestImageOfFencingStoreLosesNothing(t *testing.T) {
 type imageFaults struct {
 	*fenceTest
 	acknowledged [][]byte
+	image        *vfs.MemFS
 }
 
 func runImageFaults(t *testing.T, seed uint64) {
@@ -53,10 +54,9 @@ func runImageFaults(t *testing.T, seed uint64) {
 	}
 	f.runTraffic(world.DrawDuration(time.Second, 4*time.Second))
 
-	var image *vfs.MemFS
 	for step := range 1 + random.IntN(3) {
 		if step == 0 || random.IntN(4) == 0 {
-			image = f.takeImage(f.rebooted)
+			f.image = f.takeImage(f.rebooted)
 		}
 		f.drawPartition()
 		for range random.IntN(3) {
@@ -72,7 +72,7 @@ func runImageFaults(t *testing.T, seed uint64) {
 	f.healNetwork()
 	f.startNode(f.survivor)
 	world.RunFor(3 * time.Second) // The delayed frames have sync counters.
-	f.restoreImage(image)
+	f.restoreImage(f.image)
 	f.runTraffic(3 * time.Second)
 	t.Logf("is_recovering=%t failure=%v", f.rebooted.store.IsRecovering(), f.rebooted.failureCause)
 	f.requireNoLoss(f.acknowledged[len(f.acknowledged)-1])
@@ -130,7 +130,15 @@ func (f *imageFaults) injectFault() {
 		f.pollAdmin(request, f.client.Now()+time.Second, func(protocol.AdminResponse, error) {})
 	}
 	switch dataKey := f.newDataKey(); random.IntN(10) {
-	case 0, 1:
+	case 0:
+		f.restartNodes(f.rebooted)
+	case 1:
+		store := f.rebooted.store
+		f.rebooted.process.Post(func() { store.FenceBeforeStop(func() {}) })
+		f.runTraffic(f.world.DrawDuration(0, 100*time.Millisecond))
+		if random.IntN(2) == 0 {
+			f.image = f.takeImage(f.rebooted)
+		}
 		f.restartNodes(f.rebooted)
 	case 2:
 		f.restartNodes(drawNodes(1+random.IntN(3), f.nodes...)...)

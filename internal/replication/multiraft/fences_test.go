@@ -170,6 +170,43 @@ func TestBothSurvivorsRebootBesideFencedNode(t *testing.T) {
 	f.requireKeys([][]byte{key})
 }
 
+func (f *fenceTest) stopCleanly(node *testNode) {
+	isHeld := false
+	node.process.Post(func() { node.store.FenceBeforeStop(func() { isHeld = true }) })
+	require.True(f.t, f.world.RunUntil(50*time.Millisecond, func() bool { return isHeld }))
+	f.crashNodes(node)
+}
+
+func TestFenceOfCleanStopCoversNodeThatDiesDuringTheReboot(t *testing.T) {
+	for _, firstIndex := range []int{0, 3, 5} {
+		f := startFenceTest(t, 1, firstIndex, versions.Latest)
+		f.world.RunFor(fenceDelay)
+		keys := [][]byte{f.writeDataKey()}
+		f.stopCleanly(f.rebooted)
+		keys = append(keys, f.writeDataKey())
+		f.crashNodes(f.dead)
+		f.rebootNodes(f.rebooted)
+		f.requireKeys(keys)
+	}
+}
+
+// The process starts again without a reboot, and commits with dead.
+func TestImageFromCleanStopWaitsAfterAnotherRun(t *testing.T) {
+	f := startFenceTest(t, 1, 5, versions.Latest)
+	f.world.RunFor(fenceDelay)
+	f.stopCleanly(f.rebooted)
+	image := f.takeImage(f.rebooted)
+	f.crashNodes(f.survivor)
+	f.cutLinks(f.rebooted, f.witnesses[:2]...)
+	f.startNode(f.rebooted)
+	key := f.writeDataKey()
+	f.crashNodes(f.rebooted, f.dead)
+	f.healNetwork()
+	f.startNode(f.survivor)
+	f.restoreImage(image)
+	f.requireNoLoss(key)
+}
+
 func TestFenceOutlastsReplacementOfWitnessesDuringTheReboot(t *testing.T) {
 	f := startFenceTest(t, 1, 4, versions.Latest)
 	f.crashNodes(f.dead)

@@ -125,7 +125,9 @@ func (h *handshake) tickWitnessGroup() {
 		h.witnessGroup.ObserveDescriptor(r.descriptor)
 	}
 	h.witnessGroup.Tick(s.tickCount, !h.canWrite)
-	h.tickFencer()
+	if h.canFence() {
+		h.fencer.Tick(s.tickCount)
+	}
 	if !h.canWrite && s.tickCount == joinWarningTickCount {
 		s.options.Logger.Warn("store has not joined: a majority of the oracle's hosts has not confirmed it")
 	}

@@ -33,7 +33,10 @@ const (
 	ballastDivisor = 16
 )
 
-// Run runs a node until ctx is done. It does not close the store: stopping is the same as a crash,
+// stopFenceTimeout, before scaling, bounds the wait of a stopping node for the witnesses of its fences.
+const stopFenceTimeout = 500 * time.Millisecond
+
+// Run runs a node until ctx is done. It only fences its peers, and does not close the store: stopping is the same as a crash,
 // so there is only one recovery path, and the process is expected to exit. Tests pass overrides
 // to inject the clock and disk faults that would otherwise need privileges.
 func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)) error {
@@ -111,7 +114,13 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if err != nil {
 		return errors.Join(fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err), listener.Close())
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(options.Timing.Apply(stopFenceTimeout), stop)
+		loop.Post(func() { node.Store.FenceBeforeStop(stop) })
+	})()
+	group, ctx := errgroup.WithContext(runContext)
 	group.Go(func() error { return network.Run(ctx, node) })
 	group.Go(func() error { return member.Run(ctx, loop, node.router, describe) })
 	if settings.MonitoringAddress != "" {
