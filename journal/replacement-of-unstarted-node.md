@@ -26,6 +26,9 @@ If two nodes show that, the replacement keeps the first data directory. Empty re
 If no gateway answers, a node that never started looks like one that has lost its disk, so its replacement stays empty, and the diagnosis names the remedy.
 The script now waits for the gateway's first answer before it runs the command.
 
+An independent review, a model, left two nodes of one range unstarted. Their `no_majority` wait counted as proof that the node had run. It now has `is_first_start` too, and
+if only one node waits, the command refuses instead of retiring the store (`TestFixedBugs/unchecked-replacement-beside-second-unstarted-node`).
+
 **Rejected.** A marked first directory that the node itself adopts or discards. The previous release would ignore the mark, and run it as an old copy.
 
 **Test.** `TestFixedBugs/unchecked-replacement-of-unstarted-node-waits`, `TestWaitIsAFirstStartOnlyIfNoSharedRangeHasRun`.

@@ -18,17 +18,24 @@ import (
 // waitReportTimeout exceeds the time after which nodes report the store that they wait for.
 const waitReportTimeout = 5 * time.Second
 
+// minWaitingNodeCount nodes must wait for a first start. A single one may be an old copy, beside which the first store would hide a loss.
+const minWaitingNodeCount = 2
+
 // needsFirstStore reports whether the replacement of member at newAddress must keep the data in its directory. It fails if
 // ranges wait for that store, and the replacement cannot have it.
 func (e *memberEditor) needsFirstStore(ctx context.Context, member provision.Member, newAddress string) (bool, error) {
-	isAwaited := e.cluster == nil && e.isFirstStartAwaited(ctx, member)
-	if !isAwaited && !e.isUnstarted(member) {
+	waitingCount := 0
+	if e.cluster == nil {
+		waitingCount = e.countFirstStartWaiters(ctx, member)
+	}
+	if waitingCount == 0 && !e.isUnstarted(member) {
 		return false, ctx.Err()
 	}
-	if entries, _ := os.ReadDir(provision.GetDataDirectory(e.layout.GetNodeDirectory(member.Name))); len(entries) > 0 && newAddress == member.Address {
+	entries, _ := os.ReadDir(provision.GetDataDirectory(e.layout.GetNodeDirectory(member.Name)))
+	if len(entries) > 0 && newAddress == member.Address && (e.cluster != nil || waitingCount >= minWaitingNodeCount) {
 		return true, nil
 	}
-	if !isAwaited {
+	if e.cluster != nil {
 		if status, err := e.cluster.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{}); len(listWaitsFor(status, member)) == 0 {
 			return false, err
 		}
@@ -46,23 +53,27 @@ func listWaitsFor(status *kaldenv1.ClusterStatus, member provision.Member) []*ka
 	return slices.DeleteFunc(status.GetWaitingRanges(), func(waiting *kaldenv1.WaitingRanges) bool { return waiting.AwaitedNode != member.Address })
 }
 
-// isFirstStartAwaited asks for the status, which needs no placement. Two nodes must show that their ranges with member have
-// never run, and none the opposite. Without that proof, the first store could hide the loss of a later one.
-func (e *memberEditor) isFirstStartAwaited(ctx context.Context, member provision.Member) bool {
+// countFirstStartWaiters returns the number of nodes whose ranges with member have never run, or zero if any node shows
+// the opposite. It asks for the status, which needs no placement.
+func (e *memberEditor) countFirstStartWaiters(ctx context.Context, member provision.Member) int {
 	timeout, _ := e.command.Flags().GetDuration("timeout")
 	cluster, err := openClient(getDirectoryClusterFile(e.command, e.layout), timeout)
 	if err != nil {
-		return false // connectCluster has warned of it.
+		return 0 // connectCluster has warned of it.
 	}
 	defer cluster.Close()
-	for deadline := time.Now().Add(max(timeout, waitReportTimeout)); time.Now().Before(deadline); wait.Sleep(ctx, nodePollInterval) {
+	isWaiting := map[string]bool{}
+	for deadline := time.Now().Add(max(timeout, waitReportTimeout)); len(isWaiting) < minWaitingNodeCount && time.Now().Before(deadline); wait.Sleep(ctx, nodePollInterval) {
 		status, err := cluster.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
 		if err != nil {
-			return false
+			break
 		}
-		if waits := listWaitsFor(status, member); len(waits) >= 2 {
-			return !slices.ContainsFunc(waits, func(waiting *kaldenv1.WaitingRanges) bool { return !waiting.IsFirstStart })
+		for _, waiting := range listWaitsFor(status, member) {
+			if !waiting.IsFirstStart {
+				return 0
+			}
+			isWaiting[waiting.Node] = true
 		}
 	}
-	return false
+	return len(isWaiting)
 }

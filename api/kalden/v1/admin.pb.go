@@ -654,7 +654,7 @@ type WaitingRanges struct {
 	// "conflict": the two nodes have committed different entries, so acknowledged transfers were lost.
 	// "no_majority": too few voters are up, and awaited_node is one of the others.
 	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
-	// With "absent_voter": these replicas are of a new or restored cluster, and have never had a leader.
+	// With "absent_voter" or "no_majority": these replicas are of a new or restored cluster, and have never had a leader.
 	IsFirstStart  bool `protobuf:"varint,5,opt,name=is_first_start,json=isFirstStart,proto3" json:"is_first_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -15,6 +15,7 @@ func TestWaitIsAFirstStartOnlyIfNoSharedRangeHasRun(t *testing.T) {
 	}
 	wait := protocol.Wait{Awaited: protocol.Location{Store: 3}, Cause: protocol.CauseAbsentVoter}
 	require.True(t, isFirstStart(wait, []protocol.SurveyedReplica{newReplica(3, 1, 1), newReplica(4, 9, 2)}))
+	require.True(t, isFirstStart(protocol.Wait{Awaited: wait.Awaited, Cause: protocol.CauseNoMajority}, []protocol.SurveyedReplica{newReplica(3, 1, 1)}))
 	require.False(t, isFirstStart(wait, nil), "the node has not answered")
 	require.False(t, isFirstStart(wait, []protocol.SurveyedReplica{newReplica(3, 1, 1), newReplica(3, 2, 1)}))
 	require.False(t, isFirstStart(wait, []protocol.SurveyedReplica{newReplica(3, 1, 2)}), "a split has created the range")

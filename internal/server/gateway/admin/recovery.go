@@ -71,7 +71,7 @@ func isFirstStart(wait protocol.Wait, replicas []protocol.SurveyedReplica) bool 
 		_, isMember := replica.Descriptor.FindStore(wait.Awaited.Store)
 		return isMember
 	})
-	return wait.Cause == protocol.CauseAbsentVoter && len(shared) > 0 &&
+	return (wait.Cause == protocol.CauseAbsentVoter || wait.Cause == protocol.CauseNoMajority) && len(shared) > 0 &&
 		!slices.ContainsFunc(shared, func(replica protocol.SurveyedReplica) bool {
 			return replica.LastIndex != 1 || replica.Descriptor.Generation != 1
 		})
