@@ -32,6 +32,9 @@ const (
 	// therefore rise, to at most maxExpiryBoost times their values.
 	maxExpiryDelay = 3 * expiryInterval / 2
 	maxExpiryBoost = 16
+	// They rise by at most expiriesPerHold for each new hold in flight, which covers the holds of a few other gateways.
+	// A backlog alone raises nothing, because its expiries would crowd out transfers.
+	expiriesPerHold = 4
 	// While the log does not grow, a scan also covers the next idleLookahead, and its shard is not scanned again until a
 	// hold is due. Scans every second would keep the stores of an idle cluster active.
 	idleLookahead = 30 * time.Second
@@ -216,11 +219,11 @@ func (e *expirer) expireHolds(task *eventloop.Task, pages [keyspace.CellShardCou
 			if hasMore = true; page[position].StartTimestamp == 0 {
 				continue
 			}
-			if startedCount++; startedCount >= expiriesPerTick*(maxExpiryCount+e.extraCount)/maxExpiryCount {
+			if startedCount++; startedCount >= expiriesPerTick*e.getExpiryLimit()/maxExpiryCount {
 				startedCount = 0
 				task.Sleep(expiryTick)
 			}
-			for e.runningCount >= maxExpiryCount+e.extraCount {
+			for e.runningCount >= e.getExpiryLimit() {
 				task.Sleep(expiryTick)
 			}
 			e.startExpiry(&page[position], now)
@@ -229,6 +232,10 @@ func (e *expirer) expireHolds(task *eventloop.Task, pages [keyspace.CellShardCou
 	for e.runningCount > 0 {
 		task.Sleep(expiryTick)
 	}
+}
+
+func (e *expirer) getExpiryLimit() int {
+	return maxExpiryCount + min(e.extraCount, expiriesPerHold*e.ledger.runningHoldCount)
 }
 
 // adjustLimits doubles the limits per round trip while holds are late. It lowers them before expiries time out, and

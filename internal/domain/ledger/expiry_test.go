@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -77,8 +78,9 @@ func TestCallThatStartsJustAfterTheDeadlineIsRefused(t *testing.T) {
 	f.voidHold(kaldenv1.Reason_HOLD_EXPIRED, voidedID)
 }
 
-// At this latency, the usual number of expiries in flight would leave some of these holds pending 4 s after their deadlines.
-func TestExpiriesKeepUpWithHoldsOnASlowCluster(t *testing.T) {
+// measureLateFunds returns what a backlog still holds 4 s after its deadlines, beside callerCount callers that create
+// further holds. At this latency, the usual number of expiries in flight does not release all of it.
+func measureLateFunds(t *testing.T, callerCount int) int64 {
 	const holdCount = 12_000
 	f := newFixture(t)
 	f.commitTransfer("bank", "alice", holdCount)
@@ -94,6 +96,36 @@ func TestExpiriesKeepUpWithHoldsOnASlowCluster(t *testing.T) {
 	f.World.RunFor(100 * time.Millisecond)
 	f.requireFunds(0, holdCount, holdCount, 0)
 	f.World.Route = func(string, string, []byte) []time.Duration { return []time.Duration{40 * time.Millisecond} }
+	var createHold func(gateway *testcluster.Gateway)
+	createHold = func(gateway *testcluster.Gateway) {
+		call := ledger.NewCreateHoldCall(caller, &kaldenv1.CreateHoldRequest{
+			RequestKey: f.newRequestKey(), DebitAccountId: "bank", CreditAccountId: "bob", Amount: 1, Currency: "EUR", TimeoutSeconds: 600,
+		})
+		ledger.Run(gateway.Ledger, call, gateway.Process.Now()+testcluster.CallTimeout, func(*kaldenv1.TransferResult, error) {
+			gateway.Process.Post(func() { createHold(gateway) })
+		})
+	}
+	for index := range callerCount {
+		gateway := f.Gateways[index%len(f.Gateways)]
+		gateway.Process.Post(func() { createHold(gateway) })
+	}
 	f.World.RunFor(5900 * time.Millisecond)
-	f.requireFunds(0, holdCount, 0, holdCount)
+	return f.getAlice(0).Held
+}
+
+func TestExpiriesKeepUpWithHoldsOnASlowCluster(t *testing.T) {
+	t.Parallel()
+	require.Zero(t, measureLateFunds(t, 600))
+}
+
+// More expiries in flight would take the capacity of transfers.
+func TestBacklogAloneRaisesNoLimitOfExpiries(t *testing.T) {
+	t.Parallel()
+	require.Positive(t, measureLateFunds(t, 0))
+}
+
+func TestKnownBugBacklogOfHoldsExpiresLate(t *testing.T) {
+	knownbug.ExpectFailure(t, "holds expire over 4 s late if more are due than the expirer's limits release", func(t *testing.T) {
+		require.Zero(t, measureLateFunds(t, 0))
+	})
 }

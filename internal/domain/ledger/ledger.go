@@ -18,12 +18,14 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// Ledger holds what calls need on the loop. It has no mutable state.
+// Ledger holds what calls need on the loop.
 type Ledger struct {
 	// expirer is set by StartExpiry.
 	expirer      *expirer
 	transactions *txn.Client
 	keyID        evidence.KeyID
+	// runningHoldCount counts the transactions in flight that create a hold.
+	runningHoldCount int
 }
 
 // New returns a Ledger whose records name keyID, the key that transactions signs them with.
