@@ -108,7 +108,8 @@ func TestFollowFeedShrinksPagesThatTimeOut(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
 	recordCount, maxPageSize := 0, 0
-	for page := range (&Client{Feed: &limitedFeed{mockFeed{forkIndex: 1000}}, options: Options{Timeout: time.Minute}}).FollowFeed(ctx, &kaldenv1.FeedRequest{PageSize: 16}) {
+	for page, err := range (&Client{Feed: &limitedFeed{mockFeed{forkIndex: 1000}}, options: Options{Timeout: time.Minute}}).FollowFeed(ctx, &kaldenv1.FeedRequest{PageSize: 16}) {
+		require.True(t, err == nil || IsTransient(err), "err=%v", err)
 		for _, record := range page.GetRecords() {
 			require.EqualValues(t, recordCount, record.Index)
 			recordCount++
