@@ -26,3 +26,9 @@ An attempt in a lost tail, or without a lock, is judged as before.
 `TestRecoveryAfterManyLookupsReportsOnlyCommitThatOneHasShown` does both for lookups.
 
 **Cost.** One map entry for each transfer while its resolution is in flight, 128 KiB per gateway, and up to 8 MiB after failures.
+
+On real processes under a mixed load, with 35 MB of later records, `b2af64e` asked for an acceptance. Five runs with the fix needed none, and kept every acknowledged outcome.
+
+**The same with reads.** The times of reads shared 16,384 slots by hash, so after reads of that many other accounts an unanswered commit on a lost account range or tail counted as shown.
+The slot of an account now follows from the start of its key, which is a hash too but separates the ranges, and records have slots by tail. Any fixed mapping is equally safe, because a slot keeps the highest time of all its keys.
+`TestReadsOfOtherRangesBeforeARecoveryNeedNoAcceptance` shows it. It costs 160 KiB per gateway.

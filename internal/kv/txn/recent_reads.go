@@ -1,11 +1,21 @@
 package txn
 
-import "hash/crc32"
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+)
 
 // A resolver can finish a commit whose gateway has had no answer, and a read can then show it. A range recovery must
 // know whether one has, so the client keeps the highest timestamp of its reads of each account and cell.
 
-const readSlotCount = 1 << 14
+const (
+	accountSlotBits = 14
+	// Each of tailGroupCount groups of tails has tailSlotCount slots for its records.
+	tailGroupCount, tailSlotCount = 16, 256
+	readSlotCount                 = 1<<accountSlotBits + tailGroupCount*tailSlotCount
+)
 
 // readSlot has the timestamp of the key that was read last, and the highest of all other keys in the slot.
 type readSlot struct {
@@ -55,10 +65,18 @@ func (c *Client) RememberScan(timestamp uint64) {
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+// findReadSlot separates the ranges, so that reads of the others do not count for a lost one. An account key starts with a hash.
+func (c *Client) findReadSlot(key []byte) (slot *readSlot, hash uint32) {
+	slots, hash := &c.getRecentReads().slots, crc32.Checksum(key, castagnoliTable)
+	if keyspace.GetTable(key) == keyspace.TableAccount {
+		return &slots[binary.BigEndian.Uint16(key[1:])>>(16-accountSlotBits)], hash
+	}
+	return &slots[1<<accountSlotBits+uint32(key[1])%tailGroupCount*tailSlotCount+hash%tailSlotCount], hash
+}
+
 // rememberRead must precede the answer to a read that has seen the commits of key up to timestamp.
 func (c *Client) rememberRead(key []byte, timestamp uint64) *readSlot {
-	hash := crc32.Checksum(key, castagnoliTable)
-	slot := &c.getRecentReads().slots[hash%readSlotCount]
+	slot, hash := c.findReadSlot(key)
 	if slot.hash != hash {
 		*slot = readSlot{hash: hash, otherTimestamp: max(slot.timestamp, slot.otherTimestamp)}
 	}
@@ -75,8 +93,7 @@ func (c *Client) rememberAccount(key []byte, timestamp uint64, account *Account)
 
 // GetObservation returns that of the account with key.
 func (c *Client) GetObservation(key []byte) Observation {
-	hash := crc32.Checksum(key, castagnoliTable)
-	if slot := &c.getRecentReads().slots[hash%readSlotCount]; slot.hash == hash {
+	if slot, hash := c.findReadSlot(key); slot.hash == hash {
 		return slot.observation
 	}
 	return Observation{}
@@ -89,8 +106,7 @@ func (c *Client) MayHaveScanned(commitTimestamp uint64) bool {
 
 // MayHaveRead reports whether a read of the account, cell or record with key may have shown a commit at commitTimestamp.
 func (c *Client) MayHaveRead(key []byte, commitTimestamp uint64) bool {
-	reads, hash := c.getRecentReads(), crc32.Checksum(key, castagnoliTable)
-	slot := reads.slots[hash%readSlotCount]
+	slot, hash := c.findReadSlot(key)
 	return c.MayHaveScanned(commitTimestamp) || slot.otherTimestamp >= commitTimestamp || slot.hash == hash && slot.timestamp >= commitTimestamp
 }
 

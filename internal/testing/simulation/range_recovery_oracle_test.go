@@ -89,7 +89,8 @@ func TestRecoveryChecksLostTailThatOracleHasNotSelected(t *testing.T) {
 	c.killNode(c.survivor, true)
 	c.moveTo(keyspace.AppendEvidenceKey(nil, 0, 1<<63), []*Node{c.Nodes[0], c.Nodes[1], c.Nodes[3]})
 	c.setTailCount(2)
-	for index := 0; keyspace.GetTailIndex(c.postTransfer(fmt.Sprint("first-", index), 1).TransferId, 2) != 1; index++ {
+	for index, tailIndex := 0, byte(0); tailIndex != 1; index++ {
+		tailIndex = keyspace.GetTailIndex(c.postTransfer(fmt.Sprint("first-", index), 1).TransferId, 2)
 	}
 	c.setTailCount(1)
 	for index := range evidence.BundleSize {

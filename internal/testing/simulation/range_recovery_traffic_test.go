@@ -128,3 +128,37 @@ func TestRecoveryAfterManyLookupsReportsOnlyCommitThatOneHasShown(t *testing.T) 
 		})
 	}
 }
+
+// An unanswered commit is lost with its request range and the range of both its accounts.
+func TestReadsOfOtherRangesBeforeARecoveryNeedNoAcceptance(t *testing.T) {
+	c := startSeededIdleLossTest(t, 1, ClusterOptions{NodeCount: 6, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2}}, 1)
+	accountKey := keyspace.AppendAccountKey(nil, "payer")
+	isLost := func(accountID string) bool {
+		return keyspace.AppendAccountKey(nil, accountID)[1]>>7 == accountKey[1]>>7
+	}
+	creditAccountID := "credit"
+	for !isLost(creditAccountID) {
+		creditAccountID += "x"
+	}
+	callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: creditAccountID, Currency: "EUR"})
+	c.separateRanges(keyspace.TableRequest.GetStartKey(), accountKey)
+	c.lostKeys = nil
+	c.killNode(c.survivor, true)
+	callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer(findRequestKey("first", true), "payer", creditAccountID, 1))
+	g, route := c.Gateways[0], c.World.Route
+	c.sendUnansweredTransfer(g, findRequestKey("unanswered", true), creditAccountID, true)
+	c.loseDisks()
+	c.World.Route = route
+	c.World.RunFor(3 * time.Second)
+	for index, readCount := 0, 100_000; readCount > 0; index++ {
+		if accountID := fmt.Sprint("other-", index); !isLost(accountID) {
+			g.StartCall(callers[0], &kaldenv1.GetAccountRequest{Id: accountID}, time.Minute, func(proto.Message, error) {})
+			if readCount--; readCount%10_000 == 0 {
+				c.World.RunFor(100 * time.Millisecond)
+			}
+		}
+	}
+	report, err := c.runCommand()
+	require.NoError(t, err, "loss_reasons=%q", report.GetLossReasons())
+	require.Len(t, report.UndecidedAttempts, 1)
+}
