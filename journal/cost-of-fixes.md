@@ -30,3 +30,16 @@ They add a check for a spilled account to each commit, and a checksum to each ac
 | p99 at 100,000/s, ms | 97.0, 23.2, 23.2 | 30.7, 21.7, 32.3 |
 | CPU per transfer at 100,000/s, µs | 195, 194, 200 | 201, 199, 197 |
 | Disk bytes per transfer at 25,000/s | 3,671, 3,493, 3,480 | 3,806, 3,277, 3,346 |
+
+## With fences
+
+Nodes also fence dead peers, and count the unspilled entries of all accounts. The same method, on `b68778a`:
+
+| Measure | `0ed8e51` | `b68778a` |
+|---|---|---|
+| p50 at 25,000/s, ms | 6.5, 6.0, 5.9 | 6.0, 6.4, 5.8 |
+| p99 at 25,000/s, ms | 30.4, 13.3, 12.9 | 12.5, 13.9, 13.3 |
+| p50 at 100,000/s, ms | 10.1, 9.4, 12.9 | 11.4, 11.6, 9.3 |
+| p99 at 100,000/s, ms | 33.0, 22.3, 28.1 | 26.2, 26.7, 20.8 |
+| CPU per transfer at 100,000/s, µs | 201, 190, 188 | 196, 191, 195 |
+| Disk bytes per transfer at 25,000/s | 4,293, 3,910, 3,891 | 3,334, 3,709, 4,238 |
