@@ -48,8 +48,10 @@ type message struct {
 	// can send its clients away. otherGateway then has the medians of the busy ones.
 	hasHealthyGateway bool
 	otherGateway      measurements
-	// blocked is an optional suffix, which a binary before versions.SafetyChecks ignores.
-	blocked blockedDegradation
+	// hasPaused and blocked are optional suffixes, which a binary before versions.SafetyChecks ignores.
+	// hasPaused is set after a recent pause of the sender itself. Its peakDelay also rises with those of its peers.
+	hasPaused bool
+	blocked   blockedDegradation
 }
 
 func (m *measurements) appendTo(frame []byte) []byte {
@@ -95,6 +97,9 @@ func (m *message) encodeFrame() []byte {
 	}
 	frame = codec.AppendUvarint(codec.AppendUvarint(frame, m.onlineMask), m.maxWriteCost)
 	frame = appendPeers(appendPeers(m.otherGateway.appendTo(m.appendTo(frame)), m.silentNodes), m.cutGateways)
+	if m.hasPaused || m.blocked.delay > 0 {
+		frame = codec.AppendBool(frame, m.hasPaused)
+	}
 	if m.blocked.delay > 0 {
 		frame = codec.AppendUvarint(codec.AppendBool(codec.AppendBool(frame, m.blocked.isStarved), m.blocked.hadOwnFault), uint64(m.blocked.delay))
 	}
@@ -109,6 +114,7 @@ func decodeFrame(frame []byte) (m message, err error) {
 	m.onlineMask, m.maxWriteCost = reader.ReadUvarint(), reader.ReadUvarint()
 	m.measurements, m.otherGateway = readMeasurements(&reader), readMeasurements(&reader)
 	m.silentNodes, m.cutGateways = readPeers(&reader), readPeers(&reader)
+	m.hasPaused = reader.Len() > 0 && reader.ReadBool()
 	if reader.Len() > 0 {
 		m.blocked = blockedDegradation{isStarved: reader.ReadBool(), hadOwnFault: reader.ReadBool(), delay: readDuration(&reader)}
 	}

@@ -184,7 +184,7 @@ func (m *Monitor) endPeriod() {
 	}
 	normal, isCPUUsageHigh := getUpperMedians(peers), m.isCPUUsageHigh(elapsed)
 	cause := m.findCause(normal, timerDelay)
-	if arePeersStarved := m.peerStarvation.addPeriod(peers, m.getMinPauseDuration()); cause == CauseCPU && (isCPUUsageHigh || arePeersStarved) {
+	if arePeersStarved := m.peerStarvation.addPeriod(busyNodes); cause == CauseCPU && (isCPUUsageHigh || arePeersStarved) {
 		cause = "" // Its own flushes, merges and scans delay it, or no other node would do better.
 	} else if !isCPUUsageHigh && cause == "" && m.hasSteadyDelay(normal, timerDelay) {
 		cause = CauseDelay

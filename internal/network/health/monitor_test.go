@@ -264,3 +264,14 @@ func TestNodeKeepsItsLeadersWhileItsPeersAreStarvedToo(t *testing.T) {
 	c.pauseFirstNode(300, 40*time.Millisecond, 3*time.Millisecond)
 	require.Equal(t, CauseCPU, c.nodes[0].GetStatus().Cause)
 }
+
+func TestJitterOfOnePeerDoesNotHideStarvation(t *testing.T) {
+	for _, pauseDuration := range []time.Duration{65 * time.Millisecond, 120 * time.Millisecond} {
+		c := startCluster()
+		peer, timer := c.nodes[1].process, c.NewProcess("timer")
+		eventloop.Repeat(timer, time.Millisecond, func() { peer.SetPaused(c.Now()%time.Second < pauseDuration) })
+		c.RunFor(20 * time.Second)
+		c.pauseFirstNode(30, 90*time.Millisecond, 10*time.Millisecond)
+		require.Equal(t, CauseCPU, c.nodes[0].GetStatus().Cause, "pauseDuration=%s", pauseDuration)
+	}
+}

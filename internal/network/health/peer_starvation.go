@@ -1,7 +1,5 @@
 package health
 
-import "time"
-
 // The peers count as starved from degradedScore on, with the scores of hysteresis. That lasts for up to maxStarvationScore
 // periods, because a saturated cluster has quiet seconds too.
 const maxStarvationScore = 40
@@ -10,9 +8,16 @@ const maxStarvationScore = 40
 // only adds hundreds of elections to the overload (journal/overload-outlasts-restart.md).
 type peerStarvation struct{ score int }
 
-// addPeriod counts the peers whose peakDelay is at least minPauseDuration, which that of any late tick is.
-func (s *peerStarvation) addPeriod(peers []measurements, minPauseDuration time.Duration) (isStarved bool) {
-	if len(peers) > 0 && getUpperMedian(peers, func(peer measurements) time.Duration { return peer.peakDelay }) >= minPauseDuration {
+// addPeriod counts a period in which half of the peers have paused. Of two peers both must have, or the
+// jitter of one would keep the leaders from the other.
+func (s *peerStarvation) addPeriod(peers []*link) (isStarved bool) {
+	pausedCount := 0
+	for _, peer := range peers {
+		if peer.latest.hasPaused {
+			pausedCount++
+		}
+	}
+	if len(peers) > 0 && 2*pausedCount >= len(peers) && pausedCount >= min(2, len(peers)) {
 		s.score = min(s.score+outlierScore, degradedScore+maxStarvationScore)
 	} else {
 		s.score = max(s.score-1, 0)

@@ -64,15 +64,11 @@ func (p *prober) isRecent(eventTime, maxAge time.Duration) bool {
 // countTick reports whether the tick ends a period.
 func (p *prober) countTick() (isPeriodOver bool) {
 	now := p.Loop.Now()
-	if interval := now - p.tickTime; interval > p.getMinPauseDuration() {
+	if interval := now - p.tickTime; interval > p.Timing.GetHeartbeatInterval()+p.Timing.Apply(maxTickDelay) {
 		p.pauseTime, p.pauseDuration, p.own.peakDelay = now, interval, max(p.own.peakDelay, interval)
 	}
 	p.tickTime, p.tickCount = now, p.tickCount+1
 	return now-p.periodStartTime >= p.Timing.Apply(period)
-}
-
-func (p *prober) getMinPauseDuration() time.Duration {
-	return p.Timing.GetHeartbeatInterval() + p.Timing.Apply(maxTickDelay)
 }
 
 // getRecentPause bounds the delay that a pause has caused to the probes whose results are still reported.
@@ -92,6 +88,7 @@ func (p *prober) isProbeDue(address string) bool {
 // sendMessage adds the measurements to outgoing.
 func (p *prober) sendMessage(address string, outgoing message) {
 	outgoing.measurements, outgoing.severity = p.own, max(outgoing.severity, p.GetStatus().Severity)
+	outgoing.hasPaused = p.getRecentPause() > 0
 	if peer := p.links[address]; peer != nil {
 		outgoing.linkRoundTrip, outgoing.linkMinRoundTrip, outgoing.linkPeakDelay = peer.roundTrip, peer.minRoundTrip, peer.peakDelay
 		outgoing.sentLossPPM = peer.loss.getLossPPM()
