@@ -169,7 +169,7 @@ func TestShrinkingSystemRangeKeepsAQuorumWithoutDrainedNodes(t *testing.T) {
 		stores, template.Replicas = append(stores, store), append(template.Replicas, protocol.Replica{Location: store.GetLocation()})
 	}
 	stores[3].State, stores[4].State = StateDraining, StateDraining
-	s := &scheduler{remainingCount: 5, remainingRackSizes: map[string]int{"a": 3, "b": 1, "c": 1}}
+	s := &scheduler{clusterState: &clusterState{}, remainingCount: 5, remainingRackSizes: map[string]int{"a": 3, "b": 1, "c": 1}}
 	voters := s.chooseVoters(&copysetState{copyset: copyset{class: classOracle, template: template}, stores: stores})
 	require.Len(t, voters, dataVoterCount)
 	require.Zero(t, countRackPairs(voters))

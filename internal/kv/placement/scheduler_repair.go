@@ -85,10 +85,20 @@ func (s *scheduler) getVoterCount(set *copysetState) int {
 	if set.class.isSystem() {
 		count = getSystemVoterCount(s.remainingRackSizes)
 	}
+	// Fewer voters of the oracle would void the fences, with which a rebooted store can restore a quorum.
+	if set.class == classOracle && count < systemVoterCount && len(set.listVoters()) == systemVoterCount && slices.ContainsFunc(s.copysets, s.mayNeedFence) {
+		return systemVoterCount
+	}
 	if count >= dataVoterCount {
 		return count
 	}
 	return max(count, min(dataVoterCount, len(set.listVoters())))
+}
+
+// mayNeedFence reports whether the ranges of set lack a quorum, or have a live member that is not trusted yet.
+func (s *scheduler) mayNeedFence(set *copysetState) bool {
+	isUntrusted := func(store *storeState) bool { return store.isLive && store.report.IsUntrusted }
+	return set.rangeCount > 0 && (!s.hasQuorum(set) || slices.ContainsFunc(set.stores, isUntrusted))
 }
 
 // chooseVoters returns the voters of set with as few changes as make it whole. A voter that must be

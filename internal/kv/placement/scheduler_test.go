@@ -137,6 +137,28 @@ func TestDeadVoterStaysWithoutReplacement(t *testing.T) {
 	m.requireHealthy(3)
 }
 
+func TestOracleKeepsFiveVotersWhileARangeMayNeedAFence(t *testing.T) {
+	m := newModel(t, makeNodes(5, 3), 1)
+	listHosts := func() []protocol.Replica {
+		return m.machine.directory.findRange(keyspace.TableOracle.GetStartKey()).Replicas
+	}
+	members := m.machine.directory.findRange(keyspace.TableRequest.GetStartKey()).Replicas
+	rebooted, dead := m.nodes[members[0].Store-1], m.nodes[members[1].Store-1]
+	rebooted.isDown, dead.isDown = true, true
+	m.runFor(2 * m.machine.settings.ReplaceAfter)
+	require.Len(t, listHosts(), systemVoterCount)
+
+	for range 10 {
+		m.executeRead(request{Action: actionReport, Node: &rebooted.Node, Report: &report{IsUntrusted: true}})
+		m.runStep()
+	}
+	require.Len(t, listHosts(), systemVoterCount)
+
+	rebooted.isDown = false
+	m.runUntilIdle()
+	require.Len(t, listHosts(), dataVoterCount, "every range has a majority")
+}
+
 func TestNearlyFullDiskShedsReplicasUnlessAllAre(t *testing.T) {
 	m := newModel(t, makeNodes(9, 3), 10)
 	for _, node := range m.nodes {
