@@ -111,7 +111,11 @@ func intersectsEveryQuorum(descriptor *protocol.Descriptor, isSelected func(prot
 
 // Tick must be called with Monitor.Tick, once the store has joined and every node supports fences.
 func (f *Fencer) Tick(tick int) {
-	if f.group.descriptor == nil || f.onHeld != nil {
+	if f.group.descriptor == nil {
+		return
+	}
+	if f.onHeld != nil {
+		f.triggerRequests() // Just after the join, some hosts have not been asked yet.
 		return
 	}
 	m := f.group.monitor
@@ -144,7 +148,7 @@ func (f *Fencer) updateFences(silentStores []protocol.StoreID) {
 	// A fence that too few hosts can hold proves nothing, and would only make the peer's return depend on them.
 	canBeHeld := f.isHeld(f.searchSequence)
 	for _, store := range silentStores {
-		if canBeHeld && slices.Contains(f.silentStores, store) && !m.IsFenced(store) && (f.options.IsTrusted() || f.WasFenced(store)) {
+		if canBeHeld && slices.Contains(f.silentStores, store) && !m.IsFenced(store) {
 			f.addFence(store)
 		}
 	}
@@ -158,9 +162,10 @@ func (f *Fencer) isHeld(sequence uint64) bool {
 }
 
 // FenceBeforeStop fences stores until the process ends, so that one of them may also die while the local store is down.
-// It calls done, at least once, when enough hosts hold the fences. The store must be trusted.
+// It calls done, at least once, when enough hosts hold the fences. An untrusted store can only renew those of its previous
+// incarnation, as their proofs arrive.
 func (f *Fencer) FenceBeforeStop(stores []protocol.StoreID, done func()) {
-	if f.group.descriptor == nil || len(stores) == 0 {
+	if f.group.descriptor == nil || len(stores) == 0 || !f.options.IsTrusted() && f.options.Previous.Incarnation == 0 {
 		done()
 		return
 	}
@@ -185,8 +190,13 @@ func (f *Fencer) saveOwner() {
 	}
 }
 
+// addFence does nothing if the disk may lack something that was exchanged with store, or if a fence of store is in force.
 func (f *Fencer) addFence(store protocol.StoreID) {
 	m, added := f.group.monitor, &fence{}
+	if !f.options.IsTrusted() && !f.WasFenced(store) || m.IsFenced(store) && !m.fences[store].isReleasing() {
+		return
+	}
+	f.finalSequence = 0
 	m.fences[store] = added
 	m.setStoreDown(store)
 	f.options.SyncLog(func() {
@@ -214,7 +224,7 @@ func (f *Fencer) sendRequests() {
 			request.list.fences = append(request.list.fences, listedFence{store, listed.counter})
 		}
 	}
-	if f.onHeld != nil && f.finalSequence == 0 && !f.isSaving && !f.hasFence(func(c *fence) bool { return c.counter == 0 }) {
+	if f.onHeld != nil && f.finalSequence == 0 && m.HasFences() && !f.isSaving && !f.hasFence(func(c *fence) bool { return c.counter == 0 }) {
 		f.finalSequence = f.sequence
 	}
 	for _, host := range f.group.descriptor.Replicas {
@@ -288,6 +298,11 @@ func (f *Fencer) recordHolder(answer *fenceMessage) {
 			return f.holdings[holding{listed.store, host.Store, answer.hostGeneration}]
 		}) {
 			f.provenStores = append(f.provenStores, listed.store)
+			// The hosts give the previous fence to no later incarnation, so it is renewed at once.
+			if f.onHeld != nil || slices.Contains(f.silentStores, listed.store) && !f.group.monitor.IsFenced(listed.store) {
+				f.addFence(listed.store)
+				f.saveOwner()
+			}
 			f.options.OnProof(listed.store)
 		}
 	}

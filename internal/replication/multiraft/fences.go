@@ -79,9 +79,10 @@ func (h *handshake) canFence() bool {
 }
 
 // FenceBeforeStop ends the store's part in all its ranges, and calls done once it could recover from a reboot
-// without any of its peers. It calls done at once if that cannot be, and never if too few witnesses answer.
+// without any of its peers, or if it is untrusted, without those that its previous run had fenced.
+// It calls done at once if that cannot be, and never if too few witnesses answer or confirm such a fence.
 func (s *Store) FenceBeforeStop(done func()) {
-	if !s.handshake.canFence() || !s.handshake.isTrusted {
+	if !s.handshake.canFence() {
 		done()
 		return
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // fenceDelay lets the peers of a silent node fence it.
@@ -187,6 +188,90 @@ func TestFenceOfCleanStopCoversNodeThatDiesDuringTheReboot(t *testing.T) {
 		f.crashNodes(f.dead)
 		f.rebootNodes(f.rebooted)
 		f.requireKeys(keys)
+	}
+}
+
+// requestStop ends the process of node as SIGTERM does: once its fences are held, or after 0.5 s.
+func (f *fenceTest) requestStop(node *testNode) {
+	isHeld := false
+	node.process.Post(func() { node.store.FenceBeforeStop(func() { isHeld = true }) })
+	f.world.RunUntil(500*time.Millisecond, func() bool { return isHeld })
+	f.crashNodes(node)
+}
+
+func TestCleanStopJustAfterRebootKeepsTheFence(t *testing.T) {
+	for _, firstIndex := range []int{0, 3, 5} {
+		f := startFenceTest(t, 1, firstIndex, versions.Latest)
+		f.crashNodes(f.dead)
+		key := f.writeDataKey()
+		f.world.RunFor(fenceDelay)
+		f.rebootNodes(f.rebooted)
+		for _, uptime := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond} {
+			require.True(t, f.world.RunUntil(time.Second, f.rebooted.store.IsHealthy))
+			f.world.RunFor(uptime)
+			f.requestStop(f.rebooted)
+			f.startNode(f.rebooted)
+		}
+		f.requireKeys([][]byte{key})
+	}
+}
+
+// Without survivor, the store stays untrusted.
+func TestFenceIsRenewedWithItsProof(t *testing.T) {
+	f := startFenceTest(t, 1, 5, versions.Latest)
+	f.crashNodes(f.dead)
+	key := f.writeDataKey()
+	f.world.RunFor(fenceDelay)
+	f.crashNodes(f.survivor)
+	f.rebootNodes(f.rebooted)
+	f.world.RunFor(700 * time.Millisecond)
+	f.restartNodes(f.rebooted, f.survivor)
+	f.requireKeys([][]byte{key})
+}
+
+// The image has a fence that has ended, and its clean stop must not set a new one.
+func TestCleanStopOfImageRenewsNoEndedFence(t *testing.T) {
+	f := startFenceTest(t, 1, 5, versions.Latest)
+	f.crashNodes(f.dead)
+	f.world.RunFor(fenceDelay)
+	image := f.takeImage(f.rebooted)
+	f.crashNodes(f.survivor)
+	f.startNode(f.dead)
+	key := f.writeDataKey()
+	f.crashNodes(f.rebooted, f.dead)
+	f.startNode(f.survivor)
+	f.restoreImage(image)
+	require.True(t, f.world.RunUntil(5*time.Second, f.rebooted.store.IsHealthy))
+	f.requestStop(f.rebooted)
+	f.startNode(f.rebooted)
+	f.requireNoLoss(key)
+}
+
+// In each case rebooted and the witnesses without its fence are a quorum, which could have taken a release.
+func TestKnownBugRebootWithFewFenceHoldersNeedsNoOperator(t *testing.T) {
+	for name, injectFault := range map[string]func(f *fenceTest){
+		"one of three witnesses is dead": func(f *fenceTest) {
+			f.setWitnesses(f.witnesses[:3]...)
+			f.crashNodes(f.dead)
+		},
+		"two of five witnesses are dead": func(f *fenceTest) { f.crashNodes(f.dead, f.witnesses[3]) },
+		"one of five witnesses is dead and one restarts": func(f *fenceTest) {
+			f.crashNodes(f.dead)
+			f.world.RunFor(fenceDelay)
+			f.requestStop(f.rebooted)
+			f.restartNodes(f.witnesses[3])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "a fence proves nothing unless its holders intersect every quorum of the witnesses", func(t *testing.T) {
+				f := startFenceTest(t, 1, 0, versions.Latest)
+				key := f.writeDataKey()
+				injectFault(f)
+				f.world.RunFor(fenceDelay)
+				f.rebootNodes(f.rebooted)
+				f.requireKeys([][]byte{key})
+			})
+		})
 	}
 }
 
