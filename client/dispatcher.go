@@ -42,12 +42,18 @@ type streamProtocol[Request, Result any] interface {
 	getSize(request Request) int
 	// buildMessage returns the request message for calls, whose item IDs count up from firstID.
 	buildMessage(calls []*call[Request, Result], firstID uint64, now time.Duration) any
-	// receiveMessage appends the results of the stream's next message, and reports whether its gateway is not ready.
-	receiveMessage(stream grpc.ClientStream, results []itemResult[Result]) (_ []itemResult[Result], isUnready bool, err error)
+	// receiveMessage appends the results of the stream's next message.
+	receiveMessage(stream grpc.ClientStream, results []itemResult[Result]) (_ []itemResult[Result], _ gatewayState, err error)
 	// classifyResult takes whether an earlier attempt of the call may have had an effect.
 	classifyResult(result Result, isAmbiguous bool) attemptStatus
 	// buildFailure returns the result of a call that ends without a final result from a gateway.
 	buildFailure(failed *call[Request, Result]) Result
+}
+
+// gatewayState is what each message of a stream says about its gateway.
+type gatewayState interface {
+	GetIsGatewayUnready() bool
+	GetReceivedBytes() uint64
 }
 
 type itemResult[Result any] struct {

@@ -33,6 +33,7 @@ var getTestCertificate = sync.OnceValue(func() tls.Certificate {
 // mockGateway answers transfers with answerTransfer. A nil result leaves the item unanswered, and
 // an error ends the stream.
 type mockGateway struct {
+	receivedBytes atomic.Uint64
 	kaldenv1.UnimplementedLedgerServer
 	admin               kaldenv1.AdminServer
 	answerTransfer      func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error)
@@ -106,10 +107,10 @@ func serveMockStream[Request, Response any](g *mockGateway, rpc grpc.BidiStreami
 			return err
 		}
 		if transfers, isTransferStream := any(response).(*kaldenv1.StreamTransfersResponse); isTransferStream {
-			transfers.IsGatewayUnready = g.isUnready.Load()
+			transfers.IsGatewayUnready, transfers.ReceivedBytes = g.isUnready.Load(), g.receivedBytes.Load()
 		}
 		if reads, isReadStream := any(response).(*kaldenv1.StreamReadsResponse); isReadStream {
-			reads.IsGatewayUnready = g.isUnready.Load()
+			reads.IsGatewayUnready, reads.ReceivedBytes = g.isUnready.Load(), g.receivedBytes.Load()
 		}
 		if !g.isSilent.Load() {
 			_ = rpc.Send(response) // A failure also ends Recv.

@@ -117,13 +117,13 @@ func (readProtocol) buildMessage(calls []*readCall, firstID uint64, now time.Dur
 	return message
 }
 
-func (readProtocol) receiveMessage(rpc grpc.ClientStream, results []itemResult[*kaldenv1.ReadItemResult]) (_ []itemResult[*kaldenv1.ReadItemResult], isUnready bool, err error) {
+func (readProtocol) receiveMessage(rpc grpc.ClientStream, results []itemResult[*kaldenv1.ReadItemResult]) (_ []itemResult[*kaldenv1.ReadItemResult], _ gatewayState, err error) {
 	var message kaldenv1.StreamReadsResponse
 	err = rpc.RecvMsg(&message)
 	for _, item := range message.Results {
 		results = append(results, itemResult[*kaldenv1.ReadItemResult]{id: item.ItemId, result: item})
 	}
-	return results, message.IsGatewayUnready, err
+	return results, &message, err
 }
 
 func (readProtocol) classifyResult(result *kaldenv1.ReadItemResult, _ bool) attemptStatus {

@@ -18,8 +18,8 @@ const (
 	slowUploadDuration    = 10 * time.Minute
 )
 
-// isProbeOverdue reports whether the latest probe has exceeded its timeout after probeAge. A slow link looks like a stalled one,
-// so its calls move once, and stay when a second gateway proves slow too.
+// isProbeOverdue reports whether the latest probe has exceeded its timeout after probeAge. A slow link to a proxy that ends TLS looks
+// like a stalled one, so its calls move once, and stay when a second gateway proves slow too.
 func (s *stream[Request, Result]) isProbeOverdue(probeAge time.Duration) bool {
 	if probeAge <= minProbeTimeout+time.Duration(s.bytesBeforeProbe)*fastUploadTimePerByte {
 		return false

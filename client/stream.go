@@ -51,7 +51,8 @@ type stream[Request, Result any] struct {
 	unaryBytes atomic.Int64
 	// adminCallCount counts those that are to stay.
 	adminCallCount atomic.Int64
-	// unansweredTickCount counts the ticks for which calls or a probe have been in flight without any answer.
+	// unansweredTickCount counts the ticks for which calls or a probe have been in flight without any answer, and without
+	// any byte reaching the gateway.
 	unansweredTickCount atomic.Int64
 	isProbing           atomic.Bool
 	// bytesBeforeProbe is the size of the requests in flight at the latest probe. It belongs to runTimers.
@@ -144,11 +145,11 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	credentials := d.client.transportCredentials[s.gatewayIndex]
 	presented := credentials.latest.Load()
 	rpc, err := d.client.connections[s.gatewayIndex].NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, d.protocol.getMethod())
-	isUnready := false
+	var state gatewayState
 	if err == nil {
 		s.silentTickCount.Store(0)
 		s.openingSession.Store(&session{ctx: ctx, cancel: cancel})
-		if _, isUnready, err = d.protocol.receiveMessage(rpc, nil); err != nil {
+		if _, state, err = d.protocol.receiveMessage(rpc, nil); err != nil {
 			err = cmp.Or(context.Cause(ctx), err)
 		}
 		s.openingSession.Store(nil)
@@ -159,7 +160,7 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 		return
 	}
 	s.openErr.Store(nil)
-	s.isUnready.Store(isUnready)
+	s.isUnready.Store(state.GetIsGatewayUnready())
 	s.session.Store(&session{ctx: ctx, cancel: cancel})
 	s.silentTickCount.Store(0)
 	s.unansweredTickCount.Store(0)
@@ -253,18 +254,20 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 	d := s.dispatcher
 	var results []itemResult[Result]
 	var calls []*call[Request, Result]
+	var uploadedBytes uint64
 	for {
-		var isUnready bool
+		var state gatewayState
 		var err error
 		s.silentTickCount.Store(0)
-		if results, isUnready, err = d.protocol.receiveMessage(rpc, results[:0]); err != nil {
+		if results, state, err = d.protocol.receiveMessage(rpc, results[:0]); err != nil {
 			return err
 		}
-		s.isUnready.Store(isUnready)
+		s.isUnready.Store(state.GetIsGatewayUnready())
 		s.silentTickCount.Store(math.MinInt64) // Time spent in callbacks is not silence.
-		if len(results) > 0 {
+		if len(results) > 0 || state.GetReceivedBytes() > uploadedBytes {
 			s.unansweredTickCount.Store(0)
-		} else {
+		}
+		if uploadedBytes = state.GetReceivedBytes(); len(results) == 0 {
 			d.client.transportCredentials[s.gatewayIndex].receivedBytes.Add(-heartbeatBytes)
 		}
 		calls = calls[:0]

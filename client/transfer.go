@@ -178,13 +178,13 @@ func (p transferProtocol) buildMessage(calls []*transferCall, firstID uint64, no
 	return message
 }
 
-func (transferProtocol) receiveMessage(rpc grpc.ClientStream, results []itemResult[*kaldenv1.TransferResult]) (_ []itemResult[*kaldenv1.TransferResult], isUnready bool, err error) {
+func (transferProtocol) receiveMessage(rpc grpc.ClientStream, results []itemResult[*kaldenv1.TransferResult]) (_ []itemResult[*kaldenv1.TransferResult], _ gatewayState, err error) {
 	var message kaldenv1.StreamTransfersResponse
 	err = rpc.RecvMsg(&message)
 	for _, item := range message.Results {
 		results = append(results, itemResult[*kaldenv1.TransferResult]{id: item.ItemId, result: item.Result})
 	}
-	return results, message.IsGatewayUnready, err
+	return results, &message, err
 }
 
 func (transferProtocol) classifyResult(result *kaldenv1.TransferResult, isAmbiguous bool) attemptStatus {

@@ -15,4 +15,4 @@ from a slow upload, but the client need not know: moving is right in both cases 
 A draft kept one flag for the client, set by the first move. A path that drops only large packets would have stalled again after each reconnection, with the long timeout.
 `TestLargeRequestsLeaveAStalledConnection` fails without this, and `TestSlowUploadsRepeatOneCallAtMost` bounds its cost.
 
-**Cost.** On a slow link, the first large calls are cancelled once after about a second. If two gateways stall within ten minutes, the second has the long timeout.
+**Cost.** On a [slow link](client-slow-upload-is-cancelled.md) to proxies that end TLS, the first large calls are cancelled once after about a second. If two gateways stall within ten minutes, the second has the long timeout.

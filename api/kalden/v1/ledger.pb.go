@@ -2845,8 +2845,10 @@ type StreamTransfersResponse struct {
 	Results []*TransferItemResult  `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// Set while /readyz fails. The gateway still takes items, but a client should prefer another.
 	IsGatewayUnready bool `protobuf:"varint,2,opt,name=is_gateway_unready,json=isGatewayUnready,proto3" json:"is_gateway_unready,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The bytes that the gateway has read from this connection. They grow during a slow upload, and not during a stalled one.
+	ReceivedBytes uint64 `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamTransfersResponse) Reset() {
@@ -2891,6 +2893,13 @@ func (x *StreamTransfersResponse) GetIsGatewayUnready() bool {
 		return x.IsGatewayUnready
 	}
 	return false
+}
+
+func (x *StreamTransfersResponse) GetReceivedBytes() uint64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
 }
 
 type ReadItem struct {
@@ -3309,8 +3318,10 @@ type StreamReadsResponse struct {
 	Results []*ReadItemResult      `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// As in StreamTransfersResponse.
 	IsGatewayUnready bool `protobuf:"varint,2,opt,name=is_gateway_unready,json=isGatewayUnready,proto3" json:"is_gateway_unready,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in StreamTransfersResponse.
+	ReceivedBytes uint64 `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamReadsResponse) Reset() {
@@ -3355,6 +3366,13 @@ func (x *StreamReadsResponse) GetIsGatewayUnready() bool {
 		return x.IsGatewayUnready
 	}
 	return false
+}
+
+func (x *StreamReadsResponse) GetReceivedBytes() uint64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
 }
 
 var File_kalden_v1_ledger_proto protoreflect.FileDescriptor
@@ -3603,10 +3621,11 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"`\n" +
 	"\x16StreamTransfersRequest\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.kalden.v1.TransferItemR\x05items\x12\x17\n" +
-	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\x80\x01\n" +
+	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\xa7\x01\n" +
 	"\x17StreamTransfersResponse\x127\n" +
 	"\aresults\x18\x01 \x03(\v2\x1d.kalden.v1.TransferItemResultR\aresults\x12,\n" +
-	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\"\x9a\x04\n" +
+	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\x12%\n" +
+	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\"\x9a\x04\n" +
 	"\bReadItem\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\n" +
@@ -3634,10 +3653,11 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\bresponse\"?\n" +
 	"\x12StreamReadsRequest\x12)\n" +
-	"\x05items\x18\x01 \x03(\v2\x13.kalden.v1.ReadItemR\x05items\"x\n" +
+	"\x05items\x18\x01 \x03(\v2\x13.kalden.v1.ReadItemR\x05items\"\x9f\x01\n" +
 	"\x13StreamReadsResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.kalden.v1.ReadItemResultR\aresults\x12,\n" +
-	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready*\x96\x01\n" +
+	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\x12%\n" +
+	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes*\x96\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +

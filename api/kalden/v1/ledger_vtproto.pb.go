@@ -2208,6 +2208,11 @@ func (m *StreamTransfersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceivedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedBytes))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsGatewayUnready {
 		i--
 		if m.IsGatewayUnready {
@@ -2751,6 +2756,11 @@ func (m *StreamReadsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReceivedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedBytes))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.IsGatewayUnready {
 		i--
@@ -3681,6 +3691,9 @@ func (m *StreamTransfersResponse) SizeVT() (n int) {
 	if m.IsGatewayUnready {
 		n += 2
 	}
+	if m.ReceivedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3960,6 +3973,9 @@ func (m *StreamReadsResponse) SizeVT() (n int) {
 	}
 	if m.IsGatewayUnready {
 		n += 2
+	}
+	if m.ReceivedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9725,6 +9741,25 @@ func (m *StreamTransfersResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGatewayUnready = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedBytes", wireType)
+			}
+			m.ReceivedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10689,6 +10724,25 @@ func (m *StreamReadsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGatewayUnready = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedBytes", wireType)
+			}
+			m.ReceivedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

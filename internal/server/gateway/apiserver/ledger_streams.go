@@ -37,6 +37,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.TransferItemResult, len(items))
 		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items)), IsGatewayUnready: l.isUnready.Load()}
+		message.ReceivedBytes = getConnection(rpc.Context()).receivedBytes.Load()
 		for index, finished := range items {
 			result, err := getResult[*kaldenv1.TransferResult](finished)
 			if err != nil {
@@ -75,6 +76,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.ReadItemResult, len(items))
 		message := &kaldenv1.StreamReadsResponse{Results: make([]*kaldenv1.ReadItemResult, len(items)), IsGatewayUnready: l.isUnready.Load()}
+		message.ReceivedBytes = getConnection(rpc.Context()).receivedBytes.Load()
 		for index, finished := range items {
 			err := setReadResponse(&results[index], finished)
 			if err != nil {

@@ -139,6 +139,7 @@ type apiConnection struct {
 	tlsState tls.ConnectionState
 	// ignoresDisconnect is set during an HTTP/1.1 request that is executed even if its client leaves.
 	ignoresDisconnect atomic.Bool
+	receivedBytes     atomic.Uint64
 }
 
 // Read implements net.Conn. Once net/http has a request's body, it reads one byte in another goroutine to detect
@@ -147,7 +148,9 @@ func (c *apiConnection) Read(buffer []byte) (int, error) {
 	if len(buffer) == 1 && c.ignoresDisconnect.Swap(false) {
 		return 0, nil
 	}
-	return c.Conn.Read(buffer)
+	byteCount, err := c.Conn.Read(buffer)
+	c.receivedBytes.Add(uint64(byteCount))
+	return byteCount, err
 }
 
 type connectionKey struct{}

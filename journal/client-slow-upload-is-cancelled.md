@@ -1,0 +1,14 @@
+# The client cancelled a slow upload that would have met its deadline
+
+**Found by** the independent client test, a model. It was a regression of [the fix for large stalled requests](client-stalled-requests.md).
+
+**How it showed.** 440 KB at 1 Mbit/s took 3.7 s with one gateway, and ended `DEADLINE_EXCEEDED` with two.
+
+**Cause.** The client could not tell a slow upload from a stalled one, and moved the call after 1.3 s. That fix had called this harmless, but the second upload no longer fitted.
+
+**Fix.** Each message of a stream has `received_bytes`, the gateway's count for the connection. Its growth counts as an answer. Earlier clients ignore the field.
+HTTP/2's window updates cannot serve: gRPC sends one only after a quarter of the window.
+
+**Test.** `TestSlowUploadStaysWhileTheGatewayReceivesIt`. The tester's script passes with real gateways.
+
+**Open.** A proxy that ends TLS gives each call its own connection, so the count does not cover a unary call (`TestKnownBugSlowUploadToSeveralProxiesIsRepeated`).
