@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -33,7 +36,7 @@ func newFeedCommand() *cobra.Command {
 				}
 				endIndex = checkpoint.TreeSize
 			}
-			for page, err := range cluster.FollowFeed(command.Context(), request) {
+			for page, err := range skipFirstTimeouts(cluster.FollowFeed(command.Context(), request)) {
 				if shouldFollow && client.IsTransient(err) {
 					fmt.Fprintln(standardError, "kalden: retrying:", err)
 					continue
@@ -54,6 +57,25 @@ func newFeedCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.FromEnd, "from-end", false, "start after the newest record")
 	command.Flags().BoolVar(&shouldFollow, "follow", true, "wait for new records; with false, end after those acknowledged so far")
 	return command
+}
+
+const maxSkippedTimeoutCount = 2
+
+// skipFirstTimeouts omits up to maxSkippedTimeoutCount timeouts in a row, because each makes the next page smaller.
+func skipFirstTimeouts(pages iter.Seq2[*kaldenv1.FeedPage, error]) iter.Seq2[*kaldenv1.FeedPage, error] {
+	return func(yield func(*kaldenv1.FeedPage, error) bool) {
+		timeoutCount := 0
+		for page, err := range pages {
+			if status.Code(err) != codes.DeadlineExceeded {
+				timeoutCount = 0
+			} else if timeoutCount++; timeoutCount <= maxSkippedTimeoutCount {
+				continue
+			}
+			if !yield(page, err) {
+				return
+			}
+		}
+	}
 }
 
 // writeRecords writes one line for each record.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -21,6 +22,9 @@ import (
 
 // accountReaderCount accounts are read at once.
 const accountReaderCount = 1024
+
+// maxOpeningCallCount limits the unary calls among those reads, because a proxy needs a connection for each.
+const maxOpeningCallCount = 48
 
 // account is what the file says of one account.
 type account struct {
@@ -188,11 +192,11 @@ func (i *importer) skipCommittedLines(ctx context.Context) error {
 // checkAccounts compares the file's accounts with the cluster's.
 func (i *importer) checkAccounts(ctx context.Context) error {
 	readers, readerCtx := errgroup.WithContext(ctx)
-	accounts := make(chan *account, accountReaderCount)
+	accounts, openingLimit := make(chan *account, accountReaderCount), semaphore.NewWeighted(maxOpeningCallCount)
 	for range min(accountReaderCount, len(i.accounts)) {
 		readers.Go(func() error {
 			for checked := range accounts {
-				if err := i.retryCall(readerCtx, func() error { return i.checkAccount(readerCtx, checked) }); err != nil {
+				if err := i.retryCall(readerCtx, func(ctx context.Context) error { return i.checkAccount(ctx, checked, openingLimit) }); err != nil {
 					return fmt.Errorf("read account %q: %w", checked.id, err)
 				}
 			}
@@ -220,7 +224,7 @@ func (i *importer) checkAccounts(ctx context.Context) error {
 }
 
 // checkAccount adds at most one fault, and returns the error of a call.
-func (i *importer) checkAccount(ctx context.Context, checked *account) error {
+func (i *importer) checkAccount(ctx context.Context, checked *account, openingLimit *semaphore.Weighted) error {
 	existing, err := i.Ledger.GetAccount(ctx, &kaldenv1.GetAccountRequest{Id: checked.id})
 	if checked.exists = err == nil; err != nil && status.Code(err) != codes.NotFound {
 		return err
@@ -244,7 +248,7 @@ func (i *importer) checkAccount(ctx context.Context, checked *account) error {
 	}
 	fault := checked.checkSettings(existing)
 	if fault == nil && checked.exists && checked.opening.GetOriginalTime() != "" {
-		if fault, err = i.checkOpeningTime(ctx, checked); err != nil {
+		if fault, err = i.checkOpeningTime(ctx, checked, openingLimit); err != nil {
 			return err
 		}
 	}
@@ -275,7 +279,11 @@ func (a *account) checkSettings(existing *kaldenv1.Account) *LineError {
 }
 
 // checkOpeningTime repeats the opening of an existing account, which writes no record. An opening without an original time also matches.
-func (i *importer) checkOpeningTime(ctx context.Context, checked *account) (*LineError, error) {
+func (i *importer) checkOpeningTime(ctx context.Context, checked *account, limit *semaphore.Weighted) (*LineError, error) {
+	if err := limit.Acquire(ctx, 1); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	defer limit.Release(1)
 	opening := proto.CloneOf(checked.opening)
 	for _, originalTime := range []string{opening.OriginalTime, ""} {
 		opening.OriginalTime = originalTime

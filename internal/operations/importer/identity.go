@@ -51,7 +51,9 @@ func (i *importer) isIndexCommitted(ctx context.Context, importID string, index 
 	request := &kaldenv1.ImportTransfersRequest{
 		ImportId: importID, StartIndex: uint64(index), Transfers: []*kaldenv1.ImportedTransfer{i.firstTransfer.transfer}, CompareOnly: true,
 	}
-	err = i.retryCall(ctx, func() error { return i.sendBatch(ctx, &batch{request: request, lines: []int{i.firstTransfer.line}}) })
+	err = i.retryCall(ctx, func(ctx context.Context) error {
+		return i.sendBatch(ctx, &batch{request: request, lines: []int{i.firstTransfer.line}})
+	})
 	if errors.Is(err, errUncommitted) {
 		return false, nil
 	}

@@ -26,12 +26,27 @@ const (
 )
 
 // retryCall repeats call while it fails with a transient error, for up to RetryTimeout.
-func (i *importer) retryCall(ctx context.Context, call func() error) error {
-	if err := call(); !client.IsTransient(err) {
+// The first attempt has the client's timeout. One that exceeds it, as on a slow link, gives the next twice as long.
+func (i *importer) retryCall(ctx context.Context, call func(context.Context) error) error {
+	var timeout time.Duration
+	attemptCall := func() error {
+		attemptCtx, startTime := ctx, time.Now()
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			attemptCtx, cancel = context.WithTimeout(ctx, timeout)
+			defer cancel()
+		}
+		err := call(attemptCtx)
+		if duration := time.Since(startTime); status.Code(err) == codes.DeadlineExceeded {
+			timeout = max(timeout, duration, min(2*duration, i.RetryTimeout))
+		}
+		return err
+	}
+	if err := attemptCall(); !client.IsTransient(err) {
 		return err
 	}
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
-		err := call()
+		err := attemptCall()
 		if err != nil && !client.IsTransient(err) {
 			err = backoff.Permanent(err)
 		}
@@ -55,7 +70,7 @@ func (i *importer) openAccounts(ctx context.Context) error {
 	var openedCount atomic.Int64
 	for accounts := range slices.Chunk(missing, openingBatchSize) {
 		calls.Go(func() error {
-			err := i.retryCall(ctx, func() error { return i.openBatch(ctx, accounts) })
+			err := i.retryCall(ctx, func(ctx context.Context) error { return i.openBatch(ctx, accounts) })
 			i.OnProgress("opening accounts", openedCount.Add(int64(len(accounts))), int64(len(missing)))
 			return err
 		})
@@ -186,7 +201,7 @@ func (i *importer) sendBatches(ctx context.Context, stage string, isComparison b
 				return callCtx.Err()
 			}
 			if client.IsTransient(err) {
-				err = i.retryCall(callCtx, func() error { return i.sendBatch(callCtx, b) })
+				err = i.retryCall(callCtx, func(ctx context.Context) error { return i.sendBatch(ctx, b) })
 			}
 			for index, transfer := range transfers[:len(transfers)-len(b.lines)] {
 				onCommitted(transfer, lines[index])
