@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 
@@ -15,8 +16,36 @@ func init() {
 	rootCommand.AddCommand(newClientCommand(&cobra.Command{Use: "status", Short: "Show the health of the cluster", Args: cobra.NoArgs}, runStatus))
 }
 
+// maxStatusCallCount limits the calls that look for a gateway that reaches a node.
+const maxStatusCallCount = 5
+
+// fetchConnectedStatus asks again if the gateway reaches no node, because a load balancer may choose another.
+// The calls are concurrent, so that its rotation reaches different gateways, and an outage delays the answer only once.
+func fetchConnectedStatus(ctx context.Context, admin kaldenv1.AdminClient) (*kaldenv1.ClusterStatus, error) {
+	isIsolated := func(status *kaldenv1.ClusterStatus) bool { return status.IsPartial && status.LiveNodeCount == 0 }
+	first, err := admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
+	if err != nil || !isIsolated(first) {
+		return first, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	statuses := make(chan *kaldenv1.ClusterStatus, maxStatusCallCount-1)
+	for range cap(statuses) {
+		go func() {
+			status, _ := admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{}) // After an error, first is the best answer.
+			statuses <- status
+		}()
+	}
+	for range cap(statuses) {
+		if status := <-statuses; status != nil && !isIsolated(status) {
+			return status, nil
+		}
+	}
+	return first, nil
+}
+
 func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error {
-	status, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{})
+	status, err := fetchConnectedStatus(command.Context(), cluster.Admin)
 	if err != nil {
 		return fmt.Errorf("no gateway gave a status, so it is unknown whether money is moving; check the gateways and the credential: %w", err)
 	}

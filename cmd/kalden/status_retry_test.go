@@ -1,0 +1,34 @@
+package main
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// balancedAdmin gives only the call with connectedCallNumber to a gateway that reaches the nodes.
+type balancedAdmin struct {
+	kaldenv1.AdminClient
+	connectedCallNumber int64
+	callCount           atomic.Int64
+}
+
+func (a *balancedAdmin) GetStatus(context.Context, *kaldenv1.GetStatusRequest, ...grpc.CallOption) (*kaldenv1.ClusterStatus, error) {
+	if a.callCount.Add(1) == a.connectedCallNumber {
+		return &kaldenv1.ClusterStatus{LiveNodeCount: 3}, nil
+	}
+	return &kaldenv1.ClusterStatus{IsPartial: true}, nil
+}
+
+func TestStatusPrefersAGatewayThatReachesTheNodes(t *testing.T) {
+	for callNumber := range int64(maxStatusCallCount + 1) {
+		status, err := fetchConnectedStatus(t.Context(), &balancedAdmin{connectedCallNumber: callNumber})
+		require.NoError(t, err)
+		require.Equal(t, callNumber == 0, status.IsPartial, "callNumber=%d", callNumber)
+	}
+}

@@ -1,0 +1,13 @@
+# `status` said `STOPPED` while transfers committed
+
+**Found by** the independent client test, a model.
+
+**How it showed.** Behind nginx, with one of two gateways cut off from the nodes, up to 3 of 12 runs reported `STOPPED`. The text did name the gateway.
+
+**Cause.** nginx routes each call by itself, so the client's choice of a ready gateway has no effect.
+
+**Fix.** After the answer of a gateway that reaches no node, the command makes four more calls, and prefers any other answer.
+
+**Test.** `TestStatusPrefersAGatewayThatReachesTheNodes`.
+
+**Cost.** While all nodes are down, the command takes twice as long.
