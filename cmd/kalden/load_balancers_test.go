@@ -137,11 +137,43 @@ func startHTTPLoad(t *testing.T, clusterFile, accountID string) (finishLoad func
 	}
 }
 
-func TestLoadBalancersOfTheGuideStopNoTransfer(t *testing.T) {
+// readGuideBlocks returns the text, the program and the content of each configuration.
+func readGuideBlocks(t *testing.T) [][]string {
 	guide, err := os.ReadFile("../../docs/load-balancers.md")
 	require.NoError(t, err)
 	blocks := regexp.MustCompile("(?s)```(haproxy|nginx)\n(.*?)```").FindAllStringSubmatch(string(guide), -1)
 	require.Len(t, blocks, 3)
+	return blocks
+}
+
+func TestLoadBalancersDropIdleConnectionsToAHungGateway(t *testing.T) {
+	c := startServerCluster(t)
+	httpClient, cluster := newHTTPClient(t, startLoadBalancer(t, c, "nginx", readGuideBlocks(t)[2][2]))
+	httpClient.Timeout = httpTransferTimeout
+	requireAnswers := func(callCount int) {
+		var calls errgroup.Group
+		for range callCount {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.Gateways[0].URL+"/readyz", nil)
+			require.NoError(t, err)
+			calls.Go(func() error {
+				response, err := httpClient.Do(request)
+				if err != nil {
+					return err
+				}
+				return response.Body.Close()
+			})
+		}
+		require.NoError(t, calls.Wait())
+	}
+	requireAnswers(32)
+	require.NoError(t, c.processes["gateway-2"].Pause())
+	time.Sleep(3 * time.Second)
+	requireAnswers(8)
+	require.NoError(t, c.processes["gateway-2"].Resume())
+}
+
+func TestLoadBalancersOfTheGuideStopNoTransfer(t *testing.T) {
+	blocks := readGuideBlocks(t)
 	// The last one has nginx's defaults, and serves only HTTP.
 	blocks = append(blocks, []string{"", "nginx", `http {
 		upstream kalden { server 10.0.1.2:7401; server 10.0.2.2:7401; }
