@@ -384,7 +384,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 	}
 }
 
-// detectSilence ends each stream whose calls can move to a better gateway: a silent or stalled one, and an unready one that
+// detectSilence ends each stream whose calls can move to a better gateway: a silent, stalled or congested one, and an unready one that
 // finishes none of them. It counts ticks instead of elapsed time, so a client that was itself paused does not suspect its gateways.
 func (d *dispatcher[Request, Result]) detectSilence() {
 	tickLimit := int64(d.silenceTimeout / tickInterval)
@@ -392,13 +392,16 @@ func (d *dispatcher[Request, Result]) detectSilence() {
 		s.observeProgress()
 		isSilent := s.isOpen.Load() && s.silentTickCount.Add(1) > tickLimit
 		isStuck, isStalled := s.countStuckTick() > tickLimit, s.detectStall(tickLimit)
-		if !isSilent && !isStuck && !isStalled || !slices.ContainsFunc(d.streams, func(other *stream[Request, Result]) bool {
+		isUploadLate := s.detectLateUpload()
+		if !isSilent && !isStuck && !isStalled && !isUploadLate || !slices.ContainsFunc(d.streams, func(other *stream[Request, Result]) bool {
 			return other.gatewayIndex != s.gatewayIndex && other.isOpen.Load() && other.silentTickCount.Load() <= tickLimit/2 && (isSilent || isStalled || !other.isUnready.Load())
 		}) {
 			continue
 		}
 		problem := "sent nothing"
-		if isStalled {
+		if isUploadLate {
+			problem = "receives its calls too slowly, and answered no probe"
+		} else if isStalled {
 			problem = "answered no probe, and finished no call"
 		} else if !isSilent {
 			problem = "is not ready, and finished no call"

@@ -24,6 +24,11 @@ func (s *stream[Request, Result]) isProbeOverdue(probeAge time.Duration) bool {
 	if probeAge <= minProbeTimeout+time.Duration(s.bytesBeforeProbe)*fastUploadTimePerByte {
 		return false
 	}
+	return s.recordSlowUpload() || probeAge > minProbeTimeout+time.Duration(s.bytesBeforeProbe)*slowUploadTimePerByte
+}
+
+// recordSlowUpload marks the gateway as slow, and reports whether its calls can move to one that may be faster.
+func (s *stream[Request, Result]) recordSlowUpload() bool {
 	c := s.dispatcher.client
 	now := c.getTime()
 	c.slowUploadEndTimes[s.gatewayIndex].Store(int64(now + slowUploadDuration))
@@ -31,8 +36,50 @@ func (s *stream[Request, Result]) isProbeOverdue(probeAge time.Duration) bool {
 	for index := range c.slowUploadEndTimes {
 		hasSlowGateway = hasSlowGateway || index != s.gatewayIndex && int64(now) < c.slowUploadEndTimes[index].Load()
 	}
-	return !hasSlowGateway && s.dispatcher.hasReadyGateway(s.gatewayIndex) && c.options.canAttemptAgain(1) ||
-		probeAge > minProbeTimeout+time.Duration(s.bytesBeforeProbe)*slowUploadTimePerByte
+	return !hasSlowGateway && s.dispatcher.hasReadyGateway(s.gatewayIndex) && c.options.canAttemptAgain(1)
+}
+
+const uploadCheckTickCount = int64(250 * time.Millisecond / tickInterval)
+
+// detectLateUpload counts a tick, and reports whether the calls in flight are to move because the gateway receives them too slowly
+// for Timeout. Calls that wait inside the gateway give the same estimate, so a probe has to confirm that the link delays them.
+func (s *stream[Request, Result]) detectLateUpload() bool {
+	if s.uploadTickCount++; s.uploadTickCount%uploadCheckTickCount != 0 {
+		return false
+	}
+	duration, timeout := time.Duration(s.uploadTickCount)*tickInterval, s.dispatcher.client.options.Timeout
+	uploadedBytes := s.uploadedBytes.Load()
+	// An eighth of the timeout is for executing the calls.
+	isLate := s.isOpen.Load() && uploadedBytes >= minProgressBytes &&
+		float64(s.countBytesInFlight())/float64(uploadedBytes)*duration.Seconds() > (timeout-timeout/8).Seconds()
+	if s.isProbing.Load() {
+		return isLate && duration >= minProbeTimeout && s.recordSlowUpload()
+	}
+	if s.resetUploadRate(); isLate {
+		s.startProbe()
+	}
+	return false
+}
+
+func (s *stream[Request, Result]) resetUploadRate() {
+	s.uploadTickCount = 0
+	s.uploadedBytes.Store(0)
+}
+
+// startProbe sends a health check, unless one is in flight.
+func (s *stream[Request, Result]) startProbe() {
+	if !s.isProbing.CompareAndSwap(false, true) {
+		return
+	}
+	s.resetUploadRate()
+	s.bytesBeforeProbe = s.countBytesInFlight()
+	c, current := s.dispatcher.client, s.session.Load()
+	c.goroutines.Go(func() {
+		// Any status is an answer, and that of an unknown service needs nothing from the cluster.
+		_, _ = grpc_health_v1.NewHealthClient(c.connections[s.gatewayIndex]).Check(current.ctx, &grpc_health_v1.HealthCheckRequest{Service: "probe"})
+		s.unansweredTickCount.Store(0)
+		s.isProbing.Store(false)
+	})
 }
 
 func (s *stream[Request, Result]) countBytesInFlight() int64 {
@@ -57,15 +104,8 @@ func (s *stream[Request, Result]) detectStall(tickLimit int64) bool {
 		return false
 	}
 	tickCount := s.unansweredTickCount.Add(1)
-	if tickCount > tickLimit && s.isProbing.CompareAndSwap(false, true) {
-		s.bytesBeforeProbe = s.countBytesInFlight()
-		c, current := s.dispatcher.client, s.session.Load()
-		c.goroutines.Go(func() {
-			// Any status is an answer, and that of an unknown service needs nothing from the cluster.
-			_, _ = grpc_health_v1.NewHealthClient(c.connections[s.gatewayIndex]).Check(current.ctx, &grpc_health_v1.HealthCheckRequest{Service: "probe"})
-			s.unansweredTickCount.Store(0)
-			s.isProbing.Store(false)
-		})
+	if tickCount > tickLimit {
+		s.startProbe()
 	}
 	return s.isProbeOverdue(time.Duration(tickCount-tickLimit) * tickInterval)
 }

@@ -57,6 +57,9 @@ type stream[Request, Result any] struct {
 	isProbing           atomic.Bool
 	// bytesBeforeProbe is the size of the requests in flight at the latest probe. It belongs to runTimers.
 	bytesBeforeProbe int64
+	// uploadedBytes is what the gateway has received on the connection in uploadTickCount ticks, which belongs to runTimers.
+	uploadedBytes   atomic.Uint64
+	uploadTickCount int64
 	// receivedBytes is that of the connection at the latest tick, and surplusBytes the part beyond heartbeats that has not
 	// counted as progress yet. They belong to runTimers.
 	receivedBytes, surplusBytes int64
@@ -264,7 +267,8 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		}
 		s.isUnready.Store(state.GetIsGatewayUnready())
 		s.silentTickCount.Store(math.MinInt64) // Time spent in callbacks is not silence.
-		if len(results) > 0 || state.GetReceivedBytes() > uploadedBytes {
+		addedBytes := max(state.GetReceivedBytes(), uploadedBytes) - uploadedBytes
+		if s.uploadedBytes.Add(addedBytes); len(results) > 0 || addedBytes > 0 {
 			s.unansweredTickCount.Store(0)
 		}
 		if uploadedBytes = state.GetReceivedBytes(); len(results) == 0 {

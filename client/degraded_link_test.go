@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// connectOverDegradedLink connects to two gateways, of which the first receives 50 KB/s. It returns that one too.
+func connectOverDegradedLink(t *testing.T) (*Client, *mockGateway) {
+	confirmArrival := func(context.Context) error { return status.Error(codes.AlreadyExists, "the request has arrived") }
+	degraded := &mockGateway{answerTransfer: commitTransfer, failOpenAccount: confirmArrival}
+	healthy := &mockGateway{answerTransfer: commitTransfer, failOpenAccount: confirmArrival}
+	c := connectClient(t, Options{Timeout: 8 * time.Second, SilenceTimeout: 2 * time.Second}, startProxy(t, degraded, func(isRequest bool, byteCount int) bool {
+		if isRequest {
+			time.Sleep(time.Duration(byteCount) * 20 * time.Microsecond)
+			degraded.receivedBytes.Add(uint64(byteCount))
+		}
+		return true
+	}), healthy.startServer(t))
+	waitUntil(t, func() bool { return c.reads.streams[0].isOpen.Load() && c.transfers.streams[0].isOpen.Load() })
+	c.reads.callNumber.Store(0)
+	c.transfers.callNumber.Store(0)
+	return c, degraded
+}
+
+func TestUploadLeavesALinkThatCannotMeetTheTimeout(t *testing.T) {
+	c, degraded := connectOverDegradedLink(t)
+	_, err := c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 1<<20)})
+	require.Equal(t, codes.AlreadyExists, status.Code(err))
+	require.Greater(t, degraded.receivedBytes.Load(), uint64(16<<10))
+}
+
+func TestTransfersLeaveALinkThatDeliversOnlySomeInTime(t *testing.T) {
+	c, degraded := connectOverDegradedLink(t)
+	var callers sync.WaitGroup
+	for _, transfer := range buildTransfers(runLength) {
+		transfer.Reference = strings.Repeat("x", 16<<10)
+		callers.Go(func() { assert.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostOperation(t.Context(), transfer).Outcome) })
+		time.Sleep(5 * time.Millisecond) // Each transfer has its own message, so results keep arriving.
+	}
+	callers.Wait()
+	require.Greater(t, degraded.receivedBytes.Load(), uint64(16<<10))
+}
