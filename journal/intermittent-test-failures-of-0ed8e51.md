@@ -17,3 +17,6 @@ intervals of 5 s, against a limit of about 130. With `GODEBUG=gctrace=1`, four o
 connections, marking took 46 to 195 ms. The cores, which the nodes and the script's clients shared, were about 80% busy.
 
 **Not fixed.** No change was tried. A run with the clients at idle priority proved nothing: they starved, and fetched under 900 receipts.
+Four runs on a busy machine fetched only 1,084 to 6,249 receipts in time, for an unproven reason. In the next pair of runs all arrived, and p99 reached 195 ms with `0ed8e51` and 286 ms with this release.
+
+**Test.** The script `waiting-receipts-delay-transfers` is the same one, as an expected failure.
