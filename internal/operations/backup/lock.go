@@ -57,7 +57,7 @@ func RunAsOnlyWriter(store Store, write func(Store) error) error {
 		if err != nil {
 			return err
 		}
-		return write(lockedDirectoryStore{directory, locked})
+		return write(lockedDirectoryStore{directory, locked, s3CallTimeout, make(chan struct{}, maxPendingReadCount)})
 	}
 	locked := &lockedS3Store{s3Store: store.(*s3Store), holderID: rand.Text(), readETags: map[string]string{}}
 	if err := locked.acquireLock(); err != nil {

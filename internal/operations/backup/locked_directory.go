@@ -5,14 +5,21 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 )
+
+// maxPendingReadCount bounds the threads that hung reads hold, because a read of a file cannot be cancelled.
+const maxPendingReadCount = 1024
 
 // lockedDirectoryStore is a directoryStore with one writer. Each call resolves the path again, so after a rename or
 // an unmount it would create another directory there, and a round would confirm files that the backup lacks.
 type lockedDirectoryStore struct {
 	directoryStore
 	// locked is the directory whose lock is held. It stays open, so its inode number is not reused.
-	locked fs.FileInfo
+	locked      fs.FileInfo
+	readTimeout time.Duration
+	// pendingReads has one element for each read that has not returned.
+	pendingReads chan struct{}
 }
 
 // checkPath never wraps fs.ErrNotExist, which would pass for a lost file.
@@ -32,8 +39,25 @@ func (s lockedDirectoryStore) runAtPath(operation func() error) error {
 }
 
 func (s lockedDirectoryStore) ReadFile(path string) ([]byte, error) {
-	content, err := s.directoryStore.ReadFile(path)
-	return content, cmp.Or(s.checkPath(), err)
+	select {
+	case s.pendingReads <- struct{}{}:
+	default:
+		return nil, fmt.Errorf("read file %s of backup %q: %d earlier reads have not returned", path, s, maxPendingReadCount)
+	}
+	var content []byte
+	done := make(chan error, 1)
+	go func() {
+		defer func() { <-s.pendingReads }()
+		var err error
+		content, err = s.directoryStore.ReadFile(path)
+		done <- cmp.Or(s.checkPath(), err)
+	}()
+	select {
+	case err := <-done:
+		return content, err
+	case <-time.After(s.readTimeout):
+		return nil, fmt.Errorf("read file %s of backup %q: no answer within timeout=%s", path, s, s.readTimeout)
+	}
 }
 
 func (s lockedDirectoryStore) WriteFile(path string, content []byte) error {

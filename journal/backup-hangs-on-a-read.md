@@ -1,0 +1,13 @@
+# A hung read stopped a new backup writer
+
+**Found by** a model, as an unproven lead.
+
+**How it showed.** With a FIFO in place of a bundle, a new `backup run` released no checkpoint in 80 s.
+
+**Cause.** The first round repeats the scan's last steps, and a read in a directory had no timeout.
+
+**Fix.** The writer's reads end after 30 s, as on S3. The file then counts as unreadable, and is stored again. That run now releases a checkpoint after 62 s.
+
+**Test.** `TestFileWhoseReadsHangCountsAsLost`.
+
+**Cost.** A goroutine per read, and a thread per hung read, up to 1,024. A hung write still stops its round, because an abandoned write could replace a later one.
