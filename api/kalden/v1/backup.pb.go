@@ -821,8 +821,10 @@ type ConfirmBackupRequest struct {
 	// Instead of a checkpoint: the root key's statement that a cluster has been restored from this backup.
 	// If the backup is attached and that restore has all released checkpoints, this cluster stops posting.
 	RestoreNotice []byte `protobuf:"bytes,4,opt,name=restore_notice,json=restoreNotice,proto3" json:"restore_notice,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The timestamp of a stored checkpoint to which this one adds no record, refusal or cancellation, or 0 if unknown.
+	ChangeTimestamp uint64 `protobuf:"varint,5,opt,name=change_timestamp,json=changeTimestamp,proto3" json:"change_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ConfirmBackupRequest) Reset() {
@@ -881,6 +883,13 @@ func (x *ConfirmBackupRequest) GetRestoreNotice() []byte {
 		return x.RestoreNotice
 	}
 	return nil
+}
+
+func (x *ConfirmBackupRequest) GetChangeTimestamp() uint64 {
+	if x != nil {
+		return x.ChangeTimestamp
+	}
+	return 0
 }
 
 type ConfirmBackupResponse struct {
@@ -1166,14 +1175,15 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\vattestation\x18\b \x01(\fR\vattestation\"a\n" +
 	"\x0fUndecidedImport\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12%\n" +
-	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\"\xa1\x01\n" +
+	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\"\xcc\x01\n" +
 	"\x14ConfirmBackupRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\tR\n" +
 	"checkpoint\x12%\n" +
 	"\x0escan_timestamp\x18\x03 \x01(\x04R\rscanTimestamp\x12%\n" +
-	"\x0erestore_notice\x18\x04 \x01(\fR\rrestoreNotice\"\x17\n" +
+	"\x0erestore_notice\x18\x04 \x01(\fR\rrestoreNotice\x12)\n" +
+	"\x10change_timestamp\x18\x05 \x01(\x04R\x0fchangeTimestamp\"\x17\n" +
 	"\x15ConfirmBackupResponse\"\x1c\n" +
 	"\x1aGetBackupAttachmentRequest\"E\n" +
 	"\x10BackupAttachment\x12\x1b\n" +

@@ -36,10 +36,17 @@ type Attachment struct {
 	MinReleaseTimestamp uint64 `json:"min_release_timestamp,omitempty"`
 	// ConfirmedTimestamp equals that of Release if the backup has confirmed it.
 	ConfirmedTimestamp uint64 `json:"confirmed_timestamp,omitempty"`
+	// ChangeTimestamp is that of the kaldenv1.ConfirmBackupRequest that set ConfirmedTimestamp. An earlier release leaves it zero.
+	ChangeTimestamp uint64 `json:"change_timestamp,omitempty"`
 	// IsSuperseded is set once another cluster has been restored from the backup. Gateways then sign no record.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
 
 	version uint64
+}
+
+// AddsNothingAfter reports whether the attached backup, at recoveryPoint, already had every outcome up to Release.
+func (a *Attachment) AddsNothingAfter(recoveryPoint uint64) bool {
+	return a.ConfirmedTimestamp == a.Release.Timestamp && a.ChangeTimestamp != 0 && a.ChangeTimestamp <= recoveryPoint
 }
 
 func (a *Attachment) lacksRelease() bool { return a.BackupID != 0 && a.Release.SignedCheckpoint == nil }

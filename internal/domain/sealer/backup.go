@@ -208,7 +208,7 @@ func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBa
 			return false
 		}
 		current.Release = Release{SignedCheckpoint: []byte(request.Checkpoint), TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}
-		current.ScanTimestamp, current.ConfirmedTimestamp = request.ScanTimestamp, checkpoint.Timestamp
+		current.ScanTimestamp, current.ConfirmedTimestamp, current.ChangeTimestamp = request.ScanTimestamp, checkpoint.Timestamp, request.ChangeTimestamp
 		return true
 	})
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"reflect"
 	"time"
 
@@ -48,6 +49,14 @@ func (w *Writer) addsNothing(stored, next *manifest) bool {
 	storedCheckpoint, storedErr := evidence.OpenCheckpoint([]byte(stored.SignedCheckpoint), w.RootKey)
 	nextCheckpoint, nextErr := evidence.OpenCheckpoint([]byte(next.SignedCheckpoint), w.RootKey)
 	return cmp.Or(storedErr, nextErr) == nil && storedCheckpoint.RootHash == nextCheckpoint.RootHash
+}
+
+// checkReleaseLimit fails for a limit that planWrite cannot have set. No attestation covers the limit, and a restore starts above it.
+func (m *manifest) checkReleaseLimit() error {
+	if m.ReleaseLimit > m.Timestamp && m.ReleaseLimit-m.Timestamp > uint64(maxIdleSpan) {
+		return fmt.Errorf("release_limit=%d is more than %s after timestamp=%d", m.ReleaseLimit, maxIdleSpan, m.Timestamp)
+	}
+	return nil
 }
 
 // waitForIdleWriter fails with errStillWritten if the manifest changes by the time at which a running writer must

@@ -109,6 +109,9 @@ func readManifest(store tiles.Store) (manifest, error) {
 	if decoded.Format < 1 || decoded.Format > manifestFormat {
 		return manifest{}, fmt.Errorf("backup %q has format=%d, but this binary supports 1 to %d", store, decoded.Format, manifestFormat)
 	}
+	if err := decoded.checkReleaseLimit(); err != nil {
+		return manifest{}, fmt.Errorf("file %s of backup %q %w: %w", manifestPath, store, errDamaged, err)
+	}
 	decoded.LocationID, decoded.LocationTimes = decoded.LocationID+decoded.LocationTimes, ""
 	return decoded, nil
 }

@@ -129,7 +129,7 @@ func readPlan(directory string) (plan *parallelPlan, err error) {
 
 // prepareNodes completes the plan, and writes the cluster's files, the nodes' directories and, last, the coordinator's copy of the plan.
 func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options RestoreOptions, layout provision.Layout) (err error) {
-	if options.StartTime, err = backup.manifest.checkClocks(options.StartTime, options.GetWallTime()); err != nil {
+	if options.StartTime, err = backup.checkStartTime(options.StartTime, options.GetWallTime()); err != nil {
 		return err
 	}
 	if err := backup.alignExport(ctx); err != nil {

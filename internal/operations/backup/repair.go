@@ -142,17 +142,17 @@ func (w *Writer) repairCheckpoint(manifestCheckpoint string) (evidence.Checkpoin
 	return checkpoint, w.Store.WriteFile(tiles.CheckpointPath, []byte(manifestCheckpoint))
 }
 
-// repairPartialTiles lets the next round extend the export, if its partial tiles do not match its checkpoint.
-func (w *Writer) repairPartialTiles(ctx context.Context, checkpoint evidence.Checkpoint) error {
+// repairPartialTiles lets a round extend the export, if its partial tiles do not match its checkpoint.
+func (w *Writer) repairPartialTiles(ctx context.Context, checkpoint evidence.Checkpoint) (isRepaired bool, _ error) {
 	if _, err := new(tiles.Builder).LoadCheckpoint(w.Store, checkpoint); err == nil {
-		return nil
+		return false, nil
 	}
 	// The loss itself fails every round until it is repaired.
 	s := &scanner{Store: w.Store, writer: w, markLost: func(string) {}}
 	for _, tile := range tiles.ListPartialTiles(checkpoint.TreeSize) {
 		if _, err := s.repairTile(ctx, tile); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return true, nil
 }

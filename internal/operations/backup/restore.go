@@ -103,7 +103,7 @@ func Restore(ctx context.Context, options RestoreOptions, target Target) (*Repor
 
 func buildCluster(ctx context.Context, backup *source, options RestoreOptions, target Target) (err error) {
 	// The clocks are checked before the long work, which may itself exceed maxUnconfirmedAge.
-	if options.StartTime, err = backup.manifest.checkClocks(options.StartTime, options.GetWallTime()); err != nil {
+	if options.StartTime, err = backup.checkStartTime(options.StartTime, options.GetWallTime()); err != nil {
 		return err
 	}
 	if err := backup.prepareExport(ctx); err != nil {

@@ -30,9 +30,6 @@ func (c *mockCluster) requireRepair(t *testing.T, writer *backup.Writer, descrip
 	for step := (backup.ScanStep{}); !step.IsPassComplete; {
 		c.issueTimestamp()
 		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
-		if err != nil { // The round that finds a lost partial tile fails, and repairs it.
-			_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
-		}
 		require.NoError(t, err, description)
 		step, err = writer.RunScanStep(t.Context())
 		require.NoError(t, err, description)

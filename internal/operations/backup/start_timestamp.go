@@ -42,6 +42,20 @@ func (c clockSample) computeStartTime(now time.Time) time.Time {
 	return c.WallTime.Add(max(now.Sub(c.WallTime), 0) + c.getLead() + startMargin)
 }
 
+// checkStartTime is checkClocks for a backup whose clock sample, which no attestation covers, may be forged.
+func (s *source) checkStartTime(startTime, now time.Time) (time.Time, error) {
+	startTime, err := s.manifest.checkClocks(startTime, now)
+	knownTimestamp := max(s.attested.Timestamp, s.attested.Unsealed.Timestamp, uint64(max(now.UnixNano(), 0)))
+	if startTime.After(convertTimestamp(knownTimestamp)) {
+		knownTimestamp = uint64(startTime.UnixNano())
+	}
+	if err == nil && s.report.IsAttested && s.manifest.Clock.Timestamp > knownTimestamp+uint64(maxUnconfirmedLead) {
+		err = newAttestationError("the manifest has clock.timestamp=%d (%s), more than %s after both its attestation and this machine's clock",
+			s.manifest.Clock.Timestamp, formatTime(convertTimestamp(s.manifest.Clock.Timestamp)), maxUnconfirmedLead)
+	}
+	return startTime, err
+}
+
 // checkClocks refuses a start that one wrong clock or a mistyped startTime could have put into the future,
 // which nothing can undo. It returns the start time, or zero if computeStartTime applies.
 func (m *manifest) checkClocks(startTime, now time.Time) (time.Time, error) {

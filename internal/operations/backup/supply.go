@@ -112,7 +112,7 @@ func (s *Supply) GetState() *recovery.BackupState {
 	return &recovery.BackupState{
 		ID: s.manifest.BackupID, IsAttached: s.manifest.IsAttached, RootHash: checkpoint.RootHash, CheckpointKeyID: checkpoint.Certificate.GetKeyID(),
 		Release:       sealer.Release{SignedCheckpoint: s.export.SignedCheckpoint, TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp},
-		RecoveryPoint: s.manifest.getRecoveryPoint(), UndecidedTimestamps: s.manifest.Unsealed.UndecidedTimestamps, ReleaseLimit: s.manifest.ReleaseLimit,
+		RecoveryPoint: s.manifest.getRecoveryPoint(), UndecidedTimestamps: s.manifest.Unsealed.UndecidedTimestamps,
 		ClusterID: s.clusterID, MinUncoveredTimestamp: max(minUnsealed, s.manifest.Unsealed.Timestamp+1), SignerKeyIDs: signerKeyIDs, TailChanges: s.attested.TailChanges,
 	}
 }

@@ -202,10 +202,14 @@ func (w *Writer) exportLog(ctx context.Context, previousCheckpoint, signedCheckp
 		return err
 	}
 	options := tiles.ExportOptions{RootKey: w.RootKey, SignedCheckpoint: []byte(signedCheckpoint), FetchLeaves: w.fetchLeaves, WorkerCount: w.WorkerCount}
-	if _, err := tiles.Export(ctx, w.Store, options); err != nil {
-		return errors.Join(err, w.repairPartialTiles(ctx, previous))
+	if _, err = tiles.Export(ctx, w.Store, options); err == nil {
+		return nil
 	}
-	return nil
+	if isRepaired, repairErr := w.repairPartialTiles(ctx, previous); !isRepaired {
+		return errors.Join(err, repairErr)
+	}
+	_, err = tiles.Export(ctx, w.Store, options)
+	return err
 }
 
 func (w *Writer) fetchLeaves(ctx context.Context, startIndex uint64, count int) (leaves [][]byte, _ error) {
@@ -229,7 +233,7 @@ func (w *Writer) confirmRound(ctx context.Context, stored *manifest) error {
 		return err
 	}
 	request := &kaldenv1.ConfirmBackupRequest{
-		BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp,
+		BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp, ChangeTimestamp: w.changeTimestamp,
 	}
 	if _, err := w.Service.ConfirmBackup(ctx, request); err != nil {
 		return fmt.Errorf("confirm checkpoint: %w", err)

@@ -53,7 +53,7 @@ func (s *step) getBackupTimestamp() uint64 {
 	switch {
 	case backup == nil:
 		return 0
-	case attachment.BackupID == backup.ID && attachment.Release.TreeSize == backup.Release.TreeSize && attachment.Release.Timestamp <= backup.ReleaseLimit:
+	case attachment.BackupID == backup.ID && attachment.Release.TreeSize == backup.Release.TreeSize && attachment.AddsNothingAfter(backup.RecoveryPoint):
 		return max(backup.RecoveryPoint, attachment.Release.Timestamp)
 	default:
 		return backup.RecoveryPoint

@@ -79,8 +79,6 @@ type BackupState struct {
 	UndecidedTimestamps []uint64
 	// MinUncoveredTimestamp, if not zero, also excepts the attempts from that start timestamp on, which may commit after RecoveryPoint.
 	MinUncoveredTimestamp uint64
-	// ReleaseLimit bounds the checkpoints that it has confirmed without storing them, because they add nothing.
-	ReleaseLimit uint64
 	// SignerKeyIDs has the keys of its checkpoint and its attestation, unless the operator has waived their check.
 	SignerKeyIDs []evidence.KeyID
 	// TailChanges is that of its attestation.

@@ -1,0 +1,60 @@
+package backup_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/operations/backup"
+)
+
+func TestForgedManifestCannotStartARestoreInTheFuture(t *testing.T) {
+	c := newAttestingCluster(t)
+	c.startWriter(t)
+	futureTimestamp := fmt.Sprint(c.timestamp + uint64(time.Hour))
+	for field, change := range map[string]func(backup.Store, jsonObject){
+		"release_limit":   func(_ backup.Store, fields jsonObject) { fields["release_limit"] = futureTimestamp },
+		"clock.timestamp": func(_ backup.Store, fields jsonObject) { fields["clock"].(jsonObject)["timestamp"] = futureTimestamp },
+	} {
+		t.Run(field, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			options := c.newRestoreOptions(t, forgeManifest(t, c.store, change))
+			options.IsMoved = true
+			for _, options.AllowsFork = range []bool{true, false} {
+				for _, options.IsParallel = range []bool{false, true} {
+					_, err := runRestore(ctx, options)
+					require.ErrorContains(t, err, field+"="+futureTimestamp)
+				}
+			}
+		})
+	}
+}
+
+// confirmationRecorder keeps the last request of ConfirmBackup.
+type confirmationRecorder struct {
+	*mockCluster
+	lastRequest *kaldenv1.ConfirmBackupRequest
+}
+
+func (c *confirmationRecorder) ConfirmBackup(ctx context.Context, request *kaldenv1.ConfirmBackupRequest, _ ...grpc.CallOption) (*kaldenv1.ConfirmBackupResponse, error) {
+	c.lastRequest = request
+	return c.mockCluster.ConfirmBackup(ctx, request)
+}
+
+func TestConfirmationNamesTheLastRoundThatAddedAnOutcome(t *testing.T) {
+	cluster := &confirmationRecorder{mockCluster: newMockCluster(3)}
+	writer := cluster.newWriter(cluster.writeBackup(t))
+	writer.Service = cluster
+	cluster.runIdleRounds(t, writer, 20)
+	cluster.addCancellation("key")
+	cluster.runIdleRounds(t, writer, 1)
+	expected := cluster.timestamp
+	cluster.runIdleRounds(t, writer, 20)
+	require.Equal(t, expected, cluster.lastRequest.ChangeTimestamp)
+}

@@ -1,0 +1,21 @@
+# A changed manifest started a restored ledger three years ahead
+
+**Found by** a model, as an unproven lead.
+
+**How it showed.** With a raised `release_limit` or `clock.timestamp` and a new hash, a restore succeeded with a start three years in the future.
+
+By reading: a range recovery took a backup to cover every released checkpoint of the same tree under its `release_limit`. An earlier state of the backup thus passed for one
+that has a later refusal or cancellation: within a minute without any forgery, and at any age with a raised limit.
+
+**Cause.** The writer chooses both fields, so the gateway's attestation covers neither.
+
+**Fix.** A manifest whose limit is over a minute after its checkpoint is damaged, because no writer sets such a limit. A restore of an attested backup refuses a sample that is over a minute
+after both the attestation and its own clock. A recovery no longer reads the limit: each confirmation names the last round that added an outcome, the attachment keeps that, and the backup must reach it.
+
+**Test.** `TestForgedManifestCannotStartARestoreInTheFuture`, `TestConfirmationNamesTheLastRoundThatAddedAnOutcome`, `TestAttachmentKeepsTheChangeTimestampOfItsRelease`,
+`TestEarlierStateOfABackupDoesNotCoverALaterCancellation`.
+
+**Cost.** One optional field in `ConfirmBackup` and the attachment. Beside a writer or gateway of an earlier release, an idle backup covers a recovery only up to its stored checkpoint.
+
+**What remains.** A forger can still move the printed start by up to a minute, or further through `clock.wall_time` if the ledger is already ahead of the restoring machine.
+A lowered limit has the effect of an earlier state of the backup (`TestKnownBugOldSnapshotIsRestored`).
