@@ -19,4 +19,7 @@ connections, marking took 46 to 195 ms. The cores, which the nodes and the scrip
 **Not fixed.** No change was tried. A run with the clients at idle priority proved nothing: they starved, and fetched under 900 receipts.
 Four runs on a busy machine fetched only 1,084 to 6,249 receipts in time, for an unproven reason. In the next pair of runs all arrived, and p99 reached 195 ms with `0ed8e51` and 286 ms with this release.
 
+Three of four further runs on four cores failed, each only in the 10 s after the backup resumed, while the waiting receipts were served: p99 reached 132 to 216 ms. In one of them, two collections
+before that marked for 130 and 275 ms, while no interval of the pause exceeded 42 ms. The burst of proofs is thus a second candidate. `GOGC=off` cannot separate the two, because the gateway sets its own value.
+
 **Test.** The script `waiting-receipts-delay-transfers` is the same one, as an expected failure.

@@ -39,7 +39,14 @@ func TestForgedManifestCannotStartARestoreInTheFuture(t *testing.T) {
 // confirmationRecorder keeps the last request of ConfirmBackup.
 type confirmationRecorder struct {
 	*mockCluster
+	canAttest   bool
 	lastRequest *kaldenv1.ConfirmBackupRequest
+}
+
+func (c *confirmationRecorder) PrepareBackup(ctx context.Context, request *kaldenv1.PrepareBackupRequest, _ ...grpc.CallOption) (*kaldenv1.PrepareBackupResponse, error) {
+	prepared, err := c.mockCluster.PrepareBackup(ctx, request)
+	prepared.CanAttest = c.canAttest
+	return prepared, err
 }
 
 func (c *confirmationRecorder) ConfirmBackup(ctx context.Context, request *kaldenv1.ConfirmBackupRequest, _ ...grpc.CallOption) (*kaldenv1.ConfirmBackupResponse, error) {
@@ -48,7 +55,7 @@ func (c *confirmationRecorder) ConfirmBackup(ctx context.Context, request *kalde
 }
 
 func TestConfirmationNamesTheLastRoundThatAddedAnOutcome(t *testing.T) {
-	cluster := &confirmationRecorder{mockCluster: newMockCluster(3)}
+	cluster := &confirmationRecorder{mockCluster: newMockCluster(3), canAttest: true}
 	writer := cluster.newWriter(cluster.writeBackup(t))
 	writer.Service = cluster
 	cluster.runIdleRounds(t, writer, 20)
@@ -57,4 +64,13 @@ func TestConfirmationNamesTheLastRoundThatAddedAnOutcome(t *testing.T) {
 	expected := cluster.timestamp
 	cluster.runIdleRounds(t, writer, 20)
 	require.Equal(t, expected, cluster.lastRequest.ChangeTimestamp)
+}
+
+// A gateway of an earlier release rejects a request with an unknown field.
+func TestConfirmationForAnEarlierReleaseHasNoChangeTimestamp(t *testing.T) {
+	cluster := &confirmationRecorder{mockCluster: newMockCluster(3)}
+	writer := cluster.newWriter(cluster.writeBackup(t))
+	writer.Service = cluster
+	cluster.runIdleRounds(t, writer, 2)
+	require.Zero(t, cluster.lastRequest.ChangeTimestamp)
 }

@@ -233,7 +233,10 @@ func (w *Writer) confirmRound(ctx context.Context, stored *manifest) error {
 		return err
 	}
 	request := &kaldenv1.ConfirmBackupRequest{
-		BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp, ChangeTimestamp: w.changeTimestamp,
+		BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp,
+	}
+	if w.canAttest.Load() { // A gateway of an earlier release rejects the field.
+		request.ChangeTimestamp = w.changeTimestamp
 	}
 	if _, err := w.Service.ConfirmBackup(ctx, request); err != nil {
 		return fmt.Errorf("confirm checkpoint: %w", err)
