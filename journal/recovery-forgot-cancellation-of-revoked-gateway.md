@@ -20,7 +20,7 @@ That left two silent losses, which the review had named and two tests then showe
 
 **Tried.** Treating no process as the first needs no flag. A young cluster, whose watermarks are zero, then always asked for an acceptance.
 
-**Limit.** A removal below cluster version 4 has no timestamp. A gateway that placement takes for stopped, and that still reaches other nodes, can answer after it.
+**Limit.** A gateway that placement takes for stopped, and that still reaches other nodes, can answer after it.
 
 **Test.** `TestGatewayWithoutValidKeyCancelsNothing`, `TestNewKeyDoesNotHideRestartOfGateway`, `TestFreshDirectoryDoesNotHideGatewayWithRevokedKey`, `TestRecoveryReportsAnswersOfRemovedGatewayWithRevokedKey`.
 

@@ -32,3 +32,7 @@ On real processes under a mixed load, with 35 MB of later records, `b2af64e` ask
 **The same with reads.** The times of reads shared 16,384 slots by hash, so after reads of that many other accounts an unanswered commit on a lost account range or tail counted as shown.
 The slot of an account now follows from the start of its key, which is a hash too but separates the ranges, and records have slots by tail. Any fixed mapping is equally safe, because a slot keeps the highest time of all its keys.
 `TestReadsOfOtherRangesBeforeARecoveryNeedNoAcceptance` shows it. It costs 160 KiB per gateway.
+
+**The same with an unanswered refusal or cancellation.** A gateway does not know its digest, so it now reports the highest dropped lookup among the digest prefixes of the lost request ranges.
+The two prefixes at the boundaries of each range are reported separately, because a neighbour's lookups would otherwise count for the whole range. With a lost cold range every lookup still counts.
+`TestLookupsOfOtherRangesCountForNoUnlistedAttempt` shows it.

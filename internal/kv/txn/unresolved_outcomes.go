@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -33,6 +34,43 @@ type LockCoverage struct {
 	EvictedTimestamp uint64
 	// EvictedLookupTimestamp is that of a dropped request row that the client has only read.
 	EvictedLookupTimestamp uint64
+	// BoundaryLookupTimestamps is set by RestrictLookupCoverage. It has that timestamp for each result of getLookupIndex
+	// that another range may share, which EvictedLookupTimestamp then omits.
+	BoundaryLookupTimestamps map[uint16]uint64
+}
+
+// GetLookupTimestamp bounds the final timestamp of a dropped row of digest that the client has only read.
+func (c *LockCoverage) GetLookupTimestamp(digest Digest) uint64 {
+	return max(c.EvictedLookupTimestamp, c.BoundaryLookupTimestamps[getLookupIndex(digest)])
+}
+
+// RestrictLookupCoverage omits from coverage the lookups outside requestRanges, so that it applies only to their digests.
+func (c *Client) RestrictLookupCoverage(coverage *LockCoverage, requestRanges []*protocol.Descriptor) {
+	timestamps, evicted := c.recentRecords.lookupTimestamps, coverage.EvictedLookupTimestamp
+	if timestamps == nil || evicted == 0 {
+		return
+	}
+	coverage.EvictedLookupTimestamp, coverage.BoundaryLookupTimestamps = 0, map[uint16]uint64{}
+	for _, descriptor := range requestRanges {
+		firstIndex, lastIndex := getBoundaryIndex(descriptor.StartKey), getBoundaryIndex(descriptor.EndKey)
+		for index := firstIndex; index <= lastIndex; index++ {
+			if timestamp := min(timestamps[index], evicted); index == firstIndex || index == lastIndex {
+				coverage.BoundaryLookupTimestamps[index] = timestamp
+			} else {
+				coverage.EvictedLookupTimestamp = max(coverage.EvictedLookupTimestamp, timestamp)
+			}
+		}
+	}
+}
+
+// getBoundaryIndex is getLookupIndex for the start key or end key of a request range.
+func getBoundaryIndex(key []byte) uint16 {
+	if keyspace.GetTable(key) != keyspace.TableRequest {
+		return 1<<lookupPrefixBits - 1
+	}
+	var digest Digest
+	copy(digest[:], key[1:])
+	return getLookupIndex(digest)
 }
 
 // finishResolution takes the answer of the evidence tail. It ignores an attempt that has no outcome.

@@ -115,6 +115,11 @@ func (c *rangeLossTest) takeAttestedBackup() {
 	require.True(c.t, c.World.RunUntil(stageTimeout, func() bool { return len(target.files["checkpoint"]) > 0 }))
 	c.World.RunFor(time.Second)
 	writer.Kill()
+	c.openBackup(target)
+}
+
+// openBackup makes target the backup of the command.
+func (c *rangeLossTest) openBackup(target *location) {
 	supply, err := backup.OpenSupply(c.t.Context(), storedLocation{location: target}, evidence.GetPublicKey(c.RootKey), false)
 	require.NoError(c.t, err)
 	c.command.Backup = supply.GetState()

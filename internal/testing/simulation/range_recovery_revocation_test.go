@@ -73,13 +73,13 @@ func TestFreshDirectoryDoesNotHideGatewayWithRevokedKey(t *testing.T) {
 }
 
 // registerGateway also raises the cluster version, as the check-ins of real processes do.
-func (c *rangeLossTest) registerGateway(name string) {
-	processes := []placement.Process{{Name: name, IsGateway: true, Version: versions.Latest}}
+func (c *rangeLossTest) registerGateway(name string, version versions.Version) {
+	processes := []placement.Process{{Name: name, IsGateway: true, Version: version}}
 	for _, n := range c.Nodes {
-		processes = append(processes, placement.Process{Name: n.Name, Version: versions.Latest})
+		processes = append(processes, placement.Process{Name: n.Name, Version: version})
 	}
 	require.NoError(c.t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) (err error) {
-		for view := (placement.ClusterView{}); view.Version != versions.Latest && err == nil; admin.Task.Sleep(time.Second) {
+		for view := (placement.ClusterView{}); view.Version != version && err == nil; admin.Task.Sleep(time.Second) {
 			for index := 0; index < len(processes) && err == nil; index++ {
 				view, err = admin.CheckIn(processes[index])
 			}
@@ -90,9 +90,13 @@ func (c *rangeLossTest) registerGateway(name string) {
 
 // If the gateway is removed after the loss, only its lookup has shown the unanswered commit.
 func TestRecoveryReportsAnswersOfRemovedGatewayWithRevokedKey(t *testing.T) {
-	for _, order := range []string{"removal first", "loss first", "loss before permanent removal"} {
+	for _, order := range []string{"removal first", "loss first", "loss before permanent removal", "removal during upgrade", "removal before end of upgrade", "upgrade between removal and loss"} {
 		t.Run(order, func(t *testing.T) {
-			c := startSeededIdleLossTest(t, 1, ClusterOptions{NodeCount: 6, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2}}, 2)
+			version, isRemovedFirst := versions.NewTracker(versions.Latest), order == "removal first" || order == "upgrade between removal and loss"
+			if strings.Contains(order, "upgrade") {
+				version = versions.NewTracker(versions.Oldest)
+			}
+			c := startSeededIdleLossTest(t, 1, ClusterOptions{NodeCount: 6, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2}, GatewayVersion: version}, 2)
 			sender, revoked := c.Gateways[0], c.Gateways[1]
 			removeGateway := func() {
 				revoked.Process.Kill(true)
@@ -105,10 +109,17 @@ func TestRecoveryReportsAnswersOfRemovedGatewayWithRevokedKey(t *testing.T) {
 					return admin.RemoveGateway(revoked.name, false, g.Transactions)
 				}))
 			}
-			c.registerGateway(revoked.name)
-			c.revokeKey(sender, revoked)
-			if c.World.RunFor(5 * time.Second); order == "removal first" {
+			if c.registerGateway(revoked.name, version.GetActive()); version.IsActive(versions.SafetyChecks) {
+				c.revokeKey(sender, revoked)
+			} else {
+				c.revokeKeyWithoutAnnouncement(sender, revoked)
+			}
+			if c.World.RunFor(5 * time.Second); isRemovedFirst {
 				removeGateway()
+			}
+			if order == "upgrade between removal and loss" {
+				version.ObserveVersion(versions.Latest)
+				c.World.RunFor(5 * time.Second)
 			}
 			c.separateRanges(keyspace.TableRequest.GetStartKey())
 			c.lostKeys = nil
@@ -118,7 +129,7 @@ func TestRecoveryReportsAnswersOfRemovedGatewayWithRevokedKey(t *testing.T) {
 			requestKey, route := findRequestKey("unanswered", true), c.World.Route
 			c.sendUnansweredTransfer(sender, requestKey, "payee", true)
 			var shown *kaldenv1.TransferResult
-			if order != "removal first" {
+			if !isRemovedFirst {
 				startFixtureCall(revoked, &kaldenv1.GetRequestRequest{RequestKey: requestKey}, func(response proto.Message, _ error) {
 					shown, _ = response.(*kaldenv1.TransferResult)
 				})
@@ -128,6 +139,10 @@ func TestRecoveryReportsAnswersOfRemovedGatewayWithRevokedKey(t *testing.T) {
 			c.loseDisks()
 			if c.World.Route = route; shown != nil {
 				removeGateway()
+			}
+			if order == "removal before end of upgrade" {
+				version.ObserveVersion(versions.Latest)
+				c.World.RunFor(5 * time.Second)
 			}
 			report := c.requireRecovery(shown != nil)
 			require.Len(t, report.UndecidedAttempts, 1)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -125,6 +126,34 @@ func TestRecoveryAfterManyLookupsReportsOnlyCommitThatOneHasShown(t *testing.T) 
 			require.NotContains(t, fmt.Sprint(report.Ranges), "evidence")
 			require.Len(t, report.UndecidedAttempts, 1)
 			require.Equal(t, isShown, report.UndecidedAttempts[0].MayBeAcknowledged)
+		})
+	}
+}
+
+// No gateway lists the staged attempt, as none lists an unanswered refusal or cancellation. Its digest has the given 14 leading bits.
+func TestLookupsOfOtherRangesCountForNoUnlistedAttempt(t *testing.T) {
+	for _, test := range []struct {
+		prefix  uint16
+		isShown bool
+	}{{1000, false}, {1000, true}, {0, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			c := startTwoRequestRangesTest(t, 1)
+			requestKey, digest := "", mvcc.Digest{0xff}
+			for index := 0; binary.BigEndian.Uint16(digest[:])>>2 != test.prefix; index++ {
+				requestKey = fmt.Sprint("unlisted-", index)
+				digest = evidence.ComputeRequestDigest(callers[0], requestKey)
+			}
+			c.killNode(c.survivor, true)
+			c.postTransfer(findRequestKey("first", true), 1)
+			if c.sendWrites(c.stageAttempt(newTransferRecord(digest, 7), true).encodeCommit()); test.isShown {
+				require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.GetRequestRequest{RequestKey: requestKey}).Outcome)
+			}
+			c.loseDisks()
+			c.World.RunFor(3 * time.Second)
+			c.evictLookups()
+			report := c.requireRecovery(test.isShown)
+			require.Len(t, report.UndecidedAttempts, 1)
+			require.Equal(t, test.isShown, report.UndecidedAttempts[0].MayBeAcknowledged)
 		})
 	}
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -89,6 +90,8 @@ type memoryGap struct {
 	lockCoverage *txn.LockCoverage
 	// name is empty for the removed gateways.
 	name string
+	// isBeforeUpgrade marks the time in which placement has recorded no removal.
+	isBeforeUpgrade bool
 }
 
 func (g *memoryGap) getTimestamp(tailIndex int) uint64 {
@@ -103,7 +106,7 @@ func (g *memoryGap) getLockTimestamp(tailIndex int, locked *attempt) uint64 {
 	}
 	evicted := g.lockCoverage.EvictedTimestamp
 	if locked.sentCommit == 0 {
-		evicted = max(evicted, g.lockCoverage.EvictedLookupTimestamp)
+		evicted = max(evicted, g.lockCoverage.GetLookupTimestamp(locked.digest))
 	}
 	return min(g.getTimestamp(tailIndex), max(g.processTimestamp, evicted))
 }
@@ -128,6 +131,14 @@ func (r *replay) findMemoryGaps() error {
 		r.memoryGaps = append(r.memoryGaps, gap)
 	}
 	r.memoryGaps = append(r.memoryGaps, &memoryGap{processTimestamp: r.removalTimestamp})
+	if mayHaveRevocation {
+		// Each AnnouncedFrom follows the activation of versions.SafetyChecks, and so each removal that has no timestamp.
+		gap := &memoryGap{processTimestamp: math.MaxUint64, isBeforeUpgrade: true}
+		for _, head := range r.journal.heads {
+			gap.processTimestamp = min(gap.processTimestamp, cmp.Or(head.AnnouncedFrom, math.MaxUint64))
+		}
+		r.memoryGaps = append(r.memoryGaps, gap)
+	}
 	return err
 }
 
@@ -202,6 +213,10 @@ func (r *replay) checkMemoryGaps(finalTimestamp uint64, getTimestamp func(*memor
 		switch {
 		case finalTimestamp > getTimestamp(gap):
 			continue
+		case gap.isBeforeUpgrade:
+			if isCovered { // This gap is the last. A new or restored cluster also has it, up to about the start of its gateways.
+				r.addLossReason("the cluster has not recorded whether a gateway has been removed before the end of its upgrade, and may have answered until then")
+			}
 		case gap.name == "":
 			r.addLossReason("a gateway that has been removed may have answered until timestamp=%d", gap.processTimestamp)
 		case slices.Contains(r.sources.EarlierGateways, gap.name):

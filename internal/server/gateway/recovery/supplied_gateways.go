@@ -53,7 +53,7 @@ func (s *step) recordSuppliedGateway(state gatewayState, isComplete bool) error 
 		state.EvictedTimestamps, state.LockCoverage = slices.Repeat([]uint64{math.MaxUint64}, keyspace.MaxTailCount), nil
 	}
 	head := state.Journal.Head
-	state.TailChanges, state.InheritedTailChanges, state.Journal.Head = nil, nil, &sealer.Head{Tree: head.Tree, Timestamp: head.Timestamp, UncommittedFrom: head.UncommittedFrom, LacksRevocations: head.LacksRevocations}
+	state.TailChanges, state.InheritedTailChanges, state.Journal.Head = nil, nil, &sealer.Head{Tree: head.Tree, Timestamp: head.Timestamp, UncommittedFrom: head.UncommittedFrom, LacksRevocations: head.LacksRevocations, AnnouncedFrom: head.AnnouncedFrom}
 	return s.retryCall(func(deadline time.Duration) error {
 		supplied, version, err := s.readSuppliedGateways(deadline)
 		earlier := supplied.States[state.getID()]

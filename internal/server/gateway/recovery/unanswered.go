@@ -8,6 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // A gateway that has had no answer to a primary commit has its record and its commit timestamp, but not its outcome.
@@ -17,6 +18,7 @@ import (
 const maxUnansweredBytes = 1 << 20
 
 func (s *step) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidence) error {
+	s.restrictLookupCoverage(state.LockCoverage)
 	byteCount := 0
 	for _, row := range unanswered {
 		_, record, err := evidence.ParseStored(row.Value)
@@ -48,6 +50,18 @@ func (s *step) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidenc
 	state.UnreadTransferIDs = slices.Compact(slices.Sorted(slices.Values(state.UnreadTransferIDs)))
 	state.SealedTransferIDs = slices.DeleteFunc(s.Sealer.ListRecentlySealed(), func(transferID uint64) bool { return !isUnanswered[transferID] })
 	return nil
+}
+
+// restrictLookupCoverage omits the lookups of rows that a complete request range has, or has moved to a complete archive.
+func (s *step) restrictLookupCoverage(coverage *txn.LockCoverage) {
+	if slices.ContainsFunc(s.ranges, func(target *incompleteRange) bool { return keyspace.IsArchiveKey(target.StartKey) }) {
+		return
+	}
+	var descriptors []*protocol.Descriptor
+	for _, target := range s.listRanges(keyspace.TableRequest) {
+		descriptors = append(descriptors, target.Descriptor)
+	}
+	s.Transactions.RestrictLookupCoverage(coverage, descriptors)
 }
 
 func (s *step) addObservations(state *gatewayState, row mvcc.Evidence) {
