@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/wait"
@@ -265,6 +267,10 @@ func (e *memberEditor) removeMembers(ctx context.Context, names []string) error 
 			err = e.refuseGateway(ctx, name, false)
 		} else {
 			_, err = e.cluster.Admin.RemoveGateway(ctx, &kaldenv1.RemoveGatewayRequest{Name: name, IsPermanent: true})
+			if status.Code(err) == codes.InvalidArgument {
+				// A gateway of 0ed8e51 rejects is_permanent, which has no effect while it runs.
+				_, err = e.cluster.Admin.RemoveGateway(ctx, &kaldenv1.RemoveGatewayRequest{Name: name})
+			}
 		}
 		if err != nil {
 			return err
