@@ -56,7 +56,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.DateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2019")
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-columns", nil, "`NAMES` of columns to skip")
 	flags.BoolVar(&options.AllowOverdrawn, "allow-overdrawn", false, "accept balances below their account's overdraft limit")
-	flags.BoolVar(&options.AllowEqualRows, "allow-equal-rows", false, "post rows that equal another import's, at the same time, once more")
+	flags.BoolVar(&options.AllowEqualRows, "allow-equal-rows", false, "post rows that equal another import's, at the same time, once more (needs --import-id)")
 	flags.StringVar(&options.ImportID, "import-id", "", "name under which the ledger remembers the rows (default: a hash of the first transfer)")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", time.Minute, "how long to repeat a call during an outage")
 	return command

@@ -84,3 +84,33 @@ func TestImportRefusesAnotherTimeOfAnOpening(t *testing.T) {
 	}
 	requireKaldenFailure(t, "written nothing:\nline 3: account \"shop\" was opened with another original_time", buildArgs("2019-02-01T00:00:00Z")...)
 }
+
+func TestImportFindsACopyBehindItsOwnEntry(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(rows ...string) []string {
+		return []string{"import", clusterFlag, "--time-zone=UTC", writeTemporaryFile(t, importHeader+"bank,EUR,true,,,,,\nshop,EUR,,,,,,\n"+strings.Join(rows, "\n"))}
+	}
+	deposit, salary, bonus := ",EUR,,bank,shop,1,2019-03-01,", ",EUR,,bank,shop,20,2019-03-01,", ",EUR,,bank,shop,300,2019-03-01,"
+	defaultID := runKaldenJSON(t, buildArgs(deposit)...)["import_id"].(string)
+	runKalden(t, append(buildArgs(salary), "--import-id=salaries")...)
+	runKalden(t, append(buildArgs(deposit, bonus), "--import-id="+defaultID)...)
+	requireKaldenFailure(t, "line 6: another file has imported this row", buildArgs(deposit, bonus, salary)...)
+	runKalden(t, buildArgs(deposit, bonus, bonus, deposit)...)
+	require.Equal(t, "622", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+}
+
+func TestImportWithEqualRowsRefusesAChangedFirstRow(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(firstAmount string, flags ...string) []string {
+		rows := "bank,EUR,true,,,,,\nshop,EUR,,,,,,\n,EUR,,bank,shop," + firstAmount + ",2019-03-01,\n,EUR,,bank,shop,20,2019-03-01,"
+		return append([]string{"import", clusterFlag, "--time-zone=UTC", writeTemporaryFile(t, importHeader+rows)}, flags...)
+	}
+	idFlag := "--import-id=" + runKaldenJSON(t, buildArgs("1")...)["import_id"].(string)
+	requireKaldenFailure(t, "--allow-equal-rows needs --import-id", buildArgs("2", "--allow-equal-rows")...)
+	requireKaldenFailure(t, idFlag, buildArgs("1", "--allow-equal-rows")...)
+	runKalden(t, buildArgs("1", "--allow-equal-rows", idFlag)...)
+	requireKaldenFailure(t, "line 4: an earlier run has imported another transfer", buildArgs("2", "--allow-equal-rows", idFlag)...)
+	require.Equal(t, "21", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+}

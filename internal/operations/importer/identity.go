@@ -27,8 +27,18 @@ func computeImportID(transfer *kaldenv1.ImportedTransfer) string {
 	return fmt.Sprintf("%.16x", sha256.Sum256(convertTransfer(transfer).AppendBody(nil)))
 }
 
+// checkIdentity refuses AllowEqualRows under the default identity. A change of the first transfer gives the file another, and
+// only the check that AllowEqualRows disables would then recognize its committed rows.
+func (i *importer) checkIdentity(context.Context) error {
+	if !i.AllowEqualRows || i.ImportID != "" || i.report.TransferCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("--allow-equal-rows needs --import-id, or a change of the first transfer would post all rows again; "+
+		"unless that transfer has changed since an earlier run, add --import-id=%s to this run and to all later ones", i.report.ImportID)
+}
+
 // allowsSameTime reports whether the first new row of checked may follow lastEntry, which has the same time.
-// With ImportID, it leaves the comparison of the rows to checkLaterTransfers.
+// It leaves the comparison of the rows to checkLaterTransfers, also if lastEntry is of this import: another's may precede it.
 func (i *importer) allowsSameTime(ctx context.Context, checked *account, lastEntry *kaldenv1.Entry) (bool, error) {
 	switch {
 	case i.AllowEqualRows:
@@ -43,7 +53,10 @@ func (i *importer) allowsSameTime(ctx context.Context, checked *account, lastEnt
 		return false, err
 	}
 	committed, err := evidence.ParseRecord(signed.Record)
-	return committed.RequestDigest == ledger.ComputeImportDigest(i.report.ImportID, uint64(checked.committedIndex)), err
+	if err != nil || committed.RequestDigest != ledger.ComputeImportDigest(i.report.ImportID, uint64(checked.committedIndex)) {
+		return false, err
+	}
+	return true, i.collectLaterEntries(ctx, checked.id, lastEntry)
 }
 
 // isIndexCommitted reports whether the import with importID has any transfer at index.

@@ -31,7 +31,7 @@ type Options struct {
 	IsDryRun bool
 	// AllowOverdrawn accepts a history in which a balance falls below its account's limit.
 	AllowOverdrawn bool
-	// AllowEqualRows accepts rows at the time of another import's entries, even if they equal those.
+	// AllowEqualRows accepts rows at the time of another import's entries, even if they equal those. It needs ImportID.
 	AllowEqualRows bool
 	// RetryTimeout is how long a call is repeated without progress.
 	RetryTimeout time.Duration
@@ -79,7 +79,7 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 	}
 	i := &importer{Options: options, source: &source{file: file, info: info, format: options.Format}, accounts: map[string]*account{}, laterEntries: map[entryHash][]uint64{}}
 	i.report.ImportID = options.ImportID
-	for _, check := range []func(context.Context) error{i.checkFile, i.checkLedger, i.checkEnd, i.checkOtherFormats} {
+	for _, check := range []func(context.Context) error{i.checkFile, i.checkIdentity, i.checkLedger, i.checkEnd, i.checkOtherFormats} {
 		if err := cmp.Or(check(ctx), ctx.Err()); err != nil || len(i.faults) > 0 {
 			return i.report, fmt.Errorf("%s: this run has written nothing:\n%w", path, errors.Join(i.joinFaults(), err))
 		}

@@ -1,0 +1,13 @@
+# A cumulative file repeated another file's rows behind its own entry
+
+**Found by** the independent client test, a model.
+
+**How it showed.** Two files of one day, without times, were imported. The second then got the first appended, and posted it again with exit status 0: a balance of 504,707 for 254,807.
+
+**Cause.** Without `--import-id`, a last entry of the same import ended the check. [The earlier fix](import-repeats-row-behind-later-entry.md) listed the entries of that time only with the flag.
+
+**Fix.** The command lists and compares them in both cases.
+
+**Test.** `TestImportFindsACopyBehindItsOwnEntry`.
+
+**Cost.** A resumed import reads the entries that share the time of an account's first new row.
