@@ -35,7 +35,7 @@ offset that its previous write has shown, so skew refuses nothing.
 
 **Test.** `TestOldCopyThatIsMirroredOverTheOriginalIsRefused`, `TestBackupOfAWriterWithASlowClockIsNoOldCopy`.
 
-**Cost.** One `HEAD` per stored round on S3. An intact backup needs `--moved` if its last write was delayed by 5 s, or was the first of a writer whose clock is that far behind the store's.
+**Cost.** One `HEAD` per stored round on S3. An intact backup needs `--moved` if its last write was delayed by 5 s.
 
 **Rejected, and what remains.** The manifest's inode in the round marker needs no clock, but a mirror of a running backup often has no matching marker, and neither has a backup after a crash.
 A snapshot of the file system restores the times too, so no input of the restore differs from that of a backup whose cluster stopped then (`TestKnownBugOldSnapshotIsRestored`).

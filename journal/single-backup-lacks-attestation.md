@@ -12,3 +12,6 @@
 **Test.** `TestWriterReportsAMissingAttestation`.
 
 **Cost.** None.
+
+**A key that is replaced during an upgrade** has the same effect while the writer or its gateway is of `0ed8e51`. With real processes, a new `--once` never exited with 0 for a backup that failed verification,
+`--allow-unattested` accepted every state, and the first run through a new gateway attested it again. The refusal stays, because such a backup equals one whose attestation was removed.

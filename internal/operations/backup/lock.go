@@ -25,7 +25,7 @@ const lockPath = "lock"
 // its lock, because a write-once bucket stores every write for years.
 const challengeSuffix = " challenged"
 
-// lockProbePath is written when the holder of the lock checks the server's conditional writes.
+// lockProbePath is written when the holder of the lock checks the server's conditional writes or its clock.
 const lockProbePath = "lock-probe"
 
 // Durations on the local monotonic clock. A challenged lock that does not change for lockTimeout is taken over.

@@ -43,16 +43,35 @@ func (w *Writer) writeManifest(next *manifest) error {
 	if next.WriteTime = (time.Time{}); !hasClock {
 		return next.writeTo(w.Store)
 	}
+	if !w.isManifestDurable {
+		if err := w.probeStoreClock(store); err != nil {
+			return err
+		}
+	}
 	wallTime := w.GetWallTime().UTC()
 	next.WriteTime = wallTime.Add(w.storeClockOffset)
 	if err := next.writeTo(w.Store); err != nil {
 		return err
 	}
-	// After an error, the previous offset serves as well.
-	if creationTime, _ := store.readCreationTime(manifestPath); !creationTime.IsZero() {
+	w.updateStoreClockOffset(store, manifestPath, wallTime)
+	return nil
+}
+
+// probeStoreClock measures the offset for a manifest that follows no successful write of this writer.
+func (w *Writer) probeStoreClock(store datingStore) error {
+	wallTime := w.GetWallTime()
+	if err := w.Store.WriteFile(lockProbePath, nil); err != nil {
+		return err
+	}
+	w.updateStoreClockOffset(store, lockProbePath, wallTime)
+	return w.Store.RemoveAll(lockProbePath)
+}
+
+// updateStoreClockOffset follows a write of path that began at wallTime. After an error, the previous offset serves as well.
+func (w *Writer) updateStoreClockOffset(store datingStore, path string, wallTime time.Time) {
+	if creationTime, _ := store.readCreationTime(path); !creationTime.IsZero() {
 		w.storeClockOffset = creationTime.Sub(wallTime)
 	}
-	return nil
 }
 
 // checkWriteTime refuses a manifest that a mirror has put back. That also removes the round marker, and S3 has none.

@@ -51,3 +51,16 @@ func TestBackupOfAWriterWithASlowClockIsNoOldCopy(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestFirstManifestOfAWriterWithASlowClockIsNoOldCopy(t *testing.T) {
+	for _, store := range []backup.Store{newStore(t), openMemoryS3Store(t)} {
+		cluster := newMockCluster(3)
+		cluster.attachBackup(t, store)
+		writer := cluster.newWriter(store)
+		writer.GetWallTime = func() time.Time { return time.Now().Add(-time.Hour) }
+		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+		require.NoError(t, err)
+		_, err = runRestore(t.Context(), cluster.newRestoreOptions(t, store))
+		require.NoError(t, err)
+	}
+}
