@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -21,6 +22,9 @@ import (
 )
 
 const readBufferBytes = 64 << 10
+
+// ambiguousIDPattern matches an id that distinct transfers can share: a number that a spreadsheet has rounded, or a placeholder for no value.
+var ambiguousIDPattern = regexp.MustCompile(`(?i)^(\d([.,]\d+)?e\+\d+|null|none|nan|#?n/?a|\\n|false|-)$`)
 
 // record is an opening, a transfer or a fault, and the line at which it starts.
 type record struct {
@@ -114,6 +118,8 @@ func (r *record) addPosting(next record, id string) {
 	transfer := r.transfer
 	switch {
 	case r.fault != nil:
+	case next.line != r.line && ambiguousIDPattern.MatchString(id):
+		r.fault = fmt.Errorf("line %d also has id=%.60q, which is a rounded number or a placeholder, so it may be another transfer; restore the IDs, or leave them empty", next.line, id)
 	case !next.time.Equal(r.time) || next.transfer.ValueDate != transfer.ValueDate || next.transfer.Reference != transfer.Reference:
 		r.fault = fmt.Errorf("line %d continues the transfer id=%.60q, but has another original_time, value_date or reference", next.line, id)
 	case len(transfer.Postings) == ledger.MaxPostingCount:
