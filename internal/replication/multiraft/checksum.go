@@ -63,7 +63,7 @@ func (c *checksummer) startChecksum(ticket ReadTicket) {
 // beginChecksum starts a round unless one runs, and reports whether one runs then. snapshotWeight is that
 // of a snapshot that waits for the round, or zero. It follows the type of the entry, where earlier releases ignore it.
 // A snapshot replaces an audit's round, whose scans have the lowest priority, and takes over its requests.
-// It does so only once that round has its index, which the next own entry would otherwise not get.
+// It does so only once that round has its index.
 func (c *checksummer) beginChecksum(snapshotWeight int) bool {
 	r, previous := c.replica, c.checksum
 	isDue := previous == nil || snapshotWeight > 0 && !previous.isForSnapshot && previous.index != 0
@@ -83,8 +83,10 @@ func (c *checksummer) beginChecksum(snapshotWeight int) bool {
 // applyChecksum hashes the replica outside the loop and reports the digest to the leader. arguments follow the type of the entry.
 func (c *checksummer) applyChecksum(isOwnEntry bool, arguments []byte) {
 	r := c.replica
-	if c.entryIndex = r.applied.index; isOwnEntry && c.checksum != nil && c.checksum.index == 0 {
+	// The entry of a round that has timed out can precede that of the current one, and its scans end here.
+	if c.entryIndex = r.applied.index; isOwnEntry && c.checksum != nil {
 		c.checksum.index = r.applied.index
+		clear(c.checksum.digests)
 	}
 	metadata, isIntact := r.applier.saveMetadata()
 	if !isIntact {
