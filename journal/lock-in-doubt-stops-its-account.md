@@ -14,5 +14,5 @@ Keeping the first entries in memory, for the reads below the lock in doubt, was 
 **Tests.** `TestLockInDoubtDoesNotStopItsAccount` and the others of its file, `TestResolverSpillsOnlyOnceTheClusterVersionAllows`, and
 `TestRandomExecutionsWithSpilledAccountsMatchModel`, which spills at random moments.
 
-**Cost.** A commit on a spilled account reads and writes one more row. Until the numbering ends, at about 300,000 entries/s, the account's recent reads and all scans of its range wait, also those below the lock in doubt.
+**Cost.** A commit on a spilled account reads and writes one more row. Until the numbering ends, at about 300,000 entries/s, the account's reads [that need a spilled entry](spilled-account-blocks-earlier-reads.md) and all scans of its range wait, also those below the lock in doubt.
 Opening or splitting the range reads all spilled entries. An account with over 43,000 transfers/s still stops until it is spilled, 3 s after the lock was taken.

@@ -17,7 +17,7 @@ func (a *account) findHead(timestamp uint64) (state head, held int64, isInMemory
 		return a.entries[count-1].getHead(), a.entries[count-1].held, true
 	}
 	if a.isSpilled() {
-		return a.head, a.terms.Held, true // A read at a later timestamp has ignored the locks.
+		return a.head, a.terms.Held, true // A read that needs a later entry has ignored the locks.
 	}
 	// Recent timestamps are the common case, so subtract the newer entries from the totals.
 	state, held = head{sequenceNumber: a.head.sequenceNumber + uint64(count-a.numberedCount) - a.hiddenCount, balance: a.balance}, a.held

@@ -13,7 +13,7 @@ import (
 
 // Behind a lock whose primary is unreachable, unnumbered entries collect without a bound. A spilled account keeps them only
 // in storage.ColumnLock, and their totals in memory. Its oldest lock then has the kind lockSpill and the start timestamp 0,
-// which no operation can name. That lock blocks every read above the newest numbered entry, and collects the numbering bound
+// which no operation can name. That lock blocks every read that needs an unnumbered entry, and collects the numbering bound
 // of the locks that are removed. The leader's resolver has the entries numbered in steps, the last of which removes it.
 
 // spillStepEntryCount bounds the work of one step. Replicas must agree on it.
@@ -73,6 +73,16 @@ func AppendNumberSpilledEntries(buffer, key []byte) []byte {
 }
 
 func (a *account) isSpilled() bool { return a.locks.oldest != nil && a.locks.oldest.kind == lockSpill }
+
+// skipSpillLock ends wait, and reports that, if its only blocker is the lockSpill of target, and no commit
+// lies between the newest numbered entry and timestamp. The head is then the state at timestamp.
+func (t *accountTable) skipSpillLock(wait *lockWait, target *account, timestamp uint64) bool {
+	if wait.blocker.kind == lockSpill && len(target.getQueuedCommits(0, timestamp)) == 0 &&
+		t.visitSpilled(target, 0, timestamp, false, func(recentEntry) bool { return false }) {
+		wait.blocker = nil
+	}
+	return wait.blocker == nil
+}
 
 func (t *accountTable) applySpillWrite(operationCode code, key []byte, reader *codec.Reader) Status {
 	if reader.Finish() != nil {

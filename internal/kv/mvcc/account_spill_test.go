@@ -196,3 +196,37 @@ func TestManySpilledAccountsAreNumberedInBoundedPasses(t *testing.T) {
 		}
 	}
 }
+
+func TestReadBelowAllSpilledEntriesDoesNotWait(t *testing.T) {
+	f := newSpilledFixture(t, 20_000)
+	f.requireBalance(100, f.startAccountRead(inDoubtStart-1))
+	f.Flush()
+	f.Reopen(accountKey)
+	f.requireBalance(100, f.startAccountRead(inDoubtStart-1))
+	entries, _ := f.readEntries(1, inDoubtStart-1)
+	require.Len(t, entries, 1)
+	require.Nil(t, f.startAccountRead(inDoubtStart+1).result)
+}
+
+// Neither an entry without a number nor a queued commit is in the head of a spilled account.
+func TestReadOfSpilledAccountWaitsForEachEarlierCommit(t *testing.T) {
+	for _, isQueued := range []bool{false, true} {
+		f := newFundedFixture(t, 100)
+		f.prewriteAdd(mvcc.StatusOK, 50, 7)
+		f.prewriteAdd(mvcc.StatusOK, 20, 1)
+		f.commitAdd(60, 61, 1000)
+		applyCommit := f.enqueueWrite(accountKey, mvcc.AppendResolveLock(nil, accountKey, 20, 30))
+		f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendSpillEntries(nil, accountKey))
+		if !isQueued {
+			applyCommit()
+		}
+		f.requireBalance(100, f.startAccountRead(29))
+		read := f.startAccountRead(30)
+		if require.Nil(t, read.result); isQueued {
+			applyCommit()
+		}
+		f.resolveLock(accountKey, 50, 0)
+		require.Equal(t, 1, f.applySpillWrites(time.Minute))
+		f.requireBalance(101, read)
+	}
+}

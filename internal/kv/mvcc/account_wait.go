@@ -88,7 +88,8 @@ func (t *accountTable) blockOnAccount(wait *lockWait, target *account, timestamp
 		bound = CommitBound{}
 	}
 	return timestamp > target.head.commitTimestamp && wait != nil && (wait.blockOnQueue(t.queue.findBoundedPrewrite(target.key, bound)) ||
-		wait.blockOnList(target.locks, lockFilter{scope: scopeAccount, maxStart: timestamp, ignoredStart: ignoredStart, bound: bound}))
+		wait.blockOnList(target.locks, lockFilter{scope: scopeAccount, maxStart: timestamp, ignoredStart: ignoredStart, bound: bound}) &&
+			!t.skipSpillLock(wait, target, timestamp))
 }
 
 // deferRead ends a read that cannot be answered now: it declines a speculative one, and lets any other wait.
