@@ -74,7 +74,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if err := errors.Join(err, syncConfiguration(vfs.Default, settings)); err != nil {
 		return err
 	}
-	if anchors.VolatileFile, err = createVolatileFile(sharedMemoryDirectory, settings.DataDirectory); err != nil {
+	if anchors.VolatileFile, err = createVolatileFile(sharedMemoryDirectory, settings.DataDirectory, anchors.Owner); err != nil {
 		slog.Warn("the node has no file in memory, so after each restart its ranges wait for all their voters", "error", err)
 	}
 	anchors.VolatileFS = vfs.Default

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kalden/kalden/internal/replication/provenance"
 )
 
 const (
@@ -23,14 +25,15 @@ const (
 
 // createVolatileFile returns the path of the provenance.VolatileAnchor of dataDirectory, under parent, or "" with an error.
 // It allocates the file, so that no later write can lack space.
-func createVolatileFile(parent, dataDirectory string) (string, error) {
+func createVolatileFile(parent, dataDirectory string, owner provenance.Owner) (string, error) {
 	directory := filepath.Join(parent, fmt.Sprintf("kalden-%d", os.Geteuid()))
 	dataDirectory, err := filepath.Abs(dataDirectory)
 	if err := errors.Join(err, createMemoryDirectory(directory)); err != nil {
 		return "", err
 	}
 	removeOrphanedFiles(directory)
-	path := filepath.Join(directory, fmt.Sprintf("%.16x", sha256.Sum256([]byte(dataDirectory))))
+	// Containers can share parent, and have the same dataDirectory.
+	path := filepath.Join(directory, fmt.Sprintf("%.16x", sha256.Sum256([]byte(dataDirectory+"\x00"+owner.Cluster+"\x00"+owner.Name))))
 	_ = os.Symlink(dataDirectory, path+linkSuffix) // It usually exists, and serves only removeOrphanedFiles.
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {

@@ -2,8 +2,14 @@
 
 package node
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/kalden/kalden/internal/replication/provenance"
+)
 
 const sharedMemoryDirectory = ""
 
-func createVolatileFile(_, _ string) (string, error) { return "", errors.ErrUnsupported }
+func createVolatileFile(_, _ string, _ provenance.Owner) (string, error) {
+	return "", errors.ErrUnsupported
+}
