@@ -7,7 +7,7 @@
 - **Test:** `TestJitterOfOnePeerDoesNotHideStarvation`. `TestNodeKeepsItsLeadersWhileItsPeersAreStarvedToo` is unchanged.
 - **Cost:** one optional byte in a health message, which earlier releases ignore. Their pauses do not count during an upgrade.
 
-Jitter still delays the handover, because it raises the round trip that the leader compares its own with. Simulated seconds until the leader is degraded:
+Jitter [still delayed](jitter-of-one-peer-delays-handover.md) the handover, because it raised the round trip that the leader compares its own with. Simulated seconds until the leader is degraded:
 
 | The peer's pause, once a second | None | 65 ms | 80 ms | 120 ms | 200 ms |
 |---|---|---|---|---|---|

@@ -184,6 +184,9 @@ func (m *Monitor) endPeriod() {
 	}
 	normal, isCPUUsageHigh := getUpperMedians(peers), m.isCPUUsageHigh(elapsed)
 	cause := m.findCause(normal, timerDelay)
+	if peer := findOnlyUnpausedPeer(busyNodes); cause == "" && peer != nil && m.findCause(peer.latest.measurements, timerDelay) == CauseCPU {
+		cause = CauseCPU
+	}
 	if arePeersStarved := m.peerStarvation.addPeriod(busyNodes); cause == CauseCPU && (isCPUUsageHigh || arePeersStarved) {
 		cause = "" // Its own flushes, merges and scans delay it, or no other node would do better.
 	} else if !isCPUUsageHigh && cause == "" && m.hasSteadyDelay(normal, timerDelay) {

@@ -265,13 +265,24 @@ func TestNodeKeepsItsLeadersWhileItsPeersAreStarvedToo(t *testing.T) {
 	require.Equal(t, CauseCPU, c.nodes[0].GetStatus().Cause)
 }
 
+// requireDegradationBesideJitter requires a starved node to be degraded within timeout, while a peer pauses for pauseDuration once a second.
+func requireDegradationBesideJitter(t *testing.T, pauseDuration, timeout time.Duration) {
+	c := startCluster()
+	peer, timer := c.nodes[1].process, c.NewProcess("timer")
+	eventloop.Repeat(timer, time.Millisecond, func() { peer.SetPaused(c.Now()%time.Second < pauseDuration) })
+	c.RunFor(20 * time.Second)
+	c.pauseFirstNode(int(timeout/(100*time.Millisecond)), 90*time.Millisecond, 10*time.Millisecond)
+	require.Equal(t, CauseCPU, c.nodes[0].GetStatus().Cause, "pauseDuration=%s", pauseDuration)
+}
+
 func TestJitterOfOnePeerDoesNotHideStarvation(t *testing.T) {
 	for _, pauseDuration := range []time.Duration{65 * time.Millisecond, 120 * time.Millisecond} {
-		c := startCluster()
-		peer, timer := c.nodes[1].process, c.NewProcess("timer")
-		eventloop.Repeat(timer, time.Millisecond, func() { peer.SetPaused(c.Now()%time.Second < pauseDuration) })
-		c.RunFor(20 * time.Second)
-		c.pauseFirstNode(30, 90*time.Millisecond, 10*time.Millisecond)
-		require.Equal(t, CauseCPU, c.nodes[0].GetStatus().Cause, "pauseDuration=%s", pauseDuration)
+		requireDegradationBesideJitter(t, pauseDuration, 3*time.Second)
+	}
+}
+
+func TestJitterOfOnePeerDoesNotDelayAHandover(t *testing.T) {
+	for _, pauseDuration := range []time.Duration{80 * time.Millisecond, 120 * time.Millisecond, 200 * time.Millisecond} {
+		requireDegradationBesideJitter(t, pauseDuration, 2*time.Second)
 	}
 }

@@ -24,3 +24,16 @@ func (s *peerStarvation) addPeriod(peers []*link) (isStarved bool) {
 	}
 	return s.score >= degradedScore
 }
+
+// findOnlyUnpausedPeer returns the other of two peers if exactly one has paused, and else nil. The upper median of two
+// is the worse, so that pause would hide a starvation.
+func findOnlyUnpausedPeer(peers []*link) *link {
+	switch {
+	case len(peers) != 2 || peers[0].latest.hasPaused == peers[1].latest.hasPaused:
+		return nil
+	case peers[0].latest.hasPaused:
+		return peers[1]
+	default:
+		return peers[0]
+	}
+}
