@@ -131,3 +131,16 @@ func TestBacklogTakesAtMostHalfOfTheFreeSpace(t *testing.T) {
 	leader.backlogCapacityBytes = 1 << 30
 	c.requireCatchUp()
 }
+
+// The reserve applies only to the files of a backlog, which a leader with a large LogBytes does not need.
+func TestSnapshotNeedsNoReserveOnTheDisk(t *testing.T) {
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 4, rangeCount: 1, bufferBytes: 32 << 10, logBytes: 1 << 30})
+	for _, node := range c.nodes {
+		node.backlogCapacityBytes = 16 << 20
+	}
+	c.writeKeysWithPrefix("", 10_000)
+	eventloop.Repeat(c.client, time.Millisecond, func() { c.sendOperation(protocol.KindWrite, c.newKey(), time.Minute, func([]byte, error) {}) })
+	c.runAdmin(newReplicaChange(c.nodes[0], c.nodes[1], c.nodes[3]))
+	c.requireEqualReplicas()
+	require.EqualValues(t, 1, c.countSnapshots())
+}

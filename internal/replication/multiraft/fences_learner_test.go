@@ -1,0 +1,52 @@
+package multiraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
+	"github.com/kalden/kalden/internal/testing/knownbug"
+)
+
+// rebootAfterLearnerRemoval lets rebooted lead, remove a learner beside the fenced node dead, and lose power once the
+// learner has deleted its replica. survivor stores the removal, and learns of its commit only if isCommitDelivered.
+func rebootAfterLearnerRemoval(t *testing.T, isCommitDelivered bool) (f *fenceTest, key []byte) {
+	f = startFenceTest(t, 1, 5, versions.Latest)
+	learner := f.nodes[8]
+	f.setReplicas(f.rebooted, f.survivor, f.dead, learner)
+	f.transferLeader(f.rebooted)
+	change := newReplicaChange(f.rebooted, f.survivor, f.dead)
+	f.crashNodes(f.dead)
+	key = f.writeDataKey()
+	f.world.RunFor(fenceDelay)
+	f.isDropped = func(from, to *testNode, _ []byte) bool {
+		return !isCommitDelivered && from == f.rebooted && to == f.survivor && from.store.HasCommittedLearnerRemoval(1, learner.store.GetID())
+	}
+	f.pollAdmin(change, f.client.Now()+time.Second, func(protocol.AdminResponse, error) {})
+	require.True(t, f.world.RunUntil(time.Second, func() bool { return f.rebooted.store.HasCommittedLearnerRemoval(1, learner.store.GetID()) }))
+	f.rebooted.delayJobs("startLogWrite", time.Hour)
+	require.True(t, f.world.RunUntil(time.Second, func() bool { return learner.getStatus().Descriptor == nil }))
+	f.healNetwork()
+	f.rebootNodes(f.rebooted)
+	return f, key
+}
+
+func TestRebootDoesNotWaitForLearnerWhoseRemovalIsKnown(t *testing.T) {
+	f, key := rebootAfterLearnerRemoval(t, true)
+	f.requireKeys([][]byte{key})
+}
+
+func TestWaitForDeletedLearnerEndsWhenTheFencedVoterReturns(t *testing.T) {
+	f, key := rebootAfterLearnerRemoval(t, false)
+	f.requireWaitUntilReturn(key, f.rebooted, f.dead)
+}
+
+func TestKnownBugRebootDuringLearnerRemovalNeedsNoOperator(t *testing.T) {
+	knownbug.ExpectFailure(t, "a round without a fenced voter needs every learner, and one that has deleted its replica never answers", func(t *testing.T) {
+		f, key := rebootAfterLearnerRemoval(t, false)
+		f.requireKeys([][]byte{key})
+	})
+}
