@@ -10,4 +10,7 @@
 
 **Test.** `TestStatusPrefersAGatewayThatReachesTheNodes`.
 
-**Cost.** While all nodes are down, the command takes twice as long.
+**A cut-off rack.** The next client test, a model, showed the same answer from a gateway that still reached its own rack's node. The command now asks again after any partial status
+(`TestStatusPrefersAGatewayOutsideACutOffRack`).
+
+**Cost.** While placement is down, the command takes twice as long.

@@ -16,15 +16,14 @@ func init() {
 	rootCommand.AddCommand(newClientCommand(&cobra.Command{Use: "status", Short: "Show the health of the cluster", Args: cobra.NoArgs}, runStatus))
 }
 
-// maxStatusCallCount limits the calls that look for a gateway that reaches a node.
+// maxStatusCallCount limits the calls that look for a gateway with a complete status.
 const maxStatusCallCount = 5
 
-// fetchConnectedStatus asks again if the gateway reaches no node, because a load balancer may choose another.
+// fetchConnectedStatus asks again if the status is partial, because a load balancer may choose another.
 // The calls are concurrent, so that its rotation reaches different gateways, and an outage delays the answer only once.
 func fetchConnectedStatus(ctx context.Context, admin kaldenv1.AdminClient) (*kaldenv1.ClusterStatus, error) {
-	isIsolated := func(status *kaldenv1.ClusterStatus) bool { return status.IsPartial && status.LiveNodeCount == 0 }
 	first, err := admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
-	if err != nil || !isIsolated(first) {
+	if err != nil || !first.IsPartial {
 		return first, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -36,12 +35,15 @@ func fetchConnectedStatus(ctx context.Context, admin kaldenv1.AdminClient) (*kal
 			statuses <- status
 		}()
 	}
+	best := first
 	for range cap(statuses) {
-		if status := <-statuses; status != nil && !isIsolated(status) {
+		if status := <-statuses; status != nil && !status.IsPartial {
 			return status, nil
+		} else if status.GetLiveNodeCount() > best.LiveNodeCount {
+			best = status
 		}
 	}
-	return first, nil
+	return best, nil
 }
 
 func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error {

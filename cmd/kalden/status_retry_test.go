@@ -14,15 +14,16 @@ import (
 // balancedAdmin gives only the call with connectedCallNumber to a gateway that reaches the nodes.
 type balancedAdmin struct {
 	kaldenv1.AdminClient
-	connectedCallNumber int64
-	callCount           atomic.Int64
+	connectedCallNumber  int64
+	partialLiveNodeCount uint32
+	callCount            atomic.Int64
 }
 
 func (a *balancedAdmin) GetStatus(context.Context, *kaldenv1.GetStatusRequest, ...grpc.CallOption) (*kaldenv1.ClusterStatus, error) {
 	if a.callCount.Add(1) == a.connectedCallNumber {
 		return &kaldenv1.ClusterStatus{LiveNodeCount: 3}, nil
 	}
-	return &kaldenv1.ClusterStatus{IsPartial: true}, nil
+	return &kaldenv1.ClusterStatus{IsPartial: true, LiveNodeCount: a.partialLiveNodeCount}, nil
 }
 
 func TestStatusPrefersAGatewayThatReachesTheNodes(t *testing.T) {
@@ -31,4 +32,10 @@ func TestStatusPrefersAGatewayThatReachesTheNodes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, callNumber == 0, status.IsPartial, "callNumber=%d", callNumber)
 	}
+}
+
+func TestStatusPrefersAGatewayOutsideACutOffRack(t *testing.T) {
+	status, err := fetchConnectedStatus(t.Context(), &balancedAdmin{connectedCallNumber: 2, partialLiveNodeCount: 1})
+	require.NoError(t, err)
+	require.False(t, status.IsPartial)
 }
