@@ -141,7 +141,7 @@ const (
 )
 
 // leaveUnreadyGateway ends a stream that finishes no call while no gateway is ready, because a load balancer can give the next stream
-// to another one. It ends only without calls in flight, so none becomes ambiguous. An admin call in flight also restarts the second.
+// to another one. Until isDrainOverdue, it ends only without calls in flight, so none becomes ambiguous. An admin call in flight also restarts the second.
 func (s *stream[Request, Result]) leaveUnreadyGateway() {
 	if !s.isOpen.Load() {
 		return
@@ -153,6 +153,12 @@ func (s *stream[Request, Result]) leaveUnreadyGateway() {
 	if s.session.Load().isEnding.Swap(isEnding) || isEnding {
 		s.wakeSender()
 	}
+}
+
+// isDrainOverdue reports whether calls with long deadlines have kept all others at an unready gateway for Timeout, and can be repeated.
+func (s *stream[Request, Result]) isDrainOverdue() bool {
+	options := &s.dispatcher.client.options
+	return options.MaxAttempts == 0 && s.unreadyTickCount.Load() >= int64(options.Timeout/tickInterval)
 }
 
 func (d *dispatcher[Request, Result]) hasReadyGateway(excludedGatewayIndex int) bool {
@@ -173,12 +179,14 @@ func (s *stream[Request, Result]) endHungSession() {
 		timeout = max(timeout, options.Timeout)
 	}
 	hung := s.openingSession.Load()
+	// Behind a proxy that ends TLS, the bytes that observeProgress counts can come from another gateway.
+	isMessageOverdue := s.messageWaitTickCount.Add(1) > int64(max(timeout, options.Timeout)/tickInterval) && (hung != nil || s.hasExpiredCall.Load())
 	if hung != nil {
 		s.silentTickCount.Add(1) // detectSilence counts for an open stream.
 	} else if s.isOpen.Load() && s.adminCallCount.Load() == 0 {
 		hung = s.session.Load()
 	}
-	if hung != nil && s.silentTickCount.Load() > int64(timeout/tickInterval) {
+	if hung != nil && (isMessageOverdue || s.silentTickCount.Load() > int64(timeout/tickInterval)) {
 		hung.cancel(status.Errorf(codes.Unavailable, "gateway %s sent nothing for timeout=%s", s.getURL(), timeout))
 	}
 }

@@ -40,6 +40,9 @@ type stream[Request, Result any] struct {
 	openErr atomic.Pointer[error]
 	// silentTickCount counts the ticks for which the receiver has been waiting for a message.
 	silentTickCount atomic.Int64
+	// messageWaitTickCount is silentTickCount without the resets by observeProgress. hasExpiredCall is set if a call has expired in those ticks.
+	messageWaitTickCount atomic.Int64
+	hasExpiredCall       atomic.Bool
 	// isUnready is from the latest message. stuckTickCount counts the ticks for which it has been set,
 	// and calls have been in flight without a final result.
 	isUnready      atomic.Bool
@@ -150,7 +153,7 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	rpc, err := d.client.connections[s.gatewayIndex].NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, d.protocol.getMethod())
 	var state gatewayState
 	if err == nil {
-		s.silentTickCount.Store(0)
+		s.resetSilence(0)
 		s.openingSession.Store(&session{ctx: ctx, cancel: cancel})
 		if _, state, err = d.protocol.receiveMessage(rpc, nil); err != nil {
 			err = cmp.Or(context.Cause(ctx), err)
@@ -165,7 +168,7 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	s.openErr.Store(nil)
 	s.isUnready.Store(state.GetIsGatewayUnready())
 	s.session.Store(&session{ctx: ctx, cancel: cancel})
-	s.silentTickCount.Store(0)
+	s.resetSilence(0)
 	s.unansweredTickCount.Store(0)
 	s.unreadyTickCount.Store(0)
 	s.mutex.Lock()
@@ -183,6 +186,12 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	s.returnCalls(context.Cause(ctx), isDrained)
 }
 
+func (s *stream[Request, Result]) resetSilence(tickCount int64) {
+	s.silentTickCount.Store(tickCount)
+	s.messageWaitTickCount.Store(tickCount)
+	s.hasExpiredCall.Store(false)
+}
+
 func (s *stream[Request, Result]) describeError(err error) error {
 	if isCredentialError(err) {
 		return err
@@ -194,7 +203,7 @@ func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.
 	var batch []*call[Request, Result]
 	for ctx.Err() == nil {
 		if s.session.Load().isEnding.Load() && s.unaryBytes.Load() == 0 && s.adminCallCount.Load() == 0 {
-			if !s.hasCallsInFlight() {
+			if !s.hasCallsInFlight() || s.isDrainOverdue() {
 				cancel(status.Errorf(codes.Unavailable, "gateway %s is not ready", s.getURL()))
 			}
 			s.waitForWakeup(ctx)
@@ -261,12 +270,12 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 	for {
 		var state gatewayState
 		var err error
-		s.silentTickCount.Store(0)
+		s.resetSilence(0)
 		if results, state, err = d.protocol.receiveMessage(rpc, results[:0]); err != nil {
 			return err
 		}
 		s.isUnready.Store(state.GetIsGatewayUnready())
-		s.silentTickCount.Store(math.MinInt64) // Time spent in callbacks is not silence.
+		s.resetSilence(math.MinInt64) // Time spent in callbacks is not silence.
 		addedBytes := max(state.GetReceivedBytes(), uploadedBytes) - uploadedBytes
 		if s.uploadedBytes.Add(addedBytes); len(results) > 0 || addedBytes > 0 {
 			s.unansweredTickCount.Store(0)
@@ -341,6 +350,7 @@ func (s *stream[Request, Result]) returnCalls(cause error, isDrained bool) {
 // expireCalls fails the calls whose deadline has passed.
 func (s *stream[Request, Result]) expireCalls() {
 	for _, c := range s.removeExpiredCalls(s.dispatcher.client.getTime()) {
+		s.hasExpiredCall.Store(true)
 		c.lastErr = errNoResponse
 		s.dispatcher.failCall(c)
 	}

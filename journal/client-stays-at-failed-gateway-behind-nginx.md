@@ -1,0 +1,15 @@
+# A busy client stayed at a failed gateway behind nginx
+
+**Found by** the independent client test, a model.
+
+**How it showed.** Behind nginx that ends TLS, all 776 transfers of a client ended `UNKNOWN` while their gateway was paused, if the client also opened accounts.
+And one transfer with a deadline of 30 s kept all others at a gateway without links to the nodes for that long.
+
+**Cause.** Any byte on the connection counted as progress of each stream, although it came from the other gateway. A stream to an unready gateway ended only without calls in flight.
+
+**Fix.** A stream without a whole message for `Timeout` ends once one of its calls has expired, or if it has not opened. An unready one ends after `Timeout`, and its calls are repeated.
+
+**Tests.** `TestHungStreamIsReopenedBesideOtherCalls` and `TestLongCallKeepsAnUnreadyStreamOnlyForTimeout`.
+
+**Open.** The first calls still fail (`TestKnownBugFirstCallsFailAtAHungGatewayBehindAProxy`). gRPC does not tell which stream a partial message belongs to, so a shorter limit would
+cancel large responses on a slow link again. So would deducting the bytes of finished calls, because heartbeats can wait behind those in the socket's buffer.
