@@ -6,4 +6,4 @@
 - **Fix:** the oracle keeps five voters while a range lacks its quorum or has an untrusted member. The second condition covers the time between the node's return and its proof. The rules of the proof are unchanged.
 - **Test:** `TestOracleKeepsFiveVotersWhileARangeMayNeedAFence`.
 - **Cost:** meanwhile the oracle may keep dead voters. With two of five nodes down it survives no third failure, which three voters would. A decommission that needs the shrink waits too.
-- **Open:** a change of the voter count before the second node dies, or a growth to five, still voids the fence.
+- **Open:** a change of the voter count before the second node dies, or a growth to five, still voids the fence: `TestKnownBugRebootAfterALostFenceNeedsNoOperator`.

@@ -7,4 +7,4 @@
 - **Why it is safe:** a fence needs a trusted store or a proof for that peer, as before; `addFence` now checks that for all callers. The claim does not depend on when a fence is set.
 - **Test:** `TestCleanStopJustAfterRebootKeepsTheFence` and `TestFenceIsRenewedWithItsProof`. `TestCleanStopOfImageRenewsNoEndedFence` covers the condition.
 - **Cost:** the clean stop of an untrusted store takes 0.5 s if no host confirms its fences.
-- **Open:** a crash in the first 0.6 s, or a stop before the join, still loses them. The hosts cannot keep a fence for a second start, because the first may have talked to the peer.
+- **Open:** a crash in the first 0.6 s, or a stop before the join, still loses them (`TestKnownBugRebootAfterALostFenceNeedsNoOperator`). The hosts cannot keep a fence for a second start, because the first may have talked to the peer.

@@ -275,6 +275,55 @@ func TestKnownBugRebootWithFewFenceHoldersNeedsNoOperator(t *testing.T) {
 	}
 }
 
+// requireRecoveryBesideFencedNode stops rebooted once witnessCount witnesses hold its fence of dead, calls injectFault,
+// and reboots it. Neither node is a witness.
+func requireRecoveryBesideFencedNode(t *testing.T, witnessCount int, injectFault func(f *fenceTest)) {
+	f := startFenceTest(t, 1, 5, versions.Latest)
+	f.setWitnesses(f.witnesses[:witnessCount]...)
+	f.crashNodes(f.dead)
+	key := f.writeDataKey()
+	f.world.RunFor(fenceDelay)
+	f.stopCleanly(f.rebooted)
+	injectFault(f)
+	f.rebootNodes(f.rebooted)
+	f.requireKeys([][]byte{key})
+}
+
+func TestThreeOrFiveWitnessesHoldAFence(t *testing.T) {
+	for _, witnessCount := range []int{3, 5} {
+		requireRecoveryBesideFencedNode(t, witnessCount, func(*fenceTest) {})
+	}
+}
+
+func TestKnownBugRebootAfterALostFenceNeedsNoOperator(t *testing.T) {
+	for name, test := range map[string]struct {
+		witnessCount int
+		injectFault  func(f *fenceTest)
+	}{
+		"a crash just after a start": {5, func(f *fenceTest) {
+			f.rebootNodes(f.rebooted)
+			require.True(f.t, f.world.RunUntil(time.Second, f.rebooted.store.IsHealthy))
+			f.crashNodes(f.rebooted)
+		}},
+		"a stop before the join": {5, func(f *fenceTest) {
+			// The witnesses answer this start, and their answers do not arrive.
+			f.isDropped = func(_, to *testNode, _ []byte) bool { return to == f.rebooted }
+			f.rebootNodes(f.rebooted)
+			require.False(f.t, f.world.RunUntil(100*time.Millisecond, f.rebooted.store.IsHealthy))
+			f.requestStop(f.rebooted)
+			f.healNetwork()
+		}},
+		"a change from five witnesses to three": {5, func(f *fenceTest) { f.setWitnesses(f.witnesses[:3]...) }},
+		"a change from three witnesses to five": {3, func(f *fenceTest) { f.setWitnesses(f.witnesses...) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, name+" loses a fence, so the ranges of a rebooted node wait for a dead one", func(t *testing.T) {
+				requireRecoveryBesideFencedNode(t, test.witnessCount, test.injectFault)
+			})
+		})
+	}
+}
+
 // The process starts again without a reboot, and commits with dead.
 func TestImageFromCleanStopWaitsAfterAnotherRun(t *testing.T) {
 	f := startFenceTest(t, 1, 5, versions.Latest)
