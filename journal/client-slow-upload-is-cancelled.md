@@ -9,6 +9,7 @@
 **Fix.** Each message of a stream has `received_bytes`, the gateway's count for the connection. Its growth counts as an answer. Earlier clients ignore the field.
 HTTP/2's window updates cannot serve: gRPC sends one only after a quarter of the window.
 
-**Test.** `TestSlowUploadStaysWhileTheGatewayReceivesIt`. The tester's script passes with real gateways.
+**Test.** `TestSlowUploadStaysWhileTheGatewayReceivesIt`. Its first form could pass without the fix, because the probe overtook its 2 MiB; it now also sends a request that fits into the buffers.
+`TestAPI/gRPC/received_bytes` covers the gateway. The tester's script passes with real gateways.
 
 **Open.** A proxy that ends TLS gives each call its own connection, so the count does not cover a unary call (`TestKnownBugSlowUploadToSeveralProxiesIsRepeated`).

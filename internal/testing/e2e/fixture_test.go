@@ -112,6 +112,7 @@ func (f *fixture) testGRPC(t *testing.T) {
 	t.Run("compression", f.testCompression)
 	t.Run("keepalive", f.testKeepalive)
 	t.Run("stream", f.testStream)
+	t.Run("received bytes", f.testReceivedBytes)
 	t.Run("slow reader", f.testSlowReader)
 	t.Run("response sizes", f.testResponseSizes)
 	t.Run("memory share", f.testMemoryShare)

@@ -100,6 +100,28 @@ func (f *fixture) testStream(t *testing.T) {
 	require.Equal(t, map[uint64]kaldenv1.Outcome{7: kaldenv1.Outcome_COMMITTED, 8: kaldenv1.Outcome_INVALID}, outcomes)
 }
 
+// testReceivedBytes checks that both streams count the bytes of a unary call on their connection, and of no other connection.
+func (f *fixture) testReceivedBytes(t *testing.T) {
+	const requestBytes = 256 << 10
+	ctx, ledger := attachToken(t.Context(), f.admin), f.dialGRPC(t, f.admin)
+	for _, connection := range []kaldenv1.LedgerClient{ledger, f.dialGRPC(t, f.admin)} {
+		_, err := connection.OpenAccount(ctx, &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", requestBytes)})
+		requireCode(t, codes.InvalidArgument, err)
+	}
+	transfers, err := ledger.StreamTransfers(ctx)
+	require.NoError(t, err)
+	transferMessage, err := transfers.Recv()
+	require.NoError(t, err)
+	reads, err := ledger.StreamReads(ctx)
+	require.NoError(t, err)
+	readMessage, err := reads.Recv()
+	require.NoError(t, err)
+	for _, receivedBytes := range []uint64{transferMessage.ReceivedBytes, readMessage.ReceivedBytes} {
+		require.Greater(t, receivedBytes, uint64(requestBytes))
+		require.Less(t, receivedBytes, uint64(2*requestBytes))
+	}
+}
+
 // testSlowReader leaves more results unread than flow control buffers, and checks that the gateway
 // still serves other calls and loses none of the results.
 func (f *fixture) testSlowReader(t *testing.T) {
