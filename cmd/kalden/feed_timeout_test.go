@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +23,29 @@ func TestFeedReportsOnlyTheThirdTimeoutInARow(t *testing.T) {
 		reported = append(reported, status.Code(err))
 	}
 	require.Equal(t, []codes.Code{codes.OK, codes.Unavailable, timeout}, reported)
+}
+
+// slowFeed has one record, and its first read times out.
+type slowFeed struct {
+	kaldenv1.UnimplementedEvidenceServer
+	kaldenv1.UnimplementedFeedServer
+	readCount atomic.Int64
+}
+
+var _ kaldenv1.EvidenceServer = (*slowFeed)(nil)
+
+func (*slowFeed) GetCheckpoint(context.Context, *kaldenv1.GetCheckpointRequest) (*kaldenv1.SignedCheckpoint, error) {
+	return &kaldenv1.SignedCheckpoint{TreeSize: 1}, nil
+}
+
+func (f *slowFeed) ReadFeed(context.Context, *kaldenv1.FeedRequest) (*kaldenv1.FeedPage, error) {
+	if f.readCount.Add(1) == 1 {
+		return nil, status.Error(codes.DeadlineExceeded, "injected")
+	}
+	return &kaldenv1.FeedPage{Records: []*kaldenv1.SealedRecord{{Cursor: "only-record"}}}, nil
+}
+
+func TestFeedWithoutFollowOutlastsATimeout(t *testing.T) {
+	selectMockGateway(t, &slowFeed{}, &kaldenv1.Evidence_ServiceDesc, &kaldenv1.Feed_ServiceDesc)
+	require.Contains(t, runKalden(t, "feed", "--follow=false", "--timeout", "1m"), "only-record")
 }

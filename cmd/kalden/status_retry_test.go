@@ -39,3 +39,17 @@ func TestStatusPrefersAGatewayOutsideACutOffRack(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, status.IsPartial)
 }
+
+type balancedAdminServer struct {
+	kaldenv1.UnimplementedAdminServer
+	admin *balancedAdmin
+}
+
+func (s balancedAdminServer) GetStatus(ctx context.Context, request *kaldenv1.GetStatusRequest) (*kaldenv1.ClusterStatus, error) {
+	return s.admin.GetStatus(ctx, request)
+}
+
+func TestStatusCommandAsksAgainAfterAnIsolatedGateway(t *testing.T) {
+	selectMockGateway(t, balancedAdminServer{admin: &balancedAdmin{connectedCallNumber: 2}}, &kaldenv1.Admin_ServiceDesc)
+	require.EqualValues(t, 3, runKaldenJSON(t, "status", "--timeout", "1m")["live_node_count"])
+}
