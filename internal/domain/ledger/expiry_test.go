@@ -78,23 +78,24 @@ func TestCallThatStartsJustAfterTheDeadlineIsRefused(t *testing.T) {
 	f.voidHold(kaldenv1.Reason_HOLD_EXPIRED, voidedID)
 }
 
-// measureLateFunds returns what a backlog still holds 4 s after its deadlines, beside callerCount callers that create
-// further holds. At this latency, the usual number of expiries in flight does not release all of it.
-func measureLateFunds(t *testing.T, callerCount int) int64 {
-	const holdCount = 12_000
-	f := newFixture(t)
-	f.commitTransfer("bank", "alice", holdCount)
-	for index := range holdCount {
+const backlogHoldCount = 12_000
+
+// runBacklog ends 4 s after the deadlines of a backlog, beside callerCount callers that create further holds. At this latency,
+// the usual number of expiries in flight does not release all of it. peakExpiryCount is the most that one gateway had in flight.
+func runBacklog(t *testing.T, callerCount int) (f *fixture, peakExpiryCount int) {
+	f = newFixture(t)
+	f.commitTransfer("bank", "alice", backlogHoldCount)
+	for index := range backlogHoldCount {
 		holdResult := testcluster.StartCall(f.pickGateway(), ledger.NewCreateHoldCall(caller, &kaldenv1.CreateHoldRequest{
 			RequestKey: f.newRequestKey(), DebitAccountId: "alice", CreditAccountId: "bob", Amount: 1, Currency: "EUR", TimeoutSeconds: 2,
 		}))
-		if f.World.RunFor(time.Second / holdCount); index == holdCount-1 {
+		if f.World.RunFor(time.Second / backlogHoldCount); index == backlogHoldCount-1 {
 			_, err := holdResult.WaitForResult()
 			require.NoError(t, err)
 		}
 	}
 	f.World.RunFor(100 * time.Millisecond)
-	f.requireFunds(0, holdCount, holdCount, 0)
+	f.requireFunds(0, backlogHoldCount, backlogHoldCount, 0)
 	f.World.Route = func(string, string, []byte) []time.Duration { return []time.Duration{40 * time.Millisecond} }
 	var createHold func(gateway *testcluster.Gateway)
 	createHold = func(gateway *testcluster.Gateway) {
@@ -109,23 +110,31 @@ func measureLateFunds(t *testing.T, callerCount int) int64 {
 		gateway := f.Gateways[index%len(f.Gateways)]
 		gateway.Process.Post(func() { createHold(gateway) })
 	}
-	f.World.RunFor(5900 * time.Millisecond)
-	return f.getAlice(0).Held
+	f.World.RunUntil(5900*time.Millisecond, func() bool {
+		for _, gateway := range f.Gateways {
+			peakExpiryCount = max(peakExpiryCount, gateway.Ledger.GetRunningExpiryCount())
+		}
+		return false
+	})
+	return f, peakExpiryCount
 }
 
 func TestExpiriesKeepUpWithHoldsOnASlowCluster(t *testing.T) {
 	t.Parallel()
-	require.Zero(t, measureLateFunds(t, 600))
+	f, _ := runBacklog(t, 600)
+	f.requireFunds(0, backlogHoldCount, 0, backlogHoldCount)
 }
 
 // More expiries in flight would take the capacity of transfers.
 func TestBacklogAloneRaisesNoLimitOfExpiries(t *testing.T) {
 	t.Parallel()
-	require.Positive(t, measureLateFunds(t, 0))
+	_, peakExpiryCount := runBacklog(t, 0)
+	require.Equal(t, 1024, peakExpiryCount)
 }
 
 func TestKnownBugBacklogOfHoldsExpiresLate(t *testing.T) {
 	knownbug.ExpectFailure(t, "holds expire over 4 s late if more are due than the expirer's limits release", func(t *testing.T) {
-		require.Zero(t, measureLateFunds(t, 0))
+		f, _ := runBacklog(t, 0)
+		f.requireFunds(0, backlogHoldCount, 0, backlogHoldCount)
 	})
 }
