@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -103,6 +104,36 @@ func TestUnrecordedLossFarAheadOfTheManifestIsRemembered(t *testing.T) {
 		require.Greater(t, *firstBundle.Load(), "tile/entries/063", "the pass must resume")
 		require.NoError(t, store.RemoveAll("scan"))
 	}
+	cluster.requireResumedScan(t, store)
+}
+
+// requireResumedScan requires that a new writer's scan starts in the step after the last one of the previous writer.
+func (c *mockCluster) requireResumedScan(t *testing.T, store backup.Store) {
+	const stepBundleCount = 64
+	bundleCount, stepIndexes := c.tree.Size/evidence.BundleSize, map[string]uint64{}
+	for index := range bundleCount {
+		stepIndexes[tiles.GetBundle(index, c.tree.Size).GetPath()] = index / stepBundleCount
+	}
+	var mutex sync.Mutex
+	var readSteps []uint64
+	recordingStore := readHookedStore{store, func(path string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if stepIndex, isBundle := stepIndexes[path]; isBundle {
+			readSteps = append(readSteps, stepIndex)
+		}
+	}}
+	writer := c.newWriter(recordingStore)
+	c.runIdleRounds(t, writer, 1)
+	_, err := writer.RunScanStep(t.Context())
+	require.NoError(t, err)
+	_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
+	require.NoError(t, err)
+
+	readCount, stepCount := len(readSteps), (bundleCount-1)/stepBundleCount+1
+	require.NoError(t, c.runRound(t.Context(), recordingStore))
+	require.Equal(t, (readSteps[readCount-1]+1)%stepCount, readSteps[readCount])
+	require.NotZero(t, readSteps[readCount], "a new pass would start there too")
 }
 
 func TestScanStopsWhileItsPositionCannotBeStored(t *testing.T) {
