@@ -66,13 +66,17 @@ func (c *rangeLossTest) readPayee() *kaldenv1.Account {
 	return callGateway[*kaldenv1.Account](c.t, c.run, &kaldenv1.GetAccountRequest{Id: "payee"})
 }
 
+func (c *rangeLossTest) hasQuorumWithoutVictims(descriptor *protocol.Descriptor) bool {
+	return descriptor.HasQuorum(func(member protocol.Replica) bool {
+		return member.Store != c.victims[0].Store && member.Store != c.victims[1].Store
+	})
+}
+
 // loseDisks also starts the survivor if it is down, and one empty node.
 func (c *rangeLossTest) loseDisks() {
 	c.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
 		if descriptor := status.Descriptor; status.IsLeader && c.lostKeys != nil && keyspace.GetTable(descriptor.StartKey) >= keyspace.TableAccount {
-			survives := descriptor.HasQuorum(func(member protocol.Replica) bool {
-				return member.Store != c.victims[0].Store && member.Store != c.victims[1].Store
-			})
+			survives := c.hasQuorumWithoutVictims(descriptor)
 			require.Equal(c.t, !slices.ContainsFunc(c.lostKeys, descriptor.ContainsKey), survives, "placement has moved start_key=%x", descriptor.StartKey)
 		}
 	})
@@ -736,11 +740,17 @@ func TestRecoveryLeavesImportsRepeatable(t *testing.T) {
 			c.World.RunUntil(time.Second, func() bool { return committedCount > 0 })
 			c.World.RunFor(c.World.DrawDuration(0, 10*time.Millisecond))
 			c.restartGateways()
+			isEvidenceLost := false
+			c.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+				isEvidenceLost = isEvidenceLost || keyspace.GetTable(status.Descriptor.StartKey) == keyspace.TableEvidence && !c.hasQuorumWithoutVictims(status.Descriptor)
+			})
 			c.loseDisks()
 
 			report, err := c.recoverRanges()
 			if report.GetMissingRecordCount() > 0 {
-				require.Contains(t, fmt.Sprint(report.Ranges), "evidence", "records can be missing only if placement has moved the tail to the victims")
+				require.True(t, isEvidenceLost, "records can be missing only if placement has moved the tail to the victims")
+				require.Contains(t, fmt.Sprint(report.Ranges), "evidence")
+				require.ErrorIs(t, err, recovery.ErrRefused)
 				c.requireNoRelease()
 				return
 			}
