@@ -45,6 +45,8 @@ type storeState struct {
 	isHeld           bool
 	// isReplacedAndRunning is set for a store that is not live, because its reports are refused, but still votes.
 	isReplacedAndRunning bool
+	// isProvingFences is set for a live, untrusted store until its uptime reaches fenceProofTimeout.
+	isProvingFences bool
 	// machine is the result of getMachine.
 	machine string
 	role    NodeRole

@@ -261,6 +261,7 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 		store.imbalancedRunCount = observed.imbalancedRunCount
 		store.uptime = l.clock - observed.liveSince
 		store.isStable = store.uptime >= l.timing.Apply(stableUptime)
+		store.isProvingFences = observed.report.IsUntrusted && store.uptime < l.timing.Apply(fenceProofTimeout)
 		store.loopDelay = max(observed.report.LoopDelay, l.timing.Apply(minSignificantDelay))
 		store.isOverloaded = observed.delayedRunCount >= imbalanceRunCount
 		store.isAvoided = observed.delayedRunCount > 0 || l.clock < observed.avoidDeadline || store.report.Health.Severity > health.SeverityNone

@@ -3,12 +3,17 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // maxSerialRepairCount full ranges take one store about half an hour.
 const maxSerialRepairCount = 80
+
+// fenceProofTimeout is how long the oracle keeps its voter count for a store that has returned untrusted.
+// A store without a fence stays untrusted until its dead voters are removed.
+const fenceProofTimeout = 10 * time.Second
 
 // planRepairs replaces stores that must be vacated, grows ranges that have too few voters, and
 // ends abandoned membership changes. It reports whether any such work is running or waiting,
@@ -95,14 +100,22 @@ func (s *scheduler) getVoterCount(set *copysetState) int {
 	return max(count, min(dataVoterCount, len(set.listVoters())))
 }
 
-// mayNeedFence reports whether the ranges of set lack a quorum, or have a live member that is not trusted yet.
+// mayNeedFence reports whether the ranges of set lack a quorum, or have an untrusted member that has just returned.
 func (s *scheduler) mayNeedFence(set *copysetState) bool {
-	isUntrusted := func(store *storeState) bool { return store.isLive && store.report.IsUntrusted }
-	return set.rangeCount > 0 && (!s.hasQuorum(set) || slices.ContainsFunc(set.stores, isUntrusted))
+	isProvingFences := func(store *storeState) bool { return store.isProvingFences }
+	return set.rangeCount > 0 && (!s.hasQuorum(set) || slices.ContainsFunc(set.stores, isProvingFences))
+}
+
+// mustDropDeadVoters reports whether a system range must shrink to voters, for lack of a replacement. An untrusted member
+// awaits a dead voter until its removal, and meanwhile cannot be the replacement in another range.
+func (s *scheduler) mustDropDeadVoters(set *copysetState, voters []*storeState) bool {
+	isUntrusted := func(store *storeState) bool { return store.report.IsUntrusted }
+	return set.class.isSystem() && countFunc(voters, isStoreLive) >= dataVoterCount && slices.ContainsFunc(voters, isUntrusted) &&
+		!slices.ContainsFunc(s.copysets, s.mayNeedFence)
 }
 
 // chooseVoters returns the voters of set with as few changes as make it whole. A voter that must be
-// vacated stays if there is no replacement, because it may return.
+// vacated stays if there is no replacement, because it may return. mustDropDeadVoters has the exception.
 func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 	var voters, vacating []*storeState
 	for _, store := range set.listVoters() {
@@ -126,6 +139,9 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 			break
 		}
 		voters = append(voters, candidate)
+	}
+	if len(vacating) > 0 && s.mustDropDeadVoters(set, voters) {
+		vacating = slices.DeleteFunc(vacating, func(store *storeState) bool { return !store.isLive })
 	}
 	slices.SortStableFunc(vacating, func(a, b *storeState) int { return compareBool(b.isLive, a.isLive) })
 	return append(voters, vacating[:min(len(vacating), voterCount-len(voters))]...)

@@ -159,6 +159,51 @@ func TestOracleKeepsFiveVotersWhileARangeMayNeedAFence(t *testing.T) {
 	require.Len(t, listHosts(), dataVoterCount, "every range has a majority")
 }
 
+// requireRepairAfterReboot keeps each node of rebooted untrusted while it shares the oracle or placement with dead.
+func (m *model) requireRepairAfterReboot(dead *modelNode, rebooted ...*modelNode) {
+	isWaiting := func(node *modelNode) bool {
+		return slices.ContainsFunc([]keyspace.Table{keyspace.TableOracle, keyspace.TablePlacement}, func(table keyspace.Table) bool {
+			return m.isSystemMember(table, node) && m.isSystemMember(table, dead)
+		})
+	}
+	for _, node := range append([]*modelNode{dead}, rebooted...) {
+		node.isDown = true
+	}
+	for endTime := m.world.Now() + 2*m.machine.settings.ReplaceAfter; m.world.Now() < endTime; m.runStep() {
+		for _, node := range rebooted {
+			if node.isDown = isWaiting(node); node.isDown {
+				m.executeRead(request{Action: actionReport, Node: &node.Node, Report: &report{IsUntrusted: true}})
+			}
+		}
+	}
+	require.False(m.t, slices.ContainsFunc(rebooted, isWaiting), "dead=%s", dead.Name)
+}
+
+func (m *model) isSystemMember(table keyspace.Table, node *modelNode) bool {
+	_, isMember := m.machine.directory.findRange(table.GetStartKey()).FindStore(node.Store)
+	return isMember
+}
+
+func TestUntrustedStoreDoesNotKeepADeadVoterInTheOracle(t *testing.T) {
+	m := newModel(t, makeNodes(5, 3), 1)
+	m.requireRepairAfterReboot(m.nodes[3], m.nodes[0])
+}
+
+func TestUntrustedStoresDoNotBlockEachOthersRepair(t *testing.T) {
+	for deadIndex := range 3 {
+		var nodes []Node
+		for index, rack := range "aaabbc" {
+			nodes = append(nodes, makeNode(index, string(rack)))
+		}
+		m := newModel(t, nodes, 1)
+		m.runUntilIdle()
+		m.requireRepairAfterReboot(m.nodes[deadIndex], m.nodes[(deadIndex+1)%3], m.nodes[(deadIndex+2)%3])
+		for _, table := range []keyspace.Table{keyspace.TableOracle, keyspace.TablePlacement} {
+			require.Len(t, m.machine.directory.findRange(table.GetStartKey()).Replicas, systemVoterCount)
+		}
+	}
+}
+
 func TestNearlyFullDiskShedsReplicasUnlessAllAre(t *testing.T) {
 	m := newModel(t, makeNodes(9, 3), 10)
 	for _, node := range m.nodes {
