@@ -43,6 +43,8 @@ type Options struct {
 	Sealer                          *sealer.Sealer
 	Ledger                          *ledger.Ledger
 	Version                         *versions.Tracker
+	// RefreshVersion updates Version, and fails if versions.SafetyChecks is about to become active. It may be nil.
+	RefreshVersion func(task *eventloop.Task, deadline time.Duration) error
 }
 
 // Service is the part of one gateway. It may be used only on the loop.
@@ -277,6 +279,12 @@ func (s *Service) beginRootIfDue(rows *store, head *Head) error {
 }
 
 func (s *Service) beginRoot(rows *store, head *Head) error {
+	// A root that follows an upgrade must not take the unnumbered secret, which earlier exports have.
+	if s.options.RefreshVersion != nil && !s.options.Version.IsActive(versions.SafetyChecks) {
+		if err := s.options.RefreshVersion(rows.task, rows.getDeadline()); err != nil {
+			return err
+		}
+	}
 	if err := s.extendSecrets(rows, math.MaxUint64); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -131,7 +132,7 @@ func New(options Options) *Core {
 	}})
 	core.Proofs = proofs.New(proofs.Options{
 		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, Ledger: core.Ledger, Version: core.Version,
-		Transactions: core.Transactions, PacedTransactions: core.Transactions.NewRandomReadClient(pacer),
+		Transactions: core.Transactions, PacedTransactions: core.Transactions.NewRandomReadClient(pacer), RefreshVersion: core.refreshVersion,
 	})
 	core.Health = health.StartGatewayMonitor(health.GatewayOptions{
 		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger},
@@ -139,6 +140,19 @@ func New(options Options) *Core {
 	})
 	loop.Post(func() { eventloop.Spawn(loop, func(task *eventloop.Task) { core.runTailSizing(task, options) }) })
 	return core
+}
+
+// refreshVersion is proofs.Options.RefreshVersion.
+func (c *Core) refreshVersion(task *eventloop.Task, deadline time.Duration) error {
+	list, err := placement.Client{Loop: c.Loop, Task: task, Sender: c.Router, Timing: c.Timing, Deadline: deadline}.ListProcesses()
+	if err != nil {
+		return err
+	}
+	c.Version.ObserveVersion(list.Version)
+	if slices.ContainsFunc(list.Processes, func(process placement.ProcessStatus) bool { return process.Version < versions.SafetyChecks }) {
+		return nil
+	}
+	return c.Version.Require(versions.SafetyChecks)
 }
 
 // CheckReadiness returns why clients should use another gateway, or nil.
