@@ -59,7 +59,8 @@ func newFeedCommand() *cobra.Command {
 	return command
 }
 
-const maxSkippedTimeoutCount = 2
+// After maxSkippedTimeoutCount timeouts, the page of FollowFeed has one record.
+const maxSkippedTimeoutCount = 6
 
 // skipFirstTimeouts omits up to maxSkippedTimeoutCount timeouts in a row, because each makes the next page smaller.
 func skipFirstTimeouts(pages iter.Seq2[*kaldenv1.FeedPage, error]) iter.Seq2[*kaldenv1.FeedPage, error] {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,11 +11,11 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
-func TestFeedReportsOnlyTheThirdTimeoutInARow(t *testing.T) {
+func TestFeedReportsOnlyTheSeventhTimeoutInARow(t *testing.T) {
 	const timeout = codes.DeadlineExceeded
 	var reported []codes.Code
 	for _, err := range skipFirstTimeouts(func(yield func(*kaldenv1.FeedPage, error) bool) {
-		for _, code := range []codes.Code{timeout, timeout, codes.OK, codes.Unavailable, timeout, timeout, timeout} {
+		for _, code := range []codes.Code{timeout, timeout, codes.OK, codes.Unavailable, timeout, timeout, timeout, timeout, timeout, timeout, timeout} {
 			yield(nil, status.Error(code, "injected"))
 		}
 	}) {
@@ -25,11 +24,10 @@ func TestFeedReportsOnlyTheThirdTimeoutInARow(t *testing.T) {
 	require.Equal(t, []codes.Code{codes.OK, codes.Unavailable, timeout}, reported)
 }
 
-// slowFeed has one record, and its first read times out.
+// slowFeed has one record, and each read of a larger page times out.
 type slowFeed struct {
 	kaldenv1.UnimplementedEvidenceServer
 	kaldenv1.UnimplementedFeedServer
-	readCount atomic.Int64
 }
 
 var _ kaldenv1.EvidenceServer = (*slowFeed)(nil)
@@ -38,14 +36,14 @@ func (*slowFeed) GetCheckpoint(context.Context, *kaldenv1.GetCheckpointRequest) 
 	return &kaldenv1.SignedCheckpoint{TreeSize: 1}, nil
 }
 
-func (f *slowFeed) ReadFeed(context.Context, *kaldenv1.FeedRequest) (*kaldenv1.FeedPage, error) {
-	if f.readCount.Add(1) == 1 {
+func (*slowFeed) ReadFeed(_ context.Context, request *kaldenv1.FeedRequest) (*kaldenv1.FeedPage, error) {
+	if request.PageSize != 1 {
 		return nil, status.Error(codes.DeadlineExceeded, "injected")
 	}
 	return &kaldenv1.FeedPage{Records: []*kaldenv1.SealedRecord{{Cursor: "only-record"}}}, nil
 }
 
-func TestFeedWithoutFollowOutlastsATimeout(t *testing.T) {
+func TestFeedWithoutFollowShrinksItsPageToOneRecord(t *testing.T) {
 	selectMockGateway(t, &slowFeed{}, &kaldenv1.Evidence_ServiceDesc, &kaldenv1.Feed_ServiceDesc)
 	require.Contains(t, runKalden(t, "feed", "--follow=false", "--timeout", "1m"), "only-record")
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/moov-io/iso4217"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
@@ -144,6 +146,11 @@ func (r *reader) iterateEntries(minTimestamp, maxTimestamp uint64) iter.Seq2[Ent
 		request := &kaldenv1.ListEntriesRequest{Id: r.accountID, PageSize: ledger.MaxPageSize, MinTimestamp: minTimestamp, MaxTimestamp: maxTimestamp}
 		for hasPage := minTimestamp <= maxTimestamp; hasPage; hasPage = request.PageToken != "" {
 			page, err := r.api.ListEntries(r.ctx, request)
+			// On a slow link, a full page can outlast its timeout. The client reports Unavailable if it has reopened its stream meanwhile.
+			for (status.Code(err) == codes.DeadlineExceeded || status.Code(err) == codes.Unavailable) && request.PageSize > 1 {
+				request.PageSize = max(request.PageSize/4, 1)
+				page, err = r.api.ListEntries(r.ctx, request)
+			}
 			if err != nil {
 				yield(Entry{}, err)
 				return

@@ -16,6 +16,8 @@ import (
 	"github.com/moov-io/iso20022/pkg/camt_v08"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
@@ -221,4 +223,31 @@ func TestCamt053RefusesWhatItCannotRepresent(t *testing.T) {
 	require.ErrorContains(t, readStatement(t, api, "", "", "").WriteCamt053(io.Discard), "closing balance=92233720368546758.02 has more than")
 	api.addEntry("2027-02-04T00:00:00Z", &kaldenv1.Entry{Amount: -math.MaxInt64})
 	require.ErrorContains(t, readStatement(t, api, "", "", "").WriteCamt053(io.Discard), "transfer_id=6: amount=92233720368547758.07 has more than")
+}
+
+// slowLedger fails with code for each page after the first that is larger than maxPageSize.
+type slowLedger struct {
+	*mockLedger
+	maxPageSize int32
+	code        codes.Code
+}
+
+func (l slowLedger) ListEntries(ctx context.Context, request *kaldenv1.ListEntriesRequest, _ ...grpc.CallOption) (*kaldenv1.ListEntriesResponse, error) {
+	if request.PageToken != "" && request.PageSize > l.maxPageSize {
+		return nil, status.Error(l.code, "injected")
+	}
+	return l.mockLedger.ListEntries(ctx, request)
+}
+
+func TestTimeoutShrinksThePageToOneEntry(t *testing.T) {
+	api := newMockLedger("EUR")
+	for _, code := range []codes.Code{codes.DeadlineExceeded, codes.Unavailable} {
+		s, err := Read(t.Context(), slowLedger{api, 1, code}, "alice", ledger.Period{Location: time.UTC})
+		require.NoError(t, err)
+		require.Equal(t, captureOutput(t, readStatement(t, api, "", "", "").WriteCSV), captureOutput(t, s.WriteCSV))
+
+		s, err = Read(t.Context(), slowLedger{api, 0, code}, "alice", ledger.Period{Location: time.UTC})
+		require.NoError(t, err)
+		require.Equal(t, code, status.Code(s.WriteCSV(io.Discard)))
+	}
 }
