@@ -277,7 +277,7 @@ func requireDegradationBesideJitter(t *testing.T, pauseDuration, timeout time.Du
 
 func TestJitterOfOnePeerDoesNotHideStarvation(t *testing.T) {
 	for _, pauseDuration := range []time.Duration{65 * time.Millisecond, 120 * time.Millisecond} {
-		requireDegradationBesideJitter(t, pauseDuration, 3*time.Second)
+		requireDegradationBesideJitter(t, pauseDuration, 2*time.Second)
 	}
 }
 
