@@ -60,14 +60,14 @@ func (w *Writer) copyRequests(ctx context.Context, c *requestCopy) error {
 }
 
 // attestBackup copies all refusals and cancellations of an unattested backup again, and leaves them to the next round. It belongs
-// to the scan, so rounds and receipts go on meanwhile. The new attestation would lack unsealed outcomes, so it waits for the sealer.
+// to the scan, so rounds and receipts go on meanwhile. That round also attests the unsealed outcomes.
 func (w *Writer) attestBackup(ctx context.Context) (needsRound bool, _ error) {
 	stored, previous := w.shared.getManifest(), w.shared.getScanResult()
 	if stored == nil || len(stored.Attestation) > 0 {
 		w.attestedCopy = nil
 		return false, nil
 	}
-	if stored.Timestamp == 0 || stored.Unsealed.Timestamp != 0 || !w.canAttest.Load() || previous.needsRound() || w.shared.getLostPath() != "" {
+	if stored.Timestamp == 0 || !stored.canCopyUnsealedAgain() || !w.canAttest.Load() || previous.needsRound() || w.shared.getLostPath() != "" {
 		return false, nil
 	}
 	if w.attestedCopy == nil {

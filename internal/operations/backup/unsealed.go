@@ -18,6 +18,8 @@ const (
 	sealingStallSpan = uint64(3 * time.Second)
 	// unsealedBoundAge is the age of the bound of a scan. An attempt whose prewrite takes longer starts again.
 	unsealedBoundAge = uint64(2 * time.Second)
+	// maxRecopySpan bounds the unsealed outcomes that one round copies again. A healthy sealer lags by seconds, times timeout_scale.
+	maxRecopySpan = uint64(5 * time.Minute)
 )
 
 // unsealedOutcomes continues a backup beyond its checkpoint while the sealer is stopped.
@@ -45,6 +47,8 @@ func (w *Writer) copyUnsealed(ctx context.Context, extended *manifest, prepared 
 				return err
 			}
 		}
+	} else if err := w.attestUnsealed(ctx, extended); err != nil {
+		w.Logger.Error("the unsealed outcomes stay without an attestation", "error", err)
 	}
 	if prepared.CurrentTimestamp >= w.sealTimestamp+sealingStallSpan {
 		scan := &kaldenv1.ScanUnsealedRequest{MinTimestamp: max(next.Timestamp+1, prepared.MinUnsealedTimestamp), MaxTimestamp: prepared.CurrentTimestamp - unsealedBoundAge}
@@ -65,6 +69,30 @@ func (w *Writer) copyUnsealed(ctx context.Context, extended *manifest, prepared 
 	for _, startTimestamp := range next.UndecidedTimestamps {
 		next.addUndecidedImport(startTimestamp, earlierImports[startTimestamp])
 	}
+	return nil
+}
+
+// canCopyUnsealedAgain is false while the sealer is stopped, and not merely slow.
+func (m *manifest) canCopyUnsealedAgain() bool {
+	return len(m.Unsealed.UndecidedTimestamps) == 0 && m.Unsealed.Timestamp <= m.Timestamp+maxRecopySpan
+}
+
+// attestUnsealed copies the unsealed outcomes again if the attestation is new, and so lacks them. After an error, extended is unchanged.
+func (w *Writer) attestUnsealed(ctx context.Context, extended *manifest) error {
+	state, err := attestation.Open(extended.Attestation, w.RootKey)
+	if lacksOutcomes := err == nil && state.Unsealed.Timestamp == 0 && extended.Unsealed.Timestamp != 0; !lacksOutcomes || !extended.canCopyUnsealedAgain() {
+		return nil
+	}
+	attested := *extended
+	attested.Unsealed = unsealedOutcomes{Timestamp: extended.Unsealed.Timestamp}
+	scan := &kaldenv1.ScanUnsealedRequest{MinTimestamp: extended.MinUnsealedTimestamp, MaxTimestamp: extended.Unsealed.Timestamp}
+	if err := w.copyUnsealedPages(ctx, &attested, scan); err != nil {
+		return err
+	}
+	if undecidedCount := len(attested.Unsealed.UndecidedTimestamps); undecidedCount > 0 {
+		return fmt.Errorf("the cluster no longer tells the stored outcomes of undecided_count=%d attempts", undecidedCount)
+	}
+	*extended = attested
 	return nil
 }
 
