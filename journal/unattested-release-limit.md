@@ -17,8 +17,11 @@ after both the attestation and its own clock. A recovery no longer reads the lim
 
 **Cost.** One optional field in `ConfirmBackup` and the attachment. With a writer of an earlier release, or through a gateway that signs no attestations, an idle backup covers a recovery only up to its stored checkpoint.
 
-**Wrong guess.** The first version always sent the field. A gateway of `0ed8e51` rejects unknown fields, so a new writer released nothing through it. A model found that with real
+**Wrong guesses.** The first version always sent the field. A gateway of `0ed8e51` rejects unknown fields, so a new writer released nothing through it. A model found that with real
 processes of both releases. The field now waits for `can_attest` (`TestConfirmationForAnEarlierReleaseHasNoChangeTimestamp`).
 
-**What remains.** A forger can still move the printed start by up to a minute, or further through `clock.wall_time` if the ledger is already ahead of the restoring machine.
+It also bounded only the sampled timestamp, which could then confirm its own lead: with that 55 s ahead and `clock.wall_time` three years back, the model that reviewed the fix started a ledger
+1,095 days ahead. A lead of over a minute now needs `--start-time`, unless the attested timestamp is ahead too and the sample is under a day old (`TestForgedWallTimeCannotStartARestoreInTheFuture`).
+
+**What remains.** A forger can still move the printed start by up to a minute, or a day through `clock.wall_time` if the attested timestamp is ahead of the restoring machine.
 A lowered limit has the effect of an earlier state of the backup (`TestKnownBugOldSnapshotIsRestored`).

@@ -45,13 +45,24 @@ func (c clockSample) computeStartTime(now time.Time) time.Time {
 // checkStartTime is checkClocks for a backup whose clock sample, which no attestation covers, may be forged.
 func (s *source) checkStartTime(startTime, now time.Time) (time.Time, error) {
 	startTime, err := s.manifest.checkClocks(startTime, now)
-	knownTimestamp := max(s.attested.Timestamp, s.attested.Unsealed.Timestamp, uint64(max(now.UnixNano(), 0)))
+	if err != nil || !s.report.IsAttested {
+		return startTime, err
+	}
+	clock, attestedTimestamp := s.manifest.Clock, max(s.attested.Timestamp, s.attested.Unsealed.Timestamp)
+	knownTimestamp := max(attestedTimestamp, uint64(max(now.UnixNano(), 0)))
 	if startTime.After(convertTimestamp(knownTimestamp)) {
 		knownTimestamp = uint64(startTime.UnixNano())
 	}
-	if err == nil && s.report.IsAttested && s.manifest.Clock.Timestamp > knownTimestamp+uint64(maxUnconfirmedLead) {
+	// The start exceeds the sampled timestamp by the age of the sample.
+	isLeadConfirmed := !convertTimestamp(attestedTimestamp).Before(now.Add(startMargin)) && now.Sub(clock.WallTime) <= maxUnconfirmedAge
+	switch {
+	case clock.Timestamp > knownTimestamp+uint64(maxUnconfirmedLead):
 		err = newAttestationError("the manifest has clock.timestamp=%d (%s), more than %s after both its attestation and this machine's clock",
-			s.manifest.Clock.Timestamp, formatTime(convertTimestamp(s.manifest.Clock.Timestamp)), maxUnconfirmedLead)
+			clock.Timestamp, formatTime(convertTimestamp(clock.Timestamp)), maxUnconfirmedLead)
+	case startTime.IsZero() && clock.Timestamp != 0 && clock.getLead() > maxUnconfirmedLead && !isLeadConfirmed:
+		err = fmt.Errorf("the manifest has clock.wall_time=%s, which would start the ledger at %s, but its attestation ends at %s and this machine's clock shows %s; "+
+			"give --start-time a time after the old cluster's last timestamp",
+			formatTime(clock.WallTime), formatTime(clock.computeStartTime(now)), formatTime(convertTimestamp(attestedTimestamp)), formatTime(now))
 	}
 	return startTime, err
 }

@@ -74,3 +74,20 @@ func TestConfirmationForAnEarlierReleaseHasNoChangeTimestamp(t *testing.T) {
 	cluster.runIdleRounds(t, writer, 2)
 	require.Zero(t, cluster.lastRequest.ChangeTimestamp)
 }
+
+func TestForgedWallTimeCannotStartARestoreInTheFuture(t *testing.T) {
+	c := newAttestingCluster(t)
+	c.startWriter(t)
+	attestedTime := time.Unix(0, int64(c.timestamp))
+	for attestedLead, sampleAge := range map[time.Duration]time.Duration{0: time.Hour, time.Minute: 1000 * 24 * time.Hour} {
+		options := c.newRestoreOptions(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) {
+			fields["clock"] = jsonObject{"timestamp": fmt.Sprint(c.timestamp + uint64(55*time.Second)), "wall_time": attestedTime.Add(-sampleAge)}
+		}))
+		options.AllowsFork, options.GetWallTime = true, func() time.Time { return attestedTime.Add(-attestedLead) }
+		_, err := runRestore(t.Context(), options)
+		require.ErrorContains(t, err, "clock.wall_time=", "attestedLead=%s", attestedLead)
+		options.StartTime = attestedTime.Add(time.Second)
+		_, err = runRestore(t.Context(), options)
+		require.NoError(t, err, "attestedLead=%s", attestedLead)
+	}
+}
