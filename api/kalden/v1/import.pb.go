@@ -101,7 +101,11 @@ type ImportTransfersRequest struct {
 	// Up to 4,096 postings in all.
 	Transfers []*ImportedTransfer `protobuf:"bytes,3,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// Only compares the transfers with those that have committed at their positions.
-	CompareOnly   bool `protobuf:"varint,4,opt,name=compare_only,json=compareOnly,proto3" json:"compare_only,omitempty"`
+	CompareOnly bool `protobuf:"varint,4,opt,name=compare_only,json=compareOnly,proto3" json:"compare_only,omitempty"`
+	// Optional: how many entries each account has before the first of transfers, in the order in which the postings first name
+	// the accounts, debit before credit. A transfer is refused with IMPORT_OUT_OF_ORDER if another writer has added to those
+	// of its account. Of two overlapping calls, both need it. It is ignored below cluster version 4.
+	EntryCounts   []uint64 `protobuf:"varint,5,rep,packed,name=entry_counts,json=entryCounts,proto3" json:"entry_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +166,13 @@ func (x *ImportTransfersRequest) GetCompareOnly() bool {
 		return x.CompareOnly
 	}
 	return false
+}
+
+func (x *ImportTransfersRequest) GetEntryCounts() []uint64 {
+	if x != nil {
+		return x.EntryCounts
+	}
+	return nil
 }
 
 type ImportTransfersResponse struct {
@@ -229,13 +240,14 @@ const file_kalden_v1_import_proto_rawDesc = "" +
 	"\n" +
 	"value_date\x18\x02 \x01(\tR\tvalueDate\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\tR\treference\x12#\n" +
-	"\roriginal_time\x18\x04 \x01(\tR\foriginalTime\"\xb4\x01\n" +
+	"\roriginal_time\x18\x04 \x01(\tR\foriginalTime\"\xd7\x01\n" +
 	"\x16ImportTransfersRequest\x12\x1b\n" +
 	"\timport_id\x18\x01 \x01(\tR\bimportId\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +
 	"startIndex\x129\n" +
 	"\ttransfers\x18\x03 \x03(\v2\x1b.kalden.v1.ImportedTransferR\ttransfers\x12!\n" +
-	"\fcompare_only\x18\x04 \x01(\bR\vcompareOnly\"\x88\x01\n" +
+	"\fcompare_only\x18\x04 \x01(\bR\vcompareOnly\x12!\n" +
+	"\fentry_counts\x18\x05 \x03(\x04R\ventryCounts\"\x88\x01\n" +
 	"\x17ImportTransfersResponse\x12'\n" +
 	"\x0fcommitted_count\x18\x01 \x01(\rR\x0ecommittedCount\x128\n" +
 	"\afailure\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultH\x00R\afailure\x88\x01\x01B\n" +

@@ -9,6 +9,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // MaxImportPostingCount is the largest number of postings in one call of an import.
@@ -102,11 +103,60 @@ func (c *importCall) prepareTransfers(caller string) error {
 		call.header.RequestDigest, call.transaction.Digest = digest, digest
 		c.calls, c.transactions = append(c.calls, call), append(c.transactions, &call.transaction)
 	}
+	return c.limitSequenceNumbers()
+}
+
+// ListImportAccounts returns the account IDs that request.EntryCounts refers to, in its order.
+func ListImportAccounts(request *kaldenv1.ImportTransfersRequest) (accountIDs []string) {
+	isListed := map[string]bool{}
+	for _, transfer := range request.Transfers {
+		for _, posting := range transfer.Postings {
+			for _, accountID := range [...]string{posting.DebitAccountId, posting.CreditAccountId} {
+				if !isListed[accountID] {
+					isListed[accountID], accountIDs = true, append(accountIDs, accountID)
+				}
+			}
+		}
+	}
+	return accountIDs
+}
+
+// limitSequenceNumbers applies request.EntryCounts. The limit of an Add is loose while earlier ones have not
+// committed, but the first of those has an exact one, and the chain commits nothing after a refusal.
+func (c *importCall) limitSequenceNumbers() error {
+	entryCounts := c.request.EntryCounts
+	if len(entryCounts) == 0 {
+		return nil
+	}
+	accountIDs := ListImportAccounts(c.request)
+	if len(entryCounts) != len(accountIDs) {
+		return newFieldError("entry_counts has %d values, expected none or one for each of %d accounts", len(entryCounts), len(accountIDs))
+	}
+	sequenceNumbers := make(map[string]uint64, len(accountIDs))
+	for index, entryCount := range entryCounts {
+		if entryCount >= 1<<62 {
+			return newFieldError("entry_counts[%d]=%d must be below 2^62", index, entryCount)
+		}
+		sequenceNumbers[accountIDs[index]] = entryCount
+	}
+	for _, transaction := range c.transactions {
+		for index, add := range transaction.Adds {
+			sequenceNumbers[add.AccountID]++
+			modifiers := *add.Modifiers
+			modifiers.MaxSequenceNumber = sequenceNumbers[add.AccountID]
+			transaction.Adds[index].Modifiers = &modifiers
+		}
+	}
 	return nil
 }
 
 // Start implements Call.
 func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	if err := ledger.transactions.RequireVersion(versions.SafetyChecks); err != nil && len(c.request.EntryCounts) > 0 {
+		c.calls[0].result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}
+		done()
+		return
+	}
 	var firstErr error
 	pendingCount, failedIndex := len(c.calls), len(c.calls)
 	for index, call := range c.calls {
@@ -169,6 +219,8 @@ func (c *importCall) GetResult() (*kaldenv1.ImportTransfersResponse, error) {
 				c.request.ImportId, c.request.StartIndex+uint64(index), failure.OriginalTransferId)
 		case call.result.Outcome != txn.OutcomeRefused:
 			failure.Message = "the transfer has not committed"
+		case failure.Reason == kaldenv1.Reason_IMPORT_OUT_OF_ORDER && len(c.request.EntryCounts) > 0:
+			failure.Message += ", or more entries than entry_counts allows"
 		}
 		return &kaldenv1.ImportTransfersResponse{CommittedCount: uint32(index), Failure: failure}, nil
 	}

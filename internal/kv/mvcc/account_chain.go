@@ -38,7 +38,7 @@ func (s *modifiedLocks) admitsChainedImport(m *Modifiers) bool {
 	first, _ := s.chained.Min()
 	last, _ := s.chained.Max()
 	if first.chainID != m.ChainID || last.chainID != m.ChainID {
-		return first.originalTime == m.OriginalTime && last.originalTime == m.OriginalTime
+		return m.MaxSequenceNumber == 0 && first.originalTime == m.OriginalTime && last.originalTime == m.OriginalTime
 	}
 	pivot, isOrdered := chainedLocks{chainID: m.ChainID, index: m.ChainIndex}, true
 	s.chained.Descend(pivot, func(previous chainedLocks) bool {

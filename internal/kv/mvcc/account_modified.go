@@ -108,6 +108,8 @@ func (a *account) checkTerms(amount int64, m *Modifiers) Status {
 		return StatusOK
 	case m.OriginalTime != 0 && m.OriginalTime < a.importFloor && (!m.IgnoresOrder || a.importFloor == noImportFloor):
 		return StatusOutOfOrder
+	case m.MaxSequenceNumber != 0 && a.countVisibleEntries() >= m.MaxSequenceNumber:
+		return StatusOutOfOrder
 	case sums.barrierCount > 0:
 		return StatusContended
 	case m.OriginalTime != 0 && lockCount > 0 && (!m.IsChained || sums.chainedCount < lockCount || !sums.admitsChainedImport(m)), m.OriginalTime == 0 && sums.importCount > 0:
@@ -119,6 +121,15 @@ func (a *account) checkTerms(amount int64, m *Modifiers) Status {
 	default:
 		return StatusOK
 	}
+}
+
+// countVisibleEntries includes the committed entries that are unnumbered.
+func (a *account) countVisibleEntries() uint64 {
+	unnumberedCount := a.countUnnumbered()
+	if a.isSpilled() {
+		unnumberedCount = a.spilledCount
+	}
+	return a.head.sequenceNumber + uint64(unnumberedCount) - a.hiddenCount
 }
 
 func (t *accountTable) commitModified(held *lock, commit uint64) {

@@ -94,6 +94,34 @@ func TestChainedImportLocksAreOrderedByIndex(t *testing.T) {
 	prewriteImport(mvcc.StatusRejected, 25, 1, 9, 51)
 }
 
+func TestImportWithMaxSequenceNumberFollowsNoOtherChain(t *testing.T) {
+	f := newFixture(t)
+	f.openAccount(accountKey, 0)
+	prewriteImport := func(expected mvcc.Status, start, chainID, sequenceNumber uint64) {
+		t.Helper()
+		f.prewriteModified(expected, start, 1, 0, mvcc.Modifiers{OriginalTime: 5, IsChained: true, ChainID: chainID, ChainIndex: sequenceNumber, MaxSequenceNumber: sequenceNumber})
+	}
+	prewriteImport(mvcc.StatusOK, 10, 1, 2)
+	prewriteImport(mvcc.StatusOK, 11, 1, 1)
+	prewriteImport(mvcc.StatusRejected, 12, 2, 1)
+	f.resolveLock(accountKey, 11, 13)
+	prewriteImport(mvcc.StatusOutOfOrder, 14, 2, 1) // The entry is unnumbered.
+	f.Reopen(accountKey)
+	prewriteImport(mvcc.StatusOutOfOrder, 15, 2, 1)
+	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendSpillEntries(nil, accountKey))
+	for range 2 {
+		prewriteImport(mvcc.StatusOutOfOrder, 15, 2, 1)
+		prewriteImport(mvcc.StatusRejected, 16, 2, 2)
+		f.Reopen(accountKey)
+	}
+	f.resolveLock(accountKey, 10, 17)
+	f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendNumberSpilledEntries(nil, accountKey))
+	f.prewriteModified(mvcc.StatusOK, 18, 0, 0, mvcc.Modifiers{HeldChange: 1})
+	f.resolveLock(accountKey, 18, 19)
+	prewriteImport(mvcc.StatusOutOfOrder, 20, 2, 2)
+	prewriteImport(mvcc.StatusOK, 21, 2, 3)
+}
+
 func TestStatementReadPassesBoundedHiddenVersions(t *testing.T) {
 	const holdCount = mvcc.MaxScannedRowCount + 2
 	f := newFundedFixture(t, math.MaxInt32)

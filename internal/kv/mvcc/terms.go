@@ -117,6 +117,9 @@ type Modifiers struct {
 	OriginalTime uint64
 	// ChainID and ChainIndex apply with IsChained. The sender commits the imports of one ChainID by ascending ChainIndex.
 	ChainID, ChainIndex uint64
+	// MaxSequenceNumber, unless zero, must exceed the number of committed entries, and the import then waits for the locks of
+	// other chains. It is encoded in place of Minimum, which an import lacks. It needs versions.SafetyChecks.
+	MaxSequenceNumber uint64
 	// Minimum applies with SetsMinimum, and is at most 0. Status applies with SetsStatus.
 	Minimum                 int64
 	Status                  AccountStatus
@@ -147,7 +150,8 @@ func (m *Modifiers) appendTo(buffer []byte) []byte {
 			flags |= 4 << index
 		}
 	}
-	buffer = binary.AppendVarint(codec.AppendUvarint(binary.AppendVarint(append(buffer, flags), m.HeldChange), m.OriginalTime), m.Minimum)
+	bound := m.Minimum - int64(m.MaxSequenceNumber)
+	buffer = binary.AppendVarint(codec.AppendUvarint(binary.AppendVarint(append(buffer, flags), m.HeldChange), m.OriginalTime), bound)
 	if m.IsChained {
 		buffer = codec.AppendUvarint(codec.AppendUint64(buffer, m.ChainID), m.ChainIndex)
 	}
@@ -162,6 +166,9 @@ func readModifiers(reader *codec.Reader) Modifiers {
 	}
 	if m.IsChained {
 		m.ChainID, m.ChainIndex = reader.ReadUint64(), reader.ReadUvarint()
+	}
+	if m.OriginalTime != 0 && m.Minimum < 0 {
+		m.MaxSequenceNumber, m.Minimum = uint64(-m.Minimum), 0
 	}
 	return m
 }

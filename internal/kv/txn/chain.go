@@ -77,6 +77,14 @@ func (c *Client) ExecuteChain(start ChainStart, transactions []*Transaction) {
 	c.executeInBatches(transactions)
 }
 
+// RequireVersion returns versions.ErrInactive while some node may lack the operations of version.
+func (c *Client) RequireVersion(version versions.Version) error {
+	if c.options.Version == nil {
+		return nil
+	}
+	return c.options.Version.Require(version)
+}
+
 // executeInBatches lets other calls use the loop in between, and the nodes work on the first transactions meanwhile.
 func (c *Client) executeInBatches(transactions []*Transaction) {
 	count := min(len(transactions), chainBatchSize)

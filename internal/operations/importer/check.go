@@ -42,6 +42,8 @@ type account struct {
 	// The last entry that an earlier run has imported is at committedLine, and at committedIndex of the import.
 	committedLine, committedIndex int
 	exists                        bool
+	// entryCount covers the entries that the checks have seen, and those that this run has posted since.
+	entryCount uint64
 }
 
 func (i *importer) getAccount(id, currency string) (*account, error) {
@@ -240,6 +242,7 @@ func (i *importer) checkAccount(ctx context.Context, checked *account, openingLi
 			lastEntry = page.Entries[0]
 		}
 	}
+	checked.entryCount = lastEntry.GetSequenceNumber()
 	allowsSameTime := false
 	if lastEntry.GetOriginalTime() == ledger.FormatTime(checked.firstTime) {
 		if allowsSameTime, err = i.allowsSameTime(ctx, checked, lastEntry); err != nil {

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
@@ -61,9 +63,14 @@ type importer struct {
 	faults []*LineError
 	// laterEntries has the transfer IDs of the entries that have the time of their account's first new row.
 	laterEntries map[entryHash][]uint64
+	// omitsEntryCounts means that the cluster has a process of a release without the field entry_counts.
+	omitsEntryCounts bool
+	// conflictingRequest is the write that was refused for an entry that the checks have not seen, or nil.
+	conflictingRequest *kaldenv1.ImportTransfersRequest
 }
 
-// Run imports the file at path. It writes nothing unless the whole file passes its checks.
+// Run imports the file at path. It writes nothing unless the whole file passes its checks, and repeats them if another
+// writer posts to its accounts meanwhile.
 func Run(ctx context.Context, path string, options Options) (Report, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -77,23 +84,43 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 	if !info.Mode().IsRegular() {
 		return Report{}, fmt.Errorf("%s must be a regular file, because an import reads it several times", path)
 	}
-	i := &importer{Options: options, source: &source{file: file, info: info, format: options.Format}, accounts: map[string]*account{}, laterEntries: map[entryHash][]uint64{}}
+	input := &source{file: file, info: info, format: options.Format}
+	i, err := runChecks(ctx, input, options)
+	if err != nil {
+		return i.report, fmt.Errorf("%s: this run has written nothing:\n%w", path, err)
+	}
+	report := i.report
+	if options.IsDryRun {
+		return report, nil
+	}
+	var previousRequest *kaldenv1.ImportTransfersRequest
+	for {
+		if err = i.openAccounts(ctx); err == nil {
+			err = i.postTransfers(ctx)
+		}
+		if err == nil {
+			return report, nil
+		}
+		if i.conflictingRequest == nil || proto.Equal(i.conflictingRequest, previousRequest) {
+			return report, fmt.Errorf("%s: %w\nrun the command again to continue", path, err)
+		}
+		previousRequest = i.conflictingRequest
+		if i, err = runChecks(ctx, input, options); err != nil {
+			return report, fmt.Errorf("%s: another writer has posted to its accounts during this run, which may have imported its first rows:\n%w", path, err)
+		}
+	}
+}
+
+// runChecks returns an importer that is ready to write, unless there is an error. Its report is valid in either case.
+func runChecks(ctx context.Context, input *source, options Options) (*importer, error) {
+	i := &importer{Options: options, source: input, accounts: map[string]*account{}, laterEntries: map[entryHash][]uint64{}}
 	i.report.ImportID = options.ImportID
 	for _, check := range []func(context.Context) error{i.checkFile, i.checkIdentity, i.checkLedger, i.checkEnd, i.checkOtherFormats} {
 		if err := cmp.Or(check(ctx), ctx.Err()); err != nil || len(i.faults) > 0 {
-			return i.report, fmt.Errorf("%s: this run has written nothing:\n%w", path, errors.Join(i.joinFaults(), err))
+			return i, errors.Join(i.joinFaults(), err)
 		}
 	}
-	if options.IsDryRun {
-		return i.report, nil
-	}
-	if err = i.openAccounts(ctx); err == nil {
-		err = i.postTransfers(ctx)
-	}
-	if err != nil {
-		return i.report, fmt.Errorf("%s: %w\nrun the command again to continue", path, err)
-	}
-	return i.report, nil
+	return i, nil
 }
 
 // addFault reports whether the checks continue.

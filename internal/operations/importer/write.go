@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,12 +18,16 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const (
 	openingBatchSize = 2000
 	// maxCallCount calls that open accounts or compare transfers are in flight.
 	maxCallCount = 6
+	// versionTimeout covers the seconds in which the version of a new or upgraded cluster rises.
+	versionTimeout      = 10 * time.Second
+	versionPollInterval = 200 * time.Millisecond
 )
 
 // retryCall repeats call while it fails with a transient error, for up to RetryTimeout.
@@ -127,9 +132,42 @@ func (i *importer) readBatches(ctx context.Context, stage string, startIndex int
 // errUncommitted is the first transfer of a comparison that has not committed.
 var errUncommitted = errors.New("the transfer has not committed")
 
+func isVersionInactive(response *kaldenv1.ImportTransfersResponse) bool {
+	return strings.HasPrefix(response.GetFailure().GetMessage(), versions.ErrInactive.Error())
+}
+
+// callImport makes a write conditional on the entries that the checks have seen, unless the cluster lacks entry_counts.
+func (i *importer) callImport(ctx context.Context, request *kaldenv1.ImportTransfersRequest) (*kaldenv1.ImportTransfersResponse, error) {
+	if request.CompareOnly || i.AllowEqualRows || i.omitsEntryCounts {
+		return i.Import.ImportTransfers(ctx, request)
+	}
+	conditional := &kaldenv1.ImportTransfersRequest{ImportId: request.ImportId, StartIndex: request.StartIndex, Transfers: request.Transfers}
+	for _, accountID := range ledger.ListImportAccounts(request) {
+		conditional.EntryCounts = append(conditional.EntryCounts, i.accounts[accountID].entryCount)
+	}
+	response, err := i.Import.ImportTransfers(ctx, conditional)
+	for deadline := time.Now().Add(versionTimeout); isVersionInactive(response) && time.Now().Before(deadline); {
+		time.Sleep(versionPollInterval)
+		response, err = i.Import.ImportTransfers(ctx, conditional)
+	}
+	if i.omitsEntryCounts = isVersionInactive(response) || status.Code(err) == codes.InvalidArgument; i.omitsEntryCounts {
+		return i.Import.ImportTransfers(ctx, request) // An error in another field recurs, and ends the run.
+	}
+	for _, transfer := range request.Transfers[:response.GetCommittedCount()] {
+		entries, _ := convertTransfer(transfer).ComputeEntries(nil) // checkFile has reported any error.
+		for _, entry := range entries {
+			i.accounts[entry.AccountID].entryCount++
+		}
+	}
+	if response.GetFailure().GetReason() == kaldenv1.Reason_IMPORT_OUT_OF_ORDER {
+		i.conflictingRequest = conditional
+	}
+	return response, err
+}
+
 // sendBatch makes one call, and removes the transfers that have committed from b.
 func (i *importer) sendBatch(ctx context.Context, b *batch) error {
-	response, err := i.Import.ImportTransfers(ctx, b.request)
+	response, err := i.callImport(ctx, b.request)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,15 @@
+# Concurrent imports posted the same rows twice
+
+**Found by** the independent client test, a model.
+
+**Symptom.** A day's file and a cumulative file, with dates without times, were imported at once. Both commands succeeded, and the day's 2,000 rows were posted twice.
+
+**Cause.** The command compared its rows with other imports only before it wrote, and an account admits any import in the second of its last entry.
+
+**Fix.** Each call has `entry_counts`, the number of entries that the checks and the run's own rows explain. A prewrite is refused if the account has more,
+and waits for the locks of other imports. After such a refusal the command repeats its checks. A lock that the command takes was rejected: a paused run could still send a call after losing it.
+
+**Test.** `TestImportSeesAnotherImportBetweenItsChecksAndWrites`, `TestImportWithMaxSequenceNumberFollowsNoOtherChain`, and the script `concurrent-imports-post-rows-twice`.
+
+**Cost.** A request field, and a prewrite condition that needs cluster version 4. Below it the command waits for 10 s and then has the old race.
+Concurrent imports that share an account and a time take turns, and read their files again after each conflict.
