@@ -130,7 +130,7 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 		hasTooManyDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) > (voterCount-1)/2
 		voters = removeStore(voters, slices.MinFunc(voters, func(a, b *storeState) int {
 			return cmp.Or(compareBool(a.isLive, b.isLive), compareBool(hasTooManyDraining && b.State == StateDraining, hasTooManyDraining && a.State == StateDraining),
-				countRack(voters, b.Rack)-countRack(voters, a.Rack))
+				countRack(voters, b.Rack)-countRack(voters, a.Rack), compareBool(set.isSystemLeader(a), set.isSystemLeader(b)))
 		}))
 	}
 	for len(voters) < voterCount {
@@ -145,6 +145,14 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 	}
 	slices.SortStableFunc(vacating, func(a, b *storeState) int { return compareBool(b.isLive, a.isLive) })
 	return append(voters, vacating[:min(len(vacating), voterCount-len(voters))]...)
+}
+
+// isSystemLeader reports whether store leads the system range of the copyset. A shrink keeps that voter, because
+// a new leader of placement restarts ReplaceAfter, and a new one of the oracle can displace that of placement.
+func (c *copysetState) isSystemLeader(store *storeState) bool {
+	return c.class.isSystem() && slices.ContainsFunc(store.report.Leaders, func(led leaderReport) bool {
+		return getRangeClass(&protocol.Descriptor{StartKey: led.StartKey}) == c.class
+	})
 }
 
 // needsEveryNode reports whether a range must use drained nodes too. After a recovery has left two nodes

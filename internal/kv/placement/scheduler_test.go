@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func TestNewClusterOfAnyShapeNeedsNoMoves(t *testing.T) {
@@ -202,6 +203,40 @@ func TestUntrustedStoresDoNotBlockEachOthersRepair(t *testing.T) {
 			require.Len(t, m.machine.directory.findRange(table.GetStartKey()).Replicas, systemVoterCount)
 		}
 	}
+}
+
+// A new leader of placement restarts ReplaceAfter, and a new one of the oracle can displace that of placement.
+func TestShrinkingSystemRangeKeepsItsLeader(t *testing.T) {
+	for _, rackCount := range []int{1, 3, 5} {
+		for firstIndex := range 4 {
+			m := newModel(t, makeNodes(5, rackCount), 1)
+			leaders := map[keyspace.Table]*modelNode{keyspace.TablePlacement: m.nodes[firstIndex], keyspace.TableOracle: m.nodes[(firstIndex+1)%4]}
+			for table, leader := range leaders {
+				descriptor := m.machine.directory.findRange(table.GetStartKey())
+				for _, node := range m.nodes {
+					node.leaders = slices.DeleteFunc(node.leaders, func(led leaderReport) bool { return led.ID == descriptor.ID })
+				}
+				leader.leaders = append(leader.leaders, leaderReport{ID: descriptor.ID, StartKey: descriptor.StartKey})
+			}
+			m.nodes[4].isDown = true
+			m.runFor(m.machine.settings.ReplaceAfter * 3 / 2)
+			for table, leader := range leaders {
+				require.Len(t, m.machine.directory.findRange(table.GetStartKey()).Replicas, dataVoterCount)
+				require.True(t, m.isSystemMember(table, leader), "rackCount=%d table=%v leader=%s", rackCount, table, leader.Name)
+			}
+		}
+	}
+}
+
+func TestKnownBugNewPlacementLeaderDelaysARepair(t *testing.T) {
+	knownbug.ExpectFailure(t, "a new leader of placement counts the downtime of a dead node from its own election", func(t *testing.T) {
+		m := newModel(t, makeNodes(6, 3), 1)
+		m.nodes[4].isDown = true
+		m.runFor(m.machine.settings.ReplaceAfter * 3 / 4)
+		m.reopenMachine()
+		m.runFor(m.machine.settings.ReplaceAfter * 3 / 4)
+		require.Zero(t, m.machine.leader.getClusterState().storesByID[m.nodes[4].Store].voterCount)
+	})
 }
 
 func TestNearlyFullDiskShedsReplicasUnlessAllAre(t *testing.T) {
