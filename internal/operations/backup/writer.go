@@ -96,6 +96,10 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 	if err != nil {
 		return Status{}, fmt.Errorf("get checkpoint: %w", err)
 	}
+	clock, err := w.replaceDelayedSample(ctx, next.BackupID, clockSample{Timestamp: prepared.CurrentTimestamp, WallTime: wallTime.UTC()})
+	if err != nil {
+		return Status{}, fmt.Errorf("sample the cluster's clock: %w", err)
+	}
 	if err = w.checkOwner(&next, prepared, false); err == nil && w.shared.getManifest() == nil {
 		err = w.loadScanState(&stored)
 	}
@@ -119,7 +123,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 		next.Identities = prepared.Identities
 	}
 	if next.Format, next.Scan = manifestFormat, scanned.progress; w.planWrite(&stored, &next, options) || !w.isManifestDurable {
-		next.Clock = clockSample{Timestamp: prepared.CurrentTimestamp, WallTime: wallTime.UTC()}
+		next.Clock = clock
 		if err := w.exportLog(ctx, stored.SignedCheckpoint, next.SignedCheckpoint); err != nil {
 			return Status{}, err
 		}
@@ -142,6 +146,16 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 		return Status{}, err
 	}
 	return next.getStatus(), w.confirmRound(ctx, &next)
+}
+
+// replaceDelayedSample repeats a slow call once, because its delay would count as a lead of the ledger, which a restore keeps.
+func (w *Writer) replaceDelayedSample(ctx context.Context, backupID uint64, sample clockSample) (clockSample, error) {
+	wallTime := w.GetWallTime().UTC()
+	if min(wallTime.Sub(sample.WallTime), sample.getLead()) <= maxStartTimeLead {
+		return sample, nil
+	}
+	prepared, err := w.Service.PrepareBackup(ctx, &kaldenv1.PrepareBackupRequest{BackupId: backupID})
+	return clockSample{Timestamp: prepared.GetCurrentTimestamp(), WallTime: wallTime}, err
 }
 
 // loadManifest returns the stored manifest, which is zero if there is none, and the one to extend.
