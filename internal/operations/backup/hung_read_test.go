@@ -20,8 +20,10 @@ func TestFileWhoseReadsHangCountsAsLost(t *testing.T) {
 	require.NoError(t, RunAsOnlyWriter(store, func(store Store) error {
 		locked := store.(lockedDirectoryStore)
 		locked.readTimeout = time.Second
-		_, err := (&scanner{Store: locked}).ReadFile("hung")
-		require.ErrorIs(t, err, errUnreadable)
+		for readerName, reader := range map[string]Store{"scan": &scanner{Store: locked}, "round": locked} {
+			_, err := reader.ReadFile("hung")
+			require.ErrorIs(t, err, errUnreadable, readerName)
+		}
 		return os.WriteFile(path, nil, 0o600)
 	}))
 }

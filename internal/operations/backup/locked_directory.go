@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -10,6 +11,8 @@ import (
 
 // maxPendingReadCount bounds the threads that hung reads hold, because a read of a file cannot be cancelled.
 const maxPendingReadCount = 1024
+
+var errReadTimeout = errors.New("no answer")
 
 // lockedDirectoryStore is a directoryStore with one writer. Each call resolves the path again, so after a rename or
 // an unmount it would create another directory there, and a round would confirm files that the backup lacks.
@@ -38,7 +41,16 @@ func (s lockedDirectoryStore) runAtPath(operation func() error) error {
 	return cmp.Or(s.checkPath(), err)
 }
 
+// ReadFile fails with errUnreadable if only the reads of path hang, so that a round replaces the files which the scan does not read.
 func (s lockedDirectoryStore) ReadFile(path string) ([]byte, error) {
+	content, err := s.readWithTimeout(path)
+	if errors.Is(err, errReadTimeout) {
+		return repeatRead(s.readWithTimeout, path, err)
+	}
+	return content, err
+}
+
+func (s lockedDirectoryStore) readWithTimeout(path string) ([]byte, error) {
 	select {
 	case s.pendingReads <- struct{}{}:
 	default:
@@ -56,7 +68,7 @@ func (s lockedDirectoryStore) ReadFile(path string) ([]byte, error) {
 	case err := <-done:
 		return content, err
 	case <-time.After(s.readTimeout):
-		return nil, fmt.Errorf("read file %s of backup %q: no answer within timeout=%s", path, s, s.readTimeout)
+		return nil, fmt.Errorf("read file %s of backup %q: %w within timeout=%s", path, s, errReadTimeout, s.readTimeout)
 	}
 }
 

@@ -152,21 +152,27 @@ type scanner struct {
 	hasReadLostPath atomic.Bool
 }
 
-// ReadFile fails with errUnreadable if the reads of path before and after an answered read of another file fail.
 func (s *scanner) ReadFile(path string) ([]byte, error) {
 	if path == s.lostPath {
 		s.hasReadLostPath.Store(true)
 	}
 	content, err := s.Store.ReadFile(path)
 	if err != nil && !isLost(err) {
-		if _, probeErr := s.Store.ReadFile(probePath); probeErr != nil && !isLost(probeErr) {
-			return nil, err
-		}
-		if content, err = s.Store.ReadFile(path); err != nil {
-			err = fmt.Errorf("%w: %w", errUnreadable, err)
-		}
+		content, err = repeatRead(s.Store.ReadFile, path, err)
 	}
 	s.byteCount.Add(int64(max(len(content), minScanFileBytes)))
+	return content, err
+}
+
+// repeatRead follows a read of path that failed with firstErr. It fails with errUnreadable if that recurs after an answered read of another file.
+func repeatRead(readFile func(path string) ([]byte, error), path string, firstErr error) ([]byte, error) {
+	if _, err := readFile(probePath); err != nil && !isLost(err) {
+		return nil, firstErr
+	}
+	content, err := readFile(path)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", errUnreadable, err)
+	}
 	return content, err
 }
 
