@@ -51,3 +51,13 @@ func TestTransfersLeaveALinkThatDeliversOnlySomeInTime(t *testing.T) {
 	callers.Wait()
 	require.Greater(t, degraded.receivedBytes.Load(), uint64(16<<10))
 }
+
+func TestUploadStaysOnALinkThatMeetsItsOwnDeadline(t *testing.T) {
+	c, degraded := connectOverDegradedLink(t)
+	first := c.reads.streams[0].session.Load()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	go func() { _, _ = c.Ledger.OpenAccount(ctx, &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 1<<20)}) }()
+	waitUntil(t, func() bool { return degraded.receivedBytes.Load() > 150<<10 })
+	require.NoError(t, first.ctx.Err())
+}

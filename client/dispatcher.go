@@ -66,6 +66,7 @@ type call[Request, Result any] struct {
 	request      Request
 	callback     func(Result)
 	size         int
+	timeout      time.Duration
 	deadline     time.Duration
 	attemptCount int
 	// lastGatewayIndex is valid if attemptCount is positive.
@@ -152,7 +153,7 @@ func (d *dispatcher[Request, Result]) admitCall() (*stream[Request, Result], err
 
 // startCall starts a call for which admitCall has returned s. It neither blocks nor runs the callback.
 func (d *dispatcher[Request, Result]) startCall(s *stream[Request, Result], request Request, timeout time.Duration, callback func(Result)) *call[Request, Result] {
-	c := &call[Request, Result]{request: request, callback: callback, size: d.protocol.getSize(request), deadline: d.client.getTime() + subtractMargin(min(timeout, maxTimeout))}
+	c := &call[Request, Result]{request: request, callback: callback, size: d.protocol.getSize(request), timeout: timeout, deadline: d.client.getTime() + subtractMargin(min(timeout, maxTimeout))}
 	if c.size > maxItemBytes {
 		c.deadline, c.lastErr = 0, status.Errorf(codes.InvalidArgument, "the request has %d bytes; the limit is %d", c.size, maxItemBytes)
 	} else if s != nil && s.enqueueCall(c) {

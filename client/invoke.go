@@ -83,13 +83,14 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 		if s := c.reads.selectStream(lastGatewayIndex, status.Code(lastErr) == codes.ResourceExhausted); s != nil {
 			attemptCount, lastGatewayIndex = attemptCount+1, s.gatewayIndex
 			startTime := time.Now()
-			s.unaryBytes.Add(requestBytes)
+			deadline, _ := ctx.Deadline()
+			s.addUnaryBytes(requestBytes, deadline.Sub(startTime))
 			s.adminCallCount.Add(adminCallCount)
 			credentials := c.transportCredentials[s.gatewayIndex]
 			presented := credentials.latest.Load()
 			lastErr = credentials.handleRejection(presented, c.invokeInSession(ctx, s.session.Load(), s.gatewayIndex, method, request, response))
 			s.adminCallCount.Add(-adminCallCount)
-			if s.unaryBytes.Add(-requestBytes); lastErr == nil {
+			if s.addUnaryBytes(-requestBytes, 0); lastErr == nil {
 				s.stuckTickCount.Store(0)
 				s.unansweredTickCount.Store(0)
 			}

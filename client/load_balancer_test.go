@@ -36,11 +36,23 @@ func connectToHungStream(t *testing.T) *Client {
 
 func TestHungStreamIsReopenedBesideOtherCalls(t *testing.T) {
 	c := connectToHungStream(t)
-	waitUntil(t, c.transfers.streams[0].isOpen.Load)
-	go c.PostTransfer(t.Context(), buildTransfers(1)[0])
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	waitUntil(t, func() bool {
+		return c.PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome == kaldenv1.Outcome_COMMITTED
+	})
+}
+
+// The bytes on the connection can be the result of the long call.
+func TestExpiredCallDoesNotRestartOneWithALongerTimeout(t *testing.T) {
+	c := connectToHungStream(t)
+	s := c.transfers.streams[0]
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
-	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostTransfer(ctx, buildTransfers(1)[0]).Outcome)
+	go c.PostTransfer(ctx, buildTransfers(1)[0])
+	waitUntil(t, s.hasCallsInFlight)
+	first := s.session.Load()
+	require.Equal(t, kaldenv1.Outcome_UNKNOWN, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome)
+	time.Sleep(time.Second)
+	require.NoError(t, first.ctx.Err())
 }
 
 func TestKnownBugFirstCallsFailAtAHungGatewayBehindAProxy(t *testing.T) {
@@ -58,4 +70,22 @@ func TestLongCallKeepsAnUnreadyStreamOnlyForTimeout(t *testing.T) {
 	waitUntil(t, func() bool { return gateway.itemCount.Load() > 0 })
 	gateway.isUnready.Store(true)
 	waitUntil(t, func() bool { return gateway.itemCount.Load() > 1 })
+}
+
+func TestKnownBugUnaryCallKeepsReadsAtAnUnreadyGateway(t *testing.T) {
+	knownbug.ExpectFailure(t, "behind a proxy that ends TLS, a unary call in flight keeps the read stream at an isolated gateway", func(t *testing.T) {
+		gateway := &mockGateway{failOpenAccount: func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}}
+		c := connectClient(t, Options{Timeout: time.Second}, gateway.startServer(t))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		go func() { _, _ = c.Ledger.OpenAccount(ctx, &kaldenv1.OpenAccountRequest{}) }()
+		s := c.reads.streams[0]
+		waitUntil(t, s.hasCallsInFlight)
+		first := s.session.Load()
+		gateway.isUnready.Store(true)
+		require.Eventually(t, func() bool { return s.session.Load() != first }, 4*time.Second, tickInterval)
+	})
 }

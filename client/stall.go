@@ -42,16 +42,14 @@ func (s *stream[Request, Result]) recordSlowUpload() bool {
 const uploadCheckTickCount = int64(250 * time.Millisecond / tickInterval)
 
 // detectLateUpload counts a tick, and reports whether the calls in flight are to move because the gateway receives them too slowly
-// for Timeout. Calls that wait inside the gateway give the same estimate, so a probe has to confirm that the link delays them.
+// for their timeout. Calls that wait inside the gateway give the same estimate, so a probe has to confirm that the link delays them.
 func (s *stream[Request, Result]) detectLateUpload() bool {
 	if s.uploadTickCount++; s.uploadTickCount%uploadCheckTickCount != 0 {
 		return false
 	}
-	duration, timeout := time.Duration(s.uploadTickCount)*tickInterval, s.dispatcher.client.options.Timeout
-	uploadedBytes := s.uploadedBytes.Load()
-	// An eighth of the timeout is for executing the calls.
+	duration, uploadedBytes := time.Duration(s.uploadTickCount)*tickInterval, s.uploadedBytes.Load()
 	isLate := s.isOpen.Load() && uploadedBytes >= minProgressBytes &&
-		float64(s.countBytesInFlight())/float64(uploadedBytes)*duration.Seconds() > (timeout-timeout/8).Seconds()
+		float64(s.countBytesInFlight())/float64(uploadedBytes)*duration.Seconds() > s.getLongestTimeout().Seconds()
 	if s.isProbing.Load() {
 		return isLate && duration >= minProbeTimeout && s.recordSlowUpload()
 	}
@@ -94,6 +92,30 @@ func (s *stream[Request, Result]) countBytesInFlight() int64 {
 		}
 	}
 	return byteCount
+}
+
+// getLongestTimeout returns the longest timeout of a call in flight, and at least Options.Timeout.
+func (s *stream[Request, Result]) getLongestTimeout() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	timeout := max(s.dispatcher.client.options.Timeout, s.longestUnaryTimeout)
+	for _, message := range s.inFlight.messages {
+		for _, c := range message.calls {
+			if c != nil {
+				timeout = max(timeout, c.timeout)
+			}
+		}
+	}
+	return timeout
+}
+
+// addUnaryBytes records the start of a unary call, or its end with a negative byteCount.
+func (s *stream[Request, Result]) addUnaryBytes(byteCount int64, timeout time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.longestUnaryTimeout = max(s.longestUnaryTimeout, timeout); s.unaryBytes.Add(byteCount) == 0 {
+		s.longestUnaryTimeout = 0
+	}
 }
 
 // detectStall counts a tick, and reports whether requests no longer reach the gateway. Heartbeats show only the
@@ -180,7 +202,9 @@ func (s *stream[Request, Result]) endHungSession() {
 	}
 	hung := s.openingSession.Load()
 	// Behind a proxy that ends TLS, the bytes that observeProgress counts can come from another gateway.
-	isMessageOverdue := s.messageWaitTickCount.Add(1) > int64(max(timeout, options.Timeout)/tickInterval) && (hung != nil || s.hasExpiredCall.Load())
+	waitTickCount := s.messageWaitTickCount.Add(1)
+	isMessageOverdue := (hung != nil || s.hasExpiredCall.Load()) &&
+		waitTickCount > int64(timeout/tickInterval) && waitTickCount > int64(s.getLongestTimeout()/tickInterval)
 	if hung != nil {
 		s.silentTickCount.Add(1) // detectSilence counts for an open stream.
 	} else if s.isOpen.Load() && s.adminCallCount.Load() == 0 {

@@ -79,6 +79,8 @@ type stream[Request, Result any] struct {
 	inFlight    inFlightTable[call[Request, Result]]
 	// minDeadline is a lower bound of the deadlines in unsent.
 	minDeadline time.Duration
+	// longestUnaryTimeout covers the unary calls since unaryBytes was last 0.
+	longestUnaryTimeout time.Duration
 }
 
 // session is one incarnation of a stream. Its context ends when the gateway fails or stops responding.

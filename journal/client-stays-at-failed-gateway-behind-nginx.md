@@ -7,9 +7,13 @@ And one transfer with a deadline of 30 s kept all others at a gateway without li
 
 **Cause.** Any byte on the connection counted as progress of each stream, although it came from the other gateway. A stream to an unready gateway ended only without calls in flight.
 
-**Fix.** A stream without a whole message for `Timeout` ends once one of its calls has expired, or if it has not opened. An unready one ends after `Timeout`, and its calls are repeated.
+**Fix.** A stream without a whole message for the longest timeout of its calls ends once one of its calls has expired, or if it has not opened. An unready one ends after `Timeout`, and its calls are repeated.
 
 **Tests.** `TestHungStreamIsReopenedBesideOtherCalls` and `TestLongCallKeepsAnUnreadyStreamOnlyForTimeout`.
 
-**Open.** The first calls still fail (`TestKnownBugFirstCallsFailAtAHungGatewayBehindAProxy`). gRPC does not tell which stream a partial message belongs to, so a shorter limit would
+**A regression.** The first version waited only for `Timeout`. The fix's independent test, a model, showed that an expired read then restarted a slow download with a longer deadline
+without end (`TestExpiredCallDoesNotRestartOneWithALongerTimeout`). The first test had required such a restart, and now uses default deadlines.
+
+**Open.** That tester also showed that overlapping unary calls, or frequent admin calls, keep the read stream at an isolated gateway. Ending it would cancel them.
+ The first calls still fail (`TestKnownBugFirstCallsFailAtAHungGatewayBehindAProxy`). gRPC does not tell which stream a partial message belongs to, so a shorter limit would
 cancel large responses on a slow link again. So would deducting the bytes of finished calls, because heartbeats can wait behind those in the socket's buffer.

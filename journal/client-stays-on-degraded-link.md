@@ -7,9 +7,12 @@
 
 **Cause.** Any received byte or late result counted as progress, at whatever rate.
 
-**Fix.** The client divides the bytes in flight by the rate of `received_bytes`. If that exceeds 7/8 of `Timeout`, it sends a probe. If the probe takes a second,
+**Fix.** The client divides the bytes in flight by the rate of `received_bytes`. If that exceeds their longest timeout, it sends a probe. If the probe takes a second,
 the link is the cause, and the calls move. They stay if another gateway was slow too, because the client's own link is then the likely cause.
 
 **Tests.** `TestUploadLeavesALinkThatCannotMeetTheTimeout` and `TestTransfersLeaveALinkThatDeliversOnlySomeInTime` fail without the fix.
 
-**Limits.** The gateway gets calls again once its link has drained, so a part of the calls takes over a second. The estimate uses `Timeout`, not each call's deadline.
+**Limits.** The gateway gets calls again once its link has drained, so a part of the calls takes over a second.
+
+**A regression.** The first version compared with 7/8 of `Timeout`. The fix's independent test, a model, showed that it moved an upload of 8 s with a deadline of 10 s
+over the client's own slow link, where it then failed (`TestUploadStaysOnALinkThatMeetsItsOwnDeadline`).
