@@ -13,3 +13,9 @@ and waits for the locks of other imports. After such a refusal the command repea
 
 **Cost.** A request field, and a prewrite condition that needs cluster version 4. Below it the command waits for 10 s and then has the old race.
 Concurrent imports that share an account and a time take turns, and read their files again after each conflict.
+
+**A regression.** The fix's independent test, a model, showed that the wait for cluster version 4 made the checks 10 s old, so imports that started 7 s apart posted rows twice.
+The command now repeats its checks after that wait (the script `version-wait-makes-import-checks-stale`).
+
+**Open.** Nodes of 0ed8e51 cannot test the condition, so imports that overlap during an upgrade still race (the script `concurrent-imports-during-upgrade`).
+Refusing every import until the upgrade ends would break programs that import during one.

@@ -65,7 +65,7 @@ type importer struct {
 	laterEntries map[entryHash][]uint64
 	// omitsEntryCounts means that the cluster has a process of a release without the field entry_counts.
 	omitsEntryCounts bool
-	// conflictingRequest is the write that was refused for an entry that the checks have not seen, or nil.
+	// conflictingRequest is the write that needs new checks, because they may have missed an entry, or nil.
 	conflictingRequest *kaldenv1.ImportTransfersRequest
 }
 
@@ -105,9 +105,11 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 			return report, fmt.Errorf("%s: %w\nrun the command again to continue", path, err)
 		}
 		previousRequest = i.conflictingRequest
+		omitsEntryCounts := i.omitsEntryCounts
 		if i, err = runChecks(ctx, input, options); err != nil {
 			return report, fmt.Errorf("%s: another writer has posted to its accounts during this run, which may have imported its first rows:\n%w", path, err)
 		}
+		i.omitsEntryCounts = omitsEntryCounts
 	}
 }
 

@@ -150,7 +150,12 @@ func (i *importer) callImport(ctx context.Context, request *kaldenv1.ImportTrans
 		time.Sleep(versionPollInterval)
 		response, err = i.Import.ImportTransfers(ctx, conditional)
 	}
-	if i.omitsEntryCounts = isVersionInactive(response) || status.Code(err) == codes.InvalidArgument; i.omitsEntryCounts {
+	if isVersionInactive(response) {
+		// The checks are stale after the wait, so Run repeats them.
+		i.omitsEntryCounts, i.conflictingRequest = true, conditional
+		return nil, versions.ErrInactive
+	}
+	if i.omitsEntryCounts = status.Code(err) == codes.InvalidArgument; i.omitsEntryCounts {
 		return i.Import.ImportTransfers(ctx, request) // An error in another field recurs, and ends the run.
 	}
 	for _, transfer := range request.Transfers[:response.GetCommittedCount()] {
