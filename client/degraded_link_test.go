@@ -61,3 +61,14 @@ func TestUploadStaysOnALinkThatMeetsItsOwnDeadline(t *testing.T) {
 	waitUntil(t, func() bool { return degraded.receivedBytes.Load() > 150<<10 })
 	require.NoError(t, first.ctx.Err())
 }
+
+func TestUploadStaysWhileTheOtherGatewayHasABacklogToo(t *testing.T) {
+	c, degraded := connectOverDegradedLink(t)
+	first := c.reads.streams[0].session.Load()
+	c.reads.streams[1].addUnaryBytes(1<<20, 0)
+	go func() {
+		_, _ = c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 1<<20)})
+	}()
+	waitUntil(t, func() bool { return first.ctx.Err() != nil || degraded.receivedBytes.Load() > 120<<10 })
+	require.NoError(t, first.ctx.Err())
+}

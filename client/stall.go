@@ -51,12 +51,20 @@ func (s *stream[Request, Result]) detectLateUpload() bool {
 	isLate := s.isOpen.Load() && uploadedBytes >= minProgressBytes &&
 		float64(s.countBytesInFlight())/float64(uploadedBytes)*duration.Seconds() > s.getLongestTimeout().Seconds()
 	if s.isProbing.Load() {
-		return isLate && duration >= minProbeTimeout && s.recordSlowUpload()
+		return isLate && duration >= minProbeTimeout && s.hasGatewayWithSmallBacklog() && s.recordSlowUpload()
 	}
 	if s.resetUploadRate(); isLate {
 		s.startProbe()
 	}
 	return false
+}
+
+// hasGatewayWithSmallBacklog is false if the connections share the client's own slow link, however unevenly.
+func (s *stream[Request, Result]) hasGatewayWithSmallBacklog() bool {
+	maxBytes := s.countBytesInFlight() / 4
+	return slices.ContainsFunc(s.dispatcher.streams, func(other *stream[Request, Result]) bool {
+		return other.gatewayIndex != s.gatewayIndex && other.isOpen.Load() && other.countBytesInFlight() < maxBytes
+	})
 }
 
 func (s *stream[Request, Result]) resetUploadRate() {

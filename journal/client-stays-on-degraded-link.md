@@ -16,3 +16,5 @@ the link is the cause, and the calls move. They stay if another gateway was slow
 
 **A regression.** The first version compared with 7/8 of `Timeout`. The fix's independent test, a model, showed that it moved an upload of 8 s with a deadline of 10 s
 over the client's own slow link, where it then failed (`TestUploadStaysOnALinkThatMeetsItsOwnDeadline`).
+That script then still failed in five of six runs. Four times, one connection had briefly got a small share of the link, so calls now stay while every other gateway has a quarter of
+the backlog (`TestUploadStaysWhileTheOtherGatewayHasABacklogToo`). A connection that gets nothing for a second still counts as stalled, as it did before.
