@@ -13,4 +13,4 @@
 **A cut-off rack.** The next client test, a model, showed the same answer from a gateway that still reached its own rack's node. The command now asks again after any partial status
 (`TestStatusPrefersAGatewayOutsideACutOffRack`).
 
-**Cost.** While placement is down, the command takes twice as long.
+**Cost.** While placement is down, the command takes 0.7 s longer. Without that limit it took up to 3.2 s, as the fix's independent test, a model, showed.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,9 @@ func init() {
 // maxStatusCallCount limits the calls that look for a gateway with a complete status.
 const maxStatusCallCount = 5
 
+// statusRetryTimeout suffices for a complete status. A partial one takes longer, because the gateway waits for placement.
+const statusRetryTimeout = 700 * time.Millisecond
+
 // fetchConnectedStatus asks again if the status is partial, because a load balancer may choose another.
 // The calls are concurrent, so that its rotation reaches different gateways, and an outage delays the answer only once.
 func fetchConnectedStatus(ctx context.Context, admin kaldenv1.AdminClient) (*kaldenv1.ClusterStatus, error) {
@@ -26,7 +30,7 @@ func fetchConnectedStatus(ctx context.Context, admin kaldenv1.AdminClient) (*kal
 	if err != nil || !first.IsPartial {
 		return first, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, statusRetryTimeout)
 	defer cancel()
 	statuses := make(chan *kaldenv1.ClusterStatus, maxStatusCallCount-1)
 	for range cap(statuses) {

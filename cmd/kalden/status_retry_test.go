@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -52,4 +53,23 @@ func (s balancedAdminServer) GetStatus(ctx context.Context, request *kaldenv1.Ge
 func TestStatusCommandAsksAgainAfterAnIsolatedGateway(t *testing.T) {
 	selectMockGateway(t, balancedAdminServer{admin: &balancedAdmin{connectedCallNumber: 2}}, &kaldenv1.Admin_ServiceDesc)
 	require.EqualValues(t, 3, runKaldenJSON(t, "status", "--timeout", "1m")["live_node_count"])
+}
+
+// slowPartialAdmin answers only its first call.
+type slowPartialAdmin struct{ balancedAdmin }
+
+func (a *slowPartialAdmin) GetStatus(ctx context.Context, _ *kaldenv1.GetStatusRequest, _ ...grpc.CallOption) (*kaldenv1.ClusterStatus, error) {
+	if a.callCount.Add(1) == 1 {
+		return &kaldenv1.ClusterStatus{IsPartial: true}, nil
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestStatusDoesNotWaitForASecondPartialOne(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err := fetchConnectedStatus(ctx, &slowPartialAdmin{})
+	require.NoError(t, err)
+	require.NoError(t, ctx.Err())
 }
