@@ -11,3 +11,6 @@
 **Test.** `TestStateRootJustAfterTheLastUpgradeHasANewSecret`.
 
 **Cost.** Such a root begins a few seconds later. Below version 4, no root begins while placement is unavailable.
+
+**Open.** The fix's independent test, a model, showed a remaining window of 2 s after a full restart: a node whose first check-in failed is still listed with its old version
+(the script `state-root-after-full-restart-keeps-old-secret`).
