@@ -11,3 +11,6 @@
 **Test.** `TestImportFindsACopyBehindItsOwnEntry`.
 
 **Cost.** A resumed import reads the entries that share the time of an account's first new row.
+
+**Wrong guess.** At first, one failed page restarted an account's listing, and 1,024 ran at once, so a large file of one date could not resume on a slow link. The model that reviewed the fix found that.
+Each page is now retried alone, 8,000 entries are in flight at most, and an account that has only this import's entries is not listed (`TestResumedImportRetriesEachPageAndSkipsItsOwnEntries`).

@@ -44,6 +44,10 @@ type account struct {
 	exists                        bool
 	// entryCount covers the entries that the checks have seen, and those that this run has posted since.
 	entryCount uint64
+	// committedEntryCount covers the entries up to committedLine.
+	committedEntryCount uint64
+	// sameTimeEntry, if not nil, is the last entry, from which collectLaterEntries must list.
+	sameTimeEntry *kaldenv1.Entry
 }
 
 func (i *importer) getAccount(id, currency string) (*account, error) {
@@ -195,10 +199,15 @@ func (i *importer) skipCommittedLines(ctx context.Context) error {
 func (i *importer) checkAccounts(ctx context.Context) error {
 	readers, readerCtx := errgroup.WithContext(ctx)
 	accounts, openingLimit := make(chan *account, accountReaderCount), semaphore.NewWeighted(maxOpeningCallCount)
+	entryLimit := semaphore.NewWeighted(maxPendingEntryCount)
 	for range min(accountReaderCount, len(i.accounts)) {
 		readers.Go(func() error {
 			for checked := range accounts {
-				if err := i.retryCall(readerCtx, func(ctx context.Context) error { return i.checkAccount(ctx, checked, openingLimit) }); err != nil {
+				err := i.retryCall(readerCtx, func(ctx context.Context) error { return i.checkAccount(ctx, checked, openingLimit) })
+				if err == nil {
+					err = i.collectLaterEntries(readerCtx, checked, entryLimit)
+				}
+				if err != nil {
 					return fmt.Errorf("read account %q: %w", checked.id, err)
 				}
 			}

@@ -44,7 +44,8 @@ func (i *importer) allowsSameTime(ctx context.Context, checked *account, lastEnt
 	case i.AllowEqualRows:
 		return true, nil
 	case i.ImportID != "":
-		return true, i.collectLaterEntries(ctx, checked.id, lastEntry)
+		checked.sameTimeEntry = lastEntry
+		return true, nil
 	case i.report.ExistingTransferCount == 0:
 		return false, nil
 	}
@@ -56,7 +57,8 @@ func (i *importer) allowsSameTime(ctx context.Context, checked *account, lastEnt
 	if err != nil || committed.RequestDigest != ledger.ComputeImportDigest(i.report.ImportID, uint64(checked.committedIndex)) {
 		return false, err
 	}
-	return true, i.collectLaterEntries(ctx, checked.id, lastEntry)
+	checked.sameTimeEntry = lastEntry
+	return true, nil
 }
 
 // isIndexCommitted reports whether the import with importID has any transfer at index.

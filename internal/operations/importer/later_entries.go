@@ -6,10 +6,15 @@ import (
 	"fmt"
 	"maps"
 
+	"golang.org/x/sync/semaphore"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
 const entryPageSize = 1000
+
+// maxPendingEntryCount limits the pages in flight, so that each arrives in time on a slow link.
+const maxPendingEntryCount = 8 * entryPageSize
 
 // entryHash covers all that an account's statement shows of an imported transfer.
 type entryHash [16]byte
@@ -19,12 +24,25 @@ func hashEntry(accountID string, entry *kaldenv1.Entry) entryHash {
 	return entryHash(hash[:])
 }
 
-// collectLaterEntries adds an account's entries with the time of lastEntry to laterEntries, those of this import too.
-func (i *importer) collectLaterEntries(ctx context.Context, accountID string, lastEntry *kaldenv1.Entry) error {
+// collectLaterEntries adds an account's entries with the time of its sameTimeEntry to laterEntries, those of this import too.
+func (i *importer) collectLaterEntries(ctx context.Context, checked *account, limit *semaphore.Weighted) error {
+	accountID, lastEntry := checked.id, checked.sameTimeEntry
+	if checked.sameTimeEntry = nil; lastEntry == nil || lastEntry.SequenceNumber == checked.committedEntryCount {
+		return nil
+	}
+	weight := int64(min(lastEntry.SequenceNumber, entryPageSize))
+	if err := limit.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	defer limit.Release(weight)
 	request := &kaldenv1.ListEntriesRequest{Id: accountID, Descending: true, PageSize: entryPageSize, MaxTimestamp: lastEntry.CommitTimestamp}
 	collected := map[entryHash][]uint64{}
 	for hasMore := true; hasMore; {
-		page, err := i.Ledger.ListEntries(ctx, request)
+		var page *kaldenv1.ListEntriesResponse
+		err := i.retryCall(ctx, func(ctx context.Context) (err error) {
+			page, err = i.Ledger.ListEntries(ctx, request)
+			return err
+		})
 		if err != nil {
 			return err
 		}

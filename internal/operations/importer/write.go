@@ -195,9 +195,12 @@ func (i *importer) sendBatch(ctx context.Context, b *batch) error {
 func (i *importer) compareTransfers(ctx context.Context) error {
 	err := i.sendBatches(ctx, "comparing with the ledger", true, func(transfer *kaldenv1.ImportedTransfer, line int) {
 		for _, posting := range transfer.Postings {
-			debited, credited := i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]
-			debited.committedLine, credited.committedLine = line, line
-			debited.committedIndex, credited.committedIndex = i.report.ExistingTransferCount, i.report.ExistingTransferCount
+			for _, changed := range [...]*account{i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]} {
+				if changed.committedLine != line {
+					changed.committedLine, changed.committedIndex = line, i.report.ExistingTransferCount
+					changed.committedEntryCount++
+				}
+			}
 		}
 		i.report.ExistingTransferCount++
 	})
