@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -130,6 +131,10 @@ func (w *Writer) repairCheckpoint(manifestCheckpoint string) (evidence.Checkpoin
 	stored, err := w.Store.ReadFile(tiles.CheckpointPath)
 	if err != nil && !isLost(err) {
 		return evidence.Checkpoint{}, err
+	}
+	// The manifest may be lost too. If the checkpoint is absent, so may be all files, and the export begins anew.
+	if previous := w.shared.getManifest(); manifestCheckpoint == "" && previous != nil && !errors.Is(err, fs.ErrNotExist) {
+		manifestCheckpoint = previous.SignedCheckpoint
 	}
 	if checkpoint, err := evidence.OpenCheckpoint(stored, w.RootKey); err == nil || manifestCheckpoint == "" {
 		return checkpoint, nil

@@ -30,3 +30,18 @@ func TestRunOnceSucceedsAfterRepairingAPartialTile(t *testing.T) {
 	}
 	require.Equal(t, 3, partialTileCount)
 }
+
+func TestRoundRepairsADamagedManifestAndCheckpointTogether(t *testing.T) {
+	cluster := newMockCluster(300)
+	store := cluster.writeBackup(t)
+	writer := cluster.newWriter(store)
+	cluster.runIdleRounds(t, writer, 1)
+	for _, path := range []string{"manifest", "checkpoint"} {
+		require.NoError(t, store.WriteFile(path, []byte("damaged")))
+	}
+	cluster.addTransfers(1)
+	cluster.runIdleRounds(t, writer, 1)
+	report, err := backup.Verify(t.Context(), cluster.newVerifyOptions(store), t.TempDir())
+	require.NoError(t, err)
+	require.Equal(t, cluster.tree.Size, report.TreeSize)
+}
