@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/testing/longtest"
 )
 
 // dialProcess completes a TLS handshake with a node, as the first gateway, or with a gateway's API.
@@ -101,6 +102,7 @@ func TestRotationUnderLoadFailsNoTransfer(t *testing.T) {
 }
 
 func TestCARotationUnderLoadFailsNoTransfer(t *testing.T) {
+	longtest.SkipOnSmallMachine(t)
 	t.Parallel()
 	local := startAdminClusterWith(t, devcluster.Options{})
 	directory, restartProgram := filepath.Dir(local.GetClusterFile()), createRestartProgram(t, local.FindProcess)
