@@ -11,4 +11,4 @@ reply would hide a true lead, and a restore could repeat timestamps.
 
 **Test.** `TestDelayOfACallIsNoLeadOfTheLedger`.
 
-**Cost.** One more call in such a round. If that is delayed as well, its delay still counts, up to `--timeout`: refusing the round would stop the backup on a slow cluster.
+**Cost.** One more call in such a round. If that is delayed as well, its delay still counts, up to `--timeout`: refusing the round would stop the backup on a slow cluster (`TestKnownBugLastingDelayCountsAsALeadOfTheLedger`).

@@ -69,10 +69,16 @@ func (m *manifest) openAttestation(rootKey ed25519.PublicKey, isSealedOnly bool)
 	return state, nil
 }
 
+// isBeforeFirstSeal reports whether the manifest covers nothing, and a signed checkpoint confirms that.
+func (m *manifest) isBeforeFirstSeal(rootKey ed25519.PublicKey, stored evidence.Checkpoint) bool {
+	checkpoint, err := evidence.OpenCheckpoint([]byte(m.SignedCheckpoint), rootKey)
+	return m.getRecoveryPoint() == 0 && (stored.Timestamp == 0 || err == nil && checkpoint.Timestamp == 0)
+}
+
 // checkAttestation returns the zero State for a backup that needs none: one of a cluster whose key predates attestations, or
 // with options.AllowsUnattested. It checks the lists of refusals and cancellations back to minTimestamp.
 func (m *manifest) checkAttestation(options *VerifyOptions, stored evidence.Checkpoint, minTimestamp uint64) (attestation.State, error) {
-	if options.AllowsUnattested || m.getRecoveryPoint() == 0 {
+	if options.AllowsUnattested || m.isBeforeFirstSeal(options.RootKey, stored) {
 		return attestation.State{}, nil
 	}
 	if len(m.Attestation) == 0 {

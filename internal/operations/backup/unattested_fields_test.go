@@ -91,3 +91,14 @@ func TestForgedWallTimeCannotStartARestoreInTheFuture(t *testing.T) {
 		require.NoError(t, err, "attestedLead=%s", attestedLead)
 	}
 }
+
+func TestZeroedTimestampDoesNotReplaceAnAttestation(t *testing.T) {
+	c := newAttestingCluster(t)
+	c.startWriter(t)
+	c.requireRefused(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) {
+		fields["timestamp"] = "0"
+		delete(fields, "attestation")
+		delete(fields, "release_limit")
+		delete(fields, "unsealed")
+	}), "timestamp=0")
+}
