@@ -43,3 +43,16 @@ Nodes also fence dead peers, and count the unspilled entries of all accounts. Th
 | p99 at 100,000/s, ms | 33.0, 22.3, 28.1 | 26.2, 26.7, 20.8 |
 | CPU per transfer at 100,000/s, µs | 201, 190, 188 | 196, 191, 195 |
 | Disk bytes per transfer at 25,000/s | 4,293, 3,910, 3,891 | 3,334, 3,709, 4,238 |
+
+## With the client's checks of its links
+
+The Go client also estimates each upload's duration. The same method, on `0306ff1`. One run of each at 100,000/s was not sustained: those with the highest p99.
+
+| Measure | `0ed8e51` | `0306ff1` |
+|---|---|---|
+| p50 at 25,000/s, ms | 7.2, 6.9, 6.7 | 8.0, 6.9, 7.2 |
+| p99 at 25,000/s, ms | 22.3, 15.4, 16.5 | 18.3, 14.2, 14.5 |
+| p50 at 100,000/s, ms | 13.8, 10.6, 9.6 | 11.1, 11.5, 11.3 |
+| p99 at 100,000/s, ms | 169.9, 27.2, 23.2 | 27.2, 54.9, 24.4 |
+| CPU per transfer at 100,000/s, µs | 195, 196, 200 | 199, 196, 196 |
+| Disk bytes per transfer at 25,000/s | 3,340, 3,327, 4,025 | 3,253, 3,335, 3,715 |
