@@ -6,7 +6,7 @@ func init() {
 		{"chain_commits_unconditionally", "internal/kv/txn", "", "link != nil && link.isConditional", "link != nil && false"},
 		{"chain_ignores_predecessors_timestamp", "internal/kv/mvcc", "", " && stored.Timestamp < timestamp", ""},
 		{"chain_outlives_its_predecessor", "internal/kv/txn", "", "previous.isFinished && !previous.isCommitted", "false"},
-		{"chain_shares_account_with_other_chain", "internal/kv/mvcc", "", "return first.originalTime == m.OriginalTime && last.originalTime == m.OriginalTime", "return true"},
+		{"chain_shares_account_with_other_chain", "internal/kv/mvcc", "", "return m.MaxSequenceNumber == 0 && first.originalTime == m.OriginalTime && last.originalTime == m.OriginalTime", "return true"},
 		{"chain_ignores_earlier_lock", "internal/kv/mvcc", "", "previous.originalTime <= m.OriginalTime", "previous.originalTime > 0"},
 		{"chain_ignores_later_lock", "internal/kv/mvcc", "", "m.OriginalTime <= next.originalTime", "next.originalTime > 0"},
 		{"chain_stores_refusal", "internal/kv/txn", "", "if transaction.link != nil {", "if false {"},
