@@ -90,7 +90,7 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 			presented := credentials.latest.Load()
 			lastErr = credentials.handleRejection(presented, c.invokeInSession(ctx, s.session.Load(), s.gatewayIndex, method, request, response))
 			s.adminCallCount.Add(-adminCallCount)
-			if s.addUnaryBytes(-requestBytes, 0); lastErr == nil {
+			if s.addUnaryBytes(-requestBytes, deadline.Sub(startTime)); lastErr == nil {
 				s.stuckTickCount.Store(0)
 				s.unansweredTickCount.Store(0)
 			}

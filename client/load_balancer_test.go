@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/testing/knownbug"
@@ -88,4 +90,22 @@ func TestKnownBugUnaryCallKeepsReadsAtAnUnreadyGateway(t *testing.T) {
 		gateway.isUnready.Store(true)
 		require.Eventually(t, func() bool { return s.session.Load() != first }, 4*time.Second, tickInterval)
 	})
+}
+
+func TestFinishedUnaryCallNoLongerRaisesTheLongestTimeout(t *testing.T) {
+	var callCount atomic.Int64
+	gateway := &mockGateway{failOpenAccount: func(ctx context.Context) error {
+		if callCount.Add(1) == 1 {
+			<-ctx.Done()
+		}
+		return status.Error(codes.AlreadyExists, "the request has arrived")
+	}}
+	c := connectClient(t, Options{Timeout: time.Minute}, gateway.startServer(t))
+	go func() { _, _ = c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{}) }()
+	waitUntil(t, func() bool { return callCount.Load() > 0 })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	_, err := c.Ledger.OpenAccount(ctx, &kaldenv1.OpenAccountRequest{})
+	require.Equal(t, codes.AlreadyExists, status.Code(err))
+	require.Equal(t, time.Minute, c.reads.streams[0].getLongestTimeout())
 }

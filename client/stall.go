@@ -106,7 +106,10 @@ func (s *stream[Request, Result]) countBytesInFlight() int64 {
 func (s *stream[Request, Result]) getLongestTimeout() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	timeout := max(s.dispatcher.client.options.Timeout, s.longestUnaryTimeout)
+	timeout := s.dispatcher.client.options.Timeout
+	for unaryTimeout := range s.unaryBytesByTimeout {
+		timeout = max(timeout, unaryTimeout)
+	}
 	for _, message := range s.inFlight.messages {
 		for _, c := range message.calls {
 			if c != nil {
@@ -121,8 +124,9 @@ func (s *stream[Request, Result]) getLongestTimeout() time.Duration {
 func (s *stream[Request, Result]) addUnaryBytes(byteCount int64, timeout time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.longestUnaryTimeout = max(s.longestUnaryTimeout, timeout); s.unaryBytes.Add(byteCount) == 0 {
-		s.longestUnaryTimeout = 0
+	s.unaryBytes.Add(byteCount)
+	if s.unaryBytesByTimeout[timeout] += byteCount; s.unaryBytesByTimeout[timeout] == 0 {
+		delete(s.unaryBytesByTimeout, timeout)
 	}
 }
 

@@ -79,8 +79,8 @@ type stream[Request, Result any] struct {
 	inFlight    inFlightTable[call[Request, Result]]
 	// minDeadline is a lower bound of the deadlines in unsent.
 	minDeadline time.Duration
-	// longestUnaryTimeout covers the unary calls since unaryBytes was last 0.
-	longestUnaryTimeout time.Duration
+	// unaryBytesByTimeout divides unaryBytes by the timeouts of the calls.
+	unaryBytesByTimeout map[time.Duration]int64
 }
 
 // session is one incarnation of a stream. Its context ends when the gateway fails or stops responding.
@@ -92,7 +92,7 @@ type session struct {
 }
 
 func newStream[Request, Result any](d *dispatcher[Request, Result], gatewayIndex int) *stream[Request, Result] {
-	return &stream[Request, Result]{dispatcher: d, gatewayIndex: gatewayIndex, wakeup: make(chan struct{}, 1)}
+	return &stream[Request, Result]{dispatcher: d, gatewayIndex: gatewayIndex, wakeup: make(chan struct{}, 1), unaryBytesByTimeout: map[time.Duration]int64{}}
 }
 
 func (s *stream[Request, Result]) getURL() string {

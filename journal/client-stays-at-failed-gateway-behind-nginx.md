@@ -13,6 +13,7 @@ And one transfer with a deadline of 30 s kept all others at a gateway without li
 
 **A regression.** The first version waited only for `Timeout`. The fix's independent test, a model, showed that an expired read then restarted a slow download with a longer deadline
 without end (`TestExpiredCallDoesNotRestartOneWithALongerTimeout`). The first test had required such a restart, and now uses default deadlines.
+The next tester, a model, showed that the timeout of a finished unary call still counted while others overlapped (`TestFinishedUnaryCallNoLongerRaisesTheLongestTimeout`).
 
 **Open.** That tester also showed that overlapping unary calls, or frequent admin calls, keep the read stream at an isolated gateway. Ending it would cancel them.
  The first calls still fail (`TestKnownBugFirstCallsFailAtAHungGatewayBehindAProxy`). gRPC does not tell which stream a partial message belongs to, so a shorter limit would
