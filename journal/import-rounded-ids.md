@@ -10,4 +10,4 @@
 
 **Test.** `TestRoundedOrMissingIDJoinsNoRows`.
 
-**What remains.** `0`, and a number whose last digits were replaced by zeros, are also valid IDs, and still join rows.
+**What remains.** `0`, and a number whose last digits were replaced by zeros, are also valid IDs, and still join rows (`TestKnownBugPlaceholderThatIsAValidIDJoinsRows`).

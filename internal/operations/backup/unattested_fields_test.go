@@ -11,6 +11,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func TestForgedManifestCannotStartARestoreInTheFuture(t *testing.T) {
@@ -101,4 +102,18 @@ func TestZeroedTimestampDoesNotReplaceAnAttestation(t *testing.T) {
 		delete(fields, "release_limit")
 		delete(fields, "unsealed")
 	}), "timestamp=0")
+}
+
+func TestKnownBugForgedClockSampleStartsARestoreAMinuteAhead(t *testing.T) {
+	knownbug.ExpectFailure(t, "a forged clock sample starts a restored ledger up to a minute ahead", func(t *testing.T) {
+		c := newAttestingCluster(t)
+		c.startWriter(t)
+		now := time.Unix(0, int64(c.timestamp))
+		options := c.newRestoreOptions(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) {
+			fields["clock"] = jsonObject{"timestamp": fmt.Sprint(c.timestamp + uint64(55*time.Second)), "wall_time": now}
+		}))
+		options.AllowsFork, options.GetWallTime = true, func() time.Time { return now }
+		_, err := runRestore(t.Context(), options)
+		require.Error(t, err)
+	})
 }

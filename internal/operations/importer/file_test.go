@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 const cleanCSV = `type,id,currency,allow_negative,overdraft_limit,debit_account_id,credit_account_id,amount,original_time,value_date,reference
@@ -158,4 +160,10 @@ func TestRoundedOrMissingIDJoinsNoRows(t *testing.T) {
 	for _, id := range []string{"0", "20190301000017", "2e13", "#17", "NULL-1"} {
 		require.Equal(t, cleanRecords, describeWithID(id), id)
 	}
+}
+
+func TestKnownBugPlaceholderThatIsAValidIDJoinsRows(t *testing.T) {
+	knownbug.ExpectFailure(t, "consecutive rows whose id was replaced by 0, or rounded to trailing zeros, become one transfer", func(t *testing.T) {
+		require.NotEqual(t, cleanRecords, describeRecords(t, replaceInCSV(",7,", ",0,"), Format{}))
+	})
 }
