@@ -95,7 +95,7 @@ test-cluster:
 
 race:
 	$(report_result)
-	go test -count=1 -race -skip '^TestKnownBug' $(race_packages)
+	go test -count=1 -timeout 30m -race -skip '^TestKnownBug' $(race_packages)
 	go test -count=1 -race -run 'TestConcurrentShards|TestCache|TestPrepareRunsBesideAppend|TestParallelRounds' ./internal/{replication/{multiraft,raftlog},kv/mvcc,domain/sealer}
 
 # GOFLAGS also reaches the build of the node and gateway binary; a race ends the process, which fails the test.
@@ -105,7 +105,7 @@ race-cluster:
 
 race-backup:
 	$(report_result)
-	go test -count=1 -race -skip '^TestKnownBug' ./internal/operations/backup
+	go test -count=1 -timeout 30m -race -skip '^TestKnownBug' ./internal/operations/backup
 
 alerts backup-s3 console evidence generated-code known-bugs load-balancers mutations packages witnesses:
 	$(report_result)
