@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // connectOverDegradedLink connects to two gateways, of which the first receives 50 KB/s. It returns that one too.
@@ -71,4 +72,16 @@ func TestUploadStaysWhileTheOtherGatewayHasABacklogToo(t *testing.T) {
 	}()
 	waitUntil(t, func() bool { return first.ctx.Err() != nil || degraded.receivedBytes.Load() > 120<<10 })
 	require.NoError(t, first.ctx.Err())
+}
+
+func TestKnownBugLongCallKeepsOthersOnADegradedLink(t *testing.T) {
+	knownbug.ExpectFailure(t, "a call with a long deadline keeps those with a shorter one on a degraded link", func(t *testing.T) {
+		c, _ := connectOverDegradedLink(t)
+		request := &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 1<<20)}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		go func() { _, _ = c.Ledger.OpenAccount(ctx, request) }()
+		_, err := c.Ledger.OpenAccount(t.Context(), request)
+		require.Equal(t, codes.AlreadyExists, status.Code(err))
+	})
 }

@@ -18,3 +18,5 @@ the link is the cause, and the calls move. They stay if another gateway was slow
 over the client's own slow link, where it then failed (`TestUploadStaysOnALinkThatMeetsItsOwnDeadline`).
 That script then still failed in five of six runs. Four times, one connection had briefly got a small share of the link, so calls now stay while every other gateway has a quarter of
 the backlog (`TestUploadStaysWhileTheOtherGatewayHasABacklogToo`). A connection that gets nothing for a second still counts as stalled, as it did before.
+
+**Open.** A stream moves all its calls or none, so one with a long deadline keeps the others on the link, as the next tester, a model, showed (`TestKnownBugLongCallKeepsOthersOnADegradedLink`).
