@@ -8,6 +8,8 @@
 
 **Fix.** They are refused if that `id` is in scientific notation, or a usual placeholder for no value.
 
+Two later testers, both models, each found placeholders that the list lacked; it cannot be complete.
+
 **Test.** `TestRoundedOrMissingIDJoinsNoRows`.
 
 **What remains.** `0`, and a number whose last digits were replaced by zeros, are also valid IDs, and still join rows (`TestKnownBugPlaceholderThatIsAValidIDJoinsRows`).

@@ -24,7 +24,7 @@ import (
 const readBufferBytes = 64 << 10
 
 // ambiguousIDPattern matches an id that distinct transfers can share: a number that a spreadsheet has rounded, or a placeholder for no value.
-var ambiguousIDPattern = regexp.MustCompile(`(?i)^(\d([.,]\d+)?e\+\d+|\d[.,]\d+e\d+|#+|#[a-z]+[!?]|#nv|<na>|\(null\)|undefined|null|none|nan|#?n/?a|\\n|false|-)$`)
+var ambiguousIDPattern = regexp.MustCompile(`(?i)^(\d([.,]\d+)?e\+\d+|\d[.,]\d+e\d+|#+|#\pL+(/0)?[!?]|#n/?[dv]|<na>|[(<\[]null[)>\]]|undefined|null|none|nan|#?n/?a|\\n|false|-)$`)
 
 // record is an opening, a transfer or a fault, and the line at which it starts.
 type record struct {

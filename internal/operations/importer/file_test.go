@@ -154,7 +154,8 @@ func TestFaultNamesItsLineAndCause(t *testing.T) {
 
 func TestRoundedOrMissingIDJoinsNoRows(t *testing.T) {
 	describeWithID := func(id string) []string { return describeRecords(t, replaceInCSV(",7,", `,"`+id+`",`), Format{}) }
-	for _, id := range []string{"2.01903E+13", "2,01903E+13", "2e+13", "NULL", `\N`, "#N/A", "NA", "NaN", "None", "false", "-", "2.01903E13", "#REF!", "#NV", "####", "<NA>", "(null)", "undefined"} {
+	for _, id := range []string{"2.01903E+13", "2,01903E+13", "2e+13", "NULL", `\N`, "#N/A", "NA", "NaN", "None", "false", "-", "2.01903E13", "#REF!", "#NV", "####", "<NA>", "(null)", "undefined",
+		"#DIV/0!", "#N/D", "#ÜBERLAUF!", "<null>", "[NULL]"} {
 		require.Contains(t, describeWithID(id)[2], fmt.Sprintf("line 4: line 5 also has id=%q", id))
 	}
 	for _, id := range []string{"0", "20190301000017", "2e13", "#17", "NULL-1"} {
