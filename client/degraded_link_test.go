@@ -85,3 +85,22 @@ func TestKnownBugLongCallKeepsOthersOnADegradedLink(t *testing.T) {
 		require.Equal(t, codes.AlreadyExists, status.Code(err))
 	})
 }
+
+func TestKnownBugLinkJustBelowItsLoadFailsTransfers(t *testing.T) {
+	knownbug.ExpectFailure(t, "transfers fail on a link to one gateway that is only a little too slow for them", func(t *testing.T) {
+		c, _ := connectOverDegradedLink(t)
+		var callers sync.WaitGroup
+		for _, transfer := range buildTransfers(200) {
+			c.transfers.callNumber.Store(0) // Each transfer goes to the first gateway, at 55 KB/s after the first 20.
+			transfer.Reference = strings.Repeat("x", 16<<10)
+			callers.Go(func() { assert.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostOperation(t.Context(), transfer).Outcome) })
+			if time.Sleep(5 * time.Millisecond); c.transfers.pendingCount.Load() > 20 {
+				time.Sleep(295 * time.Millisecond)
+			}
+			if t.Failed() {
+				break
+			}
+		}
+		callers.Wait()
+	})
+}
