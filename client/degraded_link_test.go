@@ -88,16 +88,20 @@ func TestKnownBugLongCallKeepsOthersOnADegradedLink(t *testing.T) {
 
 func TestKnownBugLinkJustBelowItsLoadFailsTransfers(t *testing.T) {
 	knownbug.ExpectFailure(t, "transfers fail on a link to one gateway that is only a little too slow for them", func(t *testing.T) {
-		c, _ := connectOverDegradedLink(t)
-		var callers sync.WaitGroup
-		for _, transfer := range buildTransfers(200) {
-			c.transfers.callNumber.Store(0) // Each transfer goes to the first gateway, at 55 KB/s after the first 20.
-			transfer.Reference = strings.Repeat("x", 16<<10)
-			callers.Go(func() { assert.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostOperation(t.Context(), transfer).Outcome) })
-			if time.Sleep(5 * time.Millisecond); c.transfers.pendingCount.Load() > 20 {
-				time.Sleep(295 * time.Millisecond)
+		degraded := &mockGateway{answerTransfer: commitTransfer}
+		c := connectClient(t, Options{Timeout: 5 * time.Second}, startProxy(t, degraded, func(isRequest bool, byteCount int) bool {
+			for ; isRequest && byteCount > 0; byteCount -= 256 { // 8 KB/s
+				time.Sleep(time.Duration(min(byteCount, 256)) * 125 * time.Microsecond)
+				degraded.receivedBytes.Add(uint64(min(byteCount, 256)))
 			}
-			if t.Failed() {
+			return true
+		}), (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
+		var callers sync.WaitGroup
+		ticks := time.Tick(4 * time.Millisecond)
+		for _, transfer := range buildTransfers(7500) {
+			transfer.Reference = strings.Repeat("x", 150)
+			callers.Go(func() { assert.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostOperation(t.Context(), transfer).Outcome) })
+			if <-ticks; t.Failed() {
 				break
 			}
 		}
