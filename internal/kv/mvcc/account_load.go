@@ -97,7 +97,7 @@ func (t *accountTable) readAhead(batches [][]byte) {
 				if key = read.accountKey; reader.Err() == nil && read.limit <= maxReadAheadEntryCount {
 					lookups = append(lookups, func(rows *storage.Range) { t.touchEntries(rows, read) })
 				}
-			} else if !operationCode.isAdd() && operationCode != codePrewritePut && operationCode != codeReadAccount {
+			} else if !operationCode.hasTrait(loadsAccount) {
 				continue
 			}
 			hash := hashKey(key)
@@ -117,7 +117,7 @@ func (t *accountTable) readAhead(batches [][]byte) {
 func (m *Machine) PrefetchRows(batch []byte) {
 	var missingKeys [][]byte
 	for operations := codec.NewReader(batch); operations.Len() > 0; {
-		if operationCode, key, _ := cutOperation(operations.ReadBytes()); operationCode.isAdd() && isAccountKey(key, 0) {
+		if operationCode, key, _ := cutOperation(operations.ReadBytes()); operationCode.hasTrait(addsAmount) && isAccountKey(key, 0) {
 			if _, isCached := m.cache.getSlot(m.cache.computeID(m.id, key), true); !isCached {
 				missingKeys = append(missingKeys, key)
 			}

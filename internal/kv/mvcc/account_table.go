@@ -46,7 +46,7 @@ func (t *accountTable) applyWrite(operationCode code, key, arguments, result []b
 		return appendStatus(result, t.resolveLock(key, &reader, t.dropReservation))
 	case !isAccountKey(key, 0):
 		return appendStatus(result, StatusMalformed)
-	case operationCode.isAdd(), operationCode == codePrewriteAddFormat1:
+	case operationCode.hasTrait(addsAmount), operationCode == codePrewriteAddFormat1:
 		return appendStatus(result, t.prewriteAdd(operationCode, key, &reader))
 	case operationCode == codeSpillEntries, operationCode == codeNumberSpilledEntries:
 		return appendStatus(result, t.applySpillWrite(operationCode, key, &reader))

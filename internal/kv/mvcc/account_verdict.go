@@ -15,7 +15,7 @@ import (
 const maxDecidedCount = 512
 
 func (t *accountTable) observeWrite(operationCode code, key, arguments []byte) {
-	if operationCode == codeResolveLock || operationCode == codeReleaseDebit {
+	if operationCode.hasTrait(decidesLock) {
 		reader := codec.NewReader(arguments)
 		t.resolveLock(key, &reader, t.decideLock)
 	}

@@ -24,7 +24,7 @@ func AppendReadWithoutWaiting(buffer, read []byte) []byte {
 func (m *Machine) inspectRow(operationCode code, key, arguments, result []byte, wait *lockWait) []byte {
 	if operationCode == codeReadWithoutWaiting {
 		readCode, readKey, readArguments := cutOperation(arguments)
-		if readCode != codeReadAccount && readCode != codeReadEntries && readCode != codeScan || !bytes.Equal(readKey, key) {
+		if !readCode.hasTrait(canIgnoreLocks) || !bytes.Equal(readKey, key) {
 			return appendStatus(result, StatusMalformed)
 		}
 		return m.table.executeQuery(readCode, key, readArguments, result, nil)

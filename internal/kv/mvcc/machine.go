@@ -154,10 +154,11 @@ func (m *Machine) Apply(operation, result []byte) []byte {
 		return appendStatus(result, StatusMalformed)
 	case !isAdmitted:
 		return appendStatus(result, StatusIncomplete)
+	case !operationCode.belongsTo(classWrite, m.tableID):
+		return appendStatus(result, StatusMalformed)
 	case operationCode == codeReplay:
 		return m.applyReplay(arguments, result)
-	}
-	if operationCode == codeFreezePeriod || operationCode == codeAdvanceCursor || operationCode == codePurgePeriod {
+	case operationCode.hasTrait(changesPeriods):
 		return m.applyPassStep(operationCode, key, arguments, result)
 	}
 	m.load.observeKey(key)

@@ -9,67 +9,6 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// code is the first byte of an operation; the key follows. Codes are stored in Raft logs, so a
-// changed encoding needs a new code.
-type code byte
-
-const (
-	codePrewriteRequest code = iota + 1
-	codeCommitRequest
-	codeRefuseRequest
-	codeCheckRequest
-	// codeCancelWithoutLock and codePrewriteAddFormat1 occur only in the logs of storage format 1.
-	codeCancelWithoutLock
-	codePrewriteAddFormat1
-	codePrewritePut
-	codePrewriteEvidence
-	codeResolveLock
-	codeCloseRange
-	codeAppendJournal
-	codeReadRequest
-	codeReadAccount
-	codeReadEntries
-	codeReadEvidence
-	codeReadJournal
-	codeScan
-	codeReadLoad
-	codeCancelRequest
-	codeRecordUncommitted
-	codeReadLock
-	codeReadWithoutWaiting
-	codePrewriteAdd
-	codeReleaseDebit
-	codeDropReservation
-	codeAwaitAdmission
-	codeFreezePeriod
-	codeReadFrozenRows
-	codeAdvanceCursor
-	codePurgePeriod
-	codeArchiveRows
-	codeReadArchived
-	codePrewriteModified
-	codePrewriteCell
-	codeReadCell
-	codePutDerivedRow
-	codeCommitInChain
-	codePrivileged
-	codeSurvey
-	codeReplay
-	codeDigestFrozenRows
-	codeSpillEntries
-	codeNumberSpilledEntries
-	// codeLimit is the first code that this binary does not know.
-	codeLimit
-)
-
-// isPrewrite must be true for every operation that takes a lock, so that reads wait while it is queued.
-func (c code) isPrewrite() bool {
-	return c == codePrewriteRequest || c == codePrewriteAdd || c == codePrewritePut || c == codePrewriteEvidence ||
-		c == codePrewriteModified || c == codePrewriteCell
-}
-
-func (c code) isAdd() bool { return c == codePrewriteAdd || c == codePrewriteModified }
-
 // maxTimestamp bounds the timestamps of writes. Entry keys then sort after their account's locks.
 const maxTimestamp = math.MaxInt64
 

@@ -14,7 +14,7 @@ func (m *Machine) Prefetch(operations [][]byte) {
 	for _, operation := range operations {
 		operationCode, key, arguments := cutOperation(operation)
 		bucket := m.index.getBucket(m.table.prefetchWrite(operationCode, key, arguments))
-		if prefetch.ForWrite(bucket); bucket != nil && (operationCode == codeResolveLock || operationCode == codeCommitRequest) {
+		if prefetch.ForWrite(bucket); bucket != nil && operationCode.hasTrait(prefetchesLock) {
 			buckets = append(buckets, bucket)
 		}
 	}

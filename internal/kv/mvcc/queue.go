@@ -53,7 +53,7 @@ func (q *writeQueue) getNewestPrewrite() *queuedPrewrite {
 // ObserveQueued implements multiraft.QueueObserver.
 func (m *Machine) ObserveQueued(operation []byte, sequence uint64) {
 	operationCode, key, arguments := cutOperation(operation)
-	if !operationCode.isPrewrite() {
+	if !operationCode.hasTrait(takesLock) {
 		m.table.observeWrite(operationCode, key, arguments)
 		m.completeReadyReads()
 		return

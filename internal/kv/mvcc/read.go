@@ -111,15 +111,15 @@ func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte 
 		return appendStatus(result, StatusMalformed)
 	case !isAdmitted:
 		return appendStatus(result, StatusIncomplete)
+	case !operationCode.belongsTo(classRead, m.tableID):
+		return appendStatus(result, StatusMalformed)
 	case operationCode == codeSurvey:
 		return m.surveyRange(key, arguments, result)
 	case operationCode == codeDigestFrozenRows:
 		return m.digestFrozenRows(key, arguments, result)
-	}
-	if operationCode == codeReadLock || operationCode == codeReadWithoutWaiting {
+	case operationCode == codeReadLock, operationCode == codeReadWithoutWaiting:
 		return m.inspectRow(operationCode, key, arguments, result, wait)
-	}
-	if operationCode == codeReadFrozenRows {
+	case operationCode == codeReadFrozenRows:
 		return m.readFrozenRows(key, arguments, result)
 	}
 	return m.table.executeQuery(operationCode, key, arguments, result, wait)

@@ -122,7 +122,7 @@ func (t *accountTable) replayCommit(key, prewrite []byte, commit uint64) Status 
 	operationCode, prewriteKey, arguments := cutOperation(prewrite)
 	reader := codec.NewReader(arguments)
 	attempt := readAttempt(&reader)
-	if reader.Err() != nil || !operationCode.isPrewrite() || !bytes.Equal(prewriteKey, key) || commit <= attempt.StartTimestamp || t.IsBusy() {
+	if reader.Err() != nil || !operationCode.hasTrait(takesLock) || !bytes.Equal(prewriteKey, key) || commit <= attempt.StartTimestamp || t.IsBusy() {
 		return StatusMalformed
 	}
 	if operationCode == codePrewriteCell {
@@ -133,7 +133,7 @@ func (t *accountTable) replayCommit(key, prewrite []byte, commit uint64) Status 
 	}
 	target := t.acquireAccount(key)
 	isApplied := target.isPresent() && commit <= max(target.head.commitTimestamp, target.openTimestamp)
-	if t.releaseAccount(target); isApplied && operationCode.isAdd() && t.lacksEntry(key, commit) {
+	if t.releaseAccount(target); isApplied && operationCode.hasTrait(addsAmount) && t.lacksEntry(key, commit) {
 		return StatusNotFound
 	} else if isApplied {
 		return StatusOK
@@ -229,7 +229,7 @@ func (t *archiveTable) replayCommit(key, prewrite []byte, commit uint64, previou
 			return t.replayRow(key, appendCellRow(nil, start, commit, value))
 		}
 		return StatusOK
-	case !operationCode.isAdd():
+	case !operationCode.hasTrait(addsAmount):
 		return StatusOK
 	}
 	amount, _ := reader.ReadVarint(), reader.ReadUvarint()

@@ -79,7 +79,7 @@ func (m *Machine) newKeyRefinement(operations []byte, isNextSelected func() bool
 	reader := codec.NewReader(operations)
 	for operationIndex := 0; reader.Len() > 0; operationIndex++ {
 		operationCode, key, _ := cutOperation(reader.ReadBytes())
-		if isNextSelected() && (operationCode == codePrewriteRequest || operationCode == codeReadRequest) && len(key) == requestKeySize {
+		if isNextSelected() && operationCode.hasTrait(usesKeyIndex) && len(key) == requestKeySize {
 			created.operationIndexes, created.lookups = append(created.operationIndexes, operationIndex), append(created.lookups, keyindex.NewLookup(key))
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // table is the part of a Machine that depends on the table of its range. An implementation embeds
 // baseTable, which gives it the rows, the locks and the waiting reads, and a default for each method.
 // To add a table, implement this interface in a file of its own and list it in newTable. To add an
-// operation, add its code and a case to that table's applyWrite or executeQuery.
+// operation, add its code, its row of operationDescriptions and a case to that table's applyWrite or executeQuery.
 type table interface {
 	// applyWrite appends the result of a write, or StatusMalformed if the table has no such write.
 	applyWrite(operationCode code, key, arguments, result []byte) []byte
