@@ -58,8 +58,8 @@ func TestExpiredCallDoesNotRestartOneWithALongerTimeout(t *testing.T) {
 }
 
 func TestKnownBugFirstCallsFailAtAHungGatewayBehindAProxy(t *testing.T) {
-	knownbug.ExpectFailure(t, "behind a proxy that ends TLS, a busy client takes Timeout to leave a hung or isolated gateway", func(t *testing.T) {
-		require.Equal(t, kaldenv1.Outcome_COMMITTED, connectToHungStream(t).PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome)
+	knownbug.ExpectFailure(t, "behind a proxy that ends TLS, a busy client takes Timeout to leave a hung or isolated gateway", `outcome of the first transfer`, func(t *testing.T) {
+		require.Equal(t, kaldenv1.Outcome_COMMITTED, connectToHungStream(t).PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome, "outcome of the first transfer")
 	})
 }
 
@@ -75,7 +75,7 @@ func TestLongCallKeepsAnUnreadyStreamOnlyForTimeout(t *testing.T) {
 }
 
 func TestKnownBugUnaryCallKeepsReadsAtAnUnreadyGateway(t *testing.T) {
-	knownbug.ExpectFailure(t, "behind a proxy that ends TLS, a unary call in flight keeps the read stream at an isolated gateway", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "behind a proxy that ends TLS, a unary call in flight keeps the read stream at an isolated gateway", `the read stream has kept its session`, func(t *testing.T) {
 		gateway := &mockGateway{failOpenAccount: func(ctx context.Context) error {
 			<-ctx.Done()
 			return ctx.Err()
@@ -88,7 +88,7 @@ func TestKnownBugUnaryCallKeepsReadsAtAnUnreadyGateway(t *testing.T) {
 		waitUntil(t, s.hasCallsInFlight)
 		first := s.session.Load()
 		gateway.isUnready.Store(true)
-		require.Eventually(t, func() bool { return s.session.Load() != first }, 4*time.Second, tickInterval)
+		require.Eventually(t, func() bool { return s.session.Load() != first }, 4*time.Second, tickInterval, "the read stream has kept its session")
 	})
 }
 

@@ -40,7 +40,7 @@ func requireSingleUpload(t *testing.T, requestBytes int, countsReceivedBytes boo
 	}
 	c := connectClient(t, Options{Timeout: time.Minute, SilenceTimeout: 600 * time.Millisecond, MaxAttempts: 2}, gateways...)
 	_, err := c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", requestBytes)})
-	require.Less(t, min(uploadedBytes[0].Load(), uploadedBytes[1].Load()), uint64(16<<10))
+	require.Less(t, min(uploadedBytes[0].Load(), uploadedBytes[1].Load()), uint64(16<<10), "both gateways have received the request")
 	require.Equal(t, codes.AlreadyExists, status.Code(err))
 }
 
@@ -50,7 +50,7 @@ func TestSlowUploadStaysWhileTheGatewayReceivesIt(t *testing.T) {
 }
 
 func TestKnownBugSlowUploadToSeveralProxiesIsRepeated(t *testing.T) {
-	knownbug.ExpectFailure(t, "the first large call on a slow link to several proxies that end TLS is sent twice, and can miss its deadline", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "the first large call on a slow link to several proxies that end TLS is sent twice, and can miss its deadline", `both gateways have received the request`, func(t *testing.T) {
 		requireSingleUpload(t, bufferedRequestBytes, false)
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func TestKnownBugEmptyAccountFailsCallsAtTheHighestRate(t *testing.T) {
-	knownbug.ExpectFailure(t, "calls fail on a nearly empty account with 30,000 transfers/s", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "calls fail on a nearly empty account with 30,000 transfers/s", `failureCount on the nearly empty account`, func(t *testing.T) {
 		cluster := devclustertest.Start(t, devcluster.Options{RoundTrip: 10 * time.Millisecond, Resources: devcluster.Resources{MemoryMiB: 1024}})
 		goClient, err := client.Open(cluster.GetClusterFile())
 		require.NoError(t, err)
@@ -26,6 +26,6 @@ func TestKnownBugEmptyAccountFailsCallsAtTheHighestRate(t *testing.T) {
 		if failureCount := countFailures("hot_account_high"); failureCount > 0 {
 			t.Skipf("the machine does not sustain this rate with a high balance: failureCount=%d", failureCount)
 		}
-		require.Zero(t, countFailures("hot_account_empty"))
+		require.Zero(t, countFailures("hot_account_empty"), "failureCount on the nearly empty account")
 	})
 }

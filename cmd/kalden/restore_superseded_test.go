@@ -48,7 +48,7 @@ func TestOldClusterStopsPostingOnceItsWriterHasSeenTheRestore(t *testing.T) {
 }
 
 func TestKnownBugOldClusterWithoutAWriterPostsAfterARestore(t *testing.T) {
-	knownbug.ExpectFailure(t, "after a restore, an old cluster that no `backup run` reaches still acknowledges transfers", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "after a restore, an old cluster that no `backup run` reaches still acknowledges transfers", `Should be false`, func(t *testing.T) {
 		_, _, canCommit := restoreBesideOldCluster(t)
 		require.False(t, canCommit())
 	})

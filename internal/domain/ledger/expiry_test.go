@@ -133,7 +133,7 @@ func TestBacklogAloneRaisesNoLimitOfExpiries(t *testing.T) {
 }
 
 func TestKnownBugBacklogOfHoldsExpiresLate(t *testing.T) {
-	knownbug.ExpectFailure(t, "holds expire over 4 s late if more are due than the expirer's limits release", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "holds expire over 4 s late if more are due than the expirer's limits release", `actual : \[\]int64\{12000, [1-9]`, func(t *testing.T) {
 		f, _ := runBacklog(t, 0)
 		f.requireFunds(0, backlogHoldCount, 0, backlogHoldCount)
 	})

@@ -45,7 +45,7 @@ func requireNoLead(t *testing.T, isDelayLasting bool) {
 }
 
 func TestKnownBugLastingDelayCountsAsALeadOfTheLedger(t *testing.T) {
-	knownbug.ExpectFailure(t, "a lasting delay of a backup's calls starts a restored ledger that much ahead", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a lasting delay of a backup's calls starts a restored ledger that much ahead", `but difference was 25s`, func(t *testing.T) {
 		requireNoLead(t, true)
 	})
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func TestKnownBugRestoreLacksTheOutcomeOfALostRequestRange(t *testing.T) {
-	knownbug.ExpectFailure(t, "a restore lacks an acknowledged transfer whose commit only a lost request range has", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a restore lacks an acknowledged transfer whose commit only a lost request range has", `actual : uint64\(0x0\)`, func(t *testing.T) {
 		c := newUndecidedCluster(t)
 		c.addImported(1, 0, false)
 		c.runOnce(t)
@@ -26,18 +26,18 @@ func TestKnownBugRestoreLacksTheOutcomeOfALostRequestRange(t *testing.T) {
 }
 
 func TestKnownBugOriginalIsRestoredAfterItsCloneHasConfirmed(t *testing.T) {
-	knownbug.ExpectFailure(t, "a backup whose block-level clone has released later receipts is restored without --allow-fork", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a backup whose block-level clone has released later receipts is restored without --allow-fork", `the outdated original was restored`, func(t *testing.T) {
 		cluster := identifiedCluster{newMockCluster(3), "cluster"}
 		original := cluster.writeBackup(t)
 		cluster.addTransfers(1)
 		cloneErr := cluster.runRound(t.Context(), clonedStore{copyBackup(t, original), original})
 		_, restoreErr := runRestore(t.Context(), cluster.newRestoreOptions(t, original))
-		require.Error(t, errors.Join(cloneErr, restoreErr))
+		require.Error(t, errors.Join(cloneErr, restoreErr), "the outdated original was restored")
 	})
 }
 
 func TestKnownBugRestoreWithASlowClockStartsBelowOldTimestamps(t *testing.T) {
-	knownbug.ExpectFailure(t, "a restore whose clock is behind starts below timestamps that the old cluster issued after the last round", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a restore whose clock is behind starts below timestamps that the old cluster issued after the last round", `StartTimestamp of the restored cluster`, func(t *testing.T) {
 		old, store := newMockCluster(3), newStore(t)
 		roundTime, writer, options := time.Unix(0, int64(old.timestamp)), old.newWriter(store), old.newRestoreOptions(t, store)
 		writer.GetWallTime = func() time.Time { return roundTime }
@@ -47,12 +47,12 @@ func TestKnownBugRestoreWithASlowClockStartsBelowOldTimestamps(t *testing.T) {
 		options.GetWallTime, options.AllowsFork = func() time.Time { return roundTime.Add(10 * time.Minute) }, true
 		report, err := runRestore(t.Context(), options)
 		require.NoError(t, err)
-		require.Greater(t, report.StartTimestamp, old.timestamp)
+		require.Greater(t, report.StartTimestamp, old.timestamp, "StartTimestamp of the restored cluster")
 	})
 }
 
 func TestKnownBugOldSnapshotIsRestored(t *testing.T) {
-	knownbug.ExpectFailure(t, "a directory whose file system was returned to a snapshot is restored without --moved, and lacks released receipts", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a directory whose file system was returned to a snapshot is restored without --moved, and lacks released receipts", `the old snapshot was restored`, func(t *testing.T) {
 		cluster := newMockCluster(3)
 		store := cluster.writeBackup(t)
 		// Like a snapshot, the link keeps the file's inode and times.
@@ -62,13 +62,13 @@ func TestKnownBugOldSnapshotIsRestored(t *testing.T) {
 		require.NoError(t, cluster.runRound(t.Context(), store))
 		require.NoError(t, os.Rename(snapshotPath, manifestPath))
 		_, err := runRestore(t.Context(), cluster.newRestoreOptions(t, store))
-		require.Error(t, err)
+		require.Error(t, err, "the old snapshot was restored")
 	})
 }
 
 func TestKnownBugLiveCopyOfFormat1IsRestored(t *testing.T) {
-	knownbug.ExpectFailure(t, "a copy of format 1 that was made beside its writer, without file times, is restored with an equally old --checkpoint", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a copy of format 1 that was made beside its writer, without file times, is restored with an equally old --checkpoint", `the old copy was restored`, func(t *testing.T) {
 		_, err := runRestore(t.Context(), newRestoreOfOldCopy(t, 0))
-		require.Error(t, err)
+		require.Error(t, err, "the old copy was restored")
 	})
 }

@@ -105,7 +105,7 @@ func TestZeroedTimestampDoesNotReplaceAnAttestation(t *testing.T) {
 }
 
 func TestKnownBugForgedClockSampleStartsARestoreAMinuteAhead(t *testing.T) {
-	knownbug.ExpectFailure(t, "a forged clock sample starts a restored ledger up to a minute ahead", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a forged clock sample starts a restored ledger up to a minute ahead", `An error is expected but got nil`, func(t *testing.T) {
 		c := newAttestingCluster(t)
 		c.startWriter(t)
 		now := time.Unix(0, int64(c.timestamp))

@@ -164,7 +164,7 @@ func TestRoundedOrMissingIDJoinsNoRows(t *testing.T) {
 }
 
 func TestKnownBugPlaceholderThatIsAValidIDJoinsRows(t *testing.T) {
-	knownbug.ExpectFailure(t, "consecutive rows whose id was replaced by 0, or rounded to trailing zeros, become one transfer", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "consecutive rows whose id was replaced by 0, or rounded to trailing zeros, become one transfer", `Should not be:`, func(t *testing.T) {
 		require.NotEqual(t, cleanRecords, describeRecords(t, replaceInCSV(",7,", ",0,"), Format{}))
 	})
 }

@@ -61,7 +61,7 @@ func (l *slowLedger) ListEntries(ctx context.Context, request *kaldenv1.ListEntr
 }
 
 func TestKnownBugSecondFileCannotResumeOnASlowLink(t *testing.T) {
-	knownbug.ExpectFailure(t, "on a slow link, an import of one date cannot resume if another file has posted to its accounts", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "on a slow link, an import of one date cannot resume if another file has posted to its accounts", `read account .* injected timeout`, func(t *testing.T) {
 		originalTime := time.Date(2019, 3, 1, 0, 0, 0, 0, time.UTC)
 		service := &slowLedger{pagedLedger{entry: &kaldenv1.Entry{SequenceNumber: 4, OriginalTime: ledger.FormatTime(originalTime)}}}
 		i := &importer{

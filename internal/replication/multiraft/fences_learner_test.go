@@ -45,7 +45,7 @@ func TestWaitForDeletedLearnerEndsWhenTheFencedVoterReturns(t *testing.T) {
 }
 
 func TestKnownBugRebootDuringLearnerRemovalNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "a round without a fenced voter needs every learner, and one that has deleted its replica never answers", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a round without a fenced voter needs every learner, and one that has deleted its replica never answers", `range did not answer before the deadline`, func(t *testing.T) {
 		f, key := rebootAfterLearnerRemoval(t, false)
 		f.requireKeys([][]byte{key})
 	})

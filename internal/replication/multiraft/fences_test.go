@@ -263,7 +263,7 @@ func TestKnownBugRebootWithFewFenceHoldersNeedsNoOperator(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "a fence proves nothing unless its holders intersect every quorum of the witnesses", func(t *testing.T) {
+			knownbug.ExpectFailure(t, "a fence proves nothing unless its holders intersect every quorum of the witnesses", `range did not answer before the deadline`, func(t *testing.T) {
 				f := startFenceTest(t, 1, 0, versions.Latest)
 				key := f.writeDataKey()
 				injectFault(f)
@@ -317,7 +317,7 @@ func TestKnownBugRebootAfterALostFenceNeedsNoOperator(t *testing.T) {
 		"a change from three witnesses to five": {3, func(f *fenceTest) { f.setWitnesses(f.witnesses...) }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, name+" loses a fence, so the ranges of a rebooted node wait for a dead one", func(t *testing.T) {
+			knownbug.ExpectFailure(t, name+" loses a fence, so the ranges of a rebooted node wait for a dead one", `range did not answer before the deadline`, func(t *testing.T) {
 				requireRecoveryBesideFencedNode(t, test.witnessCount, test.injectFault)
 			})
 		})

@@ -58,7 +58,7 @@ func TestRebootedClusterRecoversAndIsTrustedAgain(t *testing.T) {
 }
 
 func TestKnownBugRebootBesideDeadNodeNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "a rebooted machine equals an old image of its disks, so its ranges wait for a dead voter that it has not fenced", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a rebooted machine equals an old image of its disks, so its ranges wait for a dead voter that it has not fenced", `range did not answer before the deadline`, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		keys := c.writeKeys(1)
 		c.waitUntilRecovered()
@@ -70,7 +70,7 @@ func TestKnownBugRebootBesideDeadNodeNeedsNoOperator(t *testing.T) {
 }
 
 func TestKnownBugMemorySnapshotFormsNoMajorityWithLaggingVoter(t *testing.T) {
-	knownbug.ExpectFailure(t, "a restored snapshot of a machine's memory and disks equals a pause, and can lose acknowledged writes", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a restored snapshot of a machine's memory and disks equals a pause, and can lose acknowledged writes", `acknowledged key=.* is missing`, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
 		restored, lagging := c.nodes[1], c.nodes[2]
 		c.writeKeys(1)

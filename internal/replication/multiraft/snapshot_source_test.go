@@ -105,7 +105,7 @@ func TestFollowerThatHasLostRowCanBeReplaced(t *testing.T) {
 }
 
 func TestKnownBugOnlyCurrentReplicaSpreadsItsLostRow(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range that has no quorum until a voter gets a snapshot cannot compare the sender with any replica", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a range that has no quorum until a voter gets a snapshot cannot compare the sender with any replica", `lacks an acknowledged row`, func(t *testing.T) {
 		c := startLostRowCluster(t)
 		c.outdateReplica(c.nodes[2])
 		c.dropRow(c.nodes[0])
@@ -127,7 +127,7 @@ func catchUpBesideSlowFollower(t *testing.T, timeout time.Duration) {
 	require.True(t, c.world.RunUntil(timeout, func() bool {
 		_, found := c.hosts[outdated].GetRows().Get(storage.ColumnData, key)
 		return found
-	}))
+	}), "the replica has not caught up after timeout=%s", timeout)
 }
 
 func TestSnapshotIsConfirmedByAFollowerThatIsSlowerThanTheTimeout(t *testing.T) {
@@ -135,7 +135,7 @@ func TestSnapshotIsConfirmedByAFollowerThatIsSlowerThanTheTimeout(t *testing.T) 
 }
 
 func TestKnownBugSlowFollowerDelaysASnapshot(t *testing.T) {
-	knownbug.ExpectFailure(t, "a snapshot waits until the other follower has read the whole range, however slow its disk is", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a snapshot waits until the other follower has read the whole range, however slow its disk is", `the replica has not caught up`, func(t *testing.T) {
 		catchUpBesideSlowFollower(t, 15*time.Second)
 	})
 }

@@ -56,7 +56,7 @@ func TestMain(m *testing.M) {
 
 func waitUntil(t *testing.T, check func() error) {
 	t.Helper()
-	require.NoError(t, wait.PollUntilSuccess(t.Context(), 50*time.Millisecond, 2*time.Minute, check))
+	require.NoError(t, wait.PollUntilSuccess(t.Context(), 50*time.Millisecond, 2*time.Minute, check), "a repair, split or leader transfer has not ended")
 }
 
 func reportWait(stack string) {
@@ -138,7 +138,7 @@ func TestLoopNeverWaitsForFile(t *testing.T) { checkLoopUnderLoad(t, 1000, 200) 
 
 // TestKnownBugSlowRoundsStarveARepair passes while the machine has spare CPUs.
 func TestKnownBugSlowRoundsStarveARepair(t *testing.T) {
-	knownbug.ExpectFailure(t, "while the load far exceeds the processors of all nodes, they keep electing leaders and a repair takes minutes", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "while the load far exceeds the processors of all nodes, they keep electing leaders and a repair takes minutes", `a repair, split or leader transfer has not ended`, func(t *testing.T) {
 		checkLoopUnderLoad(t, 5000, 500)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -19,7 +20,9 @@ import (
 
 const scriptTimeout = 150 * time.Second
 
-// TestKnownBugs needs the environment of .ci/check-known-bugs.
+var failureComment = regexp.MustCompile(`(?m)^# Expected failure: (.+)$`)
+
+// TestKnownBugs needs the environment of .ci/check-known-bugs. A script without a verdict fails it.
 func TestKnownBugs(t *testing.T) {
 	require.FileExists(t, os.Getenv("KALDEN_BINARY"))
 	paths, err := filepath.Glob("testdata/scripts/*")
@@ -28,18 +31,24 @@ func TestKnownBugs(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			knownbug.ExpectFailure(t, filepath.Base(path), func(t *testing.T) {
+			knownbug.ExpectFailure(t, filepath.Base(path), "FAIL: "+readFailurePattern(t, path), func(t *testing.T) {
 				exitCode, output := runScript(t, path)
-				if exitCode != 0 && exitCode != 1 {
-					t.Skipf("the script has no verdict: exitCode=%d\n%s", exitCode, output)
-				}
 				require.Zero(t, exitCode, "%s", output)
 			})
 		})
 	}
 }
 
-// TestFixedBugs needs the same environment. A script without a verdict fails it too.
+// readFailurePattern returns the regular expression that the verdict of the script at path must match.
+func readFailurePattern(t *testing.T, path string) string {
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	match := failureComment.FindSubmatch(source)
+	require.NotNil(t, match, "path=%s has no line that matches %q", path, failureComment)
+	return string(match[1])
+}
+
+// TestFixedBugs needs the same environment.
 func TestFixedBugs(t *testing.T) {
 	require.FileExists(t, os.Getenv("KALDEN_BINARY"))
 	paths, err := filepath.Glob("testdata/fixed/*")

@@ -289,7 +289,7 @@ func TestRunningGatewayCorrectsVotersThatFrozeTogether(t *testing.T) {
 }
 
 func TestKnownBugClocksThatAllFreezeMisdateRecords(t *testing.T) {
-	knownbug.ExpectFailure(t, "records are misdated after the monotonic clocks of the oracle's voters and of all gateways stood still", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "records are misdated after the monotonic clocks of the oracle's voters and of all gateways stood still", `allowed is 10s, but difference was 1m`, func(t *testing.T) {
 		f := startClockFixture(t, 3)
 		f.freezeProcesses(f.Nodes[0].Process, f.Nodes[1].Process, f.Nodes[2].Process, f.Gateways[0].Process)
 		f.requireNoWrongDate()

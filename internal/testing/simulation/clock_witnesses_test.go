@@ -150,7 +150,7 @@ func TestReportOfAStoppedGatewayOutlastsTheOraclesLeader(t *testing.T) {
 }
 
 func TestKnownBugOneRightClockOnlyDelaysWrongVoters(t *testing.T) {
-	knownbug.ExpectFailure(t, "records are misdated if all processes restart, and all clocks but one keep one wrong time for a minute", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "records are misdated if all processes restart, and all clocks but one keep one wrong time for a minute", `allowed is 10s, but difference was -(59m|1h)`, func(t *testing.T) {
 		f := startClockFixture(t, 3)
 		f.killAllProcesses()
 		setClockOffsets(f.Nodes, time.Hour)

@@ -244,7 +244,7 @@ func TestRebootBesideLostDiskWaitsAndLosesNothing(t *testing.T) {
 }
 
 func TestKnownBugRebootBesideLostDiskNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "a rebooted machine equals an old image of its disks, so its ranges wait for a voter whose disk is lost, and that it has not fenced", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a rebooted machine equals an old image of its disks, so its ranges wait for a voter whose disk is lost, and that it has not fenced", `a required range is unavailable`, func(t *testing.T) {
 		c := newRebootTest(t)
 		c.postTransfers(true)
 		c.requireRepair()

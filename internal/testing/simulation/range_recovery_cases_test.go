@@ -593,8 +593,8 @@ func TestInformedGatewayRetiresExcludedStores(t *testing.T) {
 }
 
 func TestKnownBugGatewayThatMissedRecoveryServesExcludedStores(t *testing.T) {
-	knownbug.ExpectFailure(t, "a gateway that was down during a range recovery, and reaches only the excluded nodes, serves their old history", func(t *testing.T) {
-		require.Error(t, startExcludedStores(t, false).Gateways[0].CheckReadiness())
+	knownbug.ExpectFailure(t, "a gateway that was down during a range recovery, and reaches only the excluded nodes, serves their old history", `the gateway is ready with the excluded stores`, func(t *testing.T) {
+		require.Error(t, startExcludedStores(t, false).Gateways[0].CheckReadiness(), "the gateway is ready with the excluded stores")
 	})
 }
 

@@ -180,7 +180,7 @@ func TestRecoveryTakesMissedTailChangesFromEarlierProcess(t *testing.T) {
 
 // Like those of an earlier release, the gateway and the backup describe no changes.
 func TestKnownBugSeveralMissedTailChangesBlockRecovery(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range recovery is refused if the oracle's survivor has missed a decrease and an increase of the tails, and no source describes them", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a range recovery is refused if the oracle's survivor has missed a decrease and an increase of the tails, and no source describes them", `the recovery is refused: the log would fork`, func(t *testing.T) {
 		c := startFirstTailLossTest(t)
 		c.missTailChanges()
 		c.takeBackup()

@@ -32,7 +32,7 @@ func TestRecoveryEndsNoConflict(t *testing.T) {
 }
 
 func TestKnownBugRecoveryFromThirdReplicaMissesConflict(t *testing.T) {
-	knownbug.ExpectFailure(t, "a replica that was down while the two others found their conflict does not store it, so a recovery from it is not refused", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a replica that was down while the two others found their conflict does not store it, so a recovery from it is not refused", `the recovery has started`, func(t *testing.T) {
 		c := newOldCopyTest(t, faults.CopyOfMachine)
 		c.restartGateways()
 		c.startNodes(c.restored, c.lagging)

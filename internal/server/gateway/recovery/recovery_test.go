@@ -76,7 +76,7 @@ func requireSealedHalfFound(t *testing.T, candidateCount byte) {
 		}
 	}
 	_, isFound := searchLeaves(evidence.Tree{}, leaves, &evidence.Checkpoint{TreeSize: sealed.Size, RootHash: sealed.ComputeRoot(nil)}, new(maxSearchedHashCount))
-	require.True(t, isFound)
+	require.True(t, isFound, "no subset of the leaves has the root hash")
 	for index, leaf := range leaves {
 		require.Equal(t, index%2 == 1, leaf.candidate.decision.State.IsFinal())
 	}
@@ -85,7 +85,7 @@ func requireSealedHalfFound(t *testing.T, candidateCount byte) {
 func TestSearchFindsSealedHalfOfFewCommits(t *testing.T) { requireSealedHalfFound(t, 14) }
 
 func TestKnownBugRootHashAloneDoesNotTellWhichCommitsAreSealed(t *testing.T) {
-	knownbug.ExpectFailure(t, "without the journal, a backup and the sealer's memory, a range recovery is refused if a checkpoint has only some of many unanswered commits", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "without the journal, a backup and the sealer's memory, a range recovery is refused if a checkpoint has only some of many unanswered commits", `no subset of the leaves has the root hash`, func(t *testing.T) {
 		requireSealedHalfFound(t, 60)
 	})
 }
