@@ -11,12 +11,9 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/wait"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
 )
@@ -118,7 +115,7 @@ func (e *memberEditor) createMembers(ctx context.Context, change provision.Membe
 		return err
 	}
 	for _, gateway := range change.Gateways {
-		if slices.Contains(change.RemovedNames, gateway.Name) && e.isGateway(gateway.Name) && e.canRefuseGateways() {
+		if slices.Contains(change.RemovedNames, gateway.Name) && e.isGateway(gateway.Name) && e.cluster != nil {
 			if err := e.refuseGateway(ctx, gateway.Name, true); err != nil {
 				return err
 			}
@@ -141,10 +138,6 @@ func (e *memberEditor) createMembers(ctx context.Context, change provision.Membe
 
 func (e *memberEditor) isGateway(name string) bool {
 	return slices.ContainsFunc(e.topology.Gateways, func(gateway provision.Member) bool { return gateway.Name == name })
-}
-
-func (e *memberEditor) canRefuseGateways() bool {
-	return e.cluster != nil && e.cluster.listed.ClusterVersion >= uint32(versions.SafetyChecks)
 }
 
 // refuseGateway makes the nodes refuse every server that the directory has so far created for the gateway of name.
@@ -176,9 +169,6 @@ func (e *memberEditor) requireFreeAddresses(ctx context.Context, members []provi
 
 func (e *memberEditor) changeDirectory(change provision.MemberChange) error {
 	change.Seeds = e.cluster.getSeeds()
-	change.HasEarlierRelease = e.cluster != nil && slices.ContainsFunc(e.cluster.listed.Processes, func(process *kaldenv1.ProcessInfo) bool {
-		return process.WireVersion != 0 && process.WireVersion < uint32(versions.SafetyChecks)
-	})
 	return e.layout.Update(func(directory *provision.Directory) error { return directory.ChangeMembers(change) })
 }
 
@@ -263,16 +253,7 @@ func (e *memberEditor) removeMembers(ctx context.Context, names []string) error 
 		}
 	}
 	for _, name := range gatewayNames {
-		if e.canRefuseGateways() {
-			err = e.refuseGateway(ctx, name, false)
-		} else {
-			_, err = e.cluster.Admin.RemoveGateway(ctx, &kaldenv1.RemoveGatewayRequest{Name: name, IsPermanent: true})
-			if status.Code(err) == codes.InvalidArgument {
-				// A gateway of 0ed8e51 rejects is_permanent, which has no effect while it runs.
-				_, err = e.cluster.Admin.RemoveGateway(ctx, &kaldenv1.RemoveGatewayRequest{Name: name})
-			}
-		}
-		if err != nil {
+		if err := e.refuseGateway(ctx, name, false); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,7 @@ func replaceFile(t *testing.T, path string, change func(content string) string) 
 
 func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 	t.Parallel()
-	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 3.0, "wire_version": 4.0, "oldest_wire_version": 3.0, "configuration_version": 1.0})
+	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 3.0, "wire_version": 5.0, "oldest_wire_version": 4.0, "configuration_version": 1.0})
 	local := startAdminCluster(t, 1)
 	node, gateway := local.Nodes[0], local.Gateways[0]
 	runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")
@@ -50,9 +50,9 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 
 	t.Run("wire", func(t *testing.T) {
 		for hello, expectedMessage := range map[string]string{
-			"kalden\x00\x01":                 "peer has wire version=1, which cannot run beside version=4 of this binary",
-			"kalden\x00\x02":                 "peer has wire version=2, which cannot run beside version=4 of this binary",
-			"kalden\x00\x09\x00\x08\x00\x00": "peer supports wire versions 8 to 9 and this binary 3 to 4",
+			"kalden\x00\x01":                 "peer has wire version=1, which cannot run beside version=5 of this binary",
+			"kalden\x00\x02":                 "peer has wire version=2, which cannot run beside version=5 of this binary",
+			"kalden\x00\x09\x00\x08\x00\x00": "peer supports wire versions 8 to 9 and this binary 4 to 5",
 		} {
 			connection := dialProcess(t, local, node)
 			defer connection.Close()
@@ -61,7 +61,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 			received, err := io.ReadAll(connection)
 			require.NoError(t, err)
 			// Versions 1 and 2 read these eight bytes, and ask for their own upgrade.
-			require.Equal(t, "kalden\x00\x04", string(received[:8]))
+			require.Equal(t, "kalden\x00\x05", string(received[:8]))
 			waitUntil(t, "the node has logged the refusal", func() bool { return strings.Contains(node.ReadLogTail(100), expectedMessage) })
 		}
 	})

@@ -9,7 +9,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // MaxImportPostingCount is the largest number of postings in one call of an import.
@@ -152,11 +151,6 @@ func (c *importCall) limitSequenceNumbers() error {
 
 // Start implements Call.
 func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
-	if err := ledger.transactions.RequireVersion(versions.SafetyChecks); err != nil && len(c.request.EntryCounts) > 0 {
-		c.calls[0].result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}
-		done()
-		return
-	}
 	var firstErr error
 	pendingCount, failedIndex := len(c.calls), len(c.calls)
 	for index, call := range c.calls {

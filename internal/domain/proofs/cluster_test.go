@@ -22,7 +22,6 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -37,11 +36,7 @@ type harness struct {
 }
 
 func newHarness(t *testing.T, seed uint64) *harness {
-	return newHarnessWithVersion(t, seed, versions.Latest)
-}
-
-func newHarnessWithVersion(t *testing.T, seed uint64, version versions.Version) *harness {
-	h := &harness{Cluster: testcluster.StartWithVersion(t, seed, 1, version), t: t}
+	h := &harness{Cluster: testcluster.Start(t, seed), t: t}
 	h.gateway = h.Gateways[0]
 	h.openAccount("merchant")
 	for index := range customerCount {
@@ -92,6 +87,19 @@ func (h *harness) publishState(request proofs.Request) proofs.Root {
 	require.NoError(h.t, err)
 	require.NotZero(h.t, publication.Root.TransferID)
 	return publication.Root
+}
+
+// publishRoot returns a new root that has Root.IsRotated as given.
+func (h *harness) publishRoot(isRotated bool) proofs.Root {
+	var request proofs.Request
+	if !isRotated {
+		var err error
+		request.MinCutoffTimestamp, err = runTask(h, h.gateway.Proofs.BeginFixedRoot)
+		require.NoError(h.t, err)
+	}
+	root := h.publishState(request)
+	require.Equal(h.t, isRotated, root.IsRotated)
+	return root
 }
 
 // proveStatement returns the verified header and entries.
@@ -249,7 +257,7 @@ func TestRootSurvivesGatewayFailures(t *testing.T) {
 func (h *harness) replaceSender(sender protocol.QueueingSender) {
 	h.gateway.Proofs = proofs.New(proofs.Options{
 		Loop: h.gateway.Process, Logger: slog.New(slog.DiscardHandler), Sealer: h.gateway.Sealer, Ledger: h.gateway.Ledger, Transactions: h.gateway.Transactions,
-		Version: h.gateway.Version, PacedTransactions: txn.NewClient(txn.Options{Loop: h.gateway.Process, Sender: sender, Oracle: h.gateway.Oracle}),
+		PacedTransactions: txn.NewClient(txn.Options{Loop: h.gateway.Process, Sender: sender, Oracle: h.gateway.Oracle}),
 	})
 }
 
@@ -314,15 +322,11 @@ func (s lossySender) Send(kind protocol.Kind, deadline time.Duration, operation 
 
 func TestRebuildReplacesLostRows(t *testing.T) {
 	for _, kind := range proofs.ProofRowKinds {
-		version := versions.Latest
-		if kind == proofs.FixedChunkKind {
-			version = versions.Oldest
-		}
-		h := newHarnessWithVersion(t, 3, version)
+		h := newHarness(t, 3)
 		h.postPayments(2100)
 		intact := h.gateway.Proofs
 		h.replaceSender(lossySender{h.gateway.Router, kind})
-		query := proofs.Query{AccountID: "merchant", MinTimestamp: h.publishState(proofs.Request{}).CutoffTimestamp}
+		query := proofs.Query{AccountID: "merchant", MinTimestamp: h.publishRoot(kind != proofs.FixedChunkKind).CutoffTimestamp}
 		h.gateway.Proofs = intact
 		_, _, err := h.proveStatement(query)
 		require.ErrorContains(t, err, "--rebuild", "kind=%d", kind)
@@ -364,11 +368,11 @@ func (s *countingSender) Send(kind protocol.Kind, deadline time.Duration, operat
 
 // A recovery can lose a record that no checkpoint covers.
 func TestNoRowIsComputedBeforeTheCutoffIsSealed(t *testing.T) {
-	for _, version := range []versions.Version{versions.Oldest, versions.Latest} {
-		h := newHarnessWithVersion(t, 1, version)
+	for _, isRotated := range []bool{false, true} {
+		h := newHarness(t, 1)
 		sender := &countingSender{QueueingSender: h.gateway.Router}
 		h.replaceSender(sender)
-		h.publishState(proofs.Request{})
+		h.publishRoot(isRotated)
 		h.postPayments(1)
 		_, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
 			return h.gateway.Proofs.Publish(task, proofs.Request{}, 0, deadline)

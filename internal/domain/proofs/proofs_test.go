@@ -1,8 +1,10 @@
 package proofs
 
 import (
+	"errors"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +21,16 @@ const FixedChunkKind = kindChunk
 // SetPendingRoot restores the head from the time at which the cluster computed its first root.
 func (s *Service) SetPendingRoot(task *eventloop.Task, root Root) error {
 	return s.writeHead(s.newStore(task, 0), &Head{Pending: root, version: s.head.version})
+}
+
+// BeginFixedRoot begins a root with the unnumbered secret, as a release of wire version 3 did, and returns its cutoff.
+func (s *Service) BeginFixedRoot(task *eventloop.Task, deadline time.Duration) (cutoff uint64, err error) {
+	rows := s.newStore(task, deadline)
+	_, secretErr := rows.commitSecret(0)
+	head, headErr := s.readHead(rows)
+	cutoff, err = rows.getTimestamp()
+	head.Pending = Root{CutoffTimestamp: cutoff, RebuildTimestamp: head.RebuildTimestamp, Slot: 1 - head.Newest.Slot}
+	return cutoff, errors.Join(secretErr, headErr, err, s.writeHead(rows, &head))
 }
 
 // LoseNewestRecord makes the head name a record that does not exist.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/proofs"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 func (h *harness) prepareForLoss(loss proofs.Loss) bool {
@@ -40,11 +39,11 @@ func TestLossOfTheNewestRootsRecordRequestsAnother(t *testing.T) {
 
 // The head's survivor has missed the first root, but another range has its chunks and the merchant's progress.
 func TestRowsOfALostSecretAreNotUsed(t *testing.T) {
-	for _, version := range []versions.Version{versions.Latest, versions.Oldest} {
-		h := newHarnessWithVersion(t, 1, version)
+	for _, isRotated := range []bool{true, false} {
+		h := newHarness(t, 1)
 		h.postPayments(2100)
 		_, err := runTask(h, func(task *eventloop.Task, _ time.Duration) (any, error) {
-			return nil, h.gateway.Proofs.BuildWithLostSecret(task, proofs.Root{Slot: 1, IsRotated: version == versions.Latest}, "merchant")
+			return nil, h.gateway.Proofs.BuildWithLostSecret(task, proofs.Root{Slot: 1, IsRotated: isRotated}, "merchant")
 		})
 		require.NoError(t, err)
 		require.True(t, h.prepareForLoss(proofs.Loss{}))

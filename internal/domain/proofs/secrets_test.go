@@ -13,7 +13,6 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // exportLeaves returns the first bundle of the log.
@@ -64,11 +63,11 @@ func TestEarlierExportRevealsNoLaterSalt(t *testing.T) {
 }
 
 func TestUpgradeReplacesTheSaltsOfEarlierEntries(t *testing.T) {
-	h := newHarnessWithVersion(t, 1, versions.Oldest)
-	h.publishState(proofs.Request{})
+	h := newHarness(t, 1)
+	h.publishRoot(false)
 	export := h.exportLeaves()
 	h.postPayments(2100)
-	require.False(t, h.publishState(proofs.Request{}).IsRotated)
+	h.publishRoot(false)
 	entryCount, accountCount := h.countRevealingLeaves(export)
 	require.Equal(t, []int{1, 1}, []int{entryCount, accountCount})
 
@@ -82,7 +81,6 @@ func TestUpgradeReplacesTheSaltsOfEarlierEntries(t *testing.T) {
 	})
 	require.NoError(t, err)
 
-	h.gateway.Version.ObserveVersion(versions.SafetyChecks)
 	h.Gateways[1].Process.Post(h.Gateways[1].Proofs.StartPolling)
 	_, err = runTask(h, func(task *eventloop.Task, deadline time.Duration) (proofs.Publication, error) {
 		return h.gateway.Proofs.Publish(task, proofs.Request{}, 0, deadline)
@@ -128,12 +126,12 @@ func TestPublicationContinuesAfterItsSecretIsLost(t *testing.T) {
 }
 
 func TestPublicationContinuesAfterTheFirstSecretIsLost(t *testing.T) {
-	for _, version := range []versions.Version{versions.Oldest, versions.Latest} {
-		h := newHarnessWithVersion(t, 4, version)
+	for _, isRotated := range []bool{false, true} {
+		h := newHarness(t, 4)
 		_, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (any, error) {
 			cutoff, err := eventloop.Await(task, func(done func(uint64, error)) { h.gateway.Transactions.GetTimestamp(deadline, done) })
 			require.NoError(t, err)
-			return nil, h.gateway.Proofs.SetPendingRoot(task, proofs.Root{CutoffTimestamp: cutoff, IsRotated: version == versions.Latest})
+			return nil, h.gateway.Proofs.SetPendingRoot(task, proofs.Root{CutoffTimestamp: cutoff, IsRotated: isRotated})
 		})
 		require.NoError(t, err)
 		h.publishState(proofs.Request{})

@@ -21,7 +21,6 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const (
@@ -42,9 +41,6 @@ type Options struct {
 	Transactions, PacedTransactions *txn.Client
 	Sealer                          *sealer.Sealer
 	Ledger                          *ledger.Ledger
-	Version                         *versions.Tracker
-	// RefreshVersion updates Version, and fails if versions.SafetyChecks is about to become active. It may be nil.
-	RefreshVersion func(task *eventloop.Task, deadline time.Duration) error
 }
 
 // Service is the part of one gateway. It may be used only on the loop.
@@ -67,7 +63,7 @@ type Root struct {
 	RebuildTimestamp uint64 `json:"rebuild_timestamp"`
 	// Slot is 0 or 1. It selects the rows of the root, so that they stay intact while the next one is computed.
 	Slot byte `json:"slot"`
-	// IsRotated means that the cutoff is the commit timestamp of a numbered secret. It needs versions.SafetyChecks.
+	// IsRotated means that the cutoff is the commit timestamp of a numbered secret. Only roots of wire version 3 lack it.
 	IsRotated bool `json:"is_rotated,omitempty"`
 }
 
@@ -279,12 +275,6 @@ func (s *Service) beginRootIfDue(rows *store, head *Head) error {
 }
 
 func (s *Service) beginRoot(rows *store, head *Head) error {
-	// A root that follows an upgrade must not take the unnumbered secret, which earlier exports have.
-	if s.options.RefreshVersion != nil && !s.options.Version.IsActive(versions.SafetyChecks) {
-		if err := s.options.RefreshVersion(rows.task, rows.getDeadline()); err != nil {
-			return err
-		}
-	}
 	if err := s.extendSecrets(rows, math.MaxUint64); err != nil {
 		return err
 	}
@@ -292,22 +282,15 @@ func (s *Service) beginRoot(rows *store, head *Head) error {
 	if current, err := s.readHead(rows); err != nil || current.version != head.version {
 		return cmp.Or(err, txn.ErrJournalConflict)
 	}
-	isRotated, number := len(s.secrets) > 0 || s.options.Version.IsActive(versions.SafetyChecks), 0
-	if isRotated {
-		number = len(s.secrets) + 1
-	}
-	cutoff, err := rows.commitSecret(number)
-	if err == nil && !isRotated {
-		cutoff, err = rows.getTimestamp()
-	}
+	cutoff, err := rows.commitSecret(len(s.secrets) + 1)
 	if err != nil {
 		return err
 	}
 	// All entries get new salts. Other ranges can have rows of an earlier first root, whose head and secret a recovery has lost.
-	if isRotated && !head.Newest.IsRotated || head.Newest.CutoffTimestamp == 0 {
+	if !head.Newest.IsRotated {
 		head.RebuildTimestamp = max(head.RebuildTimestamp, cutoff)
 	}
-	head.Pending = Root{CutoffTimestamp: cutoff, RebuildTimestamp: head.RebuildTimestamp, Slot: 1 - head.Newest.Slot, IsRotated: isRotated}
+	head.Pending = Root{CutoffTimestamp: cutoff, RebuildTimestamp: head.RebuildTimestamp, Slot: 1 - head.Newest.Slot, IsRotated: true}
 	return s.writeHead(rows, head)
 }
 

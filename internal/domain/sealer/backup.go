@@ -58,7 +58,7 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 		Checkpoint:       &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp},
 		AttachedBackupId: current.BackupID, Epoch: current.Epoch, CurrentTimestamp: timestamp, MinUnsealedTimestamp: max(head.RescanTimestamp, 1),
 		IsFork: head.IsFork, IsRestored: head.IsRestored,
-		CanAttest: s.canAttest(),
+		CanAttest: !s.HasRevokedCheckpointKey(),
 	}
 	if current.ConfirmedTimestamp == current.Release.Timestamp {
 		response.ConfirmedTreeSize, response.ConfirmedTimestamp = current.Release.TreeSize, current.Release.Timestamp

@@ -10,15 +10,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/attestation"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/versions"
 )
-
-// canAttest waits for the cluster version, because a gateway of an earlier release would end the attestation. A key that
-// requires one does not wait: a new cluster reaches its version only after some seconds.
-func (s *Sealer) canAttest() bool {
-	isRequired := s.options.CheckpointSigner.GetCertificate().Name == evidence.AttestingKeyName
-	return (isRequired || s.options.Version.IsActive(versions.SafetyChecks)) && !s.HasRevokedCheckpointKey()
-}
 
 func (s *Sealer) newAttester() *attestation.Attester {
 	return &attestation.Attester{

@@ -22,7 +22,6 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -38,11 +37,7 @@ type harness struct {
 }
 
 func newHarness(t *testing.T, seed uint64, tailCount int) *harness {
-	return newHarnessWithVersion(t, seed, tailCount, versions.Latest)
-}
-
-func newHarnessWithVersion(t *testing.T, seed uint64, tailCount int, version versions.Version) *harness {
-	h := &harness{Cluster: testcluster.StartWithVersion(t, seed, tailCount, version), t: t, heads: map[string]*sealer.Head{}}
+	h := &harness{Cluster: testcluster.StartWithTails(t, seed, tailCount), t: t, heads: map[string]*sealer.Head{}}
 	for _, accountID := range []string{"funding", "alice", "bob"} {
 		request := &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR", AllowNegative: accountID == "funding"}
 		_, err := testcluster.RunCall(h.Gateways[0], ledger.NewOpenAccountCall("shop", request))
@@ -143,7 +138,7 @@ func (h *harness) findActiveGateway() (active, standby *testcluster.Gateway) {
 // startExtraSealer runs a further sealer on the loop of gateway.
 func (h *harness) startExtraSealer(gateway *testcluster.Gateway, options sealer.Options) *sealer.Sealer {
 	options.Loop, options.Logger = gateway.Process, slog.New(slog.DiscardHandler)
-	if options.Version = gateway.Version; options.Oracle == nil {
+	if options.Oracle == nil {
 		options.Oracle = gateway.Oracle
 	}
 	if options.Transactions == nil {

@@ -48,7 +48,7 @@ type Head struct {
 	// Storage format 1 wrote none there. In its heads this is zero, and the next round sets it for good.
 	UncommittedFrom uint64 `json:"uncommitted_from"`
 	// AnnouncedFrom is a timestamp above which every revocation of a signing key is announced through the oracle. It
-	// is zero until a round sets it for good, after the cluster has reached versions.SafetyChecks.
+	// is zero until a round sets it for good.
 	AnnouncedFrom uint64 `json:"announced_from,omitempty"`
 	// LacksRevocations is set only if the tree has no revocation of a signing key. A restore and earlier releases omit it.
 	LacksRevocations bool `json:"lacks_revocations,omitempty"`

@@ -12,7 +12,6 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // revocationPollInterval is how often a gateway checks that its signing key is not revoked.
@@ -32,7 +31,7 @@ type Oracle interface {
 //
 //   - A revocation that commits between checkedTimestamp and timestamp was announced first, so the oracle has sent
 //     it with timestamp, or else a floor above checkedTimestamp.
-//   - Below Head.AnnouncedFrom, an earlier release can commit one without that. It allows evidence.RevocationDelay.
+//   - Below Head.AnnouncedFrom, an earlier release may have committed one without that. It allows evidence.RevocationDelay.
 func (s *Sealer) CanSign(timestamp uint64) bool {
 	isAnnounced := s.head.AnnouncedFrom != 0 && s.checkedTimestamp >= s.head.AnnouncedFrom
 	return s.IsReady() && s.checkedTimestamp >= s.options.Oracle.GetRevocations().FloorTimestamp &&
@@ -128,9 +127,6 @@ func (s *Sealer) RevokeKey(task *eventloop.Task, revocation *evidence.KeyChange,
 // checkEndorsement admits only an endorsement of the past, which is valid in the log and lets the key sign nothing new.
 func (s *Sealer) checkEndorsement(task *eventloop.Task, endorsement *evidence.KeyChange, deadline time.Duration) error {
 	keyID := endorsement.GetKeyID()
-	if err := s.options.Version.Require(versions.SafetyChecks); err != nil {
-		return fmt.Errorf("endorse the records of key_id=%s: %w", keyID, err)
-	}
 	timestamp, err := s.getTimestamp(task, deadline)
 	if err != nil {
 		return err
@@ -198,12 +194,9 @@ func ComputeKeyChangeFingerprint(change *evidence.KeyChange) []byte {
 	return fingerprint[:]
 }
 
-// announceRevocation stops every gateway from committing a record of keyID with a later timestamp. A gateway of an earlier
-// release would go on, so it needs versions.SafetyChecks. canCommit becomes false if the oracle loses the announcement.
+// announceRevocation stops every gateway from committing a record of keyID with a later timestamp.
+// canCommit becomes false if the oracle loses the announcement.
 func (s *Sealer) announceRevocation(task *eventloop.Task, keyID evidence.KeyID, deadline time.Duration) (canCommit func(uint64) bool, err error) {
-	if err := s.options.Version.Require(versions.SafetyChecks); err != nil {
-		return nil, err
-	}
 	for {
 		if err := s.options.Oracle.AnnounceRevocation(task, uint64(keyID), deadline); err != nil {
 			return nil, err

@@ -10,9 +10,9 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/simworld"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
@@ -63,7 +63,7 @@ func (h *harness) revokeKeyWithoutAnnouncement(gateway *testcluster.Gateway, sig
 }
 
 func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
-	h := newHarnessWithVersion(t, 9, 1, versions.Oldest)
+	h := newHarness(t, 9, 1)
 	gateway, signer := h.Gateways[0], h.newSigner("restarted", evidence.PurposeRecords)
 	options := sealer.Options{RecordSigner: signer, CheckpointSigner: h.newSigner("restarted checkpoints", evidence.PurposeCheckpoints)}
 	startSealer := func(options sealer.Options) *sealer.Sealer {
@@ -79,7 +79,10 @@ func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
 	require.True(t, startSealer(options).IsReady())
 	restarted := startSealer(outageOptions)
 	require.True(t, restarted.IsReady())
-	require.False(t, restarted.CanSign(restarted.GetLastHead().Timestamp+evidence.RevocationDelay+1))
+	lateTimestamp := restarted.GetLastHead().Timestamp + evidence.RevocationDelay + 1
+	require.True(t, restarted.CanSign(lateTimestamp))
+	restarted.GetLastHead().AnnouncedFrom = 0 // A head of wire version 3 has none.
+	require.False(t, restarted.CanSign(lateTimestamp))
 
 	h.revokeKeyWithoutAnnouncement(gateway, signer)
 	h.World.RunFor(10 * time.Second)
@@ -87,21 +90,28 @@ func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
 	require.False(t, startSealer(outageOptions).IsReady(), "the key is revoked")
 }
 
+// oracleWithFloor reports that the announcements below floorTimestamp are lost.
+type oracleWithFloor struct {
+	sealer.Oracle
+	floorTimestamp uint64
+}
+
+func (o *oracleWithFloor) GetRevocations() oracle.Revocations {
+	return oracle.Revocations{FloorTimestamp: o.floorTimestamp}
+}
+
 func TestGatewayIsNotReadyWhileItCannotSign(t *testing.T) {
-	h := newHarnessWithVersion(t, 9, 1, versions.Oldest)
+	h := newHarness(t, 9, 1)
 	gateway := h.Gateways[0]
 	h.World.RunFor(4 * time.Second)
+	announcements := &oracleWithFloor{Oracle: gateway.Oracle}
 	// This sealer extends its permission to sign only from the head, after each lookup has timed out.
 	gateway.Sealer = h.startExtraSealer(gateway, sealer.Options{
-		RecordSigner: gateway.RecordSigner, CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+		Oracle: announcements, RecordSigner: gateway.RecordSigner, CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
 		Transactions: txn.NewClient(txn.Options{Loop: gateway.Process, Sender: senderWithoutRequestRanges{gateway.Router, gateway.Process}, Oracle: gateway.Oracle}),
 	})
 	h.World.RunFor(5 * time.Second)
 	require.NoError(t, gateway.CheckReadiness())
-	gateway.StepClock(2 * time.Hour)
-	require.True(t, h.World.RunUntil(2*time.Second, func() bool {
-		timestamp, _ := gateway.Sealer.GetNewestSample()
-		return !gateway.Sealer.CanSign(timestamp)
-	}))
+	announcements.floorTimestamp = gateway.Sealer.GetLastHead().Timestamp + 1
 	require.ErrorContains(t, gateway.CheckReadiness(), "cannot sign")
 }

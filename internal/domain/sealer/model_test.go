@@ -22,7 +22,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -91,7 +90,7 @@ func (g *modelledGateway) startSealer(loop eventloop.Loop, tailCount, maxRoundSi
 	rootKey := evidence.DeriveKey("root")
 	return sealer.Start(sealer.Options{
 		Loop: loop, MaxRoundSize: maxRoundSize, Logger: slog.New(slog.DiscardHandler),
-		Oracle: oracle.NewClient(g.process, nil), Version: versions.NewTracker(versions.Latest),
+		Oracle:           oracle.NewClient(g.process, nil),
 		Transactions:     txn.NewClient(txn.Options{Loop: g.process, Sender: modelledSender{g}, Oracle: g, TailCount: tailCount}),
 		RecordSigner:     evidence.CertifyKey(rootKey, evidence.DeriveKey("records"), evidence.PurposeRecords, "records"),
 		CheckpointSigner: evidence.CertifyKey(rootKey, evidence.DeriveKey("checkpoints"), evidence.PurposeCheckpoints, "checkpoints"),

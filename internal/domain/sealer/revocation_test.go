@@ -14,7 +14,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -89,21 +88,8 @@ func TestRevocationDoesNotCommitWithoutItsAnnouncement(t *testing.T) {
 	h.verifyLog(other)
 }
 
-// A gateway of an earlier release would not learn of the revocation in time.
-func TestSigningKeyIsRevokedOnlyAfterTheUpgrade(t *testing.T) {
-	h := newHarnessWithVersion(t, 7, 1, versions.Oldest)
-	target, other := h.Gateways[0], h.Gateways[1]
-	h.World.RunFor(3 * time.Second)
-	require.ErrorIs(t, h.revokeKey(other, other.Sealer, target.RecordSigner), versions.ErrInactive)
-	h.waitForOutcome(h.startTransfer(target, "funding", "bob"), kaldenv1.Outcome_COMMITTED)
-	require.Zero(t, other.Sealer.GetLastHead().AnnouncedFrom)
-	other.Version.ObserveVersion(versions.SafetyChecks)
-	require.NoError(t, h.revokeKey(other, other.Sealer, target.RecordSigner))
-	h.verifyLog(other)
-}
-
 func TestOnlyPastRecordsOfARevokedKeyAreEndorsed(t *testing.T) {
-	h := newHarnessWithVersion(t, 7, 1, versions.Oldest)
+	h := newHarness(t, 7, 1)
 	target, other := h.Gateways[0], h.Gateways[1]
 	past := h.waitForOutcome(h.startTransfer(target, "funding", "bob"), kaldenv1.Outcome_COMMITTED).CommitTimestamp
 	endorseRecords := func(timestamp uint64) error {
@@ -112,8 +98,6 @@ func TestOnlyPastRecordsOfARevokedKeyAreEndorsed(t *testing.T) {
 		})
 		return err
 	}
-	require.ErrorIs(t, endorseRecords(past), versions.ErrInactive)
-	other.Version.ObserveVersion(versions.SafetyChecks)
 	require.ErrorContains(t, endorseRecords(past), "is not revoked")
 	require.NoError(t, h.revokeKey(other, other.Sealer, target.RecordSigner))
 	require.ErrorIs(t, endorseRecords(past+uint64(time.Hour)), txn.ErrFutureTimestamp)

@@ -22,7 +22,6 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // Intervals, before Options.Timing scales them.
@@ -51,9 +50,8 @@ type Options struct {
 	Timing       protocol.Timing
 	Transactions *txn.Client
 	// Oracle must be the one that gives Transactions its timestamps.
-	Oracle  Oracle
-	Version *versions.Tracker
-	Logger  *slog.Logger
+	Oracle Oracle
+	Logger *slog.Logger
 	// RecordSigner is the key with which the gateway signs records, once CanSign allows it.
 	RecordSigner     *evidence.Signer
 	CheckpointSigner *evidence.Signer
@@ -243,12 +241,11 @@ func (s *Sealer) runStep(task *eventloop.Task, jitter time.Duration) (isBehind b
 
 // chooseBound returns the newest oracle timestamp that arrived at least boundAge ago, or zero.
 func (s *Sealer) chooseBound(task *eventloop.Task) (uint64, error) {
-	isUpgraded := s.options.Version.IsActive(versions.SafetyChecks)
 	timestamp, err := s.getTimestamp(task, s.getDeadline())
 	if err != nil {
 		return 0, err
 	}
-	if isUpgraded && s.announcedFrom == 0 {
+	if s.announcedFrom == 0 {
 		s.announcedFrom = timestamp
 	}
 	now := s.options.Loop.Now()

@@ -14,7 +14,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -86,7 +85,6 @@ type Options struct {
 	GetRoute func(key []byte) (protocol.Route, bool)
 	// SendToReplica is that of router.Router. It confirms the pages, once Version allows that.
 	SendToReplica func(address string, deadline time.Duration, operation protocol.Operation)
-	Version       *versions.Tracker
 }
 
 // Status describes the hot ranges that one node leads.

@@ -11,7 +11,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // Unscaled durations of a pass.
@@ -113,7 +112,7 @@ func (p *pass) copyPage() error {
 	if len(endKey) == 0 {
 		endKey = p.span.EndKey
 	}
-	if err == nil && p.Version.IsActive(versions.SafetyChecks) {
+	if err == nil {
 		err = p.confirmPage(rows, endKey)
 	}
 	if err == nil {

@@ -13,7 +13,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc/mvcctest"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/storage"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -56,7 +55,7 @@ func startReplicatedRange(t *testing.T, clockOffset time.Duration) *replicatedRa
 		Loop: r.clock.Process, Sender: r, Store: r.replicas["leader"], Logger: slog.New(slog.DiscardHandler), Oracle: r.clock,
 		Settings:      archive.Settings{PeriodDuration: 2 * time.Second, PurgeDelay: 1, PageRowCount: 2},
 		GetRoute:      func([]byte) (protocol.Route, bool) { return protocol.Route{Descriptor: cached}, true },
-		SendToReplica: r.sendToReplica, Version: versions.NewTracker(versions.Latest),
+		SendToReplica: r.sendToReplica,
 	})
 	t.Cleanup(func() { r.clock.Kill(true) })
 	return r

@@ -62,7 +62,6 @@ func (b *SpillBudget) addStep(target *account) bool {
 }
 
 // AppendSpillEntries encodes the write that spills an account if it has unnumbered entries. It yields StatusOK.
-// It and AppendNumberSpilledEntries need versions.SafetyChecks.
 func AppendSpillEntries(buffer, key []byte) []byte {
 	return beginOperation(buffer, codeSpillEntries, key)
 }

@@ -116,7 +116,7 @@ func AppendCommitRequest(buffer, key []byte, startTimestamp, commitTimestamp uin
 }
 
 // AppendCommitInChain is AppendCommitRequest that rolls the attempt back instead, unless the same range has the
-// commit of the request predecessor at a lower timestamp, with fingerprint unless that is empty. A fingerprint needs versions.SafetyChecks.
+// commit of the request predecessor at a lower timestamp, with fingerprint unless that is empty.
 func AppendCommitInChain(buffer, key []byte, startTimestamp, commitTimestamp uint64, predecessor Digest, fingerprint []byte) []byte {
 	buffer = codec.AppendUint64(beginOperation(buffer, codeCommitInChain, key), startTimestamp)
 	return append(append(codec.AppendUvarint(buffer, commitTimestamp-startTimestamp), predecessor[:]...), fingerprint...)

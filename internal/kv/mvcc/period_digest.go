@@ -18,7 +18,7 @@ func (d *RowDigest) AddRow(key, row []byte) {
 }
 
 // AppendDigestFrozenRows encodes a read of the digest of the rows that AppendReadFrozenRows returns for [startKey, endKey).
-// Any replica answers it from its own rows. It needs versions.SafetyChecks. Its payload is for DecodeRowDigest.
+// Any replica answers it from its own rows. Its payload is for DecodeRowDigest.
 func AppendDigestFrozenRows(buffer, startKey, endKey []byte, periodID uint64) []byte {
 	return append(codec.AppendUvarint(beginOperation(buffer, codeDigestFrozenRows, startKey), periodID), endKey...)
 }

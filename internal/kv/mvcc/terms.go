@@ -118,7 +118,7 @@ type Modifiers struct {
 	// ChainID and ChainIndex apply with IsChained. The sender commits the imports of one ChainID by ascending ChainIndex.
 	ChainID, ChainIndex uint64
 	// MaxSequenceNumber, unless zero, must exceed the number of committed entries, and the import then waits for the locks of
-	// other chains. It is encoded in place of Minimum, which an import lacks. It needs versions.SafetyChecks.
+	// other chains. It is encoded in place of Minimum, which an import lacks.
 	MaxSequenceNumber uint64
 	// Minimum applies with SetsMinimum, and is at most 0. Status applies with SetsStatus.
 	Minimum                 int64

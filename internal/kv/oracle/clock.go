@@ -48,8 +48,8 @@ type ClockOptions struct {
 	Network transport.Network
 	Timing  protocol.Timing
 	Logger  *slog.Logger
-	// AreReportsRequired, if not nil, reports whether every gateway runs StartClockReports.
-	AreReportsRequired func() bool
+	// AreReportsRequired makes an unset clock wait for a gateway that runs StartClockReports.
+	AreReportsRequired bool
 	// MachineAliases is a result of FormatMachineAliases.
 	MachineAliases string
 }

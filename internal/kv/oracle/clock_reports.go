@@ -21,17 +21,15 @@ const (
 	clockReadInterval   = 10 * time.Second
 	clockReportInterval = 250 * time.Millisecond
 	maxReportWait       = time.Second
-	// maxSilentGatewayWait replaces maxReportWait once every gateway reports.
+	// maxSilentGatewayWait replaces maxReportWait with ClockOptions.AreReportsRequired.
 	maxSilentGatewayWait = 30 * time.Second
-	// maxVersionWait is how long a restored cluster waits for the version at which its gateways report.
-	maxVersionWait = 5 * time.Second
 	// maxReportError is how far the voters' wall time may be from a report. A gateway's own may be half as far.
 	maxReportError = 10 * time.Second
 )
 
-// StartClockReports reports the gateway's clocks while isSupported returns true. address is its host:port, or else its name.
+// StartClockReports reports the gateway's clocks. address is its host:port, or else its name.
 // machineAliases is a result of FormatMachineAliases.
-func (c *Client) StartClockReports(timing protocol.Timing, address, machineAliases string, isSupported func() bool) {
+func (c *Client) StartClockReports(timing protocol.Timing, address, machineAliases string) {
 	var readTime time.Duration
 	var previousTimestamp uint64
 	isReading := false
@@ -44,9 +42,7 @@ func (c *Client) StartClockReports(timing protocol.Timing, address, machineAlias
 		if c.lastClock.Time == 0 || time.Duration(wallTime-estimate).Abs() >= maxReportError/2 {
 			estimate = 0
 		}
-		if isSupported() {
-			operation = append(codec.AppendUint64(codec.AppendUint64(operation, uint64(estimate)), uint64(wallTime)), strings.TrimSpace(address+" "+machineAliases)...)
-		}
+		operation = append(codec.AppendUint64(codec.AppendUint64(operation, uint64(estimate)), uint64(wallTime)), strings.TrimSpace(address+" "+machineAliases)...)
 		isReading = true
 		c.sendClockOperation(operation, c.loop.Now()+timing.Apply(maxRoundTrip), func(status ClockStatus, err error) {
 			if isReading, readTime = false, 0; err == nil && status.UnsetReason == "" {
@@ -94,12 +90,11 @@ func (c *Clock) hasReport() bool {
 }
 
 // appendReport passes the report to another replica, which may be the next leader, and then the machine aliases.
-// A binary from before the reports would drop an answer with either.
 func (c *Clock) appendReport(frame []byte) []byte {
 	var reportedTime int64
 	if c.hasReport() {
 		reportedTime = c.report.estimateTime(c.report.ledgerTime, 0, c.options.Loop.GetUptime())
-	} else if c.options.MachineAliases == "" || !c.areReportsRequired() {
+	} else if c.options.MachineAliases == "" {
 		return frame
 	}
 	return append(codec.AppendUint64(codec.AppendUint64(frame, c.report.epoch), uint64(reportedTime)), c.options.MachineAliases...)
@@ -115,10 +110,6 @@ func (c *Clock) readReport(reader *codec.Reader, answer sample) sample {
 	return answer
 }
 
-func (c *Clock) areReportsRequired() bool {
-	return c.options.AreReportsRequired != nil && c.options.AreReportsRequired()
-}
-
 // checkReports returns why the clock cannot start at wallTime, after an outage that began at recordedTime, or "".
 // No transfer needs the clock before a gateway has reported. The nodes' own work gets it without one only after an
 // apparent outage that is too short to put timestamps ahead.
@@ -132,7 +123,7 @@ func (m *stateMachine) checkReports(wallTime, recordedTime int64) (unsetReason s
 		}
 	case options.Loop.GetUptime() < m.leader.confirmationDeadline:
 		return "waiting for a gateway that kept running to confirm its time"
-	case m.clock.areReportsRequired() && !m.leader.hasGatewayReport && (!isOutageShort || m.leader.unsetDuration < options.Timing.Apply(maxSilentGatewayWait)):
+	case options.AreReportsRequired && !m.leader.hasGatewayReport && (!isOutageShort || m.leader.unsetDuration < options.Timing.Apply(maxSilentGatewayWait)):
 		return "waiting for the time of a gateway"
 	default:
 		unsetReason = m.checkWitnesses(wallTime, recordedTime)

@@ -67,13 +67,8 @@ func (m *stateMachine) chooseTimeAfterOutage() (wallTime int64, unsetReason stri
 	}
 	recordedTime := m.getRecordedTime()
 	switch {
-	case m.epoch == 0 && (m.limit == 0 || m.clock.options.AreReportsRequired == nil):
+	case m.epoch == 0 && (m.limit == 0 || !m.clock.options.AreReportsRequired):
 		return wallTime, ""
-	case m.epoch == 0 && !m.clock.areReportsRequired():
-		if m.leader.unsetDuration < m.clock.options.Timing.Apply(maxVersionWait) {
-			unsetReason = "waiting for the cluster version at which gateways report their time"
-		}
-		return wallTime, unsetReason
 	case m.epoch == 0:
 		// A restored or upgraded ledger has never had a ledger clock, and its timestamps may be ahead of true time.
 		return wallTime, m.checkReports(wallTime, min(recordedTime, wallTime))

@@ -207,13 +207,12 @@ func TestRestoredOracleChecksItsSlowClockAgainstTheGateways(t *testing.T) {
 	fake := newFakeRange(t, 1)
 	fake.getOffset(t)
 	fake.restartWithLimit(0)
-	versionTime := fake.world.Now() + 2*time.Second
-	fake.clock.options.AreReportsRequired = func() bool { return fake.world.Now() > versionTime }
+	fake.clock.options.AreReportsRequired = true
 	fake.world.RunFor(3 * time.Second)
 	for _, name := range []string{"gateway-1", "gateway-2"} {
 		gateway := fake.world.NewProcess(name)
 		gateway.ClockOffset = time.Hour
-		NewClient(gateway, fake).StartClockReports(protocol.Timing{}, name, "", func() bool { return true })
+		NewClient(gateway, fake).StartClockReports(protocol.Timing{}, name, "")
 	}
 	fake.world.RunFor(2 * maxSingleWitnessWait)
 	require.False(t, fake.clock.IsSet())
@@ -261,7 +260,7 @@ func TestClockDoesNotStartBetweenAnObjectionAndItsConfirmation(t *testing.T) {
 	fake.getOffset(t)
 	fake.process.ClockOffset = time.Hour
 	fake.resetClock()
-	fake.clock.options.AreReportsRequired = func() bool { return true }
+	fake.clock.options.AreReportsRequired = true
 	fake.changeLeader()
 	fake.world.RunFor(2 * maxReportWait)
 	for range 2 {

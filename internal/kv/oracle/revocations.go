@@ -12,7 +12,7 @@ import (
 
 // The oracle replicates the IDs of the signing keys whose revocation has been announced. Each allocation returns
 // them if its client has an older revision. A process that has received a timestamp therefore knows every
-// announcement that completed before that timestamp was issued. All of this needs versions.SafetyChecks.
+// announcement that completed before that timestamp was issued.
 
 // maxAnnouncedKeyCount bounds the saved state. A further announcement empties the list and raises the floor.
 const maxAnnouncedKeyCount = 1024

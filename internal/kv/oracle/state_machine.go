@@ -25,7 +25,7 @@ const (
 	operationRaiseLimit byte = 2
 	// operationBeginEpoch is a write, followed by the time and the epoch as 8 bytes each.
 	operationBeginEpoch byte = 3
-	// operationReadClock is a read. From versions.SafetyChecks on, a gateway's report may follow: see observeReport.
+	// operationReadClock is a read. A gateway's report may follow: see observeReport.
 	operationReadClock byte = 4
 	// operationStepClock is a read, followed by the operator's time as 8 bytes.
 	operationStepClock byte = 5
@@ -40,7 +40,7 @@ const (
 	operationKnownChanges byte = 8
 	// operationRecover is a write, followed by the limit as 8 bytes and by tail changes.
 	operationRecover byte = 9
-	// operationAnnounceRevocation is a write, followed by the key ID as 8 bytes. It and the next two need versions.SafetyChecks.
+	// operationAnnounceRevocation is a write, followed by the key ID as 8 bytes.
 	operationAnnounceRevocation byte = 10
 	// operationRecoverWithRevocations is operationRecover, and also raises Revocations.FloorTimestamp.
 	operationRecoverWithRevocations byte = 11

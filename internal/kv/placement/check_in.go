@@ -76,7 +76,7 @@ func (c Client) setRemovalTimestamp(change *processChange, source TimestampSourc
 }
 
 // RemoveGateway makes the cluster forget a gateway that has stopped. It succeeds for an unknown name.
-// With isPermanent, and from cluster version versions.SafetyChecks on, its name then needs a higher server generation.
+// With isPermanent, its name then needs a higher server generation.
 func (c Client) RemoveGateway(name string, isPermanent bool, source TimestampSource) error {
 	for {
 		gateway, err := c.findStoppedGateway(name)
@@ -103,9 +103,6 @@ func (c Client) RaiseGatewayGeneration(name string, minGeneration uint64, isRepl
 			return err
 		}
 		entry := result.CheckIn
-		if entry.Version < versions.SafetyChecks {
-			return fmt.Errorf("%w: min_server_generation needs cluster_version=%d, which is %d", ErrRefused, versions.SafetyChecks, entry.Version)
-		}
 		gateway, err := c.findStoppedGateway(name)
 		isRemoval := gateway.IsGateway && !isReplaced
 		if err != nil || !isRemoval && entry.ServerGeneration >= minGeneration {
@@ -188,7 +185,8 @@ func (l *leader) updateSeeds() {
 }
 
 // raiseVersion proposes the highest version that all members support. A member that is down counts with
-// its last description, and a node that has none prevents the raise.
+// its last description, and a node that has none prevents the raise. No member holds it below versions.Oldest,
+// because such a process cannot connect to this one.
 func (l *leader) raiseVersion() {
 	header := l.processes.header
 	if header.Version >= versions.Latest || !l.directory.isComplete() {
@@ -198,7 +196,7 @@ func (l *leader) raiseVersion() {
 	for _, process := range l.listProcesses(l.getClusterState()) {
 		version = min(version, process.Version)
 	}
-	if version > header.Version {
+	if version = max(version, versions.Oldest); version > header.Version {
 		l.logger.Info("raising the cluster version", "version", version)
 		l.host.Propose(protocol.EncodeJSON(request{Version: formatVersion, Action: actionRaiseVersion, Process: processChange{Version: version}, Revision: header.Revision}))
 	}

@@ -13,6 +13,10 @@ import (
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
+// generationsVersion is the cluster version from which Apply stores server generations and removal timestamps. A log can
+// begin below it, and each replica must apply those entries as the release did that wrote them.
+const generationsVersion versions.Version = 4
+
 // Process is what a node or gateway states about itself. It is replicated, so it is known also while the process is down.
 // New facts belong in Attributes, because replicas of different versions must write equal rows.
 type Process struct {
@@ -121,7 +125,7 @@ func (t *processTable) applyChange(kind action, change processChange, expectedRe
 			return fmt.Errorf("process %q has wire version=%d, below the cluster's version=%d", change.Name, change.Process.Version, t.header.Version)
 		}
 		t.writeEntry(key, *change.Process, change.Digest)
-	case kind == actionRemoveGateway && found && expectedRevision == entry.Revision && change.IsPermanent && t.header.Version >= versions.SafetyChecks:
+	case kind == actionRemoveGateway && found && expectedRevision == entry.Revision && change.IsPermanent && t.header.Version >= generationsVersion:
 		// The entry is no member. It only makes nodes refuse the server, like a replaced one.
 		t.writeEntry(key, Process{Name: change.Name, Attributes: map[string]string{ServerGenerationAttribute: fmt.Sprint(entry.getServerGeneration() + 1)}}, 0)
 	case kind == actionRemoveGateway && found && expectedRevision == entry.Revision:
@@ -130,7 +134,7 @@ func (t *processTable) applyChange(kind action, change processChange, expectedRe
 	default:
 		return nil
 	}
-	if t.header.Version >= versions.SafetyChecks {
+	if t.header.Version >= generationsVersion {
 		t.header.RemovalTimestamp = max(t.header.RemovalTimestamp, change.RemovalTimestamp)
 	}
 	t.header.Revision++

@@ -34,7 +34,7 @@ func TestClusterVersionAwaitsEveryMember(t *testing.T) {
 	for _, node := range m.nodes[:3] {
 		m.checkIn(Process{Name: node.Name, Version: versions.Latest})
 	}
-	require.Zero(t, m.getClusterVersion(), "node-4 has not checked in")
+	require.Equal(t, versions.Oldest, m.getClusterVersion(), "node-4 has not checked in")
 	delayedWrite := m.checkIn(Process{Name: "node-4", Version: versions.Latest})
 	m.checkIn(Process{Name: "node-4", Version: previous})
 	require.Equal(t, previous, m.getClusterVersion())

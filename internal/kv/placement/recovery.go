@@ -73,7 +73,7 @@ func (a *Agent) FindNodeNames(addresses []string) map[string]string {
 type Registry struct {
 	Nodes    []NodeStatus `json:"nodes"`
 	Gateways []Gateway    `json:"gateways"`
-	// RemovalTimestamp follows the last answer of each gateway that was removed at cluster version versions.SafetyChecks.
+	// RemovalTimestamp follows the last answer of each gateway that was removed from generationsVersion on.
 	RemovalTimestamp uint64 `json:"removal_timestamp,omitempty"`
 }
 

@@ -16,7 +16,7 @@ type registration struct {
 	Node
 	State    NodeState `json:"state"`
 	Revision uint64    `json:"revision"`
-	// ServerGeneration is that of AgentOptions, from cluster version versions.SafetyChecks on.
+	// ServerGeneration is that of AgentOptions, from generationsVersion on.
 	ServerGeneration uint64 `json:"server_generation,omitempty"`
 	// IsSuperseded is set once another store has registered with the same name or address.
 	IsSuperseded bool `json:"is_superseded,omitempty"`

@@ -3,17 +3,15 @@ package placement
 import (
 	"fmt"
 	"slices"
-
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // A superseded store may register again, as it must after its node ran for a while without its disk. The server
 // generation tells that apart from the return of a server which the operator has replaced. So does another address,
-// where the generations are equal because an earlier release made the replacement or still runs.
+// where the generations are equal because an earlier release made the replacement.
 
-// getStoredGeneration returns what the registry records of serverGeneration. Replicas with an earlier binary ignore it.
+// getStoredGeneration returns what the registry records of serverGeneration.
 func (m *stateMachine) getStoredGeneration(serverGeneration uint64) uint64 {
-	if m.processes.header.Version < versions.SafetyChecks {
+	if m.processes.header.Version < generationsVersion {
 		return 0
 	}
 	return serverGeneration
@@ -52,7 +50,7 @@ type addressCheck struct {
 
 // confirmTakeover reports whether node may take its name from another store. Its address must lead to it. The original
 // of a moved node has the same certificate and server generation, and would otherwise take the name while that one is down.
-// The result is false without an error until the first check has ended. A binary before versions.SafetyChecks has no processID.
+// The result is false without an error until the first check has ended. processID is zero without AgentOptions.CheckAddress.
 func (l *leader) confirmTakeover(node Node, processID uint64) (bool, error) {
 	// Not every network lets a host reach its own address.
 	if holder, found := l.registry.byName.Get(node.Name); !found || holder.Store == node.Store || processID == 0 || processID == l.processID {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // reportAndRegister does what an Agent does, and returns the answer to the report.
@@ -22,7 +21,7 @@ func (m *model) reportAndRegister(node Node, serverGeneration uint64) response {
 
 func TestReplacedServerNeverTakesItsNameBack(t *testing.T) {
 	m := newModel(t, makeNodes(3, 3), 1)
-	m.machine.processes.header.Version = versions.SafetyChecks
+	m.machine.processes.header.Version = generationsVersion
 	lost, replacement := m.nodes[0], &modelNode{Node: makeNode(3, m.nodes[0].Rack), availableBytes: modelDiskBytes / 2}
 	getHolder := func() protocol.StoreID {
 		holder, _ := m.machine.registry.byName.Get(lost.Name)
@@ -54,7 +53,7 @@ func TestReplacedServerNeverTakesItsNameBack(t *testing.T) {
 
 func TestReplacementTakesTheNameFromALostServerThatHasReturned(t *testing.T) {
 	m := newModel(t, makeNodes(3, 3), 1)
-	m.machine.processes.header.Version = versions.SafetyChecks
+	m.machine.processes.header.Version = generationsVersion
 	replacement := makeNode(3, m.nodes[0].Rack)
 	replacement.Name = m.nodes[0].Name
 	require.Contains(t, m.reportAndRegister(replacement, 0).Error, "may be live")
@@ -64,7 +63,7 @@ func TestReplacementTakesTheNameFromALostServerThatHasReturned(t *testing.T) {
 
 func TestRunningReplacedServerGivesRangesTheQuorumForTheirRepair(t *testing.T) {
 	m := newModel(t, makeNodes(3, 3), 1)
-	m.machine.processes.header.Version = versions.SafetyChecks
+	m.machine.processes.header.Version = generationsVersion
 	replacement := &modelNode{Node: makeNode(3, m.nodes[0].Rack), availableBytes: modelDiskBytes / 2}
 	replacement.Name, m.nodes[0].isDown, m.nodes[1].isDown = m.nodes[0].Name, true, true
 	m.reportAndRegister(replacement.Node, 1)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -31,12 +31,16 @@ func (s archiverSender) Send(kind protocol.Kind, deadline time.Duration, operati
 	s.process.Post(func() { operation.Complete(protocol.EncodeJSON(protocol.AdminResponse{IsDone: true}), nil) })
 }
 
-// startArchiver starts an archiver of all hot ranges, which knows no route.
+// startArchiver starts an archiver of all hot ranges, for which each has one voter.
 func (c *cluster) startArchiver(settings archive.Settings) *testSender {
 	sender := c.newSender()
+	route := protocol.Route{Descriptor: &protocol.Descriptor{EndKey: []byte{0xff}, Generation: math.MaxUint32, Replicas: []protocol.Replica{{}}}}
 	archive.Start(archive.Options{
 		Loop: sender.process, Sender: archiverSender{sender}, Oracle: testOracle{sender}, Store: c, Logger: slog.New(slog.DiscardHandler), Settings: settings,
-		GetRoute: func([]byte) (protocol.Route, bool) { return protocol.Route{}, false }, Version: versions.NewTracker(versions.Oldest),
+		GetRoute: func([]byte) (protocol.Route, bool) { return route, true },
+		SendToReplica: func(_ string, deadline time.Duration, operation protocol.Operation) {
+			sender.Send(protocol.KindRead, deadline, operation)
+		},
 	})
 	return sender
 }

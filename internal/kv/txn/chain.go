@@ -64,9 +64,7 @@ func (c *Client) ExecuteChain(start ChainStart, transactions []*Transaction) {
 		link := &links[index+1]
 		*link = chainLink{Handler: transaction.Handler, previous: &links[index], digest: transaction.Digest, chainID: start.ChainID, index: start.Index + uint64(index)}
 		links[index].next, transaction.link, transaction.Handler = link, link, link
-		if version := c.options.Version; version == nil || version.IsActive(versions.SafetyChecks) {
-			link.fingerprint = transaction.Fingerprint
-		}
+		link.fingerprint = transaction.Fingerprint
 	}
 	if start.Index == 0 {
 		links[0].finishLink(true)

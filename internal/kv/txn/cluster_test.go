@@ -15,7 +15,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc/mvcctest"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/storage"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -67,7 +66,7 @@ func newCluster(t *testing.T, seed uint64, tailCount int) *cluster {
 	c.route, c.GetTime = c.routeReliably, c.world.Now
 	c.drawReplicationDelay = func() time.Duration { return c.world.DrawDuration(200*time.Microsecond, time.Millisecond) }
 	node := c.newSender()
-	c.resolver = StartResolver(node.process, node, c, protocol.Timing{}, versions.NewTracker(versions.Latest))
+	c.resolver = StartResolver(node.process, node, c, protocol.Timing{})
 	return c
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -36,11 +35,10 @@ type Store interface {
 
 // Resolver removes the orphan locks of the ranges that one store leads.
 type Resolver struct {
-	loop    eventloop.Loop
-	sender  protocol.Sender
-	store   Store
-	policy  mvcc.OrphanPolicy
-	version *versions.Tracker
+	loop   eventloop.Loop
+	sender protocol.Sender
+	store  Store
+	policy mvcc.OrphanPolicy
 	// status and orphanCount accumulate over the current tick.
 	status, previousStatus mvcc.LockStatus
 	orphanCount            int
@@ -49,8 +47,8 @@ type Resolver struct {
 }
 
 // StartResolver starts resolving locks whose owner is down or that have passed the age limit.
-func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, timing protocol.Timing, version *versions.Tracker) *Resolver {
-	resolver := &Resolver{loop: loop, sender: sender, store: store, version: version, policy: mvcc.OrphanPolicy{
+func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, timing protocol.Timing) *Resolver {
+	resolver := &Resolver{loop: loop, sender: sender, store: store, policy: mvcc.OrphanPolicy{
 		IsOwnerAlive:        store.IsOwnerAlive,
 		ElectionGrace:       timing.Apply(electionGrace),
 		AgeLimit:            timing.Apply(lockAgeLimit),
@@ -90,9 +88,7 @@ func (r *Resolver) resolveOrphans(stateMachine multiraft.StateMachine) {
 	r.orphanCount += len(orphans)
 	for _, orphan := range orphans {
 		if orphan.SpillWrite != nil {
-			if r.version.IsActive(versions.SafetyChecks) {
-				r.sender.Send(protocol.KindWrite, now+r.policy.RetryInterval, &protocol.EncodedOperation{Key: orphan.Key, Payload: orphan.SpillWrite, Done: func([]byte, error) {}})
-			}
+			r.sender.Send(protocol.KindWrite, now+r.policy.RetryInterval, &protocol.EncodedOperation{Key: orphan.Key, Payload: orphan.SpillWrite, Done: func([]byte, error) {}})
 			continue
 		}
 		if orphan.IsReservation {

@@ -11,7 +11,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 func TestRandomExecutionsWithSpilledAccountsMatchModel(t *testing.T) {
@@ -22,10 +21,9 @@ func TestRandomExecutionsWithSpilledAccountsMatchModel(t *testing.T) {
 	})
 }
 
-func TestResolverSpillsOnlyOnceTheClusterVersionAllows(t *testing.T) {
+func TestResolverSpillsTheEntriesBehindAnUndecidedLock(t *testing.T) {
 	const entryCount = 17_000
 	c, g := newFundedCluster(t)
-	c.resolver.version = versions.NewTracker(versions.Negotiation)
 	inDoubt, key, writeCount := newTransfer("in doubt", "a", "b", 10), buildAccountKey("b"), 0
 	primaryKey := keyspace.AppendRequestKey(nil, inDoubt.Digest)
 	release := c.holdMessages(func(sent message) bool {
@@ -39,9 +37,6 @@ func TestResolverSpillsOnlyOnceTheClusterVersionAllows(t *testing.T) {
 		g.runCall(OutcomeCommitted, newTransfer(fmt.Sprint(index), "mint", "b", 1))
 	}
 	c.world.RunFor(time.Second)
-	require.Zero(t, writeCount)
-	c.resolver.version.ObserveVersion(versions.SafetyChecks)
-	c.world.RunFor(time.Second)
 	require.NotZero(t, writeCount)
 	release()
 	c.waitUntil(func() bool { return c.getLockCount() == 0 })
@@ -53,7 +48,6 @@ func TestUnspilledEntriesOfManyAccountsAreBounded(t *testing.T) {
 	// No account reaches the 16,384 entries from which it is spilled by itself.
 	const accountCount, entryCount, maxUnspilledEntryCount = 12, 12_000, 1 << 17
 	c, g := newFundedCluster(t)
-	c.resolver.version = versions.NewTracker(versions.SafetyChecks)
 	inDoubtByKey, spillWrites := map[string]*testCall{}, map[string]bool{}
 	release := c.holdMessages(func(sent message) bool {
 		if encoded, isEncoded := sent.sent.(*protocol.EncodedOperation); isEncoded && string(encoded.Payload) == string(mvcc.AppendSpillEntries(nil, sent.key)) {

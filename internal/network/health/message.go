@@ -48,7 +48,7 @@ type message struct {
 	// can send its clients away. otherGateway then has the medians of the busy ones.
 	hasHealthyGateway bool
 	otherGateway      measurements
-	// hasPaused and blocked are optional suffixes, which a binary before versions.SafetyChecks ignores.
+	// hasPaused and blocked are encoded only if they are set.
 	// hasPaused is set after a recent pause of the sender itself. Its peakDelay also rises with those of its peers.
 	hasPaused bool
 	blocked   blockedDegradation

@@ -9,7 +9,6 @@ import (
 	"math"
 
 	"github.com/kalden/kalden/internal/base/wait"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // A server that was replaced or moved while it was frozen or cut off still has a certificate for its address.
@@ -21,17 +20,14 @@ const duplicateHeader = math.MaxUint32 - 1
 // ErrDuplicateProcess ends Run if a peer has found another process at this one's advertised address.
 var ErrDuplicateProcess = errors.New("another process already runs this node")
 
-// processID is drawn for each TLSNetwork of a node. It is zero for a binary before versions.SafetyChecks.
+// processID is drawn for each TLSNetwork of a node.
 type processID uint64
 
 // probeProcessID marks a connection that only asks for the other end's ID. All others are odd.
 const probeProcessID processID = 2
 
-// exchangeProcessIDs follows exchangeHello, which has returned peerVersion.
-func exchangeProcessIDs(stream io.ReadWriter, own processID, peerVersion versions.Version) (peer processID, err error) {
-	if peerVersion < versions.SafetyChecks {
-		return 0, nil
-	}
+// exchangeProcessIDs follows exchangeHello.
+func exchangeProcessIDs(stream io.ReadWriter, own processID) (peer processID, err error) {
 	if err = binary.Write(stream, binary.BigEndian, own); err == nil {
 		err = binary.Read(stream, binary.BigEndian, &peer)
 	}
@@ -57,11 +53,10 @@ func (n *TLSNetwork) probeProcess(ctx context.Context, address string) (processI
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	version, err := exchangeHello(socket, n.options.Version)
-	if err != nil {
+	if _, err := exchangeHello(socket, n.options.Version); err != nil {
 		return 0, err
 	}
-	return exchangeProcessIDs(socket, probeProcessID, version)
+	return exchangeProcessIDs(socket, probeProcessID)
 }
 
 // GetProcessID returns the value by which CheckAddress recognizes this process. It is not zero.
@@ -93,11 +88,9 @@ func (n *TLSNetwork) refuseDuplicate(link *connection) bool {
 // refuseConnection tells the process that has dialed link to stop.
 func (n *TLSNetwork) refuseConnection(link *connection, cause error) {
 	n.logWarning("refusing a connection", link.socket.RemoteAddr().String(), cause)
-	if link.process != 0 {
-		link.socket.isBuffering = false
-		_ = binary.Write(link.secured, binary.BigEndian, uint32(duplicateHeader)) // Otherwise the next dial is refused too.
-	}
-	// Closing with unread input could discard the header. The delay also paces the dials of an earlier binary.
+	link.socket.isBuffering = false
+	_ = binary.Write(link.secured, binary.BigEndian, uint32(duplicateHeader)) // Otherwise the next dial is refused too.
+	// Closing with unread input could discard the header.
 	wait.Sleep(link.ctx, slowRedialInterval)
 }
 

@@ -66,7 +66,7 @@ func (n *TLSNetwork) performHandshake(link *connection, dialedAddress string) er
 	if link.peerVersion, err = exchangeHello(link.secured, n.options.Version); err != nil {
 		return err
 	}
-	link.process, err = exchangeProcessIDs(link.secured, n.process, link.peerVersion)
+	link.process, err = exchangeProcessIDs(link.secured, n.process)
 	return err
 }
 

@@ -45,7 +45,7 @@ func TestRaiseClosesConnectionOfOutdatedPeer(t *testing.T) {
 	require.NoError(t, socket.SetDeadline(time.Now().Add(eventTimeout)))
 	_, err = exchangeHello(socket, versions.NewTracker(versions.Latest))
 	require.NoError(t, err)
-	_, err = exchangeProcessIDs(socket, 1, versions.Latest)
+	_, err = exchangeProcessIDs(socket, 1)
 	require.NoError(t, err)
 	receiveValue(t, node.options.Version.GetRaiseSignal())
 	require.Equal(t, versions.Latest, node.options.Version.GetKnown())

@@ -28,10 +28,9 @@ func (n *TLSNetwork) SetGatewayGenerations(generations map[string]uint64) {
 	}
 }
 
-// isReplacedGatewayLocked is false for a binary before versions.SafetyChecks, to which a replacement may have gone back.
 func (n *TLSNetwork) isReplacedGatewayLocked(link *connection) bool {
 	name, isGateway := strings.CutPrefix(link.identity, GatewayPrefix)
-	return isGateway && link.process != 0 && link.process < newGatewayProcessID(n.gatewayGenerations[name])
+	return isGateway && link.process < newGatewayProcessID(n.gatewayGenerations[name])
 }
 
 // reportNewerGateway lets a node learn of a replacement without placement.

@@ -147,17 +147,14 @@ func TestWrongCertificateIsRefused(t *testing.T) {
 
 func TestInvalidStreamIsClosed(t *testing.T) {
 	hello := newHello(versions.NewTracker(0)).encodeHello()
-	// No process IDs follow the hello of this version.
-	const firstHello = "kalden\x00\x03\x00\x03\x00\x00"
 	for expectedMessage, stream := range map[string][]byte{
 		"wire version=1, which cannot run": []byte("kalden\x00\x01"),
 		"wire version=2, which cannot run": []byte("kalden\x00\x02"),
+		"wire versions 3 to 3 and":         []byte("kalden\x00\x03\x00\x03\x00\x00"),
 		"version=99: upgrade this process": []byte("kalden\x00\x63\x00\x03\x00\x63"),
 		"not the node protocol":            []byte("GET / HT"),
 		"frame size=0 is":                  binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(bytes.Clone(hello), 1), 0),
 		"frame size=67108865 is":           binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(bytes.Clone(hello), 1), MaxFrameSize+1),
-		"frame size=0 ":                    binary.BigEndian.AppendUint32([]byte(firstHello), 0),
-		"frame size=67108865 ":             binary.BigEndian.AppendUint32([]byte(firstHello), MaxFrameSize+1),
 	} {
 		t.Run(strings.TrimSpace(expectedMessage), func(t *testing.T) {
 			issuer := newAuthority(t)

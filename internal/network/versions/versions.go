@@ -18,16 +18,19 @@ type Version uint16
 // This binary supports the versions from Oldest to Latest. To allow a rolling upgrade, Oldest must not
 // exceed Latest of the previous release.
 const (
-	Oldest Version = 3
-	Latest Version = 4
+	Oldest Version = 4
+	Latest Version = 5
 )
 
-// Negotiation is the first version whose processes can connect to those of another. Each later feature has
-// such a constant, for Tracker.Require.
+// Negotiation is the first version whose processes can connect to those of another.
 const Negotiation Version = 3
 
 // SafetyChecks is the version of the frames and operations that fence stores and verify replicas and recoveries.
 const SafetyChecks Version = 4
+
+// Extensions is the version of every frame, operation and tagged field that a binary of version Oldest cannot decode.
+// The code that originates one passes it to Tracker.Require or Tracker.IsActive.
+const Extensions Version = 5
 
 // ErrInactive reports an operation of a version above the cluster version.
 var ErrInactive = errors.New("the upgrade of the cluster is not finished")

@@ -85,7 +85,7 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 	if err != nil {
 		return err
 	}
-	if err := directory.createGateways(topology.Gateways, true); err != nil {
+	if err := directory.createGateways(topology.Gateways); err != nil {
 		return err
 	}
 	if err := directory.createInitialCredentials(content); err != nil {

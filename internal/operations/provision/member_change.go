@@ -24,8 +24,6 @@ type MemberChange struct {
 	Seeds []string
 	// KeepsData makes a replaced node start with the data directory that the cluster's directory has for it.
 	KeepsData bool
-	// HasEarlierRelease reports a process that cannot attest a backup yet, so the new checkpoint key must not require that.
-	HasEarlierRelease bool
 }
 
 // ApplyChange returns the topology after change, or the reason why that is invalid. A replaced member keeps
@@ -87,7 +85,7 @@ func (d *Directory) ChangeMembers(change MemberChange) error {
 	d.topology = topology
 	err = errors.Join(
 		forEachMember(change.Nodes, func(_ int, member Member) error { return d.createNode(member) }),
-		d.createGateways(change.Gateways, !change.HasEarlierRelease),
+		d.createGateways(change.Gateways),
 	)
 	if err == nil && generation > 0 {
 		err = errors.Join(

@@ -88,12 +88,8 @@ func (d *Directory) createNode(member Member) error {
 }
 
 // createGateways gives members a new checkpoint key: any earlier one may have been revoked, which only the log records.
-func (d *Directory) createGateways(members []Member, requiresAttestation bool) error {
-	keyName := "checkpoints"
-	if requiresAttestation {
-		keyName = evidence.AttestingKeyName
-	}
-	checkpointSigner := evidence.CertifyKey(d.rootKey, evidence.GenerateKey(), evidence.PurposeCheckpoints, keyName)
+func (d *Directory) createGateways(members []Member) error {
+	checkpointSigner := evidence.CertifyKey(d.rootKey, evidence.GenerateKey(), evidence.PurposeCheckpoints, evidence.AttestingKeyName)
 	return forEachMember(members, func(_ int, member Member) error { return d.createGateway(member, checkpointSigner) })
 }
 

@@ -30,16 +30,14 @@ func TestAddedGatewayHasACheckpointKeyThatCannotHaveBeenRevoked(t *testing.T) {
 	require.NoError(t, readSigner("g2").GetCertificate().CheckIssuer(readSigner("g1").GetCertificate().RootKey))
 }
 
-func TestCheckpointKeyRequiresAttestationsOnlyAfterTheUpgrade(t *testing.T) {
-	for _, hasEarlierRelease := range []bool{false, true} {
-		layout := createCluster(t)
-		change := MemberChange{Gateways: []Member{{Name: "g2", Address: "10.0.0.10:7401"}}, HasEarlierRelease: hasEarlierRelease}
-		require.NoError(t, layout.Update(func(directory *Directory) error { return directory.ChangeMembers(change) }))
-		for name, expected := range map[string]bool{"g1": true, "g2": !hasEarlierRelease} {
-			certificate, err := evidence.ReadCertificate(filepath.Join(layout.GetGatewayDirectory(name), checkpointKeyFile))
-			require.NoError(t, err)
-			require.Equal(t, expected, certificate.Name == evidence.AttestingKeyName, name)
-		}
+func TestNewCheckpointKeysRequireAttestations(t *testing.T) {
+	layout := createCluster(t)
+	change := MemberChange{Gateways: []Member{{Name: "g2", Address: "10.0.0.10:7401"}}}
+	require.NoError(t, layout.Update(func(directory *Directory) error { return directory.ChangeMembers(change) }))
+	for _, name := range []string{"g1", "g2"} {
+		certificate, err := evidence.ReadCertificate(filepath.Join(layout.GetGatewayDirectory(name), checkpointKeyFile))
+		require.NoError(t, err)
+		require.Equal(t, evidence.AttestingKeyName, certificate.Name, name)
 	}
 }
 

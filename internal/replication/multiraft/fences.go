@@ -12,7 +12,6 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/provenance"
 )
 
@@ -74,15 +73,11 @@ func (h *handshake) observeDescriptor(descriptor *protocol.Descriptor) {
 	}
 }
 
-func (h *handshake) canFence() bool {
-	return h.hasJoined && (h.store.options.Version == nil || h.store.options.Version.IsActive(versions.SafetyChecks))
-}
-
 // FenceBeforeStop ends the store's part in all its ranges, and calls done once it could recover from a reboot
 // without any of its peers, or if it is untrusted, without those that its previous run had fenced.
 // It calls done at once if that cannot be, and never if too few witnesses answer or confirm such a fence.
 func (s *Store) FenceBeforeStop(done func()) {
-	if !s.handshake.canFence() {
+	if !s.handshake.hasJoined {
 		done()
 		return
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // TestImageOfFencingStoreLosesNothing restores an image from a random time while a voter is absent. No sync counter reveals it.
@@ -31,7 +30,7 @@ type imageFaults struct {
 }
 
 func runImageFaults(t *testing.T, seed uint64) {
-	f := &imageFaults{fenceTest: startFenceTest(t, seed, []int{0, 3, 5, 5}[seed%4], versions.Latest)}
+	f := &imageFaults{fenceTest: startFenceTest(t, seed, []int{0, 3, 5, 5}[seed%4])}
 	world, random, route := f.world, f.world.GetRandom(), f.world.Route
 	world.PreserveOrder = false
 	world.Route = func(from, to string, frame []byte) []time.Duration {

@@ -7,14 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // rebootAfterLearnerRemoval lets rebooted lead, remove a learner beside the fenced node dead, and lose power once the
 // learner has deleted its replica. survivor stores the removal, and learns of its commit only if isCommitDelivered.
 func rebootAfterLearnerRemoval(t *testing.T, isCommitDelivered bool) (f *fenceTest, key []byte) {
-	f = startFenceTest(t, 1, 5, versions.Latest)
+	f = startFenceTest(t, 1, 5)
 	learner := f.nodes[8]
 	f.setReplicas(f.rebooted, f.survivor, f.dead, learner)
 	f.transferLeader(f.rebooted)

@@ -12,7 +12,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
@@ -35,11 +34,11 @@ type fenceTest struct {
 }
 
 // startFenceTest puts the first range on three of ten nodes from firstIndex. The first five are the witnesses.
-func startFenceTest(t *testing.T, seed uint64, firstIndex int, version versions.Version) *fenceTest {
+func startFenceTest(t *testing.T, seed uint64, firstIndex int) *fenceTest {
 	c := startClusterWithOptions(t, seed, clusterOptions{
 		nodeCount: 10, voterCount: 5, rangeCount: 2, bufferBytes: 16 << 10,
 		configureStore: func(options *multiraft.Options) {
-			options.WitnessKey, options.Version = witnessKey, versions.NewTracker(version)
+			options.WitnessKey = witnessKey
 			options.Seeds = []string{"node-0", "node-1", "node-2", "node-3", "node-4"}
 		},
 	})
@@ -139,7 +138,7 @@ func (f *fenceTest) requireNoLoss(key []byte) {
 func TestRebootBesideNodeThatDiedEarlierNeedsNoOperator(t *testing.T) {
 	for _, firstIndex := range []int{0, 3, 5} {
 		for _, hasNewDisk := range []bool{false, true} {
-			f := startFenceTest(t, 1, firstIndex, versions.Latest)
+			f := startFenceTest(t, 1, firstIndex)
 			if f.crashNodes(f.dead); hasNewDisk {
 				f.dead.fs = vfs.NewCrashableMem()
 				f.startNode(f.dead)
@@ -159,7 +158,7 @@ func TestRebootBesideNodeThatDiedEarlierNeedsNoOperator(t *testing.T) {
 }
 
 func TestBothSurvivorsRebootBesideFencedNode(t *testing.T) {
-	f := startFenceTest(t, 1, 5, versions.Latest)
+	f := startFenceTest(t, 1, 5)
 	f.crashNodes(f.dead)
 	key := f.writeDataKey()
 	f.world.RunFor(fenceDelay)
@@ -180,7 +179,7 @@ func (f *fenceTest) stopCleanly(node *testNode) {
 
 func TestFenceOfCleanStopCoversNodeThatDiesDuringTheReboot(t *testing.T) {
 	for _, firstIndex := range []int{0, 3, 5} {
-		f := startFenceTest(t, 1, firstIndex, versions.Latest)
+		f := startFenceTest(t, 1, firstIndex)
 		f.world.RunFor(fenceDelay)
 		keys := [][]byte{f.writeDataKey()}
 		f.stopCleanly(f.rebooted)
@@ -201,7 +200,7 @@ func (f *fenceTest) requestStop(node *testNode) {
 
 func TestCleanStopJustAfterRebootKeepsTheFence(t *testing.T) {
 	for _, firstIndex := range []int{0, 3, 5} {
-		f := startFenceTest(t, 1, firstIndex, versions.Latest)
+		f := startFenceTest(t, 1, firstIndex)
 		f.crashNodes(f.dead)
 		key := f.writeDataKey()
 		f.world.RunFor(fenceDelay)
@@ -218,7 +217,7 @@ func TestCleanStopJustAfterRebootKeepsTheFence(t *testing.T) {
 
 // Without survivor, the store stays untrusted.
 func TestFenceIsRenewedWithItsProof(t *testing.T) {
-	f := startFenceTest(t, 1, 5, versions.Latest)
+	f := startFenceTest(t, 1, 5)
 	f.crashNodes(f.dead)
 	key := f.writeDataKey()
 	f.world.RunFor(fenceDelay)
@@ -231,7 +230,7 @@ func TestFenceIsRenewedWithItsProof(t *testing.T) {
 
 // The image has a fence that has ended, and its clean stop must not set a new one.
 func TestCleanStopOfImageRenewsNoEndedFence(t *testing.T) {
-	f := startFenceTest(t, 1, 5, versions.Latest)
+	f := startFenceTest(t, 1, 5)
 	f.crashNodes(f.dead)
 	f.world.RunFor(fenceDelay)
 	image := f.takeImage(f.rebooted)
@@ -264,7 +263,7 @@ func TestKnownBugRebootWithFewFenceHoldersNeedsNoOperator(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.ExpectFailure(t, "a fence proves nothing unless its holders intersect every quorum of the witnesses", `range did not answer before the deadline`, func(t *testing.T) {
-				f := startFenceTest(t, 1, 0, versions.Latest)
+				f := startFenceTest(t, 1, 0)
 				key := f.writeDataKey()
 				injectFault(f)
 				f.world.RunFor(fenceDelay)
@@ -278,7 +277,7 @@ func TestKnownBugRebootWithFewFenceHoldersNeedsNoOperator(t *testing.T) {
 // requireRecoveryBesideFencedNode stops rebooted once witnessCount witnesses hold its fence of dead, calls injectFault,
 // and reboots it. Neither node is a witness.
 func requireRecoveryBesideFencedNode(t *testing.T, witnessCount int, injectFault func(f *fenceTest)) {
-	f := startFenceTest(t, 1, 5, versions.Latest)
+	f := startFenceTest(t, 1, 5)
 	f.setWitnesses(f.witnesses[:witnessCount]...)
 	f.crashNodes(f.dead)
 	key := f.writeDataKey()
@@ -326,7 +325,7 @@ func TestKnownBugRebootAfterALostFenceNeedsNoOperator(t *testing.T) {
 
 // The process starts again without a reboot, and commits with dead.
 func TestImageFromCleanStopWaitsAfterAnotherRun(t *testing.T) {
-	f := startFenceTest(t, 1, 5, versions.Latest)
+	f := startFenceTest(t, 1, 5)
 	f.world.RunFor(fenceDelay)
 	f.stopCleanly(f.rebooted)
 	image := f.takeImage(f.rebooted)
@@ -342,7 +341,7 @@ func TestImageFromCleanStopWaitsAfterAnotherRun(t *testing.T) {
 }
 
 func TestFenceOutlastsReplacementOfWitnessesDuringTheReboot(t *testing.T) {
-	f := startFenceTest(t, 1, 4, versions.Latest)
+	f := startFenceTest(t, 1, 4)
 	f.crashNodes(f.dead)
 	key := f.writeDataKey()
 	f.world.RunFor(fenceDelay)
@@ -351,19 +350,6 @@ func TestFenceOutlastsReplacementOfWitnessesDuringTheReboot(t *testing.T) {
 	f.setWitnesses(f.nodes[0], f.nodes[1], f.nodes[2], f.nodes[9], f.nodes[8])
 	f.rebootNodes(f.rebooted)
 	f.requireKeys([][]byte{key})
-}
-
-func TestNoFenceIsSetDuringAnUpgrade(t *testing.T) {
-	f := startFenceTest(t, 1, 5, versions.SafetyChecks-1)
-	f.isDropped = func(_, _ *testNode, frame []byte) bool {
-		require.False(t, liveness.IsFenceFrame(frame))
-		return false
-	}
-	f.crashNodes(f.dead)
-	key := f.writeDataKey()
-	f.world.RunFor(fenceDelay)
-	f.rebootNodes(f.rebooted)
-	f.requireWaitUntilReturn(key, f.rebooted, f.dead)
 }
 
 // The image has a fence of dead, which then returns, and commits with rebooted behind the back of survivor.
@@ -402,7 +388,7 @@ func TestImageWithEndedFenceWaits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFenceTest(t, 1, 5, versions.Latest)
+			f := startFenceTest(t, 1, 5)
 			f.crashNodes(f.dead)
 			requests := map[*testNode][]byte{}
 			f.isDropped = func(from, to *testNode, frame []byte) bool {
@@ -436,7 +422,7 @@ func TestImageWithEndedFenceWaits(t *testing.T) {
 }
 
 func TestFenceEndsOnlyWithAQuorumOfWitnesses(t *testing.T) {
-	f := startFenceTest(t, 1, 5, versions.Latest)
+	f := startFenceTest(t, 1, 5)
 	f.crashNodes(f.dead)
 	f.world.RunFor(fenceDelay)
 	f.crashNodes(f.survivor)
@@ -450,7 +436,7 @@ func TestFenceEndsOnlyWithAQuorumOfWitnesses(t *testing.T) {
 }
 
 func TestNodeWithoutWitnessesSetsNoFence(t *testing.T) {
-	f := startFenceTest(t, 1, 5, versions.Latest)
+	f := startFenceTest(t, 1, 5)
 	f.cutLinks(f.rebooted, f.witnesses[:3]...)
 	f.crashNodes(f.dead)
 	f.world.RunFor(fenceDelay)
@@ -462,7 +448,7 @@ func TestNodeWithoutWitnessesSetsNoFence(t *testing.T) {
 // rebooted never talks to dead again, but survivor leads, and hears both.
 func TestLeaderCommitsNoUnsyncedEntryWithFencedVoters(t *testing.T) {
 	for _, voterCount := range []int{3, 5} {
-		f := startFenceTest(t, 1, 5, versions.Latest)
+		f := startFenceTest(t, 1, 5)
 		voters := f.nodes[5 : 5+voterCount]
 		fenced, lagging := voters[2:2+voterCount/2], voters[2+voterCount/2:]
 		f.setReplicas(voters...)
@@ -487,7 +473,7 @@ func TestLeaderCommitsNoUnsyncedEntryWithFencedVoters(t *testing.T) {
 }
 
 func TestFiveVotersBypassSlowLeaderBesideFencedVoter(t *testing.T) {
-	f := startFenceTest(t, 1, 5, versions.Latest)
+	f := startFenceTest(t, 1, 5)
 	f.setReplicas(f.nodes[5:]...)
 	f.transferLeader(f.survivor)
 	f.crashNodes(f.dead)
@@ -501,7 +487,7 @@ func TestFiveVotersBypassSlowLeaderBesideFencedVoter(t *testing.T) {
 
 // survivor stores the promotion of a learner, and misses its commit. The new voter then leads rebooted and dead.
 func TestImageWaitsForLearnerThatMayHaveLed(t *testing.T) {
-	f := startFenceTest(t, 1, 5, versions.Latest)
+	f := startFenceTest(t, 1, 5)
 	promoted := f.nodes[8]
 	f.transferLeader(f.survivor)
 	f.cutLinks(f.rebooted, f.dead)

@@ -125,7 +125,7 @@ func (h *handshake) tickWitnessGroup() {
 		h.witnessGroup.ObserveDescriptor(r.descriptor)
 	}
 	h.witnessGroup.Tick(s.tickCount, !h.canWrite)
-	if h.canFence() {
+	if h.hasJoined {
 		h.fencer.Tick(s.tickCount)
 	}
 	if !h.canWrite && s.tickCount == joinWarningTickCount {

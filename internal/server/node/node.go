@@ -122,7 +122,7 @@ func Open(options Options) (*Node, error) {
 	})
 	n.Clock = oracle.NewClock(oracle.ClockOptions{
 		Loop: options.Loop, Network: options.Network, Timing: options.Timing, Logger: options.Logger,
-		AreReportsRequired: func() bool { return n.Version.IsActive(versions.SafetyChecks) },
+		AreReportsRequired: true,
 		MachineAliases:     oracle.FormatMachineAliases(options.Address, options.Machine, options.BootID),
 	})
 	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
@@ -156,11 +156,11 @@ func Open(options Options) (*Node, error) {
 	n.router.SetDirectory(func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {
 		placement.LookupRoutes(n.router, deadline, key, done)
 	})
-	n.resolver = txn.StartResolver(options.Loop, n.router, store, options.Timing, n.Version)
+	n.resolver = txn.StartResolver(options.Loop, n.router, store, options.Timing)
 	timestamps := oracle.NewClient(options.Loop, n.router)
 	n.Archiver = archive.Start(archive.Options{
 		Loop: options.Loop, Sender: n.router, Store: store, Logger: options.Logger, Timing: options.Timing, Settings: options.Archive,
-		Oracle: timestamps, GetRoute: n.router.GetRoute, SendToReplica: n.router.SendToReplica, Version: n.Version,
+		Oracle: timestamps, GetRoute: n.router.GetRoute, SendToReplica: n.router.SendToReplica,
 	})
 	n.agent = placement.NewAgent(placement.AgentOptions{
 		Loop: options.Loop, Sender: n.router, Logger: options.Logger, Timing: options.Timing, Settings: options.Placement,

@@ -21,7 +21,6 @@ import (
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance"
@@ -62,8 +61,6 @@ type ClusterOptions struct {
 	MaxTailRate int
 	// TailShrinkAfter is that of core.Options.
 	TailShrinkAfter time.Duration
-	// GatewayVersion is core.Options.Version.
-	GatewayVersion *versions.Tracker
 }
 
 // Cluster is the nodes and gateways of one world.
@@ -253,7 +250,7 @@ func (c *Cluster) startGateway(g *Gateway) {
 	g.startCount++
 	g.Process = c.World.NewProcess(transport.GatewayPrefix + g.name)
 	g.Core = core.New(core.Options{
-		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds, Version: c.options.GatewayVersion,
+		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds,
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
 		HasPredecessor: g.startCount > 1, BootID: g.bootID,
 		MaxSealingRoundSize: c.options.MaxSealingRoundSize, MaxTailRate: c.options.MaxTailRate, TailShrinkAfter: c.options.TailShrinkAfter,

@@ -22,7 +22,7 @@ import (
 
 // A gateway with a revoked key signs nothing, but still answers lookups.
 
-// unannouncedRevocation is the txn.Handler of a revocation by a release before versions.SafetyChecks.
+// unannouncedRevocation is the txn.Handler of a revocation by a release of wire version 3.
 type unannouncedRevocation struct {
 	change *evidence.KeyChange
 	done   func(txn.Result, error)
@@ -73,7 +73,8 @@ func TestFreshDirectoryDoesNotHideGatewayWithRevokedKey(t *testing.T) {
 }
 
 // registerGateway also raises the cluster version, as the check-ins of real processes do.
-func (c *rangeLossTest) registerGateway(name string, version versions.Version) {
+func (c *rangeLossTest) registerGateway(name string) {
+	const version = versions.Latest
 	processes := []placement.Process{{Name: name, IsGateway: true, Version: version}}
 	for _, n := range c.Nodes {
 		processes = append(processes, placement.Process{Name: n.Name, Version: version})
@@ -90,13 +91,10 @@ func (c *rangeLossTest) registerGateway(name string, version versions.Version) {
 
 // If the gateway is removed after the loss, only its lookup has shown the unanswered commit.
 func TestRecoveryReportsAnswersOfRemovedGatewayWithRevokedKey(t *testing.T) {
-	for _, order := range []string{"removal first", "loss first", "loss before permanent removal", "removal during upgrade", "removal before end of upgrade", "upgrade between removal and loss"} {
+	for _, order := range []string{"removal first", "loss first", "loss before permanent removal"} {
 		t.Run(order, func(t *testing.T) {
-			version, isRemovedFirst := versions.NewTracker(versions.Latest), order == "removal first" || order == "upgrade between removal and loss"
-			if strings.Contains(order, "upgrade") {
-				version = versions.NewTracker(versions.Oldest)
-			}
-			c := startSeededIdleLossTest(t, 1, ClusterOptions{NodeCount: 6, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2}, GatewayVersion: version}, 2)
+			isRemovedFirst := order == "removal first"
+			c := startSeededIdleLossTest(t, 1, ClusterOptions{NodeCount: 6, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2}}, 2)
 			sender, revoked := c.Gateways[0], c.Gateways[1]
 			removeGateway := func() {
 				revoked.Process.Kill(true)
@@ -109,17 +107,10 @@ func TestRecoveryReportsAnswersOfRemovedGatewayWithRevokedKey(t *testing.T) {
 					return admin.RemoveGateway(revoked.name, false, g.Transactions)
 				}))
 			}
-			if c.registerGateway(revoked.name, version.GetActive()); version.IsActive(versions.SafetyChecks) {
-				c.revokeKey(sender, revoked)
-			} else {
-				c.revokeKeyWithoutAnnouncement(sender, revoked)
-			}
+			c.registerGateway(revoked.name)
+			c.revokeKey(sender, revoked)
 			if c.World.RunFor(5 * time.Second); isRemovedFirst {
 				removeGateway()
-			}
-			if order == "upgrade between removal and loss" {
-				version.ObserveVersion(versions.Latest)
-				c.World.RunFor(5 * time.Second)
 			}
 			c.separateRanges(keyspace.TableRequest.GetStartKey())
 			c.lostKeys = nil
@@ -139,10 +130,6 @@ func TestRecoveryReportsAnswersOfRemovedGatewayWithRevokedKey(t *testing.T) {
 			c.loseDisks()
 			if c.World.Route = route; shown != nil {
 				removeGateway()
-			}
-			if order == "removal before end of upgrade" {
-				version.ObserveVersion(versions.Latest)
-				c.World.RunFor(5 * time.Second)
 			}
 			report := c.requireRecovery(shown != nil)
 			require.Len(t, report.UndecidedAttempts, 1)

@@ -9,7 +9,6 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/kv/placement"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 func (c *rangeLossTest) publishState() (root proofs.Root) {
@@ -35,33 +34,6 @@ func TestStateRootIsRebuiltAfterAnAcceptedLoss(t *testing.T) {
 	c.requireRecovery(true)
 	require.Greater(t, c.publishState().RebuildTimestamp, before.TransferID)
 	require.Equal(t, 2, c.requireValidLog().StateRootCount)
-}
-
-func TestLossUnderAPendingRootWaitsForASilentGatewayDuringAnUpgrade(t *testing.T) {
-	c := startIdleLossTest(t, ClusterOptions{NodeCount: 3, GatewayVersion: versions.NewTracker(versions.Oldest)}, 2)
-	silent := c.Gateways[1]
-	silent.Process.Post(silent.Proofs.StartPolling)
-	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
-		_, err := g.Proofs.Publish(admin.Task, proofs.Request{}, 0, admin.Deadline)
-		return err
-	}))
-	require.True(t, c.World.RunUntil(stageTimeout, func() bool { return silent.Proofs.GetLastHead().Pending.CutoffTimestamp != 0 }))
-	c.World.RunFor(300 * time.Millisecond)
-	c.loseDisks()
-	c.restartGateways()
-	_, err := c.runCommand()
-	require.ErrorContains(t, err, "--accept-loss")
-
-	silent.Process.Kill(true)
-	report, err := c.runCommand()
-	require.ErrorContains(t, err, "--accept-loss")
-	c.command.AcceptedLossID = report.LossId
-	_, err = c.runCommand()
-	require.ErrorContains(t, err, "a pending state root may cover a lost transfer")
-	c.requireNoRelease()
-	c.command.LostNames = []string{silent.name, "https://" + silent.name}
-	c.requireRecovery(false)
-	c.requireValidLog()
 }
 
 func TestRecoveryRefusesStateSecretWithoutItsPredecessor(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/simulation"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -50,16 +49,9 @@ func Start(t testing.TB, seed uint64) *Cluster {
 // StartWithTails is Start with tailCount evidence tails.
 func StartWithTails(t testing.TB, seed uint64, tailCount int) *Cluster {
 	t.Helper()
-	return StartWithVersion(t, seed, tailCount, versions.Latest)
-}
-
-// StartWithVersion is StartWithTails for gateways that take version for the cluster version. They share one versions.Tracker.
-func StartWithVersion(t testing.TB, seed uint64, tailCount int, version versions.Version) *Cluster {
-	t.Helper()
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	simulated, err := simulation.NewCluster(simworld.New(seed), logger, simulation.ClusterOptions{
 		NodeCount: 3, MemoryBytes: 16 << 20, Bootstrap: placement.BootstrapOptions{TailCount: tailCount, RangesPerTable: 4},
-		GatewayVersion: versions.NewTracker(version),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, simulated.Close()) })

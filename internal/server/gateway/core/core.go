@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -102,8 +101,7 @@ func New(options Options) *Core {
 	core.Recovery = newRecoveryClient(options, core.Router)
 	core.witness = liveness.NewGatewayWitness(core.Router.GetOwner(), options.Network.Send)
 	core.Oracle = oracle.NewClient(loop, core.Router)
-	core.Oracle.StartClockReports(timing, cmp.Or(options.Address, options.RecordSigner.GetCertificate().Name), oracle.FormatMachineAliases(options.Address, "", options.BootID),
-		func() bool { return core.Version.IsActive(versions.SafetyChecks) })
+	core.Oracle.StartClockReports(timing, cmp.Or(options.Address, options.RecordSigner.GetCertificate().Name), oracle.FormatMachineAliases(options.Address, "", options.BootID))
 	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
 	var sender protocol.QueueingSender = core.Router
 	if options.WrapSender != nil {
@@ -122,7 +120,7 @@ func New(options Options) *Core {
 		},
 	})
 	core.Sealer = sealer.Start(sealer.Options{
-		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions, Oracle: core.Oracle, Version: core.Version,
+		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions, Oracle: core.Oracle,
 		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner, MaxRoundSize: options.MaxSealingRoundSize, ClusterID: options.ClusterID,
 	})
 	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
@@ -131,8 +129,8 @@ func New(options Options) *Core {
 		return head.Timestamp, head.Tree.Size, core.Sealer.IsActive()
 	}})
 	core.Proofs = proofs.New(proofs.Options{
-		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, Ledger: core.Ledger, Version: core.Version,
-		Transactions: core.Transactions, PacedTransactions: core.Transactions.NewRandomReadClient(pacer), RefreshVersion: core.refreshVersion,
+		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, Ledger: core.Ledger,
+		Transactions: core.Transactions, PacedTransactions: core.Transactions.NewRandomReadClient(pacer),
 	})
 	core.Health = health.StartGatewayMonitor(health.GatewayOptions{
 		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger},
@@ -140,19 +138,6 @@ func New(options Options) *Core {
 	})
 	loop.Post(func() { eventloop.Spawn(loop, func(task *eventloop.Task) { core.runTailSizing(task, options) }) })
 	return core
-}
-
-// refreshVersion is proofs.Options.RefreshVersion.
-func (c *Core) refreshVersion(task *eventloop.Task, deadline time.Duration) error {
-	list, err := placement.Client{Loop: c.Loop, Task: task, Sender: c.Router, Timing: c.Timing, Deadline: deadline}.ListProcesses()
-	if err != nil {
-		return err
-	}
-	c.Version.ObserveVersion(list.Version)
-	if slices.ContainsFunc(list.Processes, func(process placement.ProcessStatus) bool { return process.Version < versions.SafetyChecks }) {
-		return nil
-	}
-	return c.Version.Require(versions.SafetyChecks)
 }
 
 // CheckReadiness returns why clients should use another gateway, or nil.
