@@ -28,21 +28,19 @@ const (
 type rangeRecovery struct {
 	command                                  *cobra.Command
 	location, checkpointPath, acceptedLossID *string
-	gatewayConfigPath                        *string
 	isWithoutBackup, allowsUnattested        *bool
 	openStore                                func(string) (backup.Store, error)
 }
 
 func addRecoveryFlags(command *cobra.Command) rangeRecovery {
 	return rangeRecovery{
-		command:           command,
-		location:          command.Flags().String("backup", "", "`LOCATION` of the backup, for the outcomes and the attachment that the survivors lack"),
-		isWithoutBackup:   command.Flags().Bool("without-backup", false, "state that no backup is attached; this accepts no loss"),
-		checkpointPath:    command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint that anyone has kept; the recovered log must extend it"),
-		acceptedLossID:    command.Flags().String("accept-loss", "", "`LOSS_ID` of an earlier report: let the ranges serve although the outcomes that it lists may be lost"),
-		gatewayConfigPath: command.Flags().String("gateway-config", "", "`FILE` config.json of a gateway, whose keys this process uses if all gateways run an earlier release (default: one in the directory of --cluster)"),
-		allowsUnattested:  addUnattestedFlag(command),
-		openStore:         addStoreFlags(command),
+		command:          command,
+		location:         command.Flags().String("backup", "", "`LOCATION` of the backup, for the outcomes and the attachment that the survivors lack"),
+		isWithoutBackup:  command.Flags().Bool("without-backup", false, "state that no backup is attached; this accepts no loss"),
+		checkpointPath:   command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint that anyone has kept; the recovered log must extend it"),
+		acceptedLossID:   command.Flags().String("accept-loss", "", "`LOSS_ID` of an earlier report: let the ranges serve although the outcomes that it lists may be lost"),
+		allowsUnattested: addUnattestedFlag(command),
+		openStore:        addStoreFlags(command),
 	}
 }
 
@@ -97,8 +95,6 @@ func (r rangeRecovery) recoverRanges(cluster *client.Client, lostNames []string)
 	if err != nil {
 		return err
 	}
-	local := &localCoordinator{clusterPath: path, configPath: *r.gatewayConfigPath, urls: options.URLs}
-	defer local.stopCore()
 	steps := &recovery.Command{
 		LostNames: lostNames, GatewayURLs: options.URLs, IsWithoutBackup: *r.isWithoutBackup, AcceptedLossID: *r.acceptedLossID,
 		SendStep: func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
@@ -107,9 +103,6 @@ func (r rangeRecovery) recoverRanges(cluster *client.Client, lostNames []string)
 			}
 			options.URLs = []string{url}
 			return r.askGateway(options, request)
-		},
-		SendLocalStep: func(request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
-			return local.runStep(r.command.Context(), request)
 		},
 		HandleReport: func(report *kaldenv1.RecoverRangesResponse) error {
 			return printResult(r.command, report, func(output io.Writer) { printRecoveryReport(output, report) })
@@ -162,14 +155,10 @@ func (r rangeRecovery) askGateway(options client.Options, request *kaldenv1.Reco
 	defer gateway.Close()
 	// This call has the default deadline.
 	described, err := gateway.Admin.RecoverRanges(r.command.Context(), &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY})
-	switch {
-	case err != nil && !recovery.IsEarlierRelease(err), request.Step == kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY:
+	if err != nil || request.Step == kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY {
 		return described, err
-	case request.Step == kaldenv1.RecoverRangesRequest_SUPPLY_RECENT:
-		return r.runStep(gateway, gatewayStepTimeout, request)
-	default:
-		return r.runStep(gateway, recoveryStepTimeout, request)
 	}
+	return r.runStep(gateway, gatewayStepTimeout, request)
 }
 
 func printRecoveredRanges(output io.Writer, ranges []*kaldenv1.RecoveredRange) {

@@ -10,12 +10,11 @@ import (
 	"github.com/kalden/kalden/internal/domain/proofs"
 )
 
-func (h *harness) prepareForLoss(loss proofs.Loss) bool {
-	isPrepared, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (bool, error) {
-		return h.gateway.Proofs.PrepareForLoss(task, h.gateway.Transactions, loss, deadline)
+func (h *harness) prepareForLoss(safeTimestamp uint64) {
+	_, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (any, error) {
+		return nil, h.gateway.Proofs.PrepareForLoss(task, h.gateway.Transactions, safeTimestamp, deadline)
 	})
 	require.NoError(h.t, err)
-	return isPrepared
 }
 
 func TestLossOfTheNewestRootsRecordRequestsAnother(t *testing.T) {
@@ -29,7 +28,7 @@ func TestLossOfTheNewestRootsRecordRequestsAnother(t *testing.T) {
 	_, _, err = h.proveStatement(proofs.Query{AccountID: "merchant"})
 	require.ErrorIs(t, err, proofs.ErrRootUnavailable)
 
-	require.True(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: lost.CutoffTimestamp}))
+	h.prepareForLoss(lost.CutoffTimestamp)
 	h.gateway.Process.Post(h.gateway.Proofs.StartPolling)
 	h.World.RunFor(10 * time.Second)
 	_, _, err = h.proveStatement(proofs.Query{AccountID: "merchant"})
@@ -46,7 +45,7 @@ func TestRowsOfALostSecretAreNotUsed(t *testing.T) {
 			return nil, h.gateway.Proofs.BuildWithLostSecret(task, proofs.Root{Slot: 1, IsRotated: isRotated}, "merchant")
 		})
 		require.NoError(t, err)
-		require.True(t, h.prepareForLoss(proofs.Loss{}))
+		h.prepareForLoss(0)
 		cutoff := h.publishState(proofs.Request{}).CutoffTimestamp
 		require.Equal(t, 1, h.countVerifiedRoots())
 		_, entries, err := h.proveStatement(proofs.Query{AccountID: "merchant"})
@@ -54,19 +53,6 @@ func TestRowsOfALostSecretAreNotUsed(t *testing.T) {
 		_, _, err = h.proveStatement(proofs.Query{AccountID: "merchant", MinTimestamp: entries[1500].CommitTimestamp, MaxTimestamp: cutoff})
 		require.NoError(t, err)
 	}
-}
-
-func TestLossWaitsForEarlierGatewaysOnlyUnderAPendingRoot(t *testing.T) {
-	h := newHarness(t, 1)
-	require.True(t, h.prepareForLoss(proofs.Loss{HasEarlierGateway: true}))
-	_, err := runTask(h, func(task *eventloop.Task, _ time.Duration) (any, error) {
-		return nil, h.gateway.Proofs.SetPendingRoot(task, proofs.Root{CutoffTimestamp: 100})
-	})
-	require.NoError(t, err)
-	require.True(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: 100, HasEarlierGateway: true}))
-	require.False(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: 99, HasEarlierGateway: true}))
-	require.True(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: 99}))
-	require.True(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: 99, HasEarlierGateway: true}), "the pending root was not dropped")
 }
 
 func TestRootThatIsDroppedBeforeItsReleaseIsNotCommitted(t *testing.T) {
@@ -77,18 +63,7 @@ func TestRootThatIsDroppedBeforeItsReleaseIsNotCommitted(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.True(t, h.World.RunUntil(time.Minute, func() bool { return h.gateway.Proofs.GetLastHead().Pending.CutoffTimestamp != 0 }))
-	require.True(t, h.prepareForLoss(proofs.Loss{}))
+	h.prepareForLoss(0)
 	h.World.RunFor(15 * time.Second)
 	require.Equal(t, 1, h.countVerifiedRoots())
-}
-
-func TestLossWaitsForEarlierGatewaysUnderARootThatTheHeadLacks(t *testing.T) {
-	h := newHarness(t, 1)
-	missed := h.publishState(proofs.Request{})
-	_, err := runTask(h, func(task *eventloop.Task, _ time.Duration) (any, error) {
-		return nil, h.gateway.Proofs.SetPendingRoot(task, proofs.Root{})
-	})
-	require.NoError(t, err)
-	require.False(t, h.prepareForLoss(proofs.Loss{HasEarlierGateway: true}))
-	require.True(t, h.prepareForLoss(proofs.Loss{SafeTimestamp: missed.CutoffTimestamp, HasEarlierGateway: true}))
 }

@@ -20,7 +20,7 @@ import (
 // loseAnnouncements applies the operation of a range recovery to the oracle. It must run on the loop of gateway.
 func loseAnnouncements(gateway *testcluster.Gateway) {
 	gateway.Router.Send(protocol.KindWrite, gateway.Process.Now()+time.Second, &protocol.EncodedOperation{
-		Key: keyspace.TableOracle.GetStartKey(), Payload: oracle.EncodeRecovery(0, nil, true), Done: func([]byte, error) {},
+		Key: keyspace.TableOracle.GetStartKey(), Payload: oracle.EncodeRecovery(0, nil), Done: func([]byte, error) {},
 	})
 }
 

@@ -8,14 +8,9 @@ import (
 )
 
 // EncodeRecovery returns the write for an oracle that continues from a replica that may lag. It raises the
-// limit to at least limit, and adopts changes if it has fewer. mayLackRevocations must be set if
-// versions.SafetyChecks is active, and only then.
-func EncodeRecovery(limit uint64, changes []keyspace.TailChange, mayLackRevocations bool) []byte {
-	operationType := operationRecover
-	if mayLackRevocations {
-		operationType = operationRecoverWithRevocations
-	}
-	return appendTailChanges(codec.AppendUint64([]byte{operationType}, min(limit, math.MaxInt64)), changes)
+// limit to at least limit, and adopts changes if it has fewer. It also raises Revocations.FloorTimestamp.
+func EncodeRecovery(limit uint64, changes []keyspace.TailChange) []byte {
+	return appendTailChanges(codec.AppendUint64([]byte{operationRecoverWithRevocations}, min(limit, math.MaxInt64)), changes)
 }
 
 func (m *stateMachine) applyRecovery(limit uint64, reader *codec.Reader) {

@@ -38,7 +38,7 @@ func TestTimestampCarriesEveryEarlierAnnouncementOrAHigherFloor(t *testing.T) {
 			case 0:
 				limit := fake.clock.machine.limit
 				fake.beginTerm(laggingState)
-				fake.machine.Apply(EncodeRecovery(limit+uint64(time.Second), fake.clock.machine.tailChanges, true), nil)
+				fake.machine.Apply(EncodeRecovery(limit+uint64(time.Second), fake.clock.machine.tailChanges), nil)
 				fake.changeLeader()
 			case 1, 2:
 				laggingState = fake.machine.Save()
@@ -75,9 +75,11 @@ func TestFullListOfRevocationsRaisesTheFloor(t *testing.T) {
 	require.Greater(t, machine.revocations.FloorTimestamp, machine.limit)
 }
 
-// A replica of an earlier release must be able to open the state.
+// A log of wire version 3 must yield the state that it yielded then.
 func TestRecoveryBeforeAnUpgradeKeepsTheStateVersion(t *testing.T) {
 	fake := newFakeRange(t, 1)
-	fake.machine.Apply(EncodeRecovery(fake.clock.machine.limit+1, nil, false), nil)
+	operation := EncodeRecovery(fake.clock.machine.limit+1, nil)
+	operation[0] = operationRecover
+	fake.machine.Apply(operation, nil)
 	require.Equal(t, stateVersionEpoch, fake.machine.Save()[0])
 }

@@ -56,7 +56,7 @@ type RecoveryQuery struct {
 
 // RecoveryAnswer answers the RecoveryQuery with ID.
 type RecoveryAnswer struct {
-	// WireVersion is the node's versions.Latest. It is zero before versions.SafetyChecks.
+	// WireVersion is the node's versions.Latest. A gateway of wire version 4 refuses a recovery without it.
 	WireVersion uint16 `json:"wire_version,omitempty"`
 
 	ID      uint64       `json:"id"`

@@ -15,7 +15,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // setTailCount leaves SetTailCount only the wait for the change, so placement moves no tail.
@@ -56,7 +55,6 @@ func TestRecoveredOracleFollowsOutcomesThatLostTailLacks(t *testing.T) {
 	}
 }
 
-// A gateway of an earlier release supplies its records without a comparison with the oracle.
 func TestRecoveryRefusesEvidenceRowAboveTheOracle(t *testing.T) {
 	c := startTotalLossTest(t, 1)
 	c.loseDisks()
@@ -178,16 +176,17 @@ func TestRecoveryTakesMissedTailChangesFromEarlierProcess(t *testing.T) {
 	c.requireRecoveredTransfers(20)
 }
 
-// Like those of an earlier release, the gateway and the backup describe no changes.
-func TestKnownBugSeveralMissedTailChangesBlockRecovery(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range recovery is refused if the oracle's survivor has missed a decrease and an increase of the tails, and no source describes them", `the recovery is refused: the log would fork`, func(t *testing.T) {
-		c := startFirstTailLossTest(t)
-		c.missTailChanges()
-		c.takeBackup()
-		c.loseDisks()
-		c.restartGateways()
-		c.requireRecoveredTransfers(20)
-	})
+// The backup has no attestation, so no source describes the changes.
+func TestRecoveryRefusesTailChangesThatNoSourceDescribes(t *testing.T) {
+	c := startFirstTailLossTest(t)
+	c.missTailChanges()
+	c.takeBackup()
+	c.loseDisks()
+	c.restartGateways()
+	_, err := c.runCommand()
+	require.ErrorIs(t, err, recovery.ErrRefused)
+	require.ErrorContains(t, err, "restore a backup")
+	c.requireNoRelease()
 }
 
 // The paused gateway has had a timestamp since the survivor's last entry, but none since the increase into the lost tail.

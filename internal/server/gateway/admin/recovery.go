@@ -14,7 +14,6 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
@@ -110,16 +109,11 @@ func countWaitingReplicas(cluster *kaldenv1.ClusterStatus) (count float64) {
 
 // RecoverRanges runs one step of a recovery.
 func (s *Service) RecoverRanges(ctx context.Context, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
-	return RunRecoveryStep(ctx, s.core, s.settings, request)
-}
-
-// RunRecoveryStep is RecoverRanges without a Service.
-func RunRecoveryStep(ctx context.Context, logic *core.Core, settings *config.Gateway, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
-	response, err := core.RunTask(ctx, logic, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.RecoverRangesResponse, error) {
-		return recovery.RunStep(logic, task, deadline, request)
+	response, err := core.RunTask(ctx, s.core, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.RecoverRangesResponse, error) {
+		return recovery.RunStep(s.core, task, deadline, request)
 	})
 	if err == nil && request.Step == kaldenv1.RecoverRangesRequest_PLAN {
-		clusterID, loadErr := settings.LoadClusterID()
+		clusterID, loadErr := s.settings.LoadClusterID()
 		response.ClusterId, err = string(clusterID), loadErr
 	}
 	if err != nil {

@@ -18,6 +18,9 @@ import (
 // maxSupplyBytes bounds a request with outcomes of a backup, apart from its last one.
 const maxSupplyBytes = 2 << 20
 
+// anyGateway is the URL with which Command.SendStep chooses the gateway.
+const anyGateway = ""
+
 // Command is the sequence of steps of one `kalden range recover`. It runs outside the gateways.
 type Command struct {
 	LostNames []string
@@ -31,15 +34,11 @@ type Command struct {
 	AcceptedLossID  string
 	// SendStep executes request on the gateway at url, or on any if that is empty.
 	SendStep func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error)
-	// SendLocalStep executes request without a gateway. It is used only if those run an earlier release.
-	SendLocalStep func(request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error)
 	// HandleReport is called before the release, after which no step could compute the report again.
 	HandleReport  func(*kaldenv1.RecoverRangesResponse) error
 	PrintProgress func(message string)
 
 	sources sources
-	// coordinatorIndex is 0 for any gateway, and otherwise counts the elements of GatewayURLs from 1.
-	coordinatorIndex int
 }
 
 // Run returns nil once all ranges serve.
@@ -48,7 +47,7 @@ func (c *Command) Run() error {
 	if kept := c.KeptCheckpoint; kept != nil {
 		c.sources.KeptCheckpoint = &evidence.Checkpoint{TreeSize: kept.TreeSize, RootHash: kept.RootHash, Timestamp: kept.Timestamp}
 	}
-	plan, err := c.coordinateStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: c.LostNames})
+	plan, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: c.LostNames})
 	if err == nil && c.Backup != nil && c.Backup.ClusterID != "" && c.Backup.ClusterID != plan.ClusterId {
 		return fmt.Errorf("%w: the backup belongs to another cluster: it has cluster_id=%q, expected cluster_id=%q", ErrRefused, c.Backup.ClusterID, plan.ClusterId)
 	} else if err == nil {
@@ -57,7 +56,7 @@ func (c *Command) Run() error {
 	if err != nil {
 		return err
 	}
-	started, err := c.coordinateStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: c.LostNames})
+	started, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: c.LostNames})
 	if err == nil {
 		err = c.supplyOutcomes(started)
 	}
@@ -74,17 +73,13 @@ func (c *Command) Run() error {
 		return err
 	}
 	c.PrintProgress("Each range serves once it has a second replica. Start another node if only one is left.")
-	_, err = c.coordinateStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
+	_, err = c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
 	return err
 }
 
-func (c *Command) addSources(request *kaldenv1.RecoverRangesRequest) *kaldenv1.RecoverRangesRequest {
-	request.Sources = protocol.EncodeJSON(c.sources)
-	return request
-}
-
 func (c *Command) sendStep(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
-	return c.SendStep(url, c.addSources(request))
+	request.Sources = protocol.EncodeJSON(c.sources)
+	return c.SendStep(url, request)
 }
 
 func (c *Command) supplyOutcomes(started *kaldenv1.RecoverRangesResponse) error {
@@ -120,20 +115,14 @@ func (c *Command) askGateways(step kaldenv1.RecoverRangesRequest_Step, urlsByNam
 	}
 	delete(namesByURL, "")
 	var states []*gatewayState
-	var silent, earlier []string
+	var silent []string
 	for _, url := range slices.Sorted(maps.Keys(namesByURL)) {
 		state := new(gatewayState)
 		response, err := c.sendStep(url, &kaldenv1.RecoverRangesRequest{Step: step})
 		if err == nil {
 			err = json.Unmarshal(response.GatewayState, state)
 		}
-		if IsEarlierRelease(err) {
-			if earlier = append(earlier, namesByURL[url]); step == kaldenv1.RecoverRangesRequest_SUPPLY_RECENT {
-				if err := c.supplyEarlierRecords(url, namesByURL[url]); err != nil {
-					return err
-				}
-			}
-		} else if err != nil && strings.Contains(err.Error(), ErrRefused.Error()) {
+		if err != nil && strings.Contains(err.Error(), ErrRefused.Error()) {
 			return fmt.Errorf("gateway %s: %w", namesByURL[url], err)
 		} else if err != nil {
 			c.PrintProgress(fmt.Sprintf("The newest records of gateway %s are not available: %v", namesByURL[url], err))
@@ -142,7 +131,7 @@ func (c *Command) askGateways(step kaldenv1.RecoverRangesRequest_Step, urlsByNam
 			states = append(states, state)
 		}
 	}
-	c.sources.Gateways, c.sources.SilentGateways, c.sources.EarlierGateways = states, silent, earlier
+	c.sources.Gateways, c.sources.SilentGateways = states, silent
 	return nil
 }
 
@@ -150,7 +139,7 @@ func (c *Command) supplyBackup(minTimestamp uint64) error {
 	request, byteCount := &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_SUPPLY}, 0
 	addBytes := func(addedCount int) (err error) {
 		if byteCount += addedCount; byteCount >= maxSupplyBytes {
-			_, err = c.coordinateStep(request)
+			_, err = c.sendStep(anyGateway, request)
 			request.Leaves, request.Requests, byteCount = nil, nil, 0
 		}
 		return err
@@ -175,9 +164,8 @@ func (c *Command) supplyBackup(minTimestamp uint64) error {
 // replayOutcomes joins the pages of the report.
 func (c *Command) replayOutcomes() (*kaldenv1.RecoverRangesResponse, error) {
 	for report := (&kaldenv1.RecoverRangesResponse{}); ; {
-		page, err := c.coordinateStep(&kaldenv1.RecoverRangesRequest{
+		page, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{
 			Step: kaldenv1.RecoverRangesRequest_REPLAY, WithoutBackup: c.IsWithoutBackup, AcceptedLossId: c.AcceptedLossID, ListOffset: report.NextListOffset,
-			LostNodes: c.LostNames,
 		})
 		if err != nil {
 			return nil, err

@@ -132,7 +132,7 @@ func (r *replay) findMemoryGaps() error {
 	}
 	r.memoryGaps = append(r.memoryGaps, &memoryGap{processTimestamp: r.removalTimestamp})
 	if mayHaveRevocation {
-		// Each AnnouncedFrom follows the activation of versions.SafetyChecks, and so each removal that has no timestamp.
+		// Each AnnouncedFrom follows the activation of cluster version 4, and so each removal that has no timestamp.
 		gap := &memoryGap{processTimestamp: math.MaxUint64, isBeforeUpgrade: true}
 		for _, head := range r.journal.heads {
 			gap.processTimestamp = min(gap.processTimestamp, cmp.Or(head.AnnouncedFrom, math.MaxUint64))
@@ -219,8 +219,6 @@ func (r *replay) checkMemoryGaps(finalTimestamp uint64, getTimestamp func(*memor
 			}
 		case gap.name == "":
 			r.addLossReason("a gateway that has been removed may have answered until timestamp=%d", gap.processTimestamp)
-		case slices.Contains(r.sources.EarlierGateways, gap.name):
-			r.addLossReason("gateway %s runs an earlier release: it has supplied its newest records, but cannot show that it has answered nothing else", gap.name)
 		case gap.processTimestamp == math.MaxUint64:
 			r.addLossReason("gateway %s has not answered: if it runs, make it reachable; otherwise make sure that its process has ended", gap.name)
 		case finalTimestamp <= gap.processTimestamp:

@@ -210,8 +210,9 @@ func (s *step) resolveLocks(outcomes []*outcome, unrecorded []mvcc.UncommittedRe
 	}
 	for index, next := range outcomes {
 		var survey mvcc.Survey
-		page, err := decodeTracePage(payloads[2*index+1])
-		if err = cmp.Or(err, json.Unmarshal(payloads[2*index], &survey)); err == nil && survey.EvidenceLock == nil && len(page.Traces) > 0 {
+		var page mvcc.TracePage
+		err := cmp.Or(json.Unmarshal(payloads[2*index], &survey), json.Unmarshal(payloads[2*index+1], &page))
+		if err == nil && survey.EvidenceLock == nil && len(page.Traces) > 0 {
 			continue
 		}
 		if err == nil && s.findDecidingRange(next).Recovery.Stage == protocol.StageReplayed {

@@ -16,7 +16,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const (
@@ -27,7 +26,6 @@ const (
 type surveyedReplica struct {
 	protocol.SurveyedReplica
 	protocol.Location
-	wireVersion versions.Version
 }
 
 // clusterSurvey holds the answers of all nodes that are up.
@@ -68,7 +66,7 @@ func (s *step) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey {
 		addresses = nil
 		for _, address := range slices.Sorted(maps.Keys(answers)) {
 			answer := answers[address]
-			location, wireVersion := protocol.Location{Store: answer.Store, Address: address}, versions.Version(answer.WireVersion)
+			location := protocol.Location{Store: answer.Store, Address: address}
 			c.stores[address], c.abandoned = answer.Store, append(c.abandoned, answer.AbandonedStores...)
 			var registry placement.Registry
 			_ = json.Unmarshal(answer.Registry, &registry) // Most nodes have none.
@@ -80,13 +78,13 @@ func (s *step) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey {
 				s.gatewayURLs[gateway.Name] = gateway.URL
 			}
 			if descriptor := answer.UnconvertedOracle; descriptor != nil {
-				c.unconverted = append(c.unconverted, surveyedReplica{protocol.SurveyedReplica{Descriptor: descriptor}, location, wireVersion})
+				c.unconverted = append(c.unconverted, surveyedReplica{protocol.SurveyedReplica{Descriptor: descriptor}, location})
 			}
 			for _, replica := range answer.DamagedReplicas {
-				c.damaged = append(c.damaged, surveyedReplica{replica, location, wireVersion})
+				c.damaged = append(c.damaged, surveyedReplica{replica, location})
 			}
 			for _, replica := range answer.Replicas {
-				c.replicas = append(c.replicas, surveyedReplica{replica, location, wireVersion})
+				c.replicas = append(c.replicas, surveyedReplica{replica, location})
 				for _, member := range replica.Descriptor.Replicas {
 					addresses = append(addresses, member.Address)
 				}
@@ -259,7 +257,7 @@ func (s *step) planForces(lostNodes []string) (*planner, error) {
 			spans = append(spans, replica.Descriptor)
 		}
 	}
-	leaderless, firstStores := p.replicas, p.stores
+	firstStores := p.stores
 	if len(spans) > 0 {
 		p.clusterSurvey = s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{Spans: spans}})
 	}
@@ -278,9 +276,6 @@ func (s *step) planForces(lostNodes []string) (*planner, error) {
 	if len(unknownNames) > 0 && len(p.names) > 0 && !s.hasForced && !slices.ContainsFunc(p.known, (*protocol.Descriptor).IsIncomplete) {
 		return nil, fmt.Errorf("%w: lost_nodes has name=%.100q, which is no node of the cluster, as far as the running nodes know; a node can also be named by its address",
 			ErrRefused, unknownNames[0])
-	}
-	if err := p.requireUpgradedNodes(slices.Concat(leaderless, p.replicas)); err != nil {
-		return nil, err
 	}
 
 	s.response.Ranges = nil

@@ -9,7 +9,6 @@ import (
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // chooseAttachment returns the attachment that must replace that of the journal's survivor, or nil.
@@ -66,27 +65,13 @@ func (r *replay) discardStateRows() error {
 	if r.response.LossId == "" {
 		return nil
 	}
-	var earlierNames []string
-	if !r.Version.IsActive(versions.SafetyChecks) {
-		// A gateway that the command cannot reach may still reach the nodes.
-		ownName := r.describeGateway().Name
-		earlierNames = slices.DeleteFunc(r.listSilentGateways(nil), func(name string) bool {
-			return !slices.Contains(r.sources.EarlierGateways, name) && (name == ownName || slices.Contains(r.request.LostNodes, name))
-		})
-	}
-	loss, isPrepared := proofs.Loss{SafeTimestamp: r.journal.sealedTimestamp, HasEarlierGateway: len(earlierNames) > 0}, false
+	safeTimestamp := r.journal.sealedTimestamp
 	if r.findRange(proofs.GetHeadKey()) != nil {
-		loss.SafeTimestamp = 0 // Other ranges can have the rows of roots that this survivor has missed.
+		safeTimestamp = 0 // Other ranges can have the rows of roots that this survivor has missed.
 	}
-	err := r.retryCall(func(deadline time.Duration) (err error) {
-		isPrepared, err = r.Proofs.PrepareForLoss(r.task, r.client, loss, deadline)
-		return err
+	return r.retryCall(func(deadline time.Duration) error {
+		return r.Proofs.PrepareForLoss(r.task, r.client, safeTimestamp, deadline)
 	})
-	if err == nil && !isPrepared {
-		err = fmt.Errorf("%w: a pending state root may cover a lost transfer, and the gateways %q may run an earlier release, which would commit it; "+
-			"upgrade those that have supplied their records, end the processes of the others and name them as lost too, and repeat the command", ErrRefused, earlierNames)
-	}
-	return err
 }
 
 // completeJournal seals the log up to now, so that its head is not older than any that a gateway has seen.

@@ -11,7 +11,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // oracleLead exceeds the oracle's window and the age of the sealer's latest bound.
@@ -26,8 +25,7 @@ func isOracleCommand(command protocol.ForceCommand) bool {
 func (s *step) requireAllGateways(lostNames []string) error {
 	ownName := s.describeGateway().Name
 	silent := slices.DeleteFunc(s.listSilentGateways(nil), func(name string) bool {
-		// A coordinator outside the gateways has the name of one of them.
-		return name == ownName && !slices.Contains(s.sources.SilentGateways, name) || slices.Contains(lostNames, name) || slices.Contains(s.sources.EarlierGateways, name)
+		return name == ownName && !slices.Contains(s.sources.SilentGateways, name) || slices.Contains(lostNames, name)
 	})
 	if len(silent) == 0 {
 		return nil
@@ -41,7 +39,7 @@ func (s *step) requireAllGateways(lostNames []string) error {
 func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState []byte) ([]byte, error) {
 	knownTimestamp, changes, err := oracle.DecodeState(survivorState)
 	if err != nil {
-		return nil, fmt.Errorf("the survivor of the oracle has not described its state; if it runs an earlier release, upgrade it: %w", err)
+		return nil, fmt.Errorf("the survivor of the oracle has not described its state: %w", err)
 	}
 	// A node that has restarted serves nothing while it waits for the oracle's lost hosts.
 	s.surveyNodes(protocol.RecoveryQuery{AbandonedStores: lostStores, Survey: &protocol.ReplicaSurvey{}})
@@ -52,7 +50,7 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 		return nil, err
 	}
 	// Another gateway is no substitute for one without a memory: it may have been paused since before a change.
-	highest, lacksGatewayMemory := s.journal.sealedTimestamp, len(s.sources.SilentGateways)+len(s.sources.EarlierGateways) > 0
+	highest, lacksGatewayMemory := s.journal.sealedTimestamp, len(s.sources.SilentGateways) > 0
 	states := append(slices.Clip(s.sources.Gateways), s.describeGateway())
 	for _, state := range states {
 		lacksGatewayMemory = lacksGatewayMemory || state.KnownTimestamp == 0
@@ -103,14 +101,11 @@ func (s *step) buildOracleRecovery(lostStores []protocol.StoreID, survivorState 
 		}
 		schedule.Changes = s.selectAllLostTails(schedule, max(highest, knownTimestamp)+1)
 	}
-	if len(s.sources.EarlierGateways) > 0 {
-		schedule.Changes = repeatLastChange(schedule)
-	}
 	if count := len(schedule.Changes); count > 0 {
 		highest = max(highest, schedule.Changes[count-1].MinTimestamp) // The next change must not precede it.
 	}
 	limit := max(highest, knownTimestamp) + uint64(s.Timing.Apply(oracleLead))
-	return oracle.EncodeRecovery(limit, schedule.Changes, s.Version.IsActive(versions.SafetyChecks)), nil
+	return oracle.EncodeRecovery(limit, schedule.Changes), nil
 }
 
 // extendTailChanges returns stored if that continues changes, which has every one up to knownTimestamp, and otherwise changes.

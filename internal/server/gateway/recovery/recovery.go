@@ -211,13 +211,6 @@ func (s *step) surveyRange(key, endKey []byte) (survey mvcc.Survey, err error) {
 
 func getNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
 
-func decodeTracePage(payload []byte) (page mvcc.TracePage, err error) {
-	if err = json.Unmarshal(payload, &page); err == nil && len(page.EndKey) == 0 {
-		err = fmt.Errorf("%w: a node runs an earlier release, which cannot scan traces; upgrade all nodes, restart no gateway, and repeat the command", ErrRefused)
-	}
-	return page, err
-}
-
 // visitTraces yields the traces in [startKey, endKey) from minTimestamp on. A row that moves meanwhile is seen once or twice.
 func (s *step) visitTraces(startKey, endKey []byte, minTimestamp uint64, visit func(mvcc.Trace)) error {
 	if err := s.visitTracesOf(mvcc.TracesInPeriods, startKey, endKey, minTimestamp, visit); err != nil {
@@ -231,7 +224,7 @@ func (s *step) visitTracesOf(source mvcc.TraceSource, startKey, endKey []byte, m
 		var page mvcc.TracePage
 		payload, err := s.execute(protocol.KindRead, mvcc.AppendScanTraces(nil, key, endKey, source, minTimestamp))
 		if err == nil {
-			s.task.RunBlocking(func() { page, err = decodeTracePage(payload) })
+			s.task.RunBlocking(func() { err = json.Unmarshal(payload, &page) })
 		}
 		if err != nil {
 			return err

@@ -89,3 +89,12 @@ func TestKnownBugRootHashAloneDoesNotTellWhichCommitsAreSealed(t *testing.T) {
 		requireSealedHalfFound(t, 60)
 	})
 }
+
+func TestReplayOfEarlierReleaseDoesNotSettleAttachment(t *testing.T) {
+	journal := &incompleteRange{Descriptor: &protocol.Descriptor{
+		StartKey: sealer.GetAttachmentKey(), EndKey: keyspace.TableJournal.GetEndKey(), Recovery: protocol.RangeRecovery{Stage: protocol.StageReplayed, Timestamp: 1},
+	}}
+	r := &replay{step: &step{ranges: []*incompleteRange{journal}}, request: &kaldenv1.RecoverRangesRequest{}, memoryGaps: []*memoryGap{{processTimestamp: 1}}}
+	_, err := r.chooseAttachment()
+	require.ErrorContains(t, err, "may have missed the attachment")
+}

@@ -22,8 +22,6 @@ type sources struct {
 	Gateways []*gatewayState
 	// SilentGateways has the name, or else the URL, of each gateway that has not answered.
 	SilentGateways []string
-	// EarlierGateways has the same of each that runs an earlier release. It supplies its records, and covers nothing.
-	EarlierGateways []string
 	// Backup may be nil, as may KeptCheckpoint, which the operator has.
 	Backup         *BackupState
 	KeptCheckpoint *evidence.Checkpoint
@@ -98,7 +96,7 @@ func (s *step) describeGateway() *gatewayState {
 
 // listSilentGateways adds the registered gateways, and those of expectedNames, that have not described their memory.
 func (s *step) listSilentGateways(expectedNames []string) []string {
-	names := slices.Concat(s.sources.SilentGateways, s.sources.EarlierGateways, expectedNames)
+	names := slices.Concat(s.sources.SilentGateways, expectedNames)
 	for name := range s.gatewayURLs {
 		names = append(names, name)
 	}

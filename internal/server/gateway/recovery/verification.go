@@ -14,7 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
-// checkTails fails for a row that no read would find. A gateway of an earlier release supplies such rows if it keeps timestamps or changes of the tails that the oracle has lost.
+// checkTails fails for a row that no read would find. Its writer had timestamps or changes of the tails that the oracle has lost.
 func (r *replay) checkTails() error {
 	var violation error
 	for _, target := range r.listRanges(keyspace.TableEvidence) {
