@@ -17,5 +17,5 @@ Concurrent imports that share an account and a time take turns, and read their f
 **A regression.** The fix's independent test, a model, showed that the wait for cluster version 4 made the checks 10 s old, so imports that started 7 s apart posted rows twice.
 The command now repeats its checks after that wait (the script `version-wait-makes-import-checks-stale`).
 
-**Open.** Nodes of 0ed8e51 cannot test the condition, so imports that overlap during an upgrade still race (the script `concurrent-imports-during-upgrade`).
+**Later.** Imports still raced below cluster version 4, where the command wrote without the condition, as it also did after any `InvalidArgument`. Both fallbacks, the wait and their scripts are deleted.
 Refusing every import until the upgrade ends would break programs that import during one.

@@ -12,4 +12,4 @@ Two later testers, both models, each found placeholders that the list lacked; it
 
 **Test.** `TestRoundedOrMissingIDJoinsNoRows`.
 
-**What remains.** `0`, and a number whose last digits were replaced by zeros, are also valid IDs, and still join rows (`TestKnownBugPlaceholderThatIsAValidIDJoinsRows`).
+**What remained.** `0`, and a number whose last digits were replaced by zeros, are also valid IDs. Rows are therefore now [joined only with a flag](import-repeated-ids.md).

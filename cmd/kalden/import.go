@@ -56,7 +56,9 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.DateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2019")
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-columns", nil, "`NAMES` of columns to skip")
 	flags.BoolVar(&options.AllowOverdrawn, "allow-overdrawn", false, "accept balances below their account's overdraft limit")
-	flags.BoolVar(&options.AllowEqualRows, "allow-equal-rows", false, "post rows that equal another import's, at the same time, once more (needs --import-id)")
+	flags.BoolVar(&options.AllowEqualRows, "allow-equal-rows", false, "post rows that equal earlier ones of the file or of another import once more (needs --import-id)")
+	flags.BoolVar(&options.JoinRows, "join-rows", false, "consecutive rows with the same id are the postings of one transfer")
+	flags.BoolVar(&options.AllowRepeatedIDs, "allow-repeated-ids", false, "accept separate transfers with the same id")
 	flags.StringVar(&options.ImportID, "import-id", "", "name under which the ledger remembers the rows (default: a hash of the first transfer)")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", time.Minute, "how long to repeat a call during an outage")
 	return command

@@ -56,15 +56,16 @@ func TestImportSeesAnotherImportBetweenItsChecksAndWrites(t *testing.T) {
 	err = runImport("copy", prepareImport("", api.Import, formatRow("10", "02")), formatRow("10", "02"))
 	require.ErrorContains(t, err, "another file has imported this row")
 	require.NoError(t, runImport("distinct", prepareImport("", api.Import, formatRow("100", "03")), formatRow("1000", "03")))
-	require.NoError(t, runImport("earlier-gateway", func(request *kaldenv1.ImportTransfersRequest) error {
+	err = runImport("rejected-condition", func(request *kaldenv1.ImportTransfersRequest) error {
 		if len(request.EntryCounts) > 0 {
 			return status.Error(codes.InvalidArgument, "unknown field")
 		}
 		return nil
-	}, formatRow("10000", "04")))
+	}, formatRow("10000", "04"))
+	require.ErrorContains(t, err, "unknown field", "the importer must not repeat a call without its condition")
 	shop, err := api.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{Id: "shop"})
 	require.NoError(t, err)
-	require.EqualValues(t, 11111, shop.Balance)
+	require.EqualValues(t, 1111, shop.Balance)
 
 	transfer := &kaldenv1.ImportedTransfer{
 		Postings: []*kaldenv1.Posting{{DebitAccountId: "bank", CreditAccountId: "shop", Amount: 1, Currency: "EUR"}}, OriginalTime: "2019-03-05T00:00:00Z",

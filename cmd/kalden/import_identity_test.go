@@ -114,3 +114,19 @@ func TestImportWithEqualRowsRefusesAChangedFirstRow(t *testing.T) {
 	requireKaldenFailure(t, "line 4: an earlier run has imported another transfer", buildArgs("2", "--allow-equal-rows", idFlag)...)
 	require.Equal(t, "21", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 }
+
+func TestImportJoinsRowsOnlyWithItsFlag(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(rows string, flags ...string) []string {
+		return append([]string{"import", clusterFlag, "--time-zone=UTC", writeTemporaryFile(t, importHeader+"bank,EUR,true,,,,,\nshop,EUR,,,,,,\n"+rows)}, flags...)
+	}
+	const firstDay, secondDay = "1,EUR,,bank,shop,500,2019-03-01,\n1,EUR,,shop,bank,20,2019-03-01,\n2,EUR,,bank,shop,3,2019-03-01,\n", "1,EUR,,bank,shop,4000,2019-03-02,\n"
+	requireKaldenFailure(t, "written nothing:\nline 5: line 4 also has id=\"1\"", buildArgs(firstDay)...)
+	// Releases that always joined rows gave the file this identity, on which the resumption of their imports depends.
+	require.Equal(t, "dbc4a50019bd49635274782bf94774c5", runKaldenJSON(t, buildArgs(firstDay, "--join-rows")...)["import_id"])
+	requireKaldenFailure(t, "already has an entry at this time", buildArgs(firstDay+secondDay, "--allow-repeated-ids")...)
+	requireKaldenFailure(t, `line 7: line 4 also has id="1"`, buildArgs(firstDay+secondDay, "--join-rows")...)
+	require.EqualValues(t, 2, runKaldenJSON(t, buildArgs(firstDay+secondDay, "--join-rows", "--allow-repeated-ids")...)["existing_transfer_count"])
+	require.Equal(t, "4483", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+}

@@ -76,6 +76,9 @@ func convertTransfer(transfer *kaldenv1.ImportedTransfer) *evidence.Transfer {
 func (i *importer) checkFile(ctx context.Context) error {
 	// A statement cannot book an entry after its commit.
 	maxTime := time.Now()
+	index := newDuplicateIndex(i.source.info.Size())
+	defer index.closeFile()
+	var indexErr error
 	err := i.readRecords(ctx, "checking the file", func(next record) bool {
 		err := next.fault
 		switch {
@@ -86,15 +89,20 @@ func (i *importer) checkFile(ctx context.Context) error {
 			err = fmt.Errorf("original_time=%s precedes the year 1900", next.time.Format(time.RFC3339))
 		case next.opening != nil:
 			err = i.addOpening(next)
+		case next.repeatedLine != 0 && !i.AllowEqualRows:
+			return i.addFault(newLineError(next.repeatedLine, "it repeats a posting of the transfer id=%.60q at line %d; remove it or, if it is not a copy, set --allow-equal-rows", next.id, next.line))
 		default:
-			err = i.addTransfer(next)
+			err, indexErr = i.addTransfer(next), i.indexTransfer(index, next)
 		}
-		return err == nil || i.addFault(&LineError{next.line, err})
+		return indexErr == nil && (err == nil || i.addFault(&LineError{next.line, err}))
 	})
-	if err == nil && len(i.accounts)+len(i.faults) == 0 {
+	if err = cmp.Or(err, indexErr); err != nil {
+		return err
+	}
+	if len(i.accounts)+len(i.faults) == 0 {
 		return errors.New("the file has no account and no transfer")
 	}
-	return err
+	return i.checkRepeatedRows(ctx, index)
 }
 
 func (i *importer) addOpening(next record) error {

@@ -9,12 +9,14 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
+	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/textfile"
@@ -24,6 +26,7 @@ import (
 const readBufferBytes = 64 << 10
 
 // ambiguousIDPattern matches an id that distinct transfers can share: a number that a spreadsheet has rounded, or a placeholder for no value.
+// It cannot be complete, so it only guards Format.JoinRows against the usual cases.
 var ambiguousIDPattern = regexp.MustCompile(`(?i)^(\d([.,]\d+)?e\+\d+|\d[.,]\d+e\d+|#+|#\pL+(/0)?[!?]|#n/?[dv]|<na>|[(<\[]null[)>\]]|undefined|null|none|nan|#?n/?a|\\n|false|-)$`)
 
 // record is an opening, a transfer or a fault, and the line at which it starts.
@@ -33,8 +36,12 @@ type record struct {
 	transfer *kaldenv1.ImportedTransfer
 	time     time.Time
 	fault    error
-	// timeText and valueDateText are those of a transfer as the file has them.
-	timeText, valueDateText string
+	// id, timeText and valueDateText are those of a transfer as the file has them.
+	id, timeText, valueDateText string
+	// partLine is that of the transfer's first row.
+	partLine int
+	// repeatedLine is the first joined line that repeats a posting of the transfer, or 0.
+	repeatedLine int
 }
 
 // source is the file, which each pass reads from its start.
@@ -77,7 +84,7 @@ func (s *source) readRecords(onRead func(byteCount int64), visit func(record) bo
 		readRows = readJSONLines
 	}
 	var pending record
-	pendingID, needsMore := "", true
+	needsMore := true
 	flushPending := func() {
 		if pending.transfer != nil && pending.fault == nil {
 			pending.fault = ledger.ValidateImportedTransfer(pending.transfer)
@@ -85,18 +92,18 @@ func (s *source) readRecords(onRead func(byteCount int64), visit func(record) bo
 		needsMore = pending.line == 0 || visit(pending)
 	}
 	err = readRows(input, newColumnTable(s.format.IgnoredColumns), func(current *row, fault *LineError) bool {
-		next, id := record{}, ""
+		var next record
 		if fault != nil {
 			next = record{line: fault.Line, fault: fault.Err}
-		} else if next = s.format.convertRow(current); next.transfer != nil {
-			id = current.values[columnID]
+		} else {
+			next = s.format.convertRow(current)
 		}
-		if pending.transfer != nil && next.transfer != nil && (current.continuesTransfer || id != "" && id == pendingID) {
-			pending.addPosting(next, id)
+		if pending.transfer != nil && next.transfer != nil && (current.continuesTransfer || s.format.JoinRows && next.id != "" && next.id == pending.id) {
+			pending.addPosting(next)
 			return true
 		}
 		flushPending()
-		pending, pendingID = next, id
+		pending = next
 		return needsMore
 	})
 	if err == nil && needsMore {
@@ -114,8 +121,8 @@ func replaceCarriageReturn(character rune) rune {
 }
 
 // addPosting adds the posting of next, which belongs to the same transfer.
-func (r *record) addPosting(next record, id string) {
-	transfer := r.transfer
+func (r *record) addPosting(next record) {
+	transfer, id := r.transfer, r.id
 	switch {
 	case r.fault != nil:
 	case next.line != r.line && ambiguousIDPattern.MatchString(id):
@@ -125,7 +132,11 @@ func (r *record) addPosting(next record, id string) {
 	case len(transfer.Postings) == ledger.MaxPostingCount:
 		r.fault = fmt.Errorf("the transfer has more than %d postings", ledger.MaxPostingCount)
 	default:
-		transfer.Postings = append(transfer.Postings, next.transfer.Postings...)
+		added := next.transfer.Postings[0]
+		if next.line != r.line && slices.ContainsFunc(transfer.Postings, func(posting *kaldenv1.Posting) bool { return proto.Equal(posting, added) }) {
+			r.repeatedLine = cmp.Or(r.repeatedLine, next.line)
+		}
+		transfer.Postings = append(transfer.Postings, added)
 	}
 }
 
@@ -190,6 +201,7 @@ func (f *Format) convertPosting(current *row) (converted record, err error) {
 	}
 	converted.transfer = &kaldenv1.ImportedTransfer{Postings: []*kaldenv1.Posting{posting}, Reference: values[columnReference]}
 	converted.timeText, converted.valueDateText = values[columnOriginalTime], values[columnValueDate]
+	converted.id, converted.partLine = values[columnID], current.partLine
 	err = f.parseDates(&converted)
 	return converted, err
 }

@@ -10,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
-
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 const cleanCSV = `type,id,currency,allow_negative,overdraft_limit,debit_account_id,credit_account_id,amount,original_time,value_date,reference
@@ -35,14 +33,19 @@ func writeFile(t *testing.T, content string) string {
 	return path
 }
 
-// describeRecords returns one text for each record, fault or error of a file with content.
-func describeRecords(t *testing.T, content string, format Format) (texts []string) {
+func openSource(t *testing.T, content string, format Format) *source {
 	file, err := os.Open(writeFile(t, content))
 	require.NoError(t, err)
-	defer file.Close()
+	t.Cleanup(func() { file.Close() })
 	info, err := file.Stat()
 	require.NoError(t, err)
-	err = (&source{file: file, info: info, format: format}).readRecords(func(int64) {}, func(next record) bool {
+	return &source{file: file, info: info, format: format}
+}
+
+// describeRecords returns one text for each record, fault or error of a file with content, whose rows it joins.
+func describeRecords(t *testing.T, content string, format Format) (texts []string) {
+	format.JoinRows = true
+	err := openSource(t, content, format).readRecords(func(int64) {}, func(next record) bool {
 		text := fmt.Sprint(&LineError{next.line, next.fault})
 		if opening := next.opening; next.fault == nil && opening != nil {
 			text = fmt.Sprintf("%s %s %t %d %s", opening.Id, opening.Currency, opening.AllowNegative, opening.OverdraftLimit, opening.OriginalTime)
@@ -161,10 +164,4 @@ func TestRoundedOrMissingIDJoinsNoRows(t *testing.T) {
 	for _, id := range []string{"0", "20190301000017", "2e13", "#17", "NULL-1"} {
 		require.Equal(t, cleanRecords, describeWithID(id), id)
 	}
-}
-
-func TestKnownBugPlaceholderThatIsAValidIDJoinsRows(t *testing.T) {
-	knownbug.ExpectFailure(t, "consecutive rows whose id was replaced by 0, or rounded to trailing zeros, become one transfer", `Should not be:`, func(t *testing.T) {
-		require.NotEqual(t, cleanRecords, describeRecords(t, replaceInCSV(",7,", ",0,"), Format{}))
-	})
 }

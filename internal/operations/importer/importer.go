@@ -33,8 +33,10 @@ type Options struct {
 	IsDryRun bool
 	// AllowOverdrawn accepts a history in which a balance falls below its account's limit.
 	AllowOverdrawn bool
-	// AllowEqualRows accepts rows at the time of another import's entries, even if they equal those. It needs ImportID.
+	// AllowEqualRows accepts rows that equal earlier rows of the file, or another import's entries of the same time. It needs ImportID.
 	AllowEqualRows bool
+	// AllowRepeatedIDs accepts separate transfers with the same id.
+	AllowRepeatedIDs bool
 	// RetryTimeout is how long a call is repeated without progress.
 	RetryTimeout time.Duration
 	// OnProgress is called from any goroutine with the state of the current stage.
@@ -63,8 +65,6 @@ type importer struct {
 	faults []*LineError
 	// laterEntries has the transfer IDs of the entries that have the time of their account's first new row.
 	laterEntries map[entryHash][]uint64
-	// omitsEntryCounts means that the cluster has a process of a release without the field entry_counts.
-	omitsEntryCounts bool
 	// conflictingRequest is the write that needs new checks, because they may have missed an entry, or nil.
 	conflictingRequest *kaldenv1.ImportTransfersRequest
 }
@@ -105,11 +105,9 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 			return report, fmt.Errorf("%s: %w\nrun the command again to continue", path, err)
 		}
 		previousRequest = i.conflictingRequest
-		omitsEntryCounts := i.omitsEntryCounts
 		if i, err = runChecks(ctx, input, options); err != nil {
 			return report, fmt.Errorf("%s: another writer has posted to its accounts during this run, which may have imported its first rows:\n%w", path, err)
 		}
-		i.omitsEntryCounts = omitsEntryCounts
 	}
 }
 

@@ -117,7 +117,7 @@ func readCSV(input *bufio.Reader, table columnTable, visit func(*row, *LineError
 			return err
 		}
 		line, _ := reader.FieldPos(0)
-		*current = row{line: headerLine + line}
+		*current = row{line: headerLine + line, partLine: current.partLine}
 		valueCount := len(fields)
 		for valueCount > 0 && isBlank(fields[valueCount-1]) {
 			valueCount--
@@ -127,7 +127,7 @@ func readCSV(input *bufio.Reader, table columnTable, visit func(*row, *LineError
 		case valueCount == 0:
 			continue
 		case valueCount == len(names) && slices.Equal(fields[1:valueCount], names[1:]) && normalizeName(fields[0]) == normalizeName(names[0]):
-			headerFieldCount, rowFieldCount = len(fields), 0
+			headerFieldCount, rowFieldCount, current.partLine = len(fields), 0, current.line
 			continue // Files that were concatenated repeat the header.
 		case len(fields) < len(names) || valueCount > len(names) || len(fields) > headerFieldCount:
 			fault = newLineError(current.line, "it has %d fields, and the header has %d; a field with %q must be in quotes", len(fields), len(names), separator)

@@ -16,9 +16,12 @@ func readJSONLines(input *bufio.Reader, table columnTable, visit func(*row, *Lin
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(nil, maxLineBytes)
 	var rows []row
-	line := 1
+	line, partLine := 1, 0
 	for ; scanner.Scan(); line++ {
-		text := strings.TrimPrefix(strings.TrimSpace(scanner.Text()), "\ufeff")
+		text, startsPart := strings.CutPrefix(strings.TrimSpace(scanner.Text()), "\ufeff")
+		if startsPart {
+			partLine = line
+		}
 		if text == "" {
 			continue
 		}
@@ -27,7 +30,7 @@ func readJSONLines(input *bufio.Reader, table columnTable, visit func(*row, *Lin
 			return nil
 		}
 		for index := range rows {
-			if !visit(&rows[index], nil) {
+			if rows[index].partLine = partLine; !visit(&rows[index], nil) {
 				return nil
 			}
 		}

@@ -36,8 +36,10 @@ var columnNames = [columnCount]string{
 
 // row is one account or one posting, as text.
 type row struct {
-	line   int
-	values [columnCount + 1]string
+	line int
+	// partLine is where the row's export starts in a file of several concatenated ones, or 0 in the first.
+	partLine int
+	values   [columnCount + 1]string
 	// continuesTransfer marks a posting after the first in a JSON object.
 	continuesTransfer bool
 }

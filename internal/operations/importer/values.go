@@ -21,6 +21,8 @@ type Format struct {
 	// DateOrder is "dmy" or "mdy" for dates such as 01/02/2019, which are errors if it is empty.
 	DateOrder      string
 	IgnoredColumns []string
+	// JoinRows makes consecutive rows with the same id the postings of one transfer.
+	JoinRows bool
 }
 
 func isDigits(text string) bool {

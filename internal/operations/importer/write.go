@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,16 +17,12 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/domain/ledger"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const (
 	openingBatchSize = 2000
 	// maxCallCount calls that open accounts or compare transfers are in flight.
 	maxCallCount = 6
-	// versionTimeout covers the seconds in which the version of a new or upgraded cluster rises.
-	versionTimeout      = 10 * time.Second
-	versionPollInterval = 200 * time.Millisecond
 )
 
 // retryCall repeats call while it fails with a transient error, for up to RetryTimeout.
@@ -132,13 +127,9 @@ func (i *importer) readBatches(ctx context.Context, stage string, startIndex int
 // errUncommitted is the first transfer of a comparison that has not committed.
 var errUncommitted = errors.New("the transfer has not committed")
 
-func isVersionInactive(response *kaldenv1.ImportTransfersResponse) bool {
-	return strings.HasPrefix(response.GetFailure().GetMessage(), versions.ErrInactive.Error())
-}
-
-// callImport makes a write conditional on the entries that the checks have seen, unless the cluster lacks entry_counts.
+// callImport makes a write conditional on the entries that the checks have seen.
 func (i *importer) callImport(ctx context.Context, request *kaldenv1.ImportTransfersRequest) (*kaldenv1.ImportTransfersResponse, error) {
-	if request.CompareOnly || i.AllowEqualRows || i.omitsEntryCounts {
+	if request.CompareOnly || i.AllowEqualRows {
 		return i.Import.ImportTransfers(ctx, request)
 	}
 	conditional := &kaldenv1.ImportTransfersRequest{ImportId: request.ImportId, StartIndex: request.StartIndex, Transfers: request.Transfers}
@@ -146,18 +137,6 @@ func (i *importer) callImport(ctx context.Context, request *kaldenv1.ImportTrans
 		conditional.EntryCounts = append(conditional.EntryCounts, i.accounts[accountID].entryCount)
 	}
 	response, err := i.Import.ImportTransfers(ctx, conditional)
-	for deadline := time.Now().Add(versionTimeout); isVersionInactive(response) && time.Now().Before(deadline); {
-		time.Sleep(versionPollInterval)
-		response, err = i.Import.ImportTransfers(ctx, conditional)
-	}
-	if isVersionInactive(response) {
-		// The checks are stale after the wait, so Run repeats them.
-		i.omitsEntryCounts, i.conflictingRequest = true, conditional
-		return nil, versions.ErrInactive
-	}
-	if i.omitsEntryCounts = status.Code(err) == codes.InvalidArgument; i.omitsEntryCounts {
-		return i.Import.ImportTransfers(ctx, request) // An error in another field recurs, and ends the run.
-	}
 	for _, transfer := range request.Transfers[:response.GetCommittedCount()] {
 		entries, _ := convertTransfer(transfer).ComputeEntries(nil) // checkFile has reported any error.
 		for _, entry := range entries {

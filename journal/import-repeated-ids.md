@@ -1,0 +1,26 @@
+# An ID names one imported transfer
+
+**Problem.** Two overlapping exports in one file gave a balance of 321,000 instead of 161,000, with exit status 0. Rows of +50,000, -50,000 and +700
+with the ID `0` became one entry of +700. The importer compared an ID only with that of the previous row, and then always joined the two.
+
+| Option for equal IDs | Verdict |
+|---|---|
+| Extend the list of placeholders | It had been extended three times, and `0` is also a valid ID. The list now only guards `--join-rows`. |
+| Skip a copy silently | Rejected. It shifts the positions of all later transfers, so an import of an earlier release could not resume, and two fees with the ID `0` would become one. |
+| Join without a flag if the ledger shows that an earlier run did | Rejected. The rest of the file would be netted as before. |
+| Refuse by line, with one flag for each reading | Chosen. With all flags, a file has the transfers, positions and identity that it had before. |
+
+`--join-rows` alone would double the posting in an overlap of exactly one row, so it refuses a posting that a joined line repeats.
+`--allow-repeated-ids` alone still refuses an equal ID with equal content.
+
+| Option for finding them | Verdict |
+|---|---|
+| A map of all IDs | Memory grows with the transfers. |
+| One pass over the file for each hash partition | Time grows with the square of the size. |
+| Hash partitions in one unlinked temporary file | Chosen. It needs one pass, and a second one only to quote the IDs of refused lines. |
+
+The first version read a whole partition at once. That is unbounded if every row has the same placeholder, so it now reads one block at a time.
+
+MEASUREMENTS
+
+**Limit.** IDs are not stored, so a transfer that another file repeats with a later time is still a new one.
