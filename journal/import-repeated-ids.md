@@ -17,10 +17,15 @@ with the ID `0` became one entry of +700. The importer compared an ID only with 
 |---|---|
 | A map of all IDs | Memory grows with the transfers. |
 | One pass over the file for each hash partition | Time grows with the square of the size. |
+| A temporary Pebble database | Not tried: it sorts and compacts, and this check needs no order. |
 | Hash partitions in one unlinked temporary file | Chosen. It needs one pass, and a second one only to quote the IDs of refused lines. |
 
 The first version read a whole partition at once. That is unbounded if every row has the same placeholder, so it now reads one block at a time.
 
-MEASUREMENTS
+| `--dry-run` on 4 shared vCPUs | Before | After |
+|---|---|---|
+| 1 million transfers with IDs, three alternating runs | 1.5 to 1.7 s, 42 MiB | 1.7 to 1.9 s, 101 MiB |
+| 10 million, one run | 13.7 s, 42 MiB | 14.7 s, 97 MiB |
+| 10 million copies of one row, one run | not measured | 14.4 s, 43 MiB |
 
 **Limit.** IDs are not stored, so a transfer that another file repeats with a later time is still a new one.

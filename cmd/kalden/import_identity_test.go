@@ -130,3 +130,21 @@ func TestImportJoinsRowsOnlyWithItsFlag(t *testing.T) {
 	require.EqualValues(t, 2, runKaldenJSON(t, buildArgs(firstDay+secondDay, "--join-rows", "--allow-repeated-ids")...)["existing_transfer_count"])
 	require.Equal(t, "4483", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 }
+
+func TestImportResumesAfterAnAccountWasClosed(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	const accounts = importHeader + "bank,EUR,true,,,,,\nshop,EUR,,,,,,\nformer,EUR,,,,,2019-01-01T00:00:00Z,\n"
+	runKalden(t, "import", clusterFlag, writeTemporaryFile(t, accounts))
+	runKalden(t, "account", "update", clusterFlag, "former", "--status=CLOSED")
+	requireKaldenFailure(t, "status=CLOSED", "import", clusterFlag, writeTemporaryFile(t, accounts+",EUR,,bank,former,5,2019-03-01T00:00:00Z,"))
+	runKalden(t, "import", clusterFlag, writeTemporaryFile(t, accounts+",EUR,,bank,shop,5,2019-03-01T00:00:00Z,"))
+	require.Equal(t, "5", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+}
+
+func TestImportRefusesAValueDateInYearZeroByLine(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	content := strings.Replace(importHeader, "reference", "value_date", 1) + "bank,EUR,true,,,,,\nshop,EUR,,,,,,\n,EUR,,bank,shop,5,2019-03-01T00:00:00Z,0000-01-01"
+	requireKaldenFailure(t, "written nothing:\nline 4: value_date=\"0000-01-01\"", "import", clusterFlag, writeTemporaryFile(t, content))
+}

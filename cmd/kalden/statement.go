@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,6 +66,7 @@ func newStatementCommand() *cobra.Command {
 	var bounds periodFlags
 	var format, proofPath string
 	var transferID uint64
+	var decimalPlaces *int
 	command := newClientCommand(&cobra.Command{Use: "statement ACCOUNT", Short: "Write an account's statement as CSV, JSON or camt.053", Args: cobra.ExactArgs(1)},
 		func(command *cobra.Command, args []string, cluster *client.Client) error {
 			if command.Flags().Changed("proof") {
@@ -91,7 +93,7 @@ func newStatementCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			result, err := statement.Read(command.Context(), cluster.Ledger, args[0], period)
+			result, err := statement.Read(command.Context(), cluster.Ledger, args[0], period, decimalPlaces)
 			if err != nil {
 				return err
 			}
@@ -99,9 +101,15 @@ func newStatementCommand() *cobra.Command {
 		})
 	bounds.addFlags(command)
 	command.Flags().StringVar(&format, "format", "csv", "csv, json or camt053")
+	command.Flags().Func("decimal-places", "`COUNT` of decimal places of a currency for which ISO 4217 has none", func(text string) error {
+		count, err := strconv.Atoi(text)
+		decimalPlaces = &count
+		return err
+	})
 	command.Flags().StringVar(&proofPath, "proof", "", "write the statement with its proof to `FILE`; by default it ends at the newest state root")
 	command.Flags().Uint64Var(&transferID, "transfer", 0, "with --proof: prove only the account's entry of the transfer with this `ID`")
 	addCosignedFlag(command).MarkFlagsMutuallyExclusive("proof", "format")
+	command.MarkFlagsMutuallyExclusive("proof", "decimal-places")
 	command.MarkFlagsMutuallyExclusive("transfer", "from")
 	command.MarkFlagsMutuallyExclusive("transfer", "to")
 	return addKeyFlag(command)

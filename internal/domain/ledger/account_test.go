@@ -71,3 +71,16 @@ func TestBalancesAreReadAtSnapshot(t *testing.T) {
 		requireError(f, ledger.NewReadBalancesCall(&kaldenv1.ReadBalancesRequest{AccountIds: []string{"alice"}, Timestamp: timestamp}), codes.InvalidArgument, message)
 	}
 }
+
+func TestClosedAccountCannotBeOpenedAgain(t *testing.T) {
+	f := newFixture(t)
+	opened := f.openAccount("carol", "EUR", false)
+	setStatus := func(accountStatus kaldenv1.Account_Status) {
+		request := &kaldenv1.UpdateAccountRequest{RequestKey: accountStatus.String(), Id: "carol", Status: accountStatus}
+		require.Equal(t, kaldenv1.Outcome_COMMITTED, requireResponse(f, ledger.NewUpdateAccountCall(caller, request)).Outcome)
+	}
+	setStatus(kaldenv1.Account_FROZEN)
+	requireEqualMessages(t, opened, f.openAccount("carol", "EUR", false))
+	setStatus(kaldenv1.Account_CLOSED)
+	requireError(f, ledger.NewOpenAccountCall(caller, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"}), codes.AlreadyExists, "status=CLOSED")
+}

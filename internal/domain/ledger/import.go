@@ -46,7 +46,7 @@ type importCall struct {
 	request      *kaldenv1.ImportTransfersRequest
 	calls        []*transferCall
 	transactions []*txn.Transaction
-	// invalidErr is set if an original time is out of range.
+	// invalidErr is set if an original time or a value date is out of range.
 	invalidErr error
 }
 
@@ -154,7 +154,11 @@ func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) 
 	var firstErr error
 	pendingCount, failedIndex := len(c.calls), len(c.calls)
 	for index, call := range c.calls {
-		call.checkOriginalTime(ledger.transactions, c.request.Transfers[index].OriginalTime, deadline, func(err error) {
+		valueDate := call.body.ValueDate
+		if c.request.CompareOnly {
+			valueDate = "" // An importer learns from the comparison which value dates can still be corrected.
+		}
+		call.checkDates(ledger.transactions, c.request.Transfers[index].OriginalTime, valueDate, deadline, func(err error) {
 			if err != nil && index < failedIndex {
 				firstErr, failedIndex = err, index
 			}

@@ -18,6 +18,8 @@ type openingCall struct {
 	writeCall
 	body evidence.Opening
 	put  txn.Put
+	// isClosed reports that the call repeats the opening of an account that has been closed since.
+	isClosed bool
 }
 
 // NewPut returns the write that creates the account of opening.
@@ -30,7 +32,7 @@ func NewPut(opening *evidence.Opening) txn.Put {
 }
 
 // NewOpenAccountCall prepares an account opening by the client identity caller. The request row
-// is derived from the account ID alone, so a repetition by any caller gets the original response.
+// is derived from the account ID alone, so a repetition by any caller gets the original response until the account is closed.
 func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Call[*kaldenv1.Account] {
 	if request.GetOriginalTime() != "" {
 		return &rejectedCall[*kaldenv1.Account]{err: newFieldError("original_time=%s requires a role that this call does not have", quoteValue(request.OriginalTime))}
@@ -70,7 +72,25 @@ func (c *openingCall) AppendEvidence(buffer []byte, startTimestamp uint64) []byt
 
 // Start implements Call.
 func (c *openingCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
-	c.startWithOriginalTime(ledger, c.body.OriginalTime, deadline, done)
+	c.startWithDates(ledger, c.body.OriginalTime, "", deadline, func() {
+		if c.result.Outcome == txn.OutcomeCommitted && c.result.IsReplayed {
+			c.readAccountStatus(ledger, deadline, done)
+		} else {
+			done()
+		}
+	})
+}
+
+// readAccountStatus sets isClosed at a fresh timestamp. If the read fails, so does the call.
+func (c *openingCall) readAccountStatus(ledger *Ledger, deadline time.Duration, done func()) {
+	ledger.transactions.ReadAccounts([]string{c.body.AccountID}, 0, deadline, func(snapshot txn.Snapshot, err error) {
+		if err != nil {
+			c.result = txn.Result{Outcome: txn.OutcomeUnknown, Err: err}
+		} else {
+			c.isClosed = convertAccount(&snapshot.Accounts[0], snapshot.Timestamp).Status == kaldenv1.Account_CLOSED
+		}
+		done()
+	})
 }
 
 // GetResult implements Call.
@@ -79,6 +99,9 @@ func (c *openingCall) GetResult() (*kaldenv1.Account, error) {
 		return nil, c.result.Err
 	}
 	body := &c.body
+	if c.isClosed {
+		return nil, status.Errorf(codes.AlreadyExists, "account id=%q exists with status=CLOSED, and cannot be opened again; use another id", body.AccountID)
+	}
 	switch c.result.Outcome {
 	case txn.OutcomeCommitted:
 		return convertAccount(&txn.Account{ID: body.AccountID, Guard: body.Currency, Minimum: c.put.Minimum}, c.result.Timestamp), nil

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -22,9 +24,17 @@ func validateOriginalYear(text string) error {
 	return nil
 }
 
-// checkOriginalTime yields a fieldError if the well-formed text is out of range by the ledger clock, unless the
-// request has a final outcome, which the transaction then replays.
-func (c *writeCall) checkOriginalTime(client *txn.Client, text string, deadline time.Duration, done func(error)) {
+// ValidateValueYear refuses a well-formed value date in the year 0, which neither XML Schema nor SQL has.
+func ValidateValueYear(valueDate string) error {
+	if strings.HasPrefix(valueDate, "0000") {
+		return newFieldError("value_date=%s must not precede the year 1", quoteValue(valueDate))
+	}
+	return nil
+}
+
+// checkDates yields a fieldError if originalTime is out of range by the ledger clock, or valueDate by the calendar, unless the
+// request has a final outcome, which the transaction then replays. Each is well-formed or empty.
+func (c *writeCall) checkDates(client *txn.Client, originalTime, valueDate string, deadline time.Duration, done func(error)) {
 	rejectUnlessFinal := func(invalid error) {
 		client.LookUpRequest(c.transaction.Digest, deadline, func(result txn.Result, err error) {
 			if err == nil && result.Outcome > txn.OutcomeCancelled {
@@ -33,29 +43,29 @@ func (c *writeCall) checkOriginalTime(client *txn.Client, text string, deadline 
 			done(err)
 		})
 	}
-	if err := validateOriginalYear(text); err != nil && len(c.transaction.Adds) > 0 {
+	if err := cmp.Or(validateOriginalYear(originalTime), ValidateValueYear(valueDate)); err != nil && len(c.transaction.Adds) > 0 {
 		rejectUnlessFinal(err)
 		return
 	}
-	parsed, _ := time.Parse(time.RFC3339, text)
+	parsed, _ := time.Parse(time.RFC3339, originalTime)
 	// Unlike UnixNano, Sub saturates.
 	minTimestamp := max(parsed.Add(-maxOriginalTimeLead).Sub(time.Unix(0, 0)), 1)
 	client.CheckTimestampReached(uint64(minTimestamp), deadline, func(err error) {
 		if errors.Is(err, txn.ErrFutureTimestamp) {
-			rejectUnlessFinal(newFieldError("original_time=%s is in the future: it is over a day ahead of the ledger clock", quoteValue(text)))
+			rejectUnlessFinal(newFieldError("original_time=%s is in the future: it is over a day ahead of the ledger clock", quoteValue(originalTime)))
 		} else {
 			done(err)
 		}
 	})
 }
 
-// startWithOriginalTime is Start after checkOriginalTime, whose error becomes that of the result. text may be empty.
-func (c *writeCall) startWithOriginalTime(ledger *Ledger, text string, deadline time.Duration, done func()) {
-	if text == "" {
+// startWithDates is Start after checkDates, whose error becomes that of the result.
+func (c *writeCall) startWithDates(ledger *Ledger, originalTime, valueDate string, deadline time.Duration, done func()) {
+	if originalTime == "" && ValidateValueYear(valueDate) == nil {
 		c.Start(ledger, deadline, done)
 		return
 	}
-	c.checkOriginalTime(ledger.transactions, text, deadline, func(err error) {
+	c.checkDates(ledger.transactions, originalTime, valueDate, deadline, func(err error) {
 		if err == nil {
 			c.Start(ledger, deadline, done)
 			return

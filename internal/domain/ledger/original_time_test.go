@@ -43,3 +43,20 @@ func TestFinalOutcomePrecedesTheRangeOfOriginalTime(t *testing.T) {
 		require.Equal(t, kaldenv1.Outcome_CANCELLED, f.importDeposit("cancelled", originalTime).Outcome)
 	}
 }
+
+func TestValueDateInYearZeroIsInvalidUnlessItsRequestIsFinal(t *testing.T) {
+	f := newFixture(t)
+	f.cancelRequest("cancelled")
+	posting := newPosting("bank", "alice", 1, "EUR")
+	postTransfer := func(requestKey, valueDate string, expected kaldenv1.Outcome) {
+		request := newTransfer(requestKey, posting)
+		request.ValueDate = valueDate
+		f.postTransfer(request, expected)
+	}
+	requireError(f, ledger.NewImportCall(caller, &kaldenv1.ImportTransfersRequest{ImportId: "history", Transfers: []*kaldenv1.ImportedTransfer{
+		{Postings: []*kaldenv1.Posting{posting}, OriginalTime: "2019-01-01T00:00:00Z", ValueDate: "0000-01-01"},
+	}}), codes.InvalidArgument, `transfers[0].value_date="0000-01-01"`)
+	postTransfer("new", "0000-12-31", kaldenv1.Outcome_INVALID)
+	postTransfer("cancelled", "0000-12-31", kaldenv1.Outcome_CANCELLED)
+	postTransfer("new", "0001-01-01", kaldenv1.Outcome_COMMITTED)
+}

@@ -73,7 +73,7 @@ func (c *transferCall) AppendEvidence(buffer []byte, startTimestamp uint64) []by
 
 // Start implements Call.
 func (c *transferCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
-	c.startWithOriginalTime(ledger, c.body.OriginalTime, deadline, done)
+	c.startWithDates(ledger, c.body.OriginalTime, c.body.ValueDate, deadline, done)
 }
 
 // GetResult implements Call.

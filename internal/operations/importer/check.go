@@ -125,6 +125,7 @@ func (i *importer) addTransfer(next record) error {
 		i.firstTransfer, i.report.ImportID = next, cmp.Or(i.ImportID, computeImportID(next.transfer))
 	}
 	i.lastTransferLine = next.line
+	i.hasInvalidValueYear = i.hasInvalidValueYear || ledger.ValidateValueYear(body.ValueDate) != nil
 	entries, err := body.ComputeEntries(make([]evidence.Entry, 0, 2))
 	if err != nil {
 		return err
@@ -177,6 +178,21 @@ func (i *importer) checkLedger(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// checkValueYears exempts the rows that have committed, because they cannot change.
+func (i *importer) checkValueYears(ctx context.Context) error {
+	if !i.hasInvalidValueYear {
+		return nil
+	}
+	return i.readBatches(ctx, "checking value dates", i.report.ExistingTransferCount, func(b *batch) bool {
+		for index, transfer := range b.request.Transfers {
+			if err := ledger.ValidateValueYear(transfer.ValueDate); err != nil && !i.addFault(&LineError{b.lines[index], err}) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // skipCommittedLines finds the first transfer of each account that this run would post, and their lowest sum.
@@ -267,7 +283,8 @@ func (i *importer) checkAccount(ctx context.Context, checked *account, openingLi
 		}
 	}
 	fault := checked.checkSettings(existing)
-	if fault == nil && checked.exists && checked.opening.GetOriginalTime() != "" {
+	// A closed account refuses every opening, so its time cannot be compared.
+	if fault == nil && checked.exists && existing.Status != kaldenv1.Account_CLOSED && checked.opening.GetOriginalTime() != "" {
 		if fault, err = i.checkOpeningTime(ctx, checked, openingLimit); err != nil {
 			return err
 		}

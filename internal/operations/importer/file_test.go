@@ -165,3 +165,12 @@ func TestRoundedOrMissingIDJoinsNoRows(t *testing.T) {
 		require.Equal(t, cleanRecords, describeWithID(id), id)
 	}
 }
+
+func TestMajorUnitsOfAWithdrawnCurrency(t *testing.T) {
+	format := Format{DecimalSeparator: "."}
+	amount, err := format.parseAmount(columnAmount, "12.5", "LTL")
+	require.NoError(t, err)
+	require.EqualValues(t, 1250, amount)
+	_, err = format.parseAmount(columnAmount, "12", "DDM")
+	require.ErrorContains(t, err, `currency="DDM" is a withdrawn code`)
+}

@@ -60,6 +60,8 @@ type importer struct {
 	// firstTransfer and lastTransferLine are those of the file.
 	firstTransfer    record
 	lastTransferLine int
+	// hasInvalidValueYear spares other files the pass of checkValueYears.
+	hasInvalidValueYear bool
 	// mutex guards faults and laterEntries.
 	mutex  sync.Mutex
 	faults []*LineError
@@ -115,7 +117,7 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 func runChecks(ctx context.Context, input *source, options Options) (*importer, error) {
 	i := &importer{Options: options, source: input, accounts: map[string]*account{}, laterEntries: map[entryHash][]uint64{}}
 	i.report.ImportID = options.ImportID
-	for _, check := range []func(context.Context) error{i.checkFile, i.checkIdentity, i.checkLedger, i.checkEnd, i.checkOtherFormats} {
+	for _, check := range []func(context.Context) error{i.checkFile, i.checkIdentity, i.checkLedger, i.checkValueYears, i.checkEnd, i.checkOtherFormats} {
 		if err := cmp.Or(check(ctx), ctx.Err()); err != nil || len(i.faults) > 0 {
 			return i, errors.Join(i.joinFaults(), err)
 		}

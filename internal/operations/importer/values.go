@@ -7,8 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/moov-io/iso4217"
-
+	"github.com/kalden/kalden/internal/base/currency"
 	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
@@ -30,19 +29,19 @@ func isDigits(text string) bool {
 }
 
 // parseAmount returns the minor units of a value of field, which has no sign.
-func (f *Format) parseAmount(field column, text, currency string) (int64, error) {
+func (f *Format) parseAmount(field column, text, currencyCode string) (int64, error) {
 	digits := text
 	if f.DecimalSeparator != "" {
-		code, isKnown := iso4217.Lookup(currency)
+		decimalPlaces, err := currency.GetDecimalPlaces(currencyCode)
 		whole, fraction, _ := strings.Cut(text, f.DecimalSeparator)
 		switch {
-		case !isKnown:
-			return 0, fmt.Errorf("currency=%.20q is not in ISO 4217, so give its amounts in minor units, without --decimal-separator", currency)
-		case whole == "" || !isDigits(whole+fraction) || len(strings.TrimRight(fraction, "0")) > int(code.DecimalPlaces):
+		case err != nil:
+			return 0, fmt.Errorf("currency=%.20q %w, so give its amounts in minor units, without --decimal-separator", currencyCode, err)
+		case whole == "" || !isDigits(whole+fraction) || len(strings.TrimRight(fraction, "0")) > decimalPlaces:
 			return 0, fmt.Errorf("%s=%.40q must be digits with at most %d after %q, without a sign or a thousands separator",
-				columnNames[field], text, code.DecimalPlaces, f.DecimalSeparator)
+				columnNames[field], text, decimalPlaces, f.DecimalSeparator)
 		}
-		digits = whole + (fraction + "0000")[:code.DecimalPlaces]
+		digits = whole + (fraction + "0000")[:decimalPlaces]
 	}
 	if digits == "" || !isDigits(digits) {
 		return 0, fmt.Errorf("%s=%.40q must be whole minor units (1250 for 12.50), without a sign or a separator; for major units, set --decimal-separator", columnNames[field], text)

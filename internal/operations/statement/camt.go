@@ -8,11 +8,14 @@ import (
 	"io"
 	"strings"
 	"time"
+
+	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
 // Limits of camt.053.001.08.
 const (
 	maxCamtAccountIDLength = 34
+	maxCamtDecimalPlaces   = 5
 	maxCamtAmount          = 999_999_999_999_999_999
 )
 
@@ -57,7 +60,7 @@ type (
 		IsReversal      bool            `xml:"RvslInd"`
 		Status          string          `xml:"Sts>Cd"`
 		BookingDate     string          `xml:"BookgDt>Dt"`
-		ValueDate       string          `xml:"ValDt>Dt"`
+		ValueDate       *camtDate       `xml:"ValDt"`
 		TransferID      uint64          `xml:"AcctSvcrRef"`
 		TransactionCode string          `xml:"BkTxCd>Prtry>Cd"`
 		Transaction     camtTransaction `xml:"NtryDtls>TxDtls"`
@@ -70,8 +73,17 @@ type (
 		Remittance *camtRemittance `xml:"RmtInf"`
 	}
 	camtParties struct {
-		Debtor   *camtAccount `xml:"DbtrAcct"`
-		Creditor *camtAccount `xml:"CdtrAcct"`
+		Debtor          *camtParty   `xml:"Dbtr"`
+		DebtorAccount   *camtAccount `xml:"DbtrAcct"`
+		Creditor        *camtParty   `xml:"Cdtr"`
+		CreditorAccount *camtAccount `xml:"CdtrAcct"`
+	}
+	// camtParty is optional in the schema, but readers drop an account that lacks it.
+	camtParty struct {
+		Name string `xml:"Pty>Nm"`
+	}
+	camtDate struct {
+		Date string `xml:"Dt"`
 	}
 	camtRemittance struct {
 		Reference string `xml:"Ustrd"`
@@ -85,6 +97,9 @@ func (s *Statement) WriteCamt053(output io.Writer) error {
 	if !s.IsISOCurrency {
 		return fmt.Errorf("currency=%q is not in ISO 4217, which camt053 requires; use csv or json", s.Currency)
 	}
+	if s.DecimalPlaces > maxCamtDecimalPlaces {
+		return fmt.Errorf("decimal-places=%d exceeds the %d that camt053 allows; use csv or json", s.DecimalPlaces, maxCamtDecimalPlaces)
+	}
 	opening, openingErr := s.convertAmount("opening balance", s.OpeningBalance)
 	closing, closingErr := s.convertAmount("closing balance", s.ClosingBalance)
 	if err := cmp.Or(openingErr, closingErr); err != nil {
@@ -97,10 +112,12 @@ func (s *Statement) WriteCamt053(output io.Writer) error {
 	}
 	encoder := xml.NewEncoder(output)
 	encoder.Indent("", "  ")
+	// Readers round a fraction to their own precision, which would move the last instant of a day to the next.
+	createTime, from, to := s.CreateTime.Truncate(time.Second), s.Period.First.Truncate(time.Second), s.Period.Last.Truncate(time.Second)
 	err := encoder.Encode(camtDocument{
-		MessageID: hashText(fmt.Sprint(statementID, s.CreateTime)), CreateTime: s.CreateTime,
+		MessageID: hashText(fmt.Sprint(statementID, s.CreateTime)), CreateTime: createTime,
 		Statement: camtStatement{
-			ID: statementID, CreateTime: s.CreateTime, From: s.Period.First, To: s.Period.Last, Account: s.convertAccount(s.AccountID),
+			ID: statementID, CreateTime: createTime, From: from, To: to, Account: s.convertAccount(s.AccountID),
 			Balances: []camtBalance{{"OPBD", opening, s.Period.First.Format(time.DateOnly)}, {"CLBD", closing, s.Period.Last.Format(time.DateOnly)}},
 			Entries:  camtEntries{s},
 		},
@@ -160,11 +177,8 @@ func (s *Statement) convertEntry(entry Entry) (camtEntry, error) {
 	bookingDate := entry.BookingTime.Format(time.DateOnly)
 	converted := camtEntry{
 		SequenceNumber: entry.SequenceNumber, camtSignedAmount: amount, IsReversal: entry.Reverses != 0, Status: "BOOK", BookingDate: bookingDate,
-		ValueDate: cmp.Or(entry.ValueDate, bookingDate), TransferID: entry.TransferId, TransactionCode: "TRANSFER",
+		ValueDate: &camtDate{cmp.Or(entry.ValueDate, bookingDate)}, TransferID: entry.TransferId, TransactionCode: "TRANSFER",
 		Transaction: camtTransaction{TransferID: entry.TransferId, camtSignedAmount: amount},
-	}
-	if strings.HasPrefix(converted.ValueDate, "0000") { // XML Schema has no year 0.
-		converted.ValueDate = bookingDate
 	}
 	if entry.HoldId != 0 {
 		converted.TransactionCode = "CAPTURE"
@@ -172,17 +186,20 @@ func (s *Statement) convertEntry(entry Entry) (camtEntry, error) {
 	if entry.Reverses != 0 {
 		converted.TransactionCode, converted.Information = "REVERSAL", fmt.Sprintf("Reverses %d", entry.Reverses)
 	}
+	if ledger.ValidateValueYear(entry.ValueDate) != nil { // Earlier releases accepted the year 0, which XML Schema lacks.
+		converted.ValueDate, converted.Information = nil, strings.TrimPrefix(converted.Information+"; Value date "+entry.ValueDate, "; ")
+	}
 	if entry.Reference != "" {
 		converted.Transaction.Remittance = &camtRemittance{entry.Reference}
 	}
 	// A transaction has one account for each side, and an entry has no amount for each of several counterparties.
 	if len(entry.CounterpartyAccountIds) == 1 {
-		counterparty := s.convertAccount(entry.CounterpartyAccountIds[0])
+		party, account := &camtParty{entry.CounterpartyAccountIds[0]}, s.convertAccount(entry.CounterpartyAccountIds[0])
 		// A reversal keeps the roles of the payment that it reverses.
 		if (entry.Amount < 0) != converted.IsReversal {
-			converted.Transaction.Parties = &camtParties{Creditor: counterparty}
+			converted.Transaction.Parties = &camtParties{Creditor: party, CreditorAccount: account}
 		} else {
-			converted.Transaction.Parties = &camtParties{Debtor: counterparty}
+			converted.Transaction.Parties = &camtParties{Debtor: party, DebtorAccount: account}
 		}
 	}
 	return converted, nil

@@ -22,7 +22,10 @@ func TestCamt053MatchesItsSchema(t *testing.T) {
 		output, err := command.CombinedOutput()
 		return string(output), err
 	}
+	withdrawn := newMockLedger("LTL")
+	withdrawn.entries[3].ValueDate = "0000-01-01"
 	for _, s := range []*Statement{
+		readStatement(t, withdrawn, "", "", ""),
 		readStatement(t, newMockLedger("EUR"), "", "", "Europe/Berlin"),
 		readStatement(t, newMockLedger("CLF"), "2027-01-01", "2027-01-31", "Asia/Kathmandu"),
 		readStatement(t, &mockLedger{currency: "JPY"}, "", "", ""),

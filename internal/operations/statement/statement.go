@@ -3,24 +3,27 @@ package statement
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/moov-io/iso4217"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/currency"
 	"github.com/kalden/kalden/internal/domain/ledger"
 )
+
+const maxDecimalPlaces = 18
 
 // Statement is the entries of one account in one period. Amounts are minor units.
 type Statement struct {
 	AccountID, Currency string
-	// DecimalPlaces is the currency's exponent in ISO 4217, or 0 unless IsISOCurrency.
+	// DecimalPlaces is the currency's exponent in ISO 4217. If that has none, it is the caller's, or 0.
 	DecimalPlaces int
 	IsISOCurrency bool
 	// CreateTime is the snapshot. Period has both bounds, and ends by CreateTime unless it starts later.
@@ -48,17 +51,16 @@ type reader struct {
 	location  *time.Location
 }
 
-// Read returns the statement of the entries whose booking time is in period.
-func Read(ctx context.Context, api kaldenv1.LedgerClient, accountID string, period ledger.Period) (*Statement, error) {
+// Read returns the statement of the entries whose booking time is in period. decimalPlaces is nil, or those of a currency for which ISO 4217 has none.
+func Read(ctx context.Context, api kaldenv1.LedgerClient, accountID string, period ledger.Period, decimalPlaces *int) (*Statement, error) {
 	account, err := api.GetAccount(ctx, &kaldenv1.GetAccountRequest{Id: accountID})
 	if err != nil {
 		return nil, err
 	}
 	r := &reader{ctx: ctx, api: api, accountID: accountID, snapshot: account.Timestamp, location: period.Location}
-	currency, isISOCurrency := iso4217.Lookup(account.Currency)
-	s := &Statement{
-		AccountID: accountID, Currency: account.Currency, DecimalPlaces: int(currency.DecimalPlaces), IsISOCurrency: isISOCurrency,
-		CreateTime: r.convertTimestamp(r.snapshot), Period: period,
+	s := &Statement{AccountID: accountID, Currency: account.Currency, CreateTime: r.convertTimestamp(r.snapshot), Period: period}
+	if err := s.setDecimalPlaces(decimalPlaces); err != nil {
+		return nil, err
 	}
 	if period.Last.IsZero() || period.Last.After(s.CreateTime) {
 		s.Period.Last = s.CreateTime
@@ -91,6 +93,23 @@ func Read(ctx context.Context, api kaldenv1.LedgerClient, accountID string, peri
 	s.OpeningBalance, s.ClosingBalance = before.GetBalance(), last.GetBalance()
 	s.Entries = r.iterateEntries(before.GetCommitTimestamp()+1, last.GetCommitTimestamp())
 	return s, nil
+}
+
+func (s *Statement) setDecimalPlaces(requested *int) (err error) {
+	s.DecimalPlaces, err = currency.GetDecimalPlaces(s.Currency)
+	s.IsISOCurrency = !errors.Is(err, currency.ErrNotISO)
+	switch {
+	case requested == nil && errors.Is(err, currency.ErrUnknownDecimalPlaces):
+		return fmt.Errorf("currency=%q %w; set --decimal-places", s.Currency, err)
+	case requested == nil:
+	case *requested < 0 || *requested > maxDecimalPlaces:
+		return fmt.Errorf("decimal-places=%d must be 0 to %d", *requested, maxDecimalPlaces)
+	case err == nil && *requested != s.DecimalPlaces:
+		return fmt.Errorf("decimal-places=%d contradicts ISO 4217, in which currency=%q has %d", *requested, s.Currency, s.DecimalPlaces)
+	default:
+		s.DecimalPlaces = *requested
+	}
+	return nil
 }
 
 func (r *reader) convertTimestamp(timestamp uint64) time.Time {

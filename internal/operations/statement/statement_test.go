@@ -43,7 +43,7 @@ func newMockLedger(currency string) *mockLedger {
 	m.addEntry("2027-01-05T10:00:01Z", &kaldenv1.Entry{Amount: -5, OriginalTime: "2019-03-01T00:00:00Z", CounterpartyAccountIds: []string{"-fees"}})
 	m.addEntry("2027-01-31T22:59:59Z", &kaldenv1.Entry{Amount: -1250, Reference: "=1+1", ValueDate: "2027-02-01", CounterpartyAccountIds: []string{longAccountID}, HoldId: 7})
 	m.addEntry("2027-01-31T23:00:00Z", &kaldenv1.Entry{Amount: 1250, Reference: "Miete <März> & \"Strom\"\x00;@x", CounterpartyAccountIds: []string{"shop"}, Reverses: 3})
-	m.addEntry("2027-02-02T08:00:00Z", &kaldenv1.Entry{Amount: -200_000, Reference: strings.Repeat("💶", 140), CounterpartyAccountIds: []string{"bob", "carol"}, ValueDate: "0000-01-01"})
+	m.addEntry("2027-02-02T08:00:00Z", &kaldenv1.Entry{Amount: -200_000, Reference: strings.Repeat("💶", 140), CounterpartyAccountIds: []string{"bob", "carol"}})
 	return m
 }
 
@@ -75,7 +75,7 @@ func (m *mockLedger) ListEntries(_ context.Context, request *kaldenv1.ListEntrie
 func readStatement(t *testing.T, api *mockLedger, from, to, timeZone string) *Statement {
 	period, err := ledger.ParsePeriod(from, to, timeZone)
 	require.NoError(t, err)
-	s, err := Read(t.Context(), api, "alice", period)
+	s, err := Read(t.Context(), api, "alice", period, nil)
 	require.NoError(t, err)
 	return s
 }
@@ -153,6 +153,8 @@ func TestCommitPeriodHasTheEntriesOfTheStatement(t *testing.T) {
 func TestAmountsUseTheCurrencysMinorUnits(t *testing.T) {
 	for currency, expected := range map[string][]string{
 		"EUR":    {"-0.05", "0.00", "-92233720368547758.08"},
+		"LTL":    {"-0.05", "0.00", "-92233720368547758.08"},
+		"ITL":    {"-5", "0", "-9223372036854775808"},
 		"IQD":    {"-0.005", "0.000", "-9223372036854775.808"},
 		"JPY":    {"-5", "0", "-9223372036854775808"},
 		"POINTS": {"-5", "0", "-9223372036854775808"},
@@ -216,6 +218,40 @@ func TestIndependentParserReadsCamt053(t *testing.T) {
 	require.Regexp(t, "^/[0-9a-f]{32}$", creditor.Id.Othr.Id)
 }
 
+func TestCamt053HasNothingThatReadersDropOrRound(t *testing.T) {
+	api := &mockLedger{currency: "LTL"}
+	api.addEntry("2027-01-05T10:00:00Z", &kaldenv1.Entry{Amount: 9, CounterpartyAccountIds: []string{"bank"}, ValueDate: "0000-03-01"})
+	api.addEntry("2027-01-06T10:00:00Z", &kaldenv1.Entry{Amount: -4, CounterpartyAccountIds: []string{longAccountID}})
+	type entry struct {
+		Debtor      string `xml:"NtryDtls>TxDtls>RltdPties>Dbtr>Pty>Nm"`
+		Creditor    string `xml:"NtryDtls>TxDtls>RltdPties>Cdtr>Pty>Nm"`
+		ValueDate   string `xml:"ValDt>Dt"`
+		Information string `xml:"AddtlNtryInf"`
+	}
+	var document struct {
+		To      string  `xml:"BkToCstmrStmt>Stmt>FrToDt>ToDtTm"`
+		Entries []entry `xml:"BkToCstmrStmt>Stmt>Ntry"`
+	}
+	require.NoError(t, xml.Unmarshal(captureOutput(t, readStatement(t, api, "2027-01-01", "2027-01-31", "Europe/Berlin").WriteCamt053), &document))
+	require.Equal(t, "2027-01-31T23:59:59+01:00", document.To)
+	require.Equal(t, []entry{{Debtor: "bank", Information: "Value date 0000-03-01"}, {Creditor: longAccountID, ValueDate: "2027-01-06"}}, document.Entries)
+}
+
+func TestUnknownDecimalPlacesMustBeGiven(t *testing.T) {
+	formatBalance := func(currency string, decimalPlaces *int) string {
+		s, err := Read(t.Context(), newMockLedger(currency), "alice", ledger.Period{Location: time.UTC}, decimalPlaces)
+		if err != nil {
+			return err.Error()
+		}
+		return s.formatAmount(s.ClosingBalance)
+	}
+	require.Contains(t, formatBalance("DDM", nil), `currency="DDM" is a withdrawn code`)
+	require.Equal(t, "-1000.05", formatBalance("DDM", new(2)))
+	require.Equal(t, "-0.00100005", formatBalance("BTC", new(8)))
+	require.Contains(t, formatBalance("BTC", new(19)), "decimal-places=19 must be")
+	require.Contains(t, formatBalance("EUR", new(3)), "contradicts ISO 4217")
+}
+
 func TestCamt053RefusesWhatItCannotRepresent(t *testing.T) {
 	require.ErrorContains(t, readStatement(t, newMockLedger("POINTS"), "", "", "").WriteCamt053(io.Discard), `currency="POINTS" is not in ISO 4217`)
 	api := newMockLedger("EUR")
@@ -242,11 +278,11 @@ func (l slowLedger) ListEntries(ctx context.Context, request *kaldenv1.ListEntri
 func TestTimeoutShrinksThePageToOneEntry(t *testing.T) {
 	api := newMockLedger("EUR")
 	for _, code := range []codes.Code{codes.DeadlineExceeded, codes.Unavailable} {
-		s, err := Read(t.Context(), slowLedger{api, 1, code}, "alice", ledger.Period{Location: time.UTC})
+		s, err := Read(t.Context(), slowLedger{api, 1, code}, "alice", ledger.Period{Location: time.UTC}, nil)
 		require.NoError(t, err)
 		require.Equal(t, captureOutput(t, readStatement(t, api, "", "", "").WriteCSV), captureOutput(t, s.WriteCSV))
 
-		s, err = Read(t.Context(), slowLedger{api, 0, code}, "alice", ledger.Period{Location: time.UTC})
+		s, err = Read(t.Context(), slowLedger{api, 0, code}, "alice", ledger.Period{Location: time.UTC}, nil)
 		require.NoError(t, err)
 		require.Equal(t, code, status.Code(s.WriteCSV(io.Discard)))
 	}

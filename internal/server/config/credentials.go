@@ -18,7 +18,7 @@ type Role string
 const (
 	// RolePost opens accounts, posts transfers, holds and reversals, and looks up and cancels request keys.
 	RolePost Role = "post"
-	// RoleManage, with RolePost, changes the overdraft limit and the status of accounts.
+	// RoleManage, with RolePost, opens accounts that may become negative, and changes the overdraft limit and the status of accounts.
 	RoleManage Role = "manage"
 	// RoleForce, with RolePost, posts transfers and reversals that skip the check of funds.
 	RoleForce Role = "force"

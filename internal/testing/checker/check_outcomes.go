@@ -196,8 +196,14 @@ func (c *checker) checkOpenings() {
 		if !c.checkStatus(evidence.TypeOpening.String(), call.Call, codes.AlreadyExists) {
 			continue
 		}
-		opening := c.ledger.accounts[call.Account].opening
-		if opening == nil || (call.Code == codes.OK) != (opening.Settings == call.Settings) ||
+		account := &c.ledger.accounts[call.Account]
+		// A close is final, so a success must not follow it and a refusal must not precede it.
+		statusTimestamp := c.order.getLowerBound(call.Start)
+		if call.Code != codes.OK {
+			statusTimestamp = c.order.getUpperBound(call.End) - 1
+		}
+		opening, isClosed := account.opening, account.getTerms(statusTimestamp).Status == kaldenv1.Account_CLOSED
+		if opening == nil || (call.Code == codes.OK) != (opening.Settings == call.Settings && !isClosed) ||
 			call.Code == codes.OK && call.Timestamp != opening.CommitTimestamp || opening.CommitTimestamp >= c.order.getUpperBound(call.End) {
 			c.addViolation(CheckOpenings, "opening %+v disagrees with the record %+v", *call, opening)
 		}

@@ -145,10 +145,17 @@ func (t *Traffic) planCancellations() (int, step) {
 	}
 }
 
+// planOpeningRetries repeats the unanswered openings, and those of the accounts that may have been closed.
 func (t *Traffic) planOpeningRetries() (int, step) {
+	mayBeClosed := map[uint32]bool{}
+	for operation := range t.history.Operations.IterateRows() {
+		if operation.Status == kaldenv1.Account_CLOSED {
+			mayBeClosed[operation.Account] = true
+		}
+	}
 	var calls []OpeningCall
 	for call := range t.history.OpeningCalls.IterateRows() {
-		if call.isUnanswered() {
+		if call.isUnanswered() || mayBeClosed[call.Account] {
 			calls = append(calls, *call)
 		}
 	}

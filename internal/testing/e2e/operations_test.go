@@ -203,6 +203,7 @@ func (f *fixture) testContentRoles(t *testing.T) {
 	waitUntilAccepted(t, options)
 	h := newHTTPClient(t, options)
 	forced, imported := formatWithdrawal("privileged", "1", 1, `, "force": true`), formatWithdrawal("privileged", "1", 1, `, "original_time": "2019-03-01T10:00:00Z"`)
+	const negativeOpening, overdraftOpening = `{"id": "privileged-bob", "currency": "EUR", "allow_negative": true}`, `{"id": "privileged-bob", "currency": "EUR", "overdraft_limit": 1}`
 	const opening = `{"id": "privileged-bob", "currency": "EUR", "original_time": "2019-03-01T10:00:00Z"}`
 	for _, call := range []struct {
 		path, body string
@@ -214,6 +215,9 @@ func (f *fixture) testContentRoles(t *testing.T) {
 		{"/v1/transfers", imported, config.RoleImport},
 		{"/v1/accounts", opening, config.RoleImport},
 		{"/v1/accounts:batch", `{"accounts": [` + opening + `]}`, config.RoleImport},
+		{"/v1/accounts", negativeOpening, config.RoleManage},
+		{"/v1/accounts", overdraftOpening, config.RoleManage},
+		{"/v1/accounts:batch", `{"accounts": [{"id": "privileged-bob", "currency": "EUR"}, ` + overdraftOpening + `]}`, config.RoleManage},
 		{"/v1/accounts/privileged-alice:update", `{"request_key": "privileged-1", "status": "FROZEN"}`, config.RoleManage},
 	} {
 		require.Contains(t, h.requireResponse(call.path, call.body, http.StatusForbidden, nil)["message"], fmt.Sprintf("needs the role %q", call.role))

@@ -37,6 +37,11 @@ func authorizeContent(credential *config.Credential, request any) (err error) {
 		requireRole(request.Force, config.RoleForce, "force=true")
 	case *kaldenv1.OpenAccountRequest:
 		requireRole(request.GetOriginalTime() != "", config.RoleImport, "original_time")
+		// The roles of an import suffice, because they can already overdraw any account.
+		if !credential.HasRole(config.RoleImport) || !credential.HasRole(config.RoleForce) {
+			requireRole(request.GetAllowNegative(), config.RoleManage, "allow_negative=true")
+			requireRole(request.GetOverdraftLimit() > 0, config.RoleManage, "overdraft_limit")
+		}
 	case *kaldenv1.UpdateAccountRequest:
 		requireRole(true, config.RoleManage, "an account update")
 	case *kaldenv1.BatchPostTransfersRequest:
