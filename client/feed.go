@@ -25,7 +25,8 @@ type feedResult struct {
 }
 
 // FollowFeed yields the pages of the feed from the position of request on, and reads ahead while it is behind.
-// A page without records means that the feed had none for a while. After an error of an outage or an overload, for which
+// A page without records means that the feed had none for a while. Its CompleteTimestamp tells an idle ledger, in which
+// it advances, from a feed that a stopped backup holds back. After an error of an outage or an overload, for which
 // IsTransient is true, it continues unless the caller stops. Any other error is the last element; none follows the end of ctx.
 func (c *Client) FollowFeed(ctx context.Context, request *kaldenv1.FeedRequest) iter.Seq2[*kaldenv1.FeedPage, error] {
 	return func(yield func(*kaldenv1.FeedPage, error) bool) {

@@ -16,6 +16,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
 // feedChunkSize records are encoded by one goroutine.
@@ -25,7 +26,7 @@ func init() { rootCommand.AddCommand(newFeedCommand()) }
 
 func newFeedCommand() *cobra.Command {
 	request := &kaldenv1.FeedRequest{}
-	var shouldFollow bool
+	var shouldFollow, shouldPrintCompletion bool
 	command := newClientCommand(&cobra.Command{Use: "feed", Short: "Print every record in commit order as JSON Lines, and follow the log", Args: cobra.NoArgs},
 		func(command *cobra.Command, _ []string, cluster *client.Client) error {
 			var endIndex uint64
@@ -44,6 +45,9 @@ func newFeedCommand() *cobra.Command {
 				if err == nil {
 					err = writeRecords(getDataOutput(command), page.Records)
 				}
+				if err == nil && shouldPrintCompletion {
+					err = writeCompletion(getDataOutput(command), page)
+				}
 				if err != nil || !shouldFollow && (len(page.Records) == 0 || page.Records[len(page.Records)-1].Index+1 >= endIndex) {
 					return err
 				}
@@ -56,6 +60,7 @@ func newFeedCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Cursor, "cursor", "", "start after the record that has this cursor (default: at the first record)")
 	command.Flags().BoolVar(&request.FromEnd, "from-end", false, "start after the newest record")
 	command.Flags().BoolVar(&shouldFollow, "follow", true, "wait for new records; with false, end after those acknowledged so far")
+	command.Flags().BoolVar(&shouldPrintCompletion, "complete-timestamp", false, "after each page, also print a line with the timestamp up to which no record is still to come")
 	return command
 }
 
@@ -77,6 +82,15 @@ func skipFirstTimeouts(pages iter.Seq2[*kaldenv1.FeedPage, error]) iter.Seq2[*ka
 			}
 		}
 	}
+}
+
+// writeCompletion writes the line that follows the records of page.
+func writeCompletion(output io.Writer, page *kaldenv1.FeedPage) error {
+	return json.NewEncoder(output).Encode(struct {
+		CompleteTimestamp uint64 `json:"complete_timestamp,string"`
+		CompleteTime      string `json:"complete_time"`
+		Cursor            string `json:"cursor"`
+	}{page.CompleteTimestamp, ledger.FormatTimestamp(page.CompleteTimestamp), page.NextCursor})
 }
 
 // writeRecords writes one line for each record.

@@ -41,6 +41,12 @@ func TestStatementAndFeed(t *testing.T) {
 	opening, transfer := parseFeedRecord(t, lines[len(lines)-2]), parseFeedRecord(t, lines[len(lines)-1])
 	require.Equal(t, []string{"0", "account_opening", "=1+1"}, []string{parseFeedRecord(t, lines[0]).Index, opening.Type, transfer.Reference})
 	requireKaldenFailure(t, "was altered", "feed", clusterFlag, "--cursor", transfer.Cursor[1:])
+	lines = strings.Split(strings.TrimSpace(runKalden(t, "feed", clusterFlag, "--follow=false", "--complete-timestamp")), "\n")
+	var completion map[string]string
+	require.NoError(t, json.Unmarshal([]byte(lines[len(lines)-1]), &completion))
+	require.Equal(t, transfer.Cursor, completion["cursor"])
+	require.Greater(t, completion["complete_time"], commitTime)
+	require.Regexp(t, `^\d{19}$`, completion["complete_timestamp"])
 
 	follower := newKaldenCommand(t, "feed", clusterFlag, "--cursor", opening.Cursor)
 	output, err := follower.StdoutPipe()

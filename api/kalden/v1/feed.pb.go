@@ -114,9 +114,12 @@ type FeedPage struct {
 	// The number of released records after this page.
 	RemainingCount uint64 `protobuf:"varint,3,opt,name=remaining_count,json=remainingCount,proto3" json:"remaining_count,omitempty"`
 	// The cursor that this page follows.
-	StartCursor   string `protobuf:"bytes,4,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartCursor string `protobuf:"bytes,4,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
+	// No record with a commit timestamp at or below this one follows the page. It advances in an idle ledger too,
+	// and stops while the sealer or an attached backup holds records back, which remaining_count does not count.
+	CompleteTimestamp uint64 `protobuf:"varint,5,opt,name=complete_timestamp,json=completeTimestamp,proto3" json:"complete_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FeedPage) Reset() {
@@ -177,6 +180,13 @@ func (x *FeedPage) GetStartCursor() string {
 	return ""
 }
 
+func (x *FeedPage) GetCompleteTimestamp() uint64 {
+	if x != nil {
+		return x.CompleteTimestamp
+	}
+	return 0
+}
+
 var File_kalden_v1_feed_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_feed_proto_rawDesc = "" +
@@ -188,13 +198,14 @@ const file_kalden_v1_feed_proto_rawDesc = "" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x19\n" +
 	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\x12\x1f\n" +
 	"\vstart_index\x18\x05 \x01(\x04R\n" +
-	"startIndex\"\xaa\x01\n" +
+	"startIndex\"\xd9\x01\n" +
 	"\bFeedPage\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.kalden.v1.SealedRecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12'\n" +
 	"\x0fremaining_count\x18\x03 \x01(\x04R\x0eremainingCount\x12!\n" +
-	"\fstart_cursor\x18\x04 \x01(\tR\vstartCursor2\x8e\x01\n" +
+	"\fstart_cursor\x18\x04 \x01(\tR\vstartCursor\x12-\n" +
+	"\x12complete_timestamp\x18\x05 \x01(\x04R\x11completeTimestamp2\x8e\x01\n" +
 	"\x04Feed\x12I\n" +
 	"\bReadFeed\x12\x16.kalden.v1.FeedRequest\x1a\x13.kalden.v1.FeedPage\"\x10\x82\xd3\xe4\x93\x02\n" +
 	"\x12\b/v1/feed\x12;\n" +

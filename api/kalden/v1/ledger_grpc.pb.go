@@ -52,7 +52,7 @@ const (
 type LedgerClient interface {
 	// Opens an account.
 	//
-	// The same request again succeeds; a different one with the same ID fails with ALREADY_EXISTS.
+	// The same request again succeeds. A different one with the same ID, or any for a closed account, fails with ALREADY_EXISTS.
 	OpenAccount(ctx context.Context, in *OpenAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// Opens up to 10,000 accounts, each independently.
 	BatchOpenAccounts(ctx context.Context, in *BatchOpenAccountsRequest, opts ...grpc.CallOption) (*BatchOpenAccountsResponse, error)
@@ -311,7 +311,7 @@ type Ledger_StreamReadsClient = grpc.BidiStreamingClient[StreamReadsRequest, Str
 type LedgerServer interface {
 	// Opens an account.
 	//
-	// The same request again succeeds; a different one with the same ID fails with ALREADY_EXISTS.
+	// The same request again succeeds. A different one with the same ID, or any for a closed account, fails with ALREADY_EXISTS.
 	OpenAccount(context.Context, *OpenAccountRequest) (*Account, error)
 	// Opens up to 10,000 accounts, each independently.
 	BatchOpenAccounts(context.Context, *BatchOpenAccountsRequest) (*BatchOpenAccountsResponse, error)

@@ -97,6 +97,7 @@ func Check(history *History) Report {
 	c.checkEvidence()
 	c.checkCheckpoints()
 	c.checkFeed()
+	c.checkFeedCompletion()
 	return c.report
 }
 

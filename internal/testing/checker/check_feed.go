@@ -38,6 +38,28 @@ func (c *checker) checkFeed() {
 	}
 }
 
+// checkFeedCompletion requires the complete timestamp of a page to lie between the records up to its end and those after it.
+// At the end of the feed, it must also reach every checkpoint that was returned before.
+func (c *checker) checkFeedCompletion() {
+	var released realTimeOrder
+	for call := range c.CheckpointCalls.IterateRows() {
+		released.returned = append(released.returned, observation{call.End, call.Timestamp})
+	}
+	released.sortObservations()
+	for call := range c.FeedCalls.IterateRows() {
+		count, isKnown := call.getReleasedCount()
+		switch endIndex := call.StartIndex + uint64(call.RecordCount); {
+		case call.Code == codes.OK && call.RemainingCount == 0 && call.CompleteTimestamp < released.getLowerBound(call.Start):
+			c.addViolation(CheckFeed, "page %+v has a complete timestamp below an earlier checkpoint", *call)
+		case !isKnown || count > uint64(len(c.Log)):
+		case endIndex > 0 && call.CompleteTimestamp < c.Log[endIndex-1].CommitTimestamp:
+			c.addViolation(CheckFeed, "page %+v has a complete timestamp below a delivered record", *call)
+		case endIndex < uint64(len(c.Log)) && call.CompleteTimestamp >= c.Log[endIndex].CommitTimestamp:
+			c.addViolation(CheckFeed, "page %+v is followed by a record at or below its complete timestamp", *call)
+		}
+	}
+}
+
 func (c *checker) computeFeedDigest(call *FeedCall) (digest uint64) {
 	for index := call.StartIndex; index < call.StartIndex+uint64(call.RecordCount); index++ {
 		digest = addFeedRecord(digest, index, c.Log[index].FeedFingerprint)

@@ -120,6 +120,29 @@ func (f forger) changeCalls(key uint32, change func(*checker.KeyCall)) {
 // getLaterSpan follows every call of the history.
 func getLaterSpan() checker.Span { return checker.Span{Start: time.Hour, End: time.Hour + 1} }
 
+// Few simulated accounts are empty when a close arrives, so the test searches the seeds for one.
+func TestSuccessfulOpeningOfAClosedAccountFails(t *testing.T) {
+	for seed := range uint64(20) {
+		result, err := simulation.Run(seed, simulation.Options{Faults: []string{"gateway_crash"}})
+		require.NoError(t, err)
+		opened := map[uint32]*checker.OpeningCall{}
+		for call := range result.History.OpeningCalls.IterateRows() {
+			if original := opened[call.Account]; call.Code == codes.OK {
+				opened[call.Account] = call
+			} else if call.Code == codes.AlreadyExists && original != nil && original.Settings == call.Settings {
+				report := checker.Check(result.History)
+				require.NoError(t, report.Err())
+				call.Code, call.Timestamp = codes.OK, original.Timestamp
+				report = checker.Check(result.History)
+				require.ErrorContains(t, report.Err(), "disagrees with the record")
+				t.Logf("seed=%d", seed)
+				return
+			}
+		}
+	}
+	t.Fatal("no history refuses the opening of a closed account")
+}
+
 func TestCorrectHistoryPasses(t *testing.T) {
 	report := checker.Check(newForger(t).History)
 	require.NoError(t, report.Err())
@@ -301,6 +324,16 @@ func TestForgedHistoriesFail(t *testing.T) {
 
 		{"feed skips a record", checker.CheckFeed, "differs from the log", func(f forger) { f.findFeedPage().StartIndex-- }},
 		{"feed ahead of the log", checker.CheckFeed, "wrong length", func(f forger) { f.findFeedPage().RemainingCount += uint64(len(f.Log)) }},
+		{"feed complete too early", checker.CheckFeed, "is followed by a record", func(f forger) {
+			call := findLast(f, &f.FeedCalls, func(call *checker.FeedCall) bool { return call.RecordCount > 0 && call.RemainingCount > 0 })
+			call.CompleteTimestamp = f.Log[call.StartIndex+uint64(call.RecordCount)].CommitTimestamp
+		}},
+		{"feed not complete up to its records", checker.CheckFeed, "below a delivered record", func(f forger) {
+			findLast(f, &f.FeedCalls, func(call *checker.FeedCall) bool { return call.RecordCount > 0 && call.RemainingCount > 0 }).CompleteTimestamp--
+		}},
+		{"complete timestamp went back", checker.CheckFeed, "below an earlier checkpoint", func(f forger) {
+			f.FeedCalls.Append(checker.FeedCall{Call: checker.Call{Span: getLaterSpan()}, IsFromEnd: true})
+		}},
 		{"feed went back", checker.CheckFeed, "released before it", func(f forger) { f.FeedCalls.Append(checker.FeedCall{Call: checker.Call{Span: getLaterSpan()}}) }},
 		{"feed repeats old records", checker.CheckFeed, "before the end", func(f forger) {
 			call := f.findFeedPage()

@@ -24,6 +24,7 @@ type FeedCall struct {
 	FromEndTime time.Duration
 	// Digest is the result of addFeedRecord over the records of the page.
 	Digest, RemainingCount uint64
+	CompleteTimestamp      uint64
 	PageSize, RecordCount  uint32
 }
 
@@ -92,7 +93,7 @@ func (r *recorder) readFeed(request *kaldenv1.FeedRequest, start FeedCall, done 
 	sendRequest(r, 0, request, func(call Call, page *kaldenv1.FeedPage) {
 		row := FeedCall{
 			Call: call, StartIndex: start.StartIndex, IsFromEnd: start.IsFromEnd, FromEndTime: start.FromEndTime,
-			PageSize: request.PageSize, RecordCount: uint32(len(page.GetRecords())), RemainingCount: page.GetRemainingCount(),
+			PageSize: request.PageSize, RecordCount: uint32(len(page.GetRecords())), RemainingCount: page.GetRemainingCount(), CompleteTimestamp: page.GetCompleteTimestamp(),
 		}
 		if row.IsFromEnd && row.RecordCount > 0 {
 			row.StartIndex = page.Records[0].Index

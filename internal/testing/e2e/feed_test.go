@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
@@ -41,6 +42,15 @@ func (f *fixture) testFeed(t *testing.T) {
 	page := h.requireResponse("/v1/feed?cursor="+opening.Cursor, "", http.StatusOK, object{"next_cursor": transfer.Cursor, "remaining_count": "0"})
 	require.Equal(t, result["transfer_id"], page["records"].([]any)[0].(object)["transfer_id"])
 	h.requireResponse("/v1/feed?cursor="+transfer.Cursor, "", http.StatusOK, object{"next_cursor": transfer.Cursor, "records": []any{}})
+	h.requireResponse(fmt.Sprintf("/v1/feed?page_size=1&start_index=%d", opening.Index), "", http.StatusOK, object{"complete_timestamp": fmt.Sprint(opening.CommitTimestamp)})
+	readCompleteTimestamp := func() uint64 {
+		page, err := feed.ReadFeed(ctx, &kaldenv1.FeedRequest{Cursor: transfer.Cursor})
+		require.NoError(t, err)
+		return page.CompleteTimestamp
+	}
+	idleTimestamp := readCompleteTimestamp()
+	require.GreaterOrEqual(t, idleTimestamp, transfer.CommitTimestamp)
+	waitUntil(t, func() bool { return readCompleteTimestamp() > idleTimestamp })
 
 	foreignCursor := sealer.NewCursor(evidence.Tree{}, [][]byte{[]byte("record of another ledger")}).String()
 	for expected, request := range map[codes.Code]*kaldenv1.FeedRequest{

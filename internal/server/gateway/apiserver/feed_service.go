@@ -141,7 +141,12 @@ func ConvertFeedPage(page sealer.ReleasedPage) (*kaldenv1.FeedPage, error) {
 		return nil, err
 	}
 	if response.RemainingCount = page.Release.TreeSize - tree.Size; len(page.Leaves) > 0 {
-		response.NextCursor = response.Records[len(page.Leaves)-1].Cursor
+		// Commit timestamps are unique, and ascend in the log.
+		last := response.Records[len(page.Leaves)-1]
+		response.NextCursor, response.CompleteTimestamp = last.Cursor, last.CommitTimestamp
+	}
+	if response.RemainingCount == 0 {
+		response.CompleteTimestamp = page.Release.Timestamp
 	}
 	return response, nil
 }
