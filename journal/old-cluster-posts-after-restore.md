@@ -21,3 +21,13 @@ where it must go on posting; only a lease would close that, and make transfers d
 journal.
 
 **Wrong guess.** Stopping signatures was not enough: a cancellation signs nothing, and was still acknowledged. The model that reviewed the fix found that.
+
+**Later: the restore asks the gateways.** With only `backup run` stopped, a restore beside a healthy cluster exited 0, and one key committed in both. The manifest now has the
+gateways' URLs and CA, and a restore is refused while one completes a TLS handshake (`TestRestoreIsRefusedUntilTheLastOldGatewayHasStopped`).
+
+- A TCP connection alone would take a rehearsal or a new node at a reused address for the old cluster.
+- `GET /healthz` would tell a load balancer from a gateway, but an overloaded gateway answers 503 too. The flag `--assume-stopped` covers the load balancer.
+- Sending the notice instead of refusing would let one mistyped command stop the bank, and would still lose the transfers since the last round.
+- Placement's list of gateways would be more complete than the writer's cluster file, but needs the role `admin`, and a round must not depend on that range.
+
+What remains is `TestKnownBugUnreachableOldClusterPostsAfterARestore`.

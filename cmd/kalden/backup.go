@@ -14,6 +14,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/textfile"
 	"github.com/kalden/kalden/internal/operations/backup"
 )
 
@@ -80,6 +81,7 @@ func newBackupRunCommand() *cobra.Command {
 			writer := &backup.Writer{
 				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey, NeverAttaches: *isCopy, WorkerCount: backupWorkerCount,
 				Logger: slog.New(slog.NewJSONHandler(standardError, nil)), GetWallTime: time.Now, DrawRandom: rand.Uint64,
+				ReadGateways: func() (backup.Gateways, error) { return readBackupGateways(command) },
 			}
 			if !*isOnce {
 				return writer.Run(command.Context(), *interval, float64(*scanMiB)*(1<<20))
@@ -94,6 +96,19 @@ func newBackupRunCommand() *cobra.Command {
 			})
 		})
 	})
+}
+
+func readBackupGateways(command *cobra.Command) (backup.Gateways, error) {
+	path, err := getClusterPath(command)
+	if err != nil {
+		return backup.Gateways{}, err
+	}
+	options, err := client.LoadOptions(path)
+	var authorities []byte
+	if err == nil && options.CAFile != "" {
+		authorities, err = textfile.ReadFile(options.CAFile)
+	}
+	return backup.NewGateways(options.URLs, authorities), err
 }
 
 // addVerifyFlags adds the flags that select and check a backup. The function that it returns sets
@@ -156,7 +171,8 @@ func printUnsealedOutcomes(output io.Writer, status backup.Status) {
 			formatTimestamp(status.SealedTimestamp), formatTimestamp(status.Timestamp), status.UndecidedCount)
 	}
 	if status.CompleteTimestamp < status.Timestamp {
-		fmt.Fprintf(output, "They may have been acknowledged. After a restore, clients must repeat the requests that were answered after %s.\n", formatTimestamp(status.CompleteTimestamp))
+		fmt.Fprintf(output, "They may have been acknowledged (loss ID %s). After a restore, clients must repeat the requests that were answered after %s.\n",
+			status.LossID, formatTimestamp(status.CompleteTimestamp))
 	}
 }
 

@@ -62,7 +62,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore LOCATION --root-key FILE --directory DIR",
 		Short: "Create a new cluster from a backup",
 		Long: "Verify a backup, then do what `kalden init` does, with the backup's ledger in the nodes' data directories.\n" +
-			"This works offline. It marks the backup as restored, which stops the old cluster from releasing checkpoints.",
+			"Stop the old cluster first. This command marks the backup as restored, which stops the old cluster from releasing checkpoints.",
 		Example: `  kalden restore /mnt/backup --root-key evidence-root.key --directory bank --node node-1,a,10.1.1.1:7400 \
     --node node-2,b,10.1.2.1:7400 --node node-3,c,10.1.3.1:7400 --gateway gateway-1,10.1.1.2:7401`,
 		Args: cobra.ExactArgs(1),
@@ -71,6 +71,8 @@ func newRestoreCommand() *cobra.Command {
 	layout, readTopology, rootKeyPath, getOptions := addDirectoryFlag(command), addTopologyFlags(command), addRootKeyFlag(command), addVerifyFlags(command, &progress)
 	allowsFork := command.Flags().Bool("allow-fork", false, "accept a backup that may be older than a released checkpoint, and do not mark it")
 	isMoved := command.Flags().Bool("moved", false, "accept a copy that has the backup's last round, and whose original will never be used again")
+	assumesStopped := command.Flags().Bool("assume-stopped", false, "do not check that no gateway of the old cluster answers")
+	acceptedLossID := command.Flags().String("accept-loss", "", "`LOSS_ID` of an earlier refusal: restore although the backup lacks outcomes that may have been acknowledged")
 	startTime := command.Flags().Time("start-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 `TIME` after the old cluster's last timestamp, at which new timestamps start (default: computed from the clock)")
 	isParallel := command.Flags().Bool("parallel", false, "leave the work to \"kalden restore-node\" on every node, and wait for them")
@@ -87,7 +89,7 @@ func newRestoreCommand() *cobra.Command {
 			return fmt.Errorf("--start-time=%s is outside the range of timestamps", startTime.Format(time.RFC3339))
 		}
 		options := backup.RestoreOptions{
-			AllowsFork: *allowsFork, IsMoved: *isMoved, StartTime: *startTime, MemoryBytes: memoryBytes,
+			AllowsFork: *allowsFork, IsMoved: *isMoved, AssumesStopped: *assumesStopped, AcceptedLossID: *acceptedLossID, StartTime: *startTime, MemoryBytes: memoryBytes,
 			IsParallel: *isParallel, KeepsPlan: *keepsPlan, Logger: newRestoreLogger(),
 			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
 		}

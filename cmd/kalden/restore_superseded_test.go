@@ -16,16 +16,35 @@ import (
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
-// restoreBesideOldCluster restores the backup of a cluster that keeps running. canCommit posts a transfer to that cluster.
+// buildRestoreArguments describes a new cluster that is never started, so nothing binds its addresses.
+func buildRestoreArguments(t *testing.T, old *devcluster.Cluster, location string) []string {
+	return []string{
+		"restore", location, "--root-key", old.GetLayout().GetRootKeyFile(), "--directory", filepath.Join(t.TempDir(), "restored"),
+		"--node=node-1,a,127.0.0.1:7401", "--gateway=gateway-1,127.0.0.1:7400",
+	}
+}
+
+func TestRestoreIsRefusedUntilTheLastOldGatewayHasStopped(t *testing.T) {
+	t.Parallel()
+	old, location := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 2}), t.TempDir()
+	selectCluster(t, old.GetClusterFile())
+	startBackup(t, []string{location})()
+	arguments := buildRestoreArguments(t, old, location)
+	for _, gateway := range old.Gateways {
+		requireKaldenFailure(t, "the old cluster may still post transfers", arguments...)
+		gateway.Kill()
+	}
+	runKalden(t, arguments...)
+}
+
+// restoreBesideOldCluster restores the backup of a cluster that keeps running, as if it were unreachable. canCommit posts a transfer to that cluster.
 func restoreBesideOldCluster(t *testing.T) (old *devcluster.Cluster, location string, canCommit func() bool) {
 	old, location = devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}), t.TempDir()
 	selectCluster(t, old.GetClusterFile())
 	runKalden(t, "account", "open", "funding", "--currency=EUR", "--allow-negative")
 	runKalden(t, "account", "open", "alice", "--currency=EUR")
 	startBackup(t, []string{location})()
-	// The new cluster is never started, so nothing binds its addresses.
-	runKalden(t, "restore", location, "--root-key", old.GetLayout().GetRootKeyFile(), "--directory", filepath.Join(t.TempDir(), "restored"),
-		"--node=node-1,a,127.0.0.1:7401", "--gateway=gateway-1,127.0.0.1:7400")
+	runKalden(t, append(buildRestoreArguments(t, old, location), "--assume-stopped")...)
 	cluster, requestCount := devclustertest.OpenClient(t, old), 0
 	return old, location, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
@@ -47,8 +66,8 @@ func TestOldClusterStopsPostingOnceItsWriterHasSeenTheRestore(t *testing.T) {
 	waitUntil(t, "the old cluster posts again", canCommit)
 }
 
-func TestKnownBugOldClusterWithoutAWriterPostsAfterARestore(t *testing.T) {
-	knownbug.ExpectFailure(t, "after a restore, an old cluster that no `backup run` reaches still acknowledges transfers", `Should be false`, func(t *testing.T) {
+func TestKnownBugUnreachableOldClusterPostsAfterARestore(t *testing.T) {
+	knownbug.ExpectFailure(t, "an old cluster that neither the restore nor a `backup run` reaches still acknowledges transfers", `Should be false`, func(t *testing.T) {
 		_, _, canCommit := restoreBesideOldCluster(t)
 		require.False(t, canCommit())
 	})

@@ -55,6 +55,7 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 		return nil, err
 	}
 	response := &kaldenv1.PrepareBackupResponse{
+		ClusterId:        s.options.ClusterID,
 		Checkpoint:       &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp},
 		AttachedBackupId: current.BackupID, Epoch: current.Epoch, CurrentTimestamp: timestamp, MinUnsealedTimestamp: max(head.RescanTimestamp, 1),
 		IsFork: head.IsFork, IsRestored: head.IsRestored,

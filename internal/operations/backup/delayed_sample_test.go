@@ -10,7 +10,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/operations/backup"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // delayingCluster lets delay pass before it answers the next PrepareBackup.
@@ -28,11 +27,7 @@ func (c *delayingCluster) PrepareBackup(ctx context.Context, request *kaldenv1.P
 }
 
 func TestDelayOfACallIsNoLeadOfTheLedger(t *testing.T) {
-	requireNoLead(t, false)
-}
-
-func requireNoLead(t *testing.T, isDelayLasting bool) {
-	cluster, store := &delayingCluster{newMockCluster(3), 25 * time.Second, isDelayLasting}, newStore(t)
+	cluster, store := &delayingCluster{newMockCluster(3), 25 * time.Second, false}, newStore(t)
 	writer := cluster.newWriter(store)
 	writer.Service, writer.GetWallTime = cluster, func() time.Time { return time.Unix(0, int64(cluster.timestamp)) }
 	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
@@ -44,8 +39,26 @@ func requireNoLead(t *testing.T, isDelayLasting bool) {
 	})
 }
 
-func TestKnownBugLastingDelayCountsAsALeadOfTheLedger(t *testing.T) {
-	knownbug.ExpectFailure(t, "a lasting delay of a backup's calls starts a restored ledger that much ahead", `but difference was 25s`, func(t *testing.T) {
-		requireNoLead(t, true)
-	})
+func TestUnconfirmedLeadNeedsAStartTime(t *testing.T) {
+	for name, test := range map[string]struct{ callDelay, writerClockLag, ledgerLead time.Duration }{
+		"lasting delay":                     {callDelay: 25 * time.Second},
+		"lasting delay beside a real lead":  {callDelay: 25 * time.Second, ledgerLead: 4 * time.Second},
+		"slightly slow clock of the writer": {writerClockLag: 9 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, store := &delayingCluster{newMockCluster(3), test.callDelay, true}, newStore(t)
+			getTrueTime := func() time.Time { return time.Unix(0, int64(cluster.timestamp)).Add(-test.ledgerLead) }
+			writer, options := cluster.newWriter(store), cluster.newRestoreOptions(t, store)
+			writer.Service, writer.GetWallTime = cluster, func() time.Time { return getTrueTime().Add(-test.writerClockLag) }
+			_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+			require.NoError(t, err)
+			options.AllowsFork, options.GetWallTime = true, getTrueTime
+			requireRefusal(t.Context(), t, options, "--start-time")
+			require.ErrorContains(t, planRestore(t, options), "--start-time")
+			options.StartTime = getTrueTime().Add(5 * time.Second)
+			report, err := runRestore(t.Context(), options)
+			require.NoError(t, err)
+			require.EqualValues(t, options.StartTime.UnixNano(), report.StartTimestamp)
+		})
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -63,7 +62,7 @@ func (s *source) checkFork(restoreID string) error {
 }
 
 // checkCanFence finds, before the long work, the reasons for which fenceOldCluster would fail after it.
-func (s *source) checkCanFence(restoreID string, options *RestoreOptions) error {
+func (s *source) checkCanFence(ctx context.Context, restoreID string, options *RestoreOptions) error {
 	if err := s.checkFork(restoreID); err != nil {
 		return err
 	}
@@ -84,7 +83,17 @@ func (s *source) checkCanFence(restoreID string, options *RestoreOptions) error 
 	if err == nil && !options.IsMoved {
 		err = cmp.Or(s.checkRoundMarker(), s.checkWriteTime())
 	}
+	if err == nil {
+		err = s.checkOldClusterStopped(ctx, options)
+	}
 	return err
+}
+
+func (s *source) checkOldClusterStopped(ctx context.Context, options *RestoreOptions) error {
+	if options.AssumesStopped {
+		return nil
+	}
+	return s.manifest.Gateways.checkStopped(ctx)
 }
 
 // checkNoWriter finds a writer whose next round would begin only after the restore.
@@ -132,7 +141,11 @@ func (s *source) checkUnchanged() error {
 
 // fenceOldCluster ensures that the old cluster releases no checkpoint after the restored one, and that no
 // other restore publishes a cluster.
-func (s *source) fenceOldCluster(restoreID string, rootKey ed25519.PrivateKey) error {
+func (s *source) fenceOldCluster(ctx context.Context, restoreID string, options *RestoreOptions) error {
+	// The old cluster may have returned during the restore.
+	if err := s.checkOldClusterStopped(ctx, options); err != nil {
+		return err
+	}
 	// Without these checks, every restore beside a running writer would stop the old cluster's receipts.
 	if err := s.checkUnchanged(); err != nil {
 		return err
@@ -150,7 +163,7 @@ func (s *source) fenceOldCluster(restoreID string, rootKey ed25519.PrivateKey) e
 	if changeErr := s.checkUnchanged(); changeErr != nil {
 		return fmt.Errorf("%w (no cluster was created; repeat this command, or delete file %s of the backup to keep the old cluster)", changeErr, restoredMarkerPath)
 	}
-	return s.Store.WriteFile(restoreNoticePath, sealer.SignRestoreNotice(rootKey, s.manifest.BackupID, max(s.manifest.Timestamp, s.manifest.ReleaseLimit)))
+	return s.Store.WriteFile(restoreNoticePath, sealer.SignRestoreNotice(options.RootPrivateKey, s.manifest.BackupID, max(s.manifest.Timestamp, s.manifest.ReleaseLimit)))
 }
 
 // sendRestoreNotice stops the old cluster from acknowledging transfers that the restored ledger lacks.

@@ -158,6 +158,7 @@ func (c *mockCluster) newWriter(store backup.Store) *backup.Writer {
 	return &backup.Writer{
 		Store: store, Service: c, RootKey: evidence.GetPublicKey(c.rootKey), WorkerCount: 4,
 		Logger: slog.New(slog.DiscardHandler), GetWallTime: time.Now, DrawRandom: rand.Uint64,
+		ReadGateways: func() (backup.Gateways, error) { return backup.Gateways{}, nil },
 	}
 }
 

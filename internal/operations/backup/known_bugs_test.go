@@ -14,17 +14,6 @@ import (
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
-func TestKnownBugRestoreLacksTheOutcomeOfALostRequestRange(t *testing.T) {
-	knownbug.ExpectFailure(t, "a restore lacks an acknowledged transfer whose commit only a lost request range has", `actual : uint64\(0x0\)`, func(t *testing.T) {
-		c := newUndecidedCluster(t)
-		c.addImported(1, 0, false)
-		c.runOnce(t)
-		report, err := runRestore(t.Context(), c.newRestoreOptions(t, c.store))
-		require.NoError(t, err)
-		require.EqualValues(t, 1, report.TransferCount)
-	})
-}
-
 func TestKnownBugOriginalIsRestoredAfterItsCloneHasConfirmed(t *testing.T) {
 	knownbug.ExpectFailure(t, "a backup whose block-level clone has released later receipts is restored without --allow-fork", `the outdated original was restored`, func(t *testing.T) {
 		cluster := identifiedCluster{newMockCluster(3), "cluster"}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,6 +55,8 @@ type manifest struct {
 	Attestation []byte `json:"attestation,omitempty"`
 	// ClusterID repeats the content of ownerPath, which may be lost.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// Gateways is empty in the manifest of an earlier writer.
+	Gateways Gateways `json:"gateways,omitzero"`
 	// WriteTime is the time of the last round's write, by the store's clock.
 	WriteTime time.Time `json:"write_time,omitzero"`
 	// Revision rises with every write, so no content repeats, and a delayed conditional write finds another ETag.
@@ -73,6 +76,8 @@ type Status struct {
 	UndecidedCount int `json:"undecided_count"`
 	// CompleteTimestamp is Timestamp, or the timestamp before the first of those attempts, which may have been acknowledged.
 	CompleteTimestamp uint64 `json:"complete_timestamp,string"`
+	// LossID identifies those attempts, and is empty without any.
+	LossID string `json:"loss_id,omitempty"`
 	// IsAttached reports that the backup holds every checkpoint that the cluster has released.
 	IsAttached bool `json:"is_attached"`
 }
@@ -92,8 +97,15 @@ func (m *manifest) getStatus() Status {
 	}
 	return Status{
 		TreeSize: m.TreeSize, Timestamp: m.getRecoveryPoint(), SealedTimestamp: m.Timestamp, ReleaseLimit: m.ReleaseLimit,
-		UndecidedCount: len(m.Unsealed.UndecidedTimestamps), CompleteTimestamp: completeTimestamp, IsAttached: m.IsAttached,
+		UndecidedCount: len(m.Unsealed.UndecidedTimestamps), CompleteTimestamp: completeTimestamp, LossID: m.computeLossID(), IsAttached: m.IsAttached,
 	}
+}
+
+func (m *manifest) computeLossID() string {
+	if len(m.Unsealed.UndecidedTimestamps) == 0 {
+		return ""
+	}
+	return computeHash(protocol.EncodeJSON(slices.Sorted(slices.Values(m.Unsealed.UndecidedTimestamps))))[:16]
 }
 
 // readManifest fails with fs.ErrNotExist if store has no manifest, and with errDamaged.

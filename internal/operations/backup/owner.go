@@ -20,8 +20,7 @@ var ErrOtherCluster = errors.New("the location belongs to another cluster")
 // cannot overwrite the files of another ledger. One with an export is claimed only after a round has extended that.
 func (w *Writer) checkOwner(current *manifest, prepared *kaldenv1.PrepareBackupResponse, hasExtendedExport bool) error {
 	clusterID := prepared.ClusterId
-	// A gateway of an earlier release reports no ID.
-	if clusterID == "" || clusterID == w.ownerID {
+	if clusterID == w.ownerID {
 		return nil
 	}
 	var ownerID string

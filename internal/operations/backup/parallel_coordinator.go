@@ -32,11 +32,7 @@ const nodesName = "nodes"
 // coordinateRestore plans a parallel restore, unless workDirectory has its plan, waits for all nodes, and publishes
 // the cluster. Until then no gateway has its files, so nothing is posted or signed.
 func coordinateRestore(ctx context.Context, options RestoreOptions, topology provision.Topology, restoreID, workDirectory, directory string) (*Report, error) {
-	options.RootKey = evidence.GetPublicKey(options.RootPrivateKey)
-	backup, err := openSource(options.VerifyOptions, workDirectory)
-	if err == nil && !options.AllowsFork {
-		err = backup.checkCanFence(restoreID, &options)
-	}
+	backup, err := options.openRestorableSource(ctx, restoreID, workDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +66,7 @@ func coordinateRestore(ctx context.Context, options RestoreOptions, topology pro
 	defer client.CloseIdleConnections()
 	report, err := plan.waitForNodes(ctx, client, layout)
 	if err == nil && !options.AllowsFork {
-		err = backup.fenceOldCluster(restoreID, options.RootPrivateKey)
+		err = backup.fenceOldCluster(ctx, restoreID, &options)
 	}
 	if err != nil {
 		return nil, err

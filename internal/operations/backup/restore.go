@@ -34,6 +34,10 @@ type RestoreOptions struct {
 	// IsMoved accepts a backup at another location than its writer's. The caller asserts that it has the
 	// writer's last round, and that the original will be neither continued nor restored.
 	IsMoved bool
+	// AssumesStopped skips the check that no gateway of the old cluster answers.
+	AssumesStopped bool
+	// AcceptedLossID must equal a Status.LossID that is not empty, unless AllowsFork accepts the loss of any outcome.
+	AcceptedLossID string
 	// StartTime, if not zero, replaces the computed bound of the old cluster's timestamps.
 	StartTime time.Time
 	// EndorsedTimestamps adds an evidence.EndorseRecords for each key to the log.
@@ -79,18 +83,14 @@ type Content struct {
 	Callers []string
 }
 
-// Restore verifies a backup and creates a new cluster that continues its ledger. It contacts no cluster.
+// Restore verifies a backup and creates a new cluster that continues its ledger.
 func Restore(ctx context.Context, options RestoreOptions, target Target) (*Report, error) {
-	options.RootKey = evidence.GetPublicKey(options.RootPrivateKey)
-	backup, err := openSource(options.VerifyOptions, target.WorkDirectory)
-	if err == nil && !options.AllowsFork {
-		err = backup.checkCanFence(target.RestoreID, &options)
-	}
+	backup, err := options.openRestorableSource(ctx, target.RestoreID, target.WorkDirectory)
 	if err == nil {
 		err = backup.addSealedOnlyAdvice(buildCluster(ctx, backup, options, target))
 	}
 	if err == nil && !options.AllowsFork {
-		err = backup.fenceOldCluster(target.RestoreID, options.RootPrivateKey)
+		err = backup.fenceOldCluster(ctx, target.RestoreID, &options)
 	}
 	if err == nil {
 		err = target.PublishCluster()
@@ -99,6 +99,28 @@ func Restore(ctx context.Context, options RestoreOptions, target Target) (*Repor
 		return nil, err
 	}
 	return &backup.report, nil
+}
+
+// openRestorableSource sets o.RootKey, and makes the checks that precede the work of a local or parallel restore.
+func (o *RestoreOptions) openRestorableSource(ctx context.Context, restoreID, workDirectory string) (*source, error) {
+	o.RootKey = evidence.GetPublicKey(o.RootPrivateKey)
+	backup, err := openSource(o.VerifyOptions, workDirectory)
+	if err != nil || o.AllowsFork {
+		return backup, err
+	}
+	if err := backup.checkCanFence(ctx, restoreID, o); err != nil {
+		return nil, err
+	}
+	return backup, checkLossAccepted(backup.manifest.getStatus(), o.AcceptedLossID)
+}
+
+func checkLossAccepted(status Status, acceptedLossID string) error {
+	if status.LossID == "" || status.LossID == acceptedLossID {
+		return nil
+	}
+	return fmt.Errorf("the backup lacks the outcomes of undecided_count=%d attempts, which may have been acknowledged, and which only unavailable ranges of the old cluster know. "+
+		"If those ranges can return, let `kalden backup run` catch up. Otherwise have clients repeat the requests that were answered after %s, and add --accept-loss %s",
+		status.UndecidedCount, formatTime(convertTimestamp(status.CompleteTimestamp)), status.LossID)
 }
 
 func buildCluster(ctx context.Context, backup *source, options RestoreOptions, target Target) (err error) {

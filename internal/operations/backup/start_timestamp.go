@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 )
 
@@ -9,7 +11,7 @@ const (
 	// startMargin exceeds the second by which an oracle's timestamps can lead its clock after a failover.
 	startMargin = 2 * time.Second
 	// maxUnconfirmedLead is the largest lead of the ledger's time that is accepted from the writer's clock alone.
-	maxUnconfirmedLead = time.Minute
+	maxUnconfirmedLead = 5 * time.Second
 	// maxUnconfirmedAge is the largest age of a backup that is accepted from the restoring machine's clock alone.
 	maxUnconfirmedAge = 24 * time.Hour
 	// maxStartTimeLead is how far an operator's start time may be ahead of all clocks. With startMargin, it is below
@@ -21,6 +23,8 @@ const (
 type clockSample struct {
 	Timestamp uint64    `json:"timestamp,string"`
 	WallTime  time.Time `json:"wall_time"`
+	// CallDuration is how long after WallTime the writer received Timestamp, rounded to seconds. Earlier writers set none.
+	CallDuration time.Duration `json:"call_duration_ns,omitempty"`
 }
 
 func convertTimestamp(timestamp uint64) time.Time { return time.Unix(0, int64(timestamp)) }
@@ -30,6 +34,9 @@ func formatTime(value time.Time) string { return value.UTC().Format(time.RFC3339
 func (c clockSample) getLead() time.Duration {
 	return max(convertTimestamp(c.Timestamp).Sub(c.WallTime), 0)
 }
+
+// isDelayed reports whether the delay of the call may have added more than maxUnconfirmedLead to the lead.
+func (c clockSample) isDelayed() bool { return min(c.CallDuration, c.getLead()) > maxUnconfirmedLead }
 
 // computeStartTime returns a time above every timestamp that the old cluster has issued until now.
 //
@@ -57,7 +64,8 @@ func (s *source) checkStartTime(startTime, now time.Time) (time.Time, error) {
 	isLeadConfirmed := !convertTimestamp(attestedTimestamp).Before(now.Add(startMargin)) && now.Sub(clock.WallTime) <= maxUnconfirmedAge
 	switch {
 	case clock.Timestamp > knownTimestamp+uint64(maxUnconfirmedLead):
-		err = newAttestationError("the manifest has clock.timestamp=%d (%s), more than %s after both its attestation and this machine's clock",
+		err = fmt.Errorf("the manifest has clock.timestamp=%d (%s), more than %s after both its attestation and this machine's clock; "+
+			"if the old ledger's time really was that far ahead, give --start-time a time after its last timestamp",
 			clock.Timestamp, formatTime(convertTimestamp(clock.Timestamp)), maxUnconfirmedLead)
 	case startTime.IsZero() && clock.Timestamp != 0 && clock.getLead() > maxUnconfirmedLead && !isLeadConfirmed:
 		err = fmt.Errorf("the manifest has clock.wall_time=%s, which would start the ledger at %s, but its attestation ends at %s and this machine's clock shows %s; "+
@@ -80,6 +88,10 @@ func (m *manifest) checkClocks(startTime, now time.Time) (time.Time, error) {
 			"if that clock is behind, correct it",
 			formatTime(startTime), formatTime(ledgerTime), formatTime(now))
 	case !startTime.IsZero():
+	case m.Clock.isDelayed():
+		return time.Time{}, fmt.Errorf("the ledger's time seemed lead=%s ahead in the last round, but that call took duration=%s, so the old cluster's last timestamp is unknown; "+
+			"give --start-time a time after it, such as this machine's %s if the ledger was not ahead",
+			m.Clock.getLead().Round(time.Millisecond), m.Clock.CallDuration.Round(time.Millisecond), formatTime(now.Add(startMargin)))
 	case m.Clock.Timestamp == 0 && isOld:
 		// A restore of format 1 needs no start time. The new oracle's voters then agree on the date.
 		return ledgerTime, nil
@@ -101,7 +113,10 @@ func (o *RestoreOptions) checkStoreClock() error {
 		return nil
 	}
 	// A concurrent restore may have removed the file. The zero time then refuses nothing.
-	storeTime, _ := store.readModificationTime(probePath)
+	storeTime, err := store.readModificationTime(probePath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if now := o.GetWallTime(); storeTime.Sub(now) > maxStartTimeLead {
 		return fmt.Errorf("the clock of backup %q shows %s, but this machine's only %s, so the old cluster's last timestamp is unknown; "+
 			"correct the wrong clock, or give --start-time a time after that timestamp", o.Store, formatTime(storeTime), formatTime(now))

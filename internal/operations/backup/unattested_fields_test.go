@@ -40,14 +40,7 @@ func TestForgedManifestCannotStartARestoreInTheFuture(t *testing.T) {
 // confirmationRecorder keeps the last request of ConfirmBackup.
 type confirmationRecorder struct {
 	*mockCluster
-	canAttest   bool
 	lastRequest *kaldenv1.ConfirmBackupRequest
-}
-
-func (c *confirmationRecorder) PrepareBackup(ctx context.Context, request *kaldenv1.PrepareBackupRequest, _ ...grpc.CallOption) (*kaldenv1.PrepareBackupResponse, error) {
-	prepared, err := c.mockCluster.PrepareBackup(ctx, request)
-	prepared.CanAttest = c.canAttest
-	return prepared, err
 }
 
 func (c *confirmationRecorder) ConfirmBackup(ctx context.Context, request *kaldenv1.ConfirmBackupRequest, _ ...grpc.CallOption) (*kaldenv1.ConfirmBackupResponse, error) {
@@ -56,7 +49,7 @@ func (c *confirmationRecorder) ConfirmBackup(ctx context.Context, request *kalde
 }
 
 func TestConfirmationNamesTheLastRoundThatAddedAnOutcome(t *testing.T) {
-	cluster := &confirmationRecorder{mockCluster: newMockCluster(3), canAttest: true}
+	cluster := &confirmationRecorder{mockCluster: newMockCluster(3)}
 	writer := cluster.newWriter(cluster.writeBackup(t))
 	writer.Service = cluster
 	cluster.runIdleRounds(t, writer, 20)
@@ -67,22 +60,13 @@ func TestConfirmationNamesTheLastRoundThatAddedAnOutcome(t *testing.T) {
 	require.Equal(t, expected, cluster.lastRequest.ChangeTimestamp)
 }
 
-// A gateway of an earlier release rejects a request with an unknown field.
-func TestConfirmationForAnEarlierReleaseHasNoChangeTimestamp(t *testing.T) {
-	cluster := &confirmationRecorder{mockCluster: newMockCluster(3)}
-	writer := cluster.newWriter(cluster.writeBackup(t))
-	writer.Service = cluster
-	cluster.runIdleRounds(t, writer, 2)
-	require.Zero(t, cluster.lastRequest.ChangeTimestamp)
-}
-
 func TestForgedWallTimeCannotStartARestoreInTheFuture(t *testing.T) {
 	c := newAttestingCluster(t)
 	c.startWriter(t)
 	attestedTime := time.Unix(0, int64(c.timestamp))
 	for attestedLead, sampleAge := range map[time.Duration]time.Duration{0: time.Hour, time.Minute: 1000 * 24 * time.Hour} {
 		options := c.newRestoreOptions(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) {
-			fields["clock"] = jsonObject{"timestamp": fmt.Sprint(c.timestamp + uint64(55*time.Second)), "wall_time": attestedTime.Add(-sampleAge)}
+			fields["clock"] = jsonObject{"timestamp": fmt.Sprint(c.timestamp + uint64(4*time.Second)), "wall_time": attestedTime.Add(-sampleAge)}
 		}))
 		options.AllowsFork, options.GetWallTime = true, func() time.Time { return attestedTime.Add(-attestedLead) }
 		_, err := runRestore(t.Context(), options)
@@ -104,16 +88,27 @@ func TestZeroedTimestampDoesNotReplaceAnAttestation(t *testing.T) {
 	}), "timestamp=0")
 }
 
-func TestKnownBugForgedClockSampleStartsARestoreAMinuteAhead(t *testing.T) {
-	knownbug.ExpectFailure(t, "a forged clock sample starts a restored ledger up to a minute ahead", `An error is expected but got nil`, func(t *testing.T) {
-		c := newAttestingCluster(t)
-		c.startWriter(t)
-		now := time.Unix(0, int64(c.timestamp))
-		options := c.newRestoreOptions(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) {
-			fields["clock"] = jsonObject{"timestamp": fmt.Sprint(c.timestamp + uint64(55*time.Second)), "wall_time": now}
-		}))
-		options.AllowsFork, options.GetWallTime = true, func() time.Time { return now }
-		_, err := runRestore(t.Context(), options)
-		require.Error(t, err)
+// restoreWithForgedSample restores a ledger that is ledgerLead ahead, after the two offsets have been added to its clock sample.
+func restoreWithForgedSample(t *testing.T, ledgerLead, timestampOffset, wallTimeOffset time.Duration) error {
+	c := newAttestingCluster(t)
+	c.startWriter(t)
+	now := time.Unix(0, int64(c.timestamp)).Add(-ledgerLead)
+	options := c.newRestoreOptions(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) {
+		fields["clock"] = jsonObject{"timestamp": fmt.Sprint(c.timestamp + uint64(timestampOffset)), "wall_time": now.Add(wallTimeOffset)}
+	}))
+	options.AllowsFork, options.GetWallTime = true, func() time.Time { return now }
+	_, err := runRestore(t.Context(), options)
+	return err
+}
+
+func TestForgedClockSampleCannotStartARestoreAMinuteAhead(t *testing.T) {
+	for _, ledgerLead := range []time.Duration{0, time.Minute} {
+		require.ErrorContains(t, restoreWithForgedSample(t, ledgerLead, 55*time.Second, 0), "clock.timestamp=")
+	}
+}
+
+func TestKnownBugForgedWallTimeAddsToTheLeadOfALedger(t *testing.T) {
+	knownbug.ExpectFailure(t, "a forged clock sample adds up to a day to the lead of a ledger that really is ahead", `An error is expected but got nil`, func(t *testing.T) {
+		require.Error(t, restoreWithForgedSample(t, time.Minute, 0, -time.Hour))
 	})
 }

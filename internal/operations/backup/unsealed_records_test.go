@@ -68,12 +68,41 @@ func (c *undecidedCluster) addImported(segment byte, offset int, isDecided bool)
 	return header.TransferID
 }
 
+// newAcceptingOptions returns options that accept the loss of the undecided attempts.
+func (c *undecidedCluster) newAcceptingOptions(t *testing.T) restoreOptions {
+	status, err := backup.ReadStatus(c.store)
+	require.NoError(t, err)
+	options := c.newRestoreOptions(t, c.store)
+	options.AcceptedLossID = status.LossID
+	return options
+}
+
+func TestRestoreWithoutTheOutcomeOfALostRequestRangeNeedsItsLossID(t *testing.T) {
+	var otherLossID string
+	for undecidedCount := 1; undecidedCount <= 2; undecidedCount++ {
+		c := newUndecidedCluster(t)
+		for offset := range undecidedCount {
+			c.addImported(1, offset, false)
+		}
+		c.runOnce(t)
+		accepting := c.newAcceptingOptions(t)
+		refused, advice := accepting, "--accept-loss "+accepting.AcceptedLossID
+		refused.AcceptedLossID, otherLossID = otherLossID, accepting.AcceptedLossID
+		requireRefusal(t.Context(), t, refused, advice)
+		require.ErrorContains(t, planRestore(t, refused), advice)
+		require.NoError(t, planRestore(t, accepting))
+		report, err := runRestore(t.Context(), accepting)
+		require.NoError(t, err)
+		require.Equal(t, undecidedCount, report.UndecidedCount)
+	}
+}
+
 func TestSingleRunStoresUnsealedTransfersAndDatesTheUndecidedOnes(t *testing.T) {
 	c := newUndecidedCluster(t)
 	c.addImported(1, 0, true)
 	undecidedID := c.addImported(1, 1, false)
 	c.runOnce(t)
-	report, err := runRestore(t.Context(), c.newRestoreOptions(t, c.store))
+	report, err := runRestore(t.Context(), c.newAcceptingOptions(t))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, report.TransferCount)
 	require.Equal(t, undecidedID-1, report.CompleteTimestamp)
@@ -87,7 +116,7 @@ func TestRestoredImportHasNoGap(t *testing.T) {
 			transferIDs[index] = c.addImported(byte(index/4096), index%4096, index != missingIndex)
 		}
 		c.runOnce(t)
-		options := c.newRestoreOptions(t, c.store)
+		options := c.newAcceptingOptions(t)
 		requireRefusal(t.Context(), t, options, fmt.Sprintf("transfer %d follows", transferIDs[missingIndex+1]))
 		options.OmittedTransferIDs = []uint64{transferIDs[missingIndex+1]}
 		if missingIndex == 4094 {

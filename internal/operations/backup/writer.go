@@ -31,6 +31,8 @@ type Writer struct {
 	Logger      *slog.Logger
 	GetWallTime func() time.Time
 	DrawRandom  func() uint64
+	// ReadGateways is called in each round, so the manifest follows a rotation of the CA.
+	ReadGateways func() (Gateways, error)
 
 	attachment attachmentView
 	// ownerID is the content of ownerPath, once that has matched the cluster.
@@ -96,7 +98,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 	if err != nil {
 		return Status{}, fmt.Errorf("get checkpoint: %w", err)
 	}
-	clock, err := w.replaceDelayedSample(ctx, next.BackupID, clockSample{Timestamp: prepared.CurrentTimestamp, WallTime: wallTime.UTC()})
+	clock, err := w.replaceDelayedSample(ctx, next.BackupID, w.newClockSample(prepared, wallTime))
 	if err != nil {
 		return Status{}, fmt.Errorf("sample the cluster's clock: %w", err)
 	}
@@ -121,6 +123,11 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 	}
 	if len(prepared.Identities) > 0 {
 		next.Identities = prepared.Identities
+	}
+	if gateways, err := w.ReadGateways(); err != nil {
+		w.Logger.Error("the manifest keeps its previous list of gateways", "error", err)
+	} else {
+		next.Gateways = gateways
 	}
 	if next.Format, next.Scan = manifestFormat, scanned.progress; w.planWrite(&stored, &next, options) || !w.isManifestDurable {
 		next.Clock = clock
@@ -148,14 +155,19 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 	return next.getStatus(), w.confirmRound(ctx, &next)
 }
 
-// replaceDelayedSample repeats a slow call once, because its delay would count as a lead of the ledger, which a restore keeps.
+// newClockSample follows the call that began at wallTime and has returned prepared.
+func (w *Writer) newClockSample(prepared *kaldenv1.PrepareBackupResponse, wallTime time.Time) clockSample {
+	return clockSample{Timestamp: prepared.GetCurrentTimestamp(), WallTime: wallTime.UTC(), CallDuration: w.GetWallTime().Sub(wallTime).Round(time.Second)}
+}
+
+// replaceDelayedSample repeats a slow call once, so that a restore needs no start time.
 func (w *Writer) replaceDelayedSample(ctx context.Context, backupID uint64, sample clockSample) (clockSample, error) {
-	wallTime := w.GetWallTime().UTC()
-	if min(wallTime.Sub(sample.WallTime), sample.getLead()) <= maxStartTimeLead {
+	if !sample.isDelayed() {
 		return sample, nil
 	}
+	wallTime := w.GetWallTime()
 	prepared, err := w.Service.PrepareBackup(ctx, &kaldenv1.PrepareBackupRequest{BackupId: backupID})
-	return clockSample{Timestamp: prepared.GetCurrentTimestamp(), WallTime: wallTime}, err
+	return w.newClockSample(prepared, wallTime), err
 }
 
 // loadManifest returns the stored manifest, which is zero if there is none, and the one to extend.
@@ -198,7 +210,7 @@ func (w *Writer) copySegments(ctx context.Context, next *manifest, prepared *kal
 		next.segmentList, next.Attestation = copied.list, copied.scan.Attestation
 	}
 	next.Timestamp, next.TreeSize, next.SignedCheckpoint = checkpoint.Timestamp, checkpoint.TreeSize, signed
-	next.MinUnsealedTimestamp, next.IsFork, next.ClusterID = prepared.MinUnsealedTimestamp, prepared.IsFork, cmp.Or(prepared.ClusterId, next.ClusterID)
+	next.MinUnsealedTimestamp, next.IsFork, next.ClusterID = prepared.MinUnsealedTimestamp, prepared.IsFork, prepared.ClusterId
 	if err := w.copyUnsealed(ctx, next, prepared); err != nil || len(next.Attestation) == 0 {
 		return err
 	}
@@ -247,10 +259,7 @@ func (w *Writer) confirmRound(ctx context.Context, stored *manifest) error {
 		return err
 	}
 	request := &kaldenv1.ConfirmBackupRequest{
-		BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp,
-	}
-	if w.canAttest.Load() { // A gateway of an earlier release rejects the field.
-		request.ChangeTimestamp = w.changeTimestamp
+		BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp, ChangeTimestamp: w.changeTimestamp,
 	}
 	if _, err := w.Service.ConfirmBackup(ctx, request); err != nil {
 		return fmt.Errorf("confirm checkpoint: %w", err)

@@ -117,12 +117,7 @@ func (s *Submitter) RunRound(ctx context.Context) error {
 	for _, peer := range s.peers {
 		report.Witnesses = append(report.Witnesses, peer.status)
 	}
-	_, err = s.Service.ReportCosigning(ctx, report)
-	if err != nil && strings.Contains(err.Error(), "has the unknown field number") {
-		report.PolicyDigest = nil // The gateway runs an earlier release.
-		_, err = s.Service.ReportCosigning(ctx, report)
-	}
-	if err != nil {
+	if _, err := s.Service.ReportCosigning(ctx, report); err != nil {
 		return fmt.Errorf("report cosignatures: %w", err)
 	}
 	return nil

@@ -3,7 +3,6 @@ package cosigning_test
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -29,9 +28,8 @@ import (
 // mockCluster signs an empty tree with a later timestamp at each call.
 type mockCluster struct {
 	kaldenv1.CosigningClient
-	timestamp        uint64
-	isEarlierRelease bool
-	report           *kaldenv1.ReportCosigningRequest
+	timestamp uint64
+	report    *kaldenv1.ReportCosigningRequest
 }
 
 func (c *mockCluster) GetCheckpointToCosign(context.Context, *kaldenv1.GetCheckpointToCosignRequest, ...grpc.CallOption) (*kaldenv1.SignedCheckpoint, error) {
@@ -41,9 +39,6 @@ func (c *mockCluster) GetCheckpointToCosign(context.Context, *kaldenv1.GetCheckp
 }
 
 func (c *mockCluster) ReportCosigning(_ context.Context, request *kaldenv1.ReportCosigningRequest, _ ...grpc.CallOption) (*kaldenv1.ReportCosigningResponse, error) {
-	if c.isEarlierRelease && request.PolicyDigest != nil {
-		return nil, errors.New("ReportCosigningRequest has the unknown field number 3")
-	}
 	c.report = request
 	return &kaldenv1.ReportCosigningResponse{}, nil
 }
@@ -95,6 +90,4 @@ func TestRoundWaitsOnlyForWitnessesThatTheQuorumNeeds(t *testing.T) {
 	}
 	require.EqualValues(t, 3, cluster.report.Witnesses[1].Timestamp)
 	require.EqualValues(t, 1, silentCallCount.Load())
-	cluster.isEarlierRelease = true
-	require.NoError(t, submitter.RunRound(t.Context()))
 }

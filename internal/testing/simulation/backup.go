@@ -114,6 +114,7 @@ func (r *run) startWriter(target *location, neverAttaches bool) *command {
 		writer := &backup.Writer{
 			Store: c, Service: kaldenv1.NewBackupClient(c), RootKey: evidence.GetPublicKey(r.RootKey), NeverAttaches: neverAttaches, WorkerCount: 1,
 			Logger: r.logger.With("process", c.process.GetName()), GetWallTime: c.process.GetWallTime, DrawRandom: r.random.Uint64,
+			ReadGateways: func() (backup.Gateways, error) { return backup.Gateways{}, nil },
 		}
 		for ; ; c.task.Sleep(backupInterval) {
 			status, err := writer.RunRound(context.Background(), backup.RoundOptions{ShouldAttach: isPrimary})

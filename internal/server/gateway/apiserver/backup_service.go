@@ -48,10 +48,6 @@ func (s *backupService) PrepareBackup(ctx context.Context, request *kaldenv1.Pre
 	if err != nil {
 		return nil, err
 	}
-	clusterID, err := s.loadClusterID()
-	if response.ClusterId = string(clusterID); err != nil {
-		slog.Error("cannot read the cluster ID for a backup", "error", err)
-	}
 	// An unreadable file must not stop the backup, which then keeps the identities that it has.
 	if response.Identities, err = config.ReadIdentities(s.credentialsFile); err != nil {
 		slog.Error("cannot read the identities for a backup", "error", err)

@@ -73,7 +73,6 @@ type Server struct {
 	credentialsErr error
 
 	credentialsFile string
-	loadClusterID   func() (config.ClusterID, error)
 	watchdog        loopWatchdog
 }
 
@@ -98,7 +97,7 @@ func New(options Options) *Server {
 		core:         options.Core,
 		drainExpired: make(chan struct{}),
 	}
-	s.credentialsFile, s.loadClusterID = options.Settings.CredentialsFile, options.Settings.LoadClusterID
+	s.credentialsFile = options.Settings.CredentialsFile
 	s.admin = admin.NewService(s.core, options.Settings, s)
 	s.admin.StartAnnouncements(s.checkReadiness)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), s.core.Health)

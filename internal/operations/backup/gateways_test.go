@@ -1,0 +1,93 @@
+package backup_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/operations/backup"
+)
+
+// writeBackupWithGateway returns an attached backup whose writer knows one gateway, and one CA in DER encoding.
+func (c *mockCluster) writeBackupWithGateway(t *testing.T, gateway *httptest.Server, authority []byte) backup.Store {
+	store := c.writeBackup(t)
+	writer := c.newWriter(store)
+	writer.ReadGateways = func() (backup.Gateways, error) {
+		return backup.Gateways{
+			URLs: []string{"https://" + gateway.Listener.Addr().String()}, Authorities: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority})),
+		}, nil
+	}
+	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+	require.NoError(t, err)
+	// An unreadable cluster file neither stops the backup nor erases its gateways.
+	writer.ReadGateways = func() (backup.Gateways, error) { return backup.Gateways{}, errInjected }
+	c.addTransfers(1)
+	_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
+	require.NoError(t, err)
+	return store
+}
+
+func TestRestoreIsRefusedWhileAnOldGatewayAnswers(t *testing.T) {
+	old, gateway := newMockCluster(3), httptest.NewTLSServer(http.NotFoundHandler())
+	defer gateway.Close()
+	options := old.newRestoreOptions(t, old.writeBackupWithGateway(t, gateway, gateway.Certificate().Raw))
+	for _, options.IsMoved = range []bool{true, false} {
+		requireRefusal(t.Context(), t, options, gateway.URL)
+	}
+	require.ErrorContains(t, planRestore(t, options), gateway.URL)
+	gateway.Close()
+	_, err := runRestore(t.Context(), options)
+	require.NoError(t, err)
+}
+
+func TestRestoreBesideAPausedGatewayNeedsAssumeStopped(t *testing.T) {
+	t.Parallel()
+	old, gateway := newMockCluster(3), httptest.NewUnstartedServer(http.NotFoundHandler())
+	defer gateway.Close()
+	options := old.newRestoreOptions(t, old.writeBackupWithGateway(t, gateway, nil))
+	requireRefusal(t.Context(), t, options, "may be paused")
+	options.AssumesStopped = true
+	_, err := runRestore(t.Context(), options)
+	require.NoError(t, err)
+}
+
+func TestServerOfAnotherAuthorityIsNoOldGateway(t *testing.T) {
+	old, server := newMockCluster(3), httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	template, key := &x509.Certificate{SerialNumber: big.NewInt(1), IsCA: true, BasicConstraintsValid: true}, evidence.GenerateKey()
+	authority, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
+	require.NoError(t, err)
+	_, err = runRestore(t.Context(), old.newRestoreOptions(t, old.writeBackupWithGateway(t, server, authority)))
+	require.NoError(t, err)
+}
+
+func TestGatewayThatReturnsDuringARestorePreventsItsPublication(t *testing.T) {
+	var isRunning atomic.Bool
+	old, gateway := newMockCluster(3), httptest.NewUnstartedServer(http.NotFoundHandler())
+	gateway.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		if !isRunning.Load() {
+			err = hello.Conn.Close()
+		}
+		return nil, err
+	}}
+	gateway.StartTLS()
+	defer gateway.Close()
+	options := old.newRestoreOptions(t, old.writeBackupWithGateway(t, gateway, gateway.Certificate().Raw))
+	options.ReportProgress = func(string, int64, int64) { isRunning.Store(true) }
+	requireRefusal(t.Context(), t, options, gateway.URL)
+	require.True(t, isRunning.Load())
+}
+
+func TestPrivateKeyInACAFileIsNotBackedUp(t *testing.T) {
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: []byte("public")})
+	privateKey := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: []byte("secret")})
+	require.Equal(t, string(certificate), backup.NewGateways(nil, append(privateKey, certificate...)).Authorities)
+}
