@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/textfile"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 const backupLocationHelp = "LOCATION is a directory or s3://BUCKET/PREFIX. S3 needs --s3-endpoint, and AWS_ACCESS_KEY_ID and\n" +
@@ -32,25 +33,26 @@ func init() {
 }
 
 // addStoreFlags adds the S3 flags, and returns the function that opens a backup's location.
-func addStoreFlags(command *cobra.Command) func(location string) (backup.Store, error) {
-	options := backup.S3Options{
+func addStoreFlags(command *cobra.Command) func(location string) (objectstore.Store, error) {
+	options := objectstore.S3Options{
 		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
 	}
 	command.Flags().StringVar(&options.Endpoint, "s3-endpoint", "", "`URL` of the S3-compatible server")
 	command.Flags().StringVar(&options.Region, "s3-region", "", "region of the bucket (default: that of an AWS endpoint, or us-east-1)")
 	command.Long += "\n\n" + backupLocationHelp
-	return func(location string) (backup.Store, error) {
-		return backup.OpenStore(command.Context(), location, options)
+	return func(location string) (objectstore.Store, error) {
+		options.Logger = slog.New(slog.NewJSONHandler(standardError, nil))
+		return objectstore.Open(command.Context(), location, options)
 	}
 }
 
 // runAsOnlyWriter calls write with the store at location, which it locks.
-func runAsOnlyWriter(openStore func(string) (backup.Store, error), location string, write func(backup.Store) error) error {
+func runAsOnlyWriter(openStore func(string) (objectstore.Store, error), location string, write func(objectstore.Store) error) error {
 	store, err := openStore(location)
 	if err != nil {
 		return err
 	}
-	return backup.RunAsOnlyWriter(store, write)
+	return objectstore.RunAsOnlyWriter(store, write)
 }
 
 func newBackupRunCommand() *cobra.Command {
@@ -77,7 +79,7 @@ func newBackupRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return runAsOnlyWriter(openStore, args[0], func(store backup.Store) error {
+		return runAsOnlyWriter(openStore, args[0], func(store objectstore.Store) error {
 			writer := &backup.Writer{
 				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey, NeverAttaches: *isCopy, WorkerCount: backupWorkerCount,
 				Logger: slog.New(slog.NewJSONHandler(standardError, nil)), GetWallTime: time.Now, DrawRandom: rand.Uint64,
@@ -205,7 +207,7 @@ func newBackupDetachCommand() *cobra.Command {
 		case *isLost:
 			err = backup.DetachLost(command.Context(), service)
 		default:
-			err = runAsOnlyWriter(openStore, args[0], func(store backup.Store) error { return backup.Detach(command.Context(), store, service) })
+			err = runAsOnlyWriter(openStore, args[0], func(store objectstore.Store) error { return backup.Detach(command.Context(), store, service) })
 		}
 		if err != nil {
 			return err

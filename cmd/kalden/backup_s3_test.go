@@ -22,12 +22,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // openAdminClient needs the server that .ci/check-backup-s3 starts.
-func openAdminClient(t *testing.T) (*minio.Client, backup.S3Options) {
-	options := backup.S3Options{
+func openAdminClient(t *testing.T) (*minio.Client, objectstore.S3Options) {
+	options := objectstore.S3Options{
 		Endpoint: os.Getenv("KALDEN_TEST_S3_ENDPOINT"), Region: "us-east-1",
 		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
 	}
@@ -42,7 +42,7 @@ func openAdminClient(t *testing.T) (*minio.Client, backup.S3Options) {
 // writeOnceBucket is the bucket of deploy/s3-backup-policy.json. It has Object Lock.
 const writeOnceBucket = "kalden-backup"
 
-func createBucket(t *testing.T, bucket string) backup.S3Options {
+func createBucket(t *testing.T, bucket string) objectstore.S3Options {
 	admin, options := openAdminClient(t)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		assert.NoError(t, admin.MakeBucket(context.Background(), bucket, minio.MakeBucketOptions{ObjectLocking: bucket == writeOnceBucket}))
@@ -78,7 +78,7 @@ func TestWriteOnceBucketAndLeastPermissionsWithS3(t *testing.T) {
 func TestBackupAndRestoreWithS3(t *testing.T) {
 	t.Parallel()
 	options := createBucket(t, "ledger")
-	store, err := backup.OpenStore(t.Context(), "s3://ledger/store-test", options)
+	store, err := objectstore.Open(t.Context(), "s3://ledger/store-test", options)
 	require.NoError(t, err)
 	for _, path := range []string{"tile/000.p/1", "tile/000.p/12", "tile/000"} {
 		require.NoError(t, store.WriteFile(path, []byte(path)))
@@ -91,12 +91,12 @@ func TestBackupAndRestoreWithS3(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrNotExist)
 
 	// Neither error may look like an absent file, which would pass for an absent restore marker.
-	missingBucket, err := backup.OpenStore(t.Context(), "s3://missing", options)
+	missingBucket, err := objectstore.Open(t.Context(), "s3://missing", options)
 	require.NoError(t, err)
 	options.SecretAccessKey = "incorrect"
-	unauthorized, err := backup.OpenStore(t.Context(), "s3://ledger", options)
+	unauthorized, err := objectstore.Open(t.Context(), "s3://ledger", options)
 	require.NoError(t, err)
-	for _, failing := range []backup.Store{missingBucket, unauthorized} {
+	for _, failing := range []objectstore.Store{missingBucket, unauthorized} {
 		_, err = failing.ReadFile("restored")
 		require.Error(t, err)
 		require.NotErrorIs(t, err, fs.ErrNotExist)
@@ -107,7 +107,7 @@ func TestBackupAndRestoreWithS3(t *testing.T) {
 
 func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 	t.Parallel()
-	store, err := backup.OpenStore(t.Context(), "s3://locks", createBucket(t, "locks"))
+	store, err := objectstore.Open(t.Context(), "s3://locks", createBucket(t, "locks"))
 	require.NoError(t, err)
 
 	// Of the writers that start together, one gets the lock, and holds it until all others are refused.
@@ -116,13 +116,13 @@ func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 	var holderCount, refusedCount atomic.Int64
 	for range writerCount {
 		writers.Go(func() {
-			err := backup.RunAsOnlyWriter(store, func(backup.Store) error {
+			err := objectstore.RunAsOnlyWriter(store, func(objectstore.Store) error {
 				holderCount.Add(1)
 				assert.Eventually(t, func() bool { return holderCount.Load()+refusedCount.Load() == writerCount }, time.Minute, 10*time.Millisecond)
 				return nil
 			})
 			if err != nil {
-				assert.ErrorIs(t, err, backup.ErrLocked)
+				assert.ErrorIs(t, err, objectstore.ErrLocked)
 				refusedCount.Add(1)
 			}
 		})
@@ -134,7 +134,7 @@ func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 	require.Empty(t, released)
 
 	// A holder writes its lock only to answer a challenge.
-	require.NoError(t, backup.RunAsOnlyWriter(store, func(locked backup.Store) error {
+	require.NoError(t, objectstore.RunAsOnlyWriter(store, func(locked objectstore.Store) error {
 		acquired, err := store.ReadFile("lock")
 		require.NoError(t, err)
 		time.Sleep(6 * time.Second) // Longer than the validity of one renewal.
@@ -142,12 +142,12 @@ func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 		current, err := store.ReadFile("lock")
 		require.NoError(t, err)
 		require.Equal(t, acquired, current)
-		require.ErrorIs(t, backup.RunAsOnlyWriter(store, func(backup.Store) error { return nil }), backup.ErrLocked)
+		require.ErrorIs(t, objectstore.RunAsOnlyWriter(store, func(objectstore.Store) error { return nil }), objectstore.ErrLocked)
 		return locked.WriteFile("tile/000", nil)
 	}))
 
 	// The writes through store are those of a successor, while the holder is paused.
-	require.NoError(t, backup.RunAsOnlyWriter(store, func(locked backup.Store) error {
+	require.NoError(t, objectstore.RunAsOnlyWriter(store, func(locked objectstore.Store) error {
 		for _, path := range []string{"checkpoint", "manifest"} {
 			for _, newer := range []string{"created", "replaced"} {
 				_, _ = locked.ReadFile(path)
@@ -159,8 +159,8 @@ func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 			}
 		}
 		require.NoError(t, store.WriteFile("lock", []byte("successor 1")))
-		waitUntil(t, "the holder has noticed its successor", func() bool { return errors.Is(locked.WriteFile("tile/000", nil), backup.ErrLocked) })
-		require.ErrorIs(t, locked.RemoveAll("checkpoint"), backup.ErrLocked)
+		waitUntil(t, "the holder has noticed its successor", func() bool { return errors.Is(locked.WriteFile("tile/000", nil), objectstore.ErrLocked) })
+		require.ErrorIs(t, locked.RemoveAll("checkpoint"), objectstore.ErrLocked)
 		return nil
 	}))
 	kept, err := store.ReadFile("lock")
@@ -171,7 +171,7 @@ func TestWritersExcludeEachOtherWithS3(t *testing.T) {
 func TestWriterWhoseLockWriteFailsIsRefusedWithS3(t *testing.T) {
 	t.Parallel()
 	options := createBucket(t, "contended")
-	direct, err := backup.OpenStore(t.Context(), "s3://contended", options)
+	direct, err := objectstore.Open(t.Context(), "s3://contended", options)
 	require.NoError(t, err)
 	endpoint, err := url.Parse(options.Endpoint)
 	require.NoError(t, err)
@@ -185,7 +185,7 @@ func TestWriterWhoseLockWriteFailsIsRefusedWithS3(t *testing.T) {
 	}))
 	defer proxy.Close()
 	options.Endpoint = proxy.URL
-	proxied, err := backup.OpenStore(t.Context(), "s3://contended", options)
+	proxied, err := objectstore.Open(t.Context(), "s3://contended", options)
 	require.NoError(t, err)
-	require.ErrorIs(t, backup.RunAsOnlyWriter(proxied, func(backup.Store) error { return nil }), backup.ErrLocked)
+	require.ErrorIs(t, objectstore.RunAsOnlyWriter(proxied, func(objectstore.Store) error { return nil }), objectstore.ErrLocked)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
@@ -29,7 +30,7 @@ type rangeRecovery struct {
 	command                                  *cobra.Command
 	location, checkpointPath, acceptedLossID *string
 	isWithoutBackup, allowsUnattested        *bool
-	openStore                                func(string) (backup.Store, error)
+	openStore                                func(string) (objectstore.Store, error)
 }
 
 func addRecoveryFlags(command *cobra.Command) rangeRecovery {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // ErrCopied reports a location whose files were copied from the attached backup.
@@ -34,7 +35,7 @@ func (m *manifest) isCopy(locationID string, epoch uint64) bool {
 	return !m.isWrittenAt(locationID) && (m.LocationID != "" || epoch > 1)
 }
 
-func newCopyError(store Store, current *manifest, locationID string) error {
+func newCopyError(store objectstore.Store, current *manifest, locationID string) error {
 	return fmt.Errorf("backup %q has location_id=%q, but its manifest %q: %w; run it with --no-attach, or first detach the original. "+
 		"If that is gone, or a mount or chown has changed the ID of this one, run `kalden backup detach --lost`; the files here are then kept",
 		store, locationID, current.LocationID, ErrCopied)
@@ -75,7 +76,7 @@ func (w *Writer) drawBackupID() uint64 { return w.DrawRandom() | 1 }
 
 // Detach ends the attachment of the backup in store, which must have no Writer. It first records
 // that in the backup, so that a restore does not rely on the attachment.
-func Detach(ctx context.Context, store Store, service kaldenv1.BackupClient) error {
+func Detach(ctx context.Context, store objectstore.Store, service kaldenv1.BackupClient) error {
 	current, err := readManifest(store)
 	if err != nil {
 		return err

@@ -24,6 +24,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/attestation"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // attestingCluster adds attestations to the service of a mockCluster, and divides its scans of requests into pages.
@@ -32,7 +33,7 @@ type attestingCluster struct {
 	// service is mockCluster, or a stalled variant of it.
 	service  kaldenv1.BackupClient
 	attester attestation.Attester
-	store    backup.Store
+	store    objectstore.Store
 	// failingPageToken makes the next request for that page fail.
 	failingPageToken string
 	hasRevokedKey    bool
@@ -99,7 +100,7 @@ func (c *attestingCluster) requireAttested(t *testing.T) *backup.Report {
 }
 
 // requireRefused requires that every reader of store refuses it.
-func (c *attestingCluster) requireRefused(t *testing.T, store backup.Store, description string) {
+func (c *attestingCluster) requireRefused(t *testing.T, store objectstore.Store, description string) {
 	t.Helper()
 	options := c.newRestoreOptions(t, store)
 	_, err := backup.Verify(t.Context(), options.VerifyOptions, t.TempDir())
@@ -119,7 +120,7 @@ func (c *attestingCluster) requireRefused(t *testing.T, store backup.Store, desc
 type jsonObject = map[string]any
 
 // forgeManifest returns a copy of store whose manifest has been changed, with a matching hash.
-func forgeManifest(t *testing.T, store backup.Store, change func(forged backup.Store, fields jsonObject)) backup.Store {
+func forgeManifest(t *testing.T, store objectstore.Store, change func(forged objectstore.Store, fields jsonObject)) objectstore.Store {
 	forged := copyBackup(t, store)
 	content, err := forged.ReadFile("manifest")
 	require.NoError(t, err)
@@ -135,7 +136,7 @@ func forgeManifest(t *testing.T, store backup.Store, change func(forged backup.S
 }
 
 // forgeObject stores the changed content of an object, and returns its hash.
-func forgeObject(t *testing.T, store backup.Store, hash any, change func([]byte) []byte) string {
+func forgeObject(t *testing.T, store objectstore.Store, hash any, change func([]byte) []byte) string {
 	content, err := store.ReadFile(fmt.Sprintf("requests/%.2s/%[1]s", hash))
 	require.NoError(t, err)
 	content = change(content)
@@ -150,24 +151,24 @@ func TestRemovedCancellationIsNoticed(t *testing.T) {
 	var earlier jsonObject
 	for index := range 258 {
 		if index == 257 {
-			forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) { earlier = fields })
+			forgeManifest(t, c.store, func(_ objectstore.Store, fields jsonObject) { earlier = fields })
 		}
 		c.addCancellation(fmt.Sprint(index))
 		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
 		require.NoError(t, err)
 	}
 	c.requireAttested(t)
-	for description, change := range map[string]func(backup.Store, jsonObject){
-		"segments":      func(_ backup.Store, fields jsonObject) { delete(fields, "segments") },
-		"previous list": func(_ backup.Store, fields jsonObject) { delete(fields, "previous") },
-		"attestation":   func(_ backup.Store, fields jsonObject) { delete(fields, "attestation") },
-		"format":        func(_ backup.Store, fields jsonObject) { delete(fields, "attestation"); fields["format"] = 1 },
-		"earlier attestation": func(_ backup.Store, fields jsonObject) {
+	for description, change := range map[string]func(objectstore.Store, jsonObject){
+		"segments":      func(_ objectstore.Store, fields jsonObject) { delete(fields, "segments") },
+		"previous list": func(_ objectstore.Store, fields jsonObject) { delete(fields, "previous") },
+		"attestation":   func(_ objectstore.Store, fields jsonObject) { delete(fields, "attestation") },
+		"format":        func(_ objectstore.Store, fields jsonObject) { delete(fields, "attestation"); fields["format"] = 1 },
+		"earlier attestation": func(_ objectstore.Store, fields jsonObject) {
 			for _, name := range []string{"segments", "intervals", "attestation"} {
 				fields[name] = earlier[name]
 			}
 		},
-		"unfinished scan": func(_ backup.Store, fields jsonObject) {
+		"unfinished scan": func(_ objectstore.Store, fields jsonObject) {
 			signed, err := base64.StdEncoding.DecodeString(fields["attestation"].(string))
 			require.NoError(t, err)
 			scan := &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: c.timestamp + 1, MaxTimestamp: c.timestamp + 1, Attestation: signed}
@@ -176,12 +177,12 @@ func TestRemovedCancellationIsNoticed(t *testing.T) {
 			require.NotEmpty(t, fields["attestation"])
 		},
 		// A range recovery would skip that segment.
-		"interval": func(_ backup.Store, fields jsonObject) { fields["intervals"].([]any)[1].(jsonObject)["max"] = "1" },
-		"content of a segment": func(forged backup.Store, fields jsonObject) {
+		"interval": func(_ objectstore.Store, fields jsonObject) { fields["intervals"].([]any)[1].(jsonObject)["max"] = "1" },
+		"content of a segment": func(forged objectstore.Store, fields jsonObject) {
 			segments := fields["segments"].([]any)
 			segments[0] = forgeObject(t, forged, segments[0], func([]byte) []byte { return nil })
 		},
-		"segment of the previous list": func(forged backup.Store, fields jsonObject) {
+		"segment of the previous list": func(forged objectstore.Store, fields jsonObject) {
 			fields["previous"] = forgeObject(t, forged, fields["previous"], func(content []byte) []byte {
 				return regexp.MustCompile(`\["\w+",`).ReplaceAll(content, []byte("["))
 			})
@@ -210,8 +211,8 @@ func TestChangedUnsealedOutcomesAreNoticed(t *testing.T) {
 	require.ErrorIs(t, err, backup.ErrIncomplete)
 	require.EqualValues(t, 2, c.requireAttested(t).TransferCount)
 
-	changeLeaves := func(change func([][]byte) [][]byte) func(backup.Store, jsonObject) {
-		return func(forged backup.Store, fields jsonObject) {
+	changeLeaves := func(change func([][]byte) [][]byte) func(objectstore.Store, jsonObject) {
+		return func(forged objectstore.Store, fields jsonObject) {
 			segments := fields["unsealed"].(jsonObject)["segments"].([]any)
 			segments[0] = forgeObject(t, forged, segments[0], func(content []byte) []byte {
 				var segment kaldenv1.ScanUnsealedResponse
@@ -222,9 +223,9 @@ func TestChangedUnsealedOutcomesAreNoticed(t *testing.T) {
 			})
 		}
 	}
-	for description, change := range map[string]func(backup.Store, jsonObject){
-		"all": func(_ backup.Store, fields jsonObject) { delete(fields, "unsealed") },
-		"undecided": func(_ backup.Store, fields jsonObject) {
+	for description, change := range map[string]func(objectstore.Store, jsonObject){
+		"all": func(_ objectstore.Store, fields jsonObject) { delete(fields, "unsealed") },
+		"undecided": func(_ objectstore.Store, fields jsonObject) {
 			delete(fields["unsealed"].(jsonObject), "undecided_timestamps")
 		},
 		"record": changeLeaves(func(leaves [][]byte) [][]byte { return leaves[1:] }),
@@ -292,7 +293,7 @@ func TestRemovedListOfUnsealedOutcomesIsNoticed(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 257, c.requireAttested(t).TransferCount)
-	c.requireRefused(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) { delete(fields["unsealed"].(jsonObject), "previous") }), "list")
+	c.requireRefused(t, forgeManifest(t, c.store, func(_ objectstore.Store, fields jsonObject) { delete(fields["unsealed"].(jsonObject), "previous") }), "list")
 }
 
 func TestWriterAttestsTheBackupOfAnEarlierOneWithoutDelayingReleases(t *testing.T) {
@@ -313,7 +314,7 @@ func TestWriterAttestsTheBackupOfAnEarlierOneWithoutDelayingReleases(t *testing.
 	c.requireAttested(t)
 
 	// A single run replaces a forged manifest.
-	c.store = forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) { delete(fields, "segments") })
+	c.store = forgeManifest(t, c.store, func(_ objectstore.Store, fields jsonObject) { delete(fields, "segments") })
 	writer = c.newWriter(c.store)
 	writer.Service, writer.NeverAttaches = c, true
 	_, err := writer.RunOnce(t.Context(), 0)

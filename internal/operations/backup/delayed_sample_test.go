@@ -10,6 +10,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // delayingCluster lets delay pass before it answers the next PrepareBackup.
@@ -32,7 +33,7 @@ func TestDelayOfACallIsNoLeadOfTheLedger(t *testing.T) {
 	writer.Service, writer.GetWallTime = cluster, func() time.Time { return time.Unix(0, int64(cluster.timestamp)) }
 	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
 	require.NoError(t, err)
-	forgeManifest(t, store, func(_ backup.Store, fields jsonObject) {
+	forgeManifest(t, store, func(_ objectstore.Store, fields jsonObject) {
 		wallTime, err := time.Parse(time.RFC3339, fields["clock"].(jsonObject)["wall_time"].(string))
 		require.NoError(t, err)
 		require.WithinDuration(t, writer.GetWallTime(), wallTime, time.Second)

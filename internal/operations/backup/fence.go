@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 const (
@@ -18,8 +20,6 @@ const (
 	restoredMarkerPath = "restored"
 	// restoreNoticePath holds the result of sealer.SignRestoreNotice, once a restore has passed the fence.
 	restoreNoticePath = "restore-notice"
-	// probePath is written when a restore checks its write access.
-	probePath = "probe"
 )
 
 // ErrRestored reports a backup from which a cluster has been restored.
@@ -66,14 +66,14 @@ func (s *source) checkCanFence(ctx context.Context, restoreID string, options *R
 	if err := s.checkFork(restoreID); err != nil {
 		return err
 	}
-	err := s.Store.CreateFile(probePath, nil)
+	err := s.Store.CreateFile(objectstore.ProbePath, []byte(rand.Text()))
 	if errors.Is(err, fs.ErrExist) {
-		err = s.Store.WriteFile(probePath, nil) // checkStoreClock needs a new modification time.
+		err = s.Store.WriteFile(objectstore.ProbePath, nil) // checkStoreClock needs a new modification time.
 	}
 	if err != nil {
 		return fmt.Errorf("a restore needs write access, and in a directory hard links, to mark the backup as restored; without them, copy it and use --moved: %w", err)
 	}
-	err = cmp.Or(options.checkStoreClock(), s.Store.RemoveAll(probePath))
+	err = cmp.Or(options.checkStoreClock(), s.Store.RemoveAll(objectstore.ProbePath))
 	if err == nil && !options.IsMoved {
 		err = s.checkLocation()
 	}
@@ -116,19 +116,6 @@ func (s *source) checkLocation() error {
 	return fmt.Errorf("backup %q has location_id=%q, but was written at %q, so it may be an old copy that lacks released receipts; it ends at %s. "+
 		"If it has the last round of `kalden backup run`, and the original will never be used again, add --moved",
 		s.Store, locationID, s.manifest.LocationID, formatTime(convertTimestamp(s.storedStatus.Timestamp)))
-}
-
-// checkFormat1Location needs both signs of an original: the file times show not every copy, and the operator's checkpoint may be as old as a copy.
-func (s *source) checkFormat1Location() error {
-	endTime, alternative := convertTimestamp(s.storedStatus.Timestamp), "Its files are not local, have no birth times, or have those of a copy."
-	if directory, isLocal := s.Store.(directoryStore); isLocal && directory.hasTimesOfOriginal(endTime) {
-		if s.ReleasedCheckpoint != nil {
-			return nil
-		}
-		alternative = "Give --checkpoint the newest released checkpoint."
-	}
-	return fmt.Errorf("backup %q is of format 1, which names no location, so it may be an old copy that lacks released receipts; it ends at %s. "+
-		"%s If it has the last round of `kalden backup run`, you can add --moved instead", s.Store, formatTime(endTime), alternative)
 }
 
 func (s *source) checkUnchanged() error {

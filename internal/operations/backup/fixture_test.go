@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/provision"
 )
 
@@ -154,7 +155,7 @@ func (c *mockCluster) GetBackupAttachment(context.Context, *kaldenv1.GetBackupAt
 	return &kaldenv1.BackupAttachment{BackupId: c.attachedID, Epoch: c.epoch}, nil
 }
 
-func (c *mockCluster) newWriter(store backup.Store) *backup.Writer {
+func (c *mockCluster) newWriter(store objectstore.Store) *backup.Writer {
 	return &backup.Writer{
 		Store: store, Service: c, RootKey: evidence.GetPublicKey(c.rootKey), WorkerCount: 4,
 		Logger: slog.New(slog.DiscardHandler), GetWallTime: time.Now, DrawRandom: rand.Uint64,
@@ -162,18 +163,18 @@ func (c *mockCluster) newWriter(store backup.Store) *backup.Writer {
 	}
 }
 
-func (c *mockCluster) runRound(ctx context.Context, store backup.Store) error {
+func (c *mockCluster) runRound(ctx context.Context, store objectstore.Store) error {
 	_, err := c.newWriter(store).RunRound(ctx, backup.RoundOptions{})
 	return err
 }
 
-func newStore(t testing.TB) backup.Store {
-	store, err := backup.OpenStore(t.Context(), t.TempDir(), backup.S3Options{})
+func newStore(t testing.TB) objectstore.Store {
+	store, err := objectstore.Open(t.Context(), t.TempDir(), objectstore.S3Options{})
 	require.NoError(t, err)
 	return store
 }
 
-func (c *mockCluster) attachBackup(t testing.TB, store backup.Store) {
+func (c *mockCluster) attachBackup(t testing.TB, store objectstore.Store) {
 	writer := c.newWriter(store)
 	for range 2 {
 		_, err := writer.RunRound(t.Context(), backup.RoundOptions{ShouldAttach: true})
@@ -182,13 +183,13 @@ func (c *mockCluster) attachBackup(t testing.TB, store backup.Store) {
 }
 
 // writeBackup returns a new, attached backup.
-func (c *mockCluster) writeBackup(t testing.TB) backup.Store {
+func (c *mockCluster) writeBackup(t testing.TB) objectstore.Store {
 	store := newStore(t)
 	c.attachBackup(t, store)
 	return store
 }
 
-func (c *mockCluster) newVerifyOptions(store backup.Store) backup.VerifyOptions {
+func (c *mockCluster) newVerifyOptions(store objectstore.Store) backup.VerifyOptions {
 	return backup.VerifyOptions{Store: store, RootKey: evidence.GetPublicKey(c.rootKey), ReportProgress: func(string, int64, int64) {}}
 }
 
@@ -203,7 +204,7 @@ func runRestore(ctx context.Context, options restoreOptions) (*backup.Report, er
 }
 
 // newRestoreOptions has addresses that nothing listens on or connects to.
-func (c *mockCluster) newRestoreOptions(t testing.TB, store backup.Store) restoreOptions {
+func (c *mockCluster) newRestoreOptions(t testing.TB, store objectstore.Store) restoreOptions {
 	options := restoreOptions{
 		RestoreOptions: backup.RestoreOptions{
 			VerifyOptions: c.newVerifyOptions(store), RootPrivateKey: c.rootKey, MemoryBytes: 16 << 20, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
@@ -222,12 +223,12 @@ var errInjected = errors.New("injected failure")
 
 // hookedStore calls beforeWrite before each change, which fails with its error.
 type hookedStore struct {
-	backup.Store
+	objectstore.Store
 	beforeWrite func(path string) error
 }
 
 // newFailingStore returns a store in which every change after the first successCount fails.
-func newFailingStore(store backup.Store, successCount int64) hookedStore {
+func newFailingStore(store objectstore.Store, successCount int64) hookedStore {
 	var count atomic.Int64
 	return hookedStore{store, func(string) error {
 		if count.Add(1) > successCount {

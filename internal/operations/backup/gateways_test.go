@@ -14,10 +14,11 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // writeBackupWithGateway returns an attached backup whose writer knows one gateway, and one CA in DER encoding.
-func (c *mockCluster) writeBackupWithGateway(t *testing.T, gateway *httptest.Server, authority []byte) backup.Store {
+func (c *mockCluster) writeBackupWithGateway(t *testing.T, gateway *httptest.Server, authority []byte) objectstore.Store {
 	store := c.writeBackup(t)
 	writer := c.newWriter(store)
 	writer.ReadGateways = func() (backup.Gateways, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 const (
@@ -61,7 +62,7 @@ func (m *manifest) checkReleaseLimit() error {
 
 // waitForIdleWriter fails with errStillWritten if the manifest changes by the time at which a running writer must
 // replace it. Otherwise a short restore could miss an idle writer, and stop its cluster's receipts.
-func waitForIdleWriter(ctx context.Context, store Store, now time.Time) error {
+func waitForIdleWriter(ctx context.Context, store objectstore.Store, now time.Time) error {
 	stored, err := readManifest(store)
 	if err != nil || stored.ReleaseLimit <= stored.Timestamp {
 		return err

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // runIdleRounds runs one round per second of the ledger's time, each of which must release its checkpoint.
@@ -74,7 +75,7 @@ func TestRestoreIsRefusedBesideAnIdleWriter(t *testing.T) {
 }
 
 type readNotifyingStore struct {
-	backup.Store
+	objectstore.Store
 	hasRead chan struct{}
 }
 

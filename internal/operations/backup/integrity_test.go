@@ -17,10 +17,11 @@ import (
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-func flipBit(t *testing.T, store backup.Store, path string, offset int) {
+func flipBit(t *testing.T, store objectstore.Store, path string, offset int) {
 	content, err := store.ReadFile(path)
 	require.NoError(t, err)
 	content[offset] ^= 1
@@ -28,7 +29,7 @@ func flipBit(t *testing.T, store backup.Store, path string, offset int) {
 }
 
 // failWrites returns a store in which each write of failingPath fails.
-func failWrites(store backup.Store, failingPath string) backup.Store {
+func failWrites(store objectstore.Store, failingPath string) objectstore.Store {
 	return hookedStore{store, func(path string) error {
 		if path == failingPath {
 			return errInjected
@@ -39,7 +40,7 @@ func failWrites(store backup.Store, failingPath string) backup.Store {
 
 // syncFailingStore keeps the manifest that a power loss would leave. While isFailing, the sync after its rename fails.
 type syncFailingStore struct {
-	backup.Store
+	objectstore.Store
 	isFailing       bool
 	durableManifest []byte
 }
@@ -112,7 +113,7 @@ func TestLostFileIsRememberedAcrossRestarts(t *testing.T) {
 
 // unreadableStore denies the reads of path until it has been written requiredWriteCount times.
 type unreadableStore struct {
-	backup.Store
+	objectstore.Store
 	path               string
 	requiredWriteCount atomic.Int64
 }
@@ -174,7 +175,7 @@ func TestVerifyChecksTheHashTilesOfARemoteBackup(t *testing.T) {
 func TestRestoreIsRefusedWhileAWriterHoldsTheLock(t *testing.T) {
 	cluster := newMockCluster(3)
 	store := cluster.writeBackup(t)
-	require.NoError(t, backup.RunAsOnlyWriter(store, func(backup.Store) error {
+	require.NoError(t, objectstore.RunAsOnlyWriter(store, func(objectstore.Store) error {
 		requireRefusal(t.Context(), t, cluster.newRestoreOptions(t, store), "still running")
 		return nil
 	}))
@@ -261,7 +262,7 @@ func TestKeyOfTheStoredCheckpointIsCheckedAgainstItsOwnTree(t *testing.T) {
 
 // syncRecordingStore is a local store that records the calls of SyncPath.
 type syncRecordingStore struct {
-	backup.Store
+	objectstore.Store
 	syncedPaths sync.Map
 }
 
@@ -317,7 +318,7 @@ func TestRoundReleasesNothingAfterARenameOfItsDirectory(t *testing.T) {
 	store := cluster.writeBackup(t)
 	released := cluster.releasedCheckpoint
 	cluster.addTransfers(1)
-	err := backup.RunAsOnlyWriter(store, func(locked backup.Store) error {
+	err := objectstore.RunAsOnlyWriter(store, func(locked objectstore.Store) error {
 		return cluster.runRound(t.Context(), hookedStore{locked, func(path string) error {
 			if path == tiles.CheckpointPath {
 				return os.Rename(fmt.Sprint(store), t.TempDir()+"/renamed")
@@ -335,7 +336,7 @@ func TestOldCopyOverTheOriginalIsRefused(t *testing.T) {
 	store := cluster.writeBackup(t)
 	oldCopy := copyBackup(t, store)
 	cluster.addTransfers(1)
-	require.NoError(t, backup.RunAsOnlyWriter(store, func(locked backup.Store) error { return cluster.runRound(t.Context(), locked) }))
+	require.NoError(t, objectstore.RunAsOnlyWriter(store, func(locked objectstore.Store) error { return cluster.runRound(t.Context(), locked) }))
 	for _, path := range listFiles(t, oldCopy) {
 		content, err := oldCopy.ReadFile(path)
 		require.NoError(t, err)

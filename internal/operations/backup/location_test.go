@@ -10,12 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 func TestRecreatedDirectoryWithTheSameInodeIsAnotherLocation(t *testing.T) {
 	parent := t.TempDir()
 	getLocationID := func(name string) string {
-		locationID, err := directoryStore{tiles.Directory(filepath.Join(parent, name))}.GetLocationID()
+		store, err := objectstore.Open(t.Context(), filepath.Join(parent, name), objectstore.S3Options{})
+		require.NoError(t, err)
+		locationID, err := store.GetLocationID()
 		require.NoError(t, err)
 		return locationID
 	}

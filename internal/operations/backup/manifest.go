@@ -6,15 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 const (
-	manifestPath = "manifest"
+	manifestPath = objectstore.ManifestPath
 	// manifestFormat covers the manifest and the segments. Format 1 has only the fields up to segmentList.
 	// Earlier writers of format 2 ignore and drop LocationTimes, MinUnsealedTimestamp, Attestation, ClusterID, WriteTime, Revision and the marks of unsealed outcomes.
 	manifestFormat = 2
@@ -90,6 +90,11 @@ func ReadStatus(store tiles.Store) (Status, error) {
 
 func (m *manifest) getRecoveryPoint() uint64 { return max(m.Timestamp, m.Unsealed.Timestamp) }
 
+// isWrittenAt reports whether the manifest was written at the location that now has locationID.
+func (m *manifest) isWrittenAt(locationID string) bool {
+	return objectstore.IsSameLocation(m.LocationID, m.Clock.WallTime, locationID)
+}
+
 func (m *manifest) getStatus() Status {
 	completeTimestamp := m.getRecoveryPoint()
 	for _, startTimestamp := range m.Unsealed.UndecidedTimestamps {
@@ -131,9 +136,7 @@ func readManifest(store tiles.Store) (manifest, error) {
 func (m *manifest) writeTo(store tiles.Store) error {
 	m.Revision++
 	encoded := *m
-	if index := strings.Index(m.LocationID, directoryTimesPrefix); index >= 0 {
-		encoded.LocationID, encoded.LocationTimes = m.LocationID[:index], m.LocationID[index:]
-	}
+	encoded.LocationID, encoded.LocationTimes = objectstore.CutLocationTimes(m.LocationID)
 	return store.WriteFile(manifestPath, encodeHashedJSON(encoded))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // ownerPath holds the ID of the one cluster whose writers may use a location. The root key does not tell
@@ -64,6 +65,6 @@ func (w *Writer) checkClaim(current *manifest, prepared *kaldenv1.PrepareBackupR
 	return isEmpty, nil
 }
 
-func newOwnerError(store Store, ownerID, clusterID string) error {
+func newOwnerError(store objectstore.Store, ownerID, clusterID string) error {
 	return fmt.Errorf("backup %q has cluster_id=%q, but the cluster %q: %w; back up to a new one", store, ownerID, clusterID, ErrOtherCluster)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -29,7 +30,7 @@ func (c identifiedCluster) PrepareBackup(ctx context.Context, request *kaldenv1.
 	return prepared, err
 }
 
-func (c identifiedCluster) runRound(ctx context.Context, store backup.Store) error {
+func (c identifiedCluster) runRound(ctx context.Context, store objectstore.Store) error {
 	writer := c.newWriter(store)
 	writer.Service = c
 	_, err := writer.RunRound(ctx, backup.RoundOptions{})
@@ -80,8 +81,8 @@ func TestRestoredClusterDoesNotClaimTheCopyOfAnEarlierWriter(t *testing.T) {
 
 // clonedStore has the location ID of original, like a block-level clone.
 type clonedStore struct {
-	backup.Store
-	original backup.Store
+	objectstore.Store
+	original objectstore.Store
 }
 
 func (s clonedStore) GetLocationID() (string, error) { return s.original.GetLocationID() }

@@ -23,6 +23,7 @@ import (
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/base/durable"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
 )
@@ -46,7 +47,7 @@ const (
 
 // NodeOptions configures RestoreNode.
 type NodeOptions struct {
-	Store Store
+	Store objectstore.Store
 	// Directory is the node's, from a restore with IsParallel.
 	Directory   string
 	MemoryBytes int64

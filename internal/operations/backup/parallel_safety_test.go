@@ -14,6 +14,7 @@ import (
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // planRestore runs the coordinator until it waits for the nodes.
@@ -34,7 +35,7 @@ type manualRestore struct {
 	servers string
 }
 
-func newManualRestore(t *testing.T, old *mockCluster, store backup.Store) *manualRestore {
+func newManualRestore(t *testing.T, old *mockCluster, store objectstore.Store) *manualRestore {
 	r := &manualRestore{t, old.newRestoreOptions(t, store), t.TempDir()}
 	r.options.Topology, _ = reserveTopology(t)
 	r.options.IsParallel, r.options.Logger = true, slog.New(slog.DiscardHandler)

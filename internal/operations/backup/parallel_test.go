@@ -25,6 +25,7 @@ import (
 	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -54,7 +55,7 @@ func reserveTopology(t *testing.T) (topology provision.Topology, releasePorts fu
 
 // runParallelRestore interrupts the coordinator after its plan, and each node after random tasks. It requires that no task is
 // completed twice, and moves the nodes' directories into options.Layout. nodeStores replaces the backup of the first nodes.
-func runParallelRestore(t *testing.T, options restoreOptions, nodeStores ...backup.Store) (report *backup.Report, err error) {
+func runParallelRestore(t *testing.T, options restoreOptions, nodeStores ...objectstore.Store) (report *backup.Report, err error) {
 	planCtx, cancelPlan := context.WithCancel(t.Context())
 	options.IsParallel, options.Logger = true, slog.New(logHook(func(slog.Record) { cancelPlan() }))
 	if _, err := runRestore(planCtx, options); planCtx.Err() == nil {
@@ -228,24 +229,24 @@ func TestParallelRestoreRefusals(t *testing.T) {
 	t.Parallel()
 	topology, _ := reserveTopology(t)
 	// Each case changes a ledger of four slices, and may return another backup for the second node.
-	for expectedMessage, damage := range map[string]func(old *mockCluster) backup.Store{
-		"its postings or value date are not those of the reversal": func(old *mockCluster) backup.Store {
+	for expectedMessage, damage := range map[string]func(old *mockCluster) objectstore.Store{
+		"its postings or value date are not those of the reversal": func(old *mockCluster) objectstore.Store {
 			leaf, err := evidence.ParseLeaf(old.leaves[20])
 			require.NoError(t, err)
 			old.addRecord(evidence.Record{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: leaf.Transfer.Postings, Reverses: leaf.TransferID}})
 			return nil
 		},
-		"contradicts itself": func(old *mockCluster) backup.Store {
+		"contradicts itself": func(old *mockCluster) objectstore.Store {
 			old.addCancellation("key-11")
 			return nil
 		},
-		"record 768: it is out of order": func(old *mockCluster) backup.Store {
+		"record 768: it is out of order": func(old *mockCluster) objectstore.Store {
 			old.timestamp -= 1 << 30
 			defer func() { old.timestamp += 1 << 30 }()
 			old.addTransfers(1)
 			return nil
 		},
-		"NOT VERIFIED: record 2": func(old *mockCluster) backup.Store {
+		"NOT VERIFIED: record 2": func(old *mockCluster) objectstore.Store {
 			copied, path := old.writeBackup(t), tiles.GetBundle(1, 768).GetPath()
 			content, err := copied.ReadFile(path)
 			require.NoError(t, err)
@@ -253,7 +254,7 @@ func TestParallelRestoreRefusals(t *testing.T) {
 			require.NoError(t, copied.WriteFile(path, content))
 			return copied
 		},
-		"do not have the hash in the tiles": func(*mockCluster) backup.Store {
+		"do not have the hash in the tiles": func(*mockCluster) objectstore.Store {
 			other := newMockCluster(10)
 			other.random = rand.New(rand.NewPCG(3, 4))
 			other.addTransfers(757)

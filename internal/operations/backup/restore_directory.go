@@ -16,6 +16,7 @@ import (
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/base/durable"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/server/config"
@@ -126,7 +127,7 @@ func removeOtherEntries(directory, keptName string) error {
 	return err
 }
 
-func mayHaveMarker(store Store, restoreID string) bool {
+func mayHaveMarker(store objectstore.Store, restoreID string) bool {
 	isOwn, err := checkMarker(store, restoreID)
 	return isOwn || err != nil && !errors.Is(err, ErrRestored)
 }

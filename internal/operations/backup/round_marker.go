@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // roundMarkerPrefix begins the name of an empty file in a local backup, which ends with the timestamp of the last
@@ -17,22 +19,22 @@ func getRoundMarkerPath(timestamp uint64) string {
 	return fmt.Sprintf("%s%020d", roundMarkerPrefix, timestamp)
 }
 
-func (s directoryStore) listRoundMarkers() ([]string, error) {
-	return fs.Glob(os.DirFS(s.String()), roundMarkerPrefix+"[0-9]*")
+func listRoundMarkers(directory objectstore.Local) ([]string, error) {
+	return fs.Glob(os.DirFS(directory.GetPath()), roundMarkerPrefix+"[0-9]*")
 }
 
 // moveRoundMarker follows a durable write of the manifest. It needs no sync, since an older marker refuses nothing.
-func moveRoundMarker(store Store, timestamp uint64) error {
-	locked, isLocal := store.(lockedDirectoryStore)
-	if !isLocal {
+func moveRoundMarker(store objectstore.Store, timestamp uint64) error {
+	directory, isLocal := store.(objectstore.Local)
+	if !isLocal || !directory.IsLocked() {
 		return nil
 	}
-	paths, err := locked.listRoundMarkers()
+	paths, err := listRoundMarkers(directory)
 	newPath := getRoundMarkerPath(timestamp)
-	err = errors.Join(err, os.WriteFile(filepath.Join(locked.String(), newPath), nil, 0o640))
+	err = errors.Join(err, os.WriteFile(filepath.Join(directory.GetPath(), newPath), nil, 0o640))
 	for _, path := range paths {
 		if err == nil && path != newPath {
-			err = locked.RemoveAll(path)
+			err = store.RemoveAll(path)
 		}
 	}
 	return err
@@ -40,11 +42,11 @@ func moveRoundMarker(store Store, timestamp uint64) error {
 
 // checkRoundMarker refuses a location whose manifest has been replaced by an older one.
 func (s *source) checkRoundMarker() error {
-	directory, isLocal := s.Store.(directoryStore)
+	directory, isLocal := s.Store.(objectstore.Local)
 	if !isLocal {
 		return nil
 	}
-	paths, err := directory.listRoundMarkers()
+	paths, err := listRoundMarkers(directory)
 	if len(paths) > 0 && slices.Max(paths) > getRoundMarkerPath(s.manifest.Timestamp) {
 		return fmt.Errorf("backup %q ends at timestamp=%d, before its file %s, so an old copy that lacks released receipts may have been written over it; "+
 			"if no later round had any, add --moved", s.Store, s.manifest.Timestamp, slices.Max(paths))

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // minScanPassInterval keeps a small backup from being read over and over at the full rate.
@@ -33,7 +35,7 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 		switch isSealing := status.Timestamp == status.SealedTimestamp; {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, ErrRestored), errors.Is(err, ErrLocked), errors.Is(err, ErrCopied), errors.Is(err, ErrOtherCluster):
+		case errors.Is(err, ErrRestored), errors.Is(err, ErrCopied), errors.Is(err, ErrOtherCluster), errors.Is(err, objectstore.ErrLocked), errors.Is(err, objectstore.ErrRejected):
 			return err
 		case err != nil:
 			w.Logger.Error("backup round failed", "error", err)

@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 const (
@@ -21,7 +20,6 @@ const (
 
 var (
 	errScanWaits   = errors.New("the scan waits for a round")
-	errUnreadable  = errors.New("the store answers reads of other files, but not of this one")
 	errUnrepaired  = errors.New("is lost and not yet repaired, so no checkpoint is confirmed")
 	errSegmentLost = errors.New("a segment is lost, and the next round replaces it")
 )
@@ -142,7 +140,7 @@ type ScanStep struct {
 
 // scanner is the state of one step. It counts the bytes that it reads.
 type scanner struct {
-	Store
+	objectstore.Store
 	writer *Writer
 	// markLost is called before the repair of a file.
 	markLost  func(path string)
@@ -158,27 +156,15 @@ func (s *scanner) ReadFile(path string) ([]byte, error) {
 	}
 	content, err := s.Store.ReadFile(path)
 	if err != nil && !isLost(err) {
-		content, err = repeatRead(s.Store.ReadFile, path, err)
+		content, err = objectstore.RepeatRead(s.Store.ReadFile, path, err)
 	}
 	s.byteCount.Add(int64(max(len(content), minScanFileBytes)))
 	return content, err
 }
 
-// repeatRead follows a read of path that failed with firstErr. It fails with errUnreadable if that recurs after an answered read of another file.
-func repeatRead(readFile func(path string) ([]byte, error), path string, firstErr error) ([]byte, error) {
-	if _, err := readFile(probePath); err != nil && !isLost(err) {
-		return nil, firstErr
-	}
-	content, err := readFile(path)
-	if err != nil {
-		err = fmt.Errorf("%w: %w", errUnreadable, err)
-	}
-	return content, err
-}
-
 // isLost tells the loss of a file from a failure to reach the store.
 func isLost(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) || errors.Is(err, errUnreadable) || errors.Is(err, syscall.EIO)
+	return objectstore.IsLost(err) || errors.Is(err, errDamaged)
 }
 
 func (w *Writer) logLoss(path string) {

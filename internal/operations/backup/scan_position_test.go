@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // scanUntilError returns the first error of at most 100 steps.
@@ -57,7 +58,7 @@ func TestLossThatCannotBeRecordedIsRememberedAcrossRestarts(t *testing.T) {
 
 // readHookedStore calls beforeRead before each read.
 type readHookedStore struct {
-	backup.Store
+	objectstore.Store
 	beforeRead func(path string)
 }
 
@@ -108,7 +109,7 @@ func TestUnrecordedLossFarAheadOfTheManifestIsRemembered(t *testing.T) {
 }
 
 // requireResumedScan requires that a new writer's scan starts in the step after the last one of the previous writer.
-func (c *mockCluster) requireResumedScan(t *testing.T, store backup.Store) {
+func (c *mockCluster) requireResumedScan(t *testing.T, store objectstore.Store) {
 	const stepBundleCount = 64
 	bundleCount, stepIndexes := c.tree.Size/evidence.BundleSize, map[string]uint64{}
 	for index := range bundleCount {

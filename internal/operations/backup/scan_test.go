@@ -13,9 +13,10 @@ import (
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
-func listFiles(t *testing.T, store backup.Store) (paths []string) {
+func listFiles(t *testing.T, store objectstore.Store) (paths []string) {
 	require.NoError(t, fs.WalkDir(os.DirFS(fmt.Sprint(store)), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			paths = append(paths, path)

@@ -17,11 +17,12 @@ import (
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/domain/attestation"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // VerifyOptions selects a backup and what it is checked against.
 type VerifyOptions struct {
-	Store Store
+	Store objectstore.Store
 	// RootKey is the bank's public key.
 	RootKey ed25519.PublicKey
 	// ReleasedCheckpoint, if not nil, is a signed checkpoint that the backup must extend.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"time"
+
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 const (
@@ -103,17 +105,15 @@ func (m *manifest) checkClocks(startTime, now time.Time) (time.Time, error) {
 	return startTime, nil
 }
 
-// checkStoreClock follows the creation of probePath, which a file server or S3 has dated by its own clock. A slow clock of the
+// checkStoreClock follows the creation of objectstore.ProbePath, which a file server or S3 has dated by its own clock. A slow clock of the
 // restoring machine would put the start below timestamps that the old cluster has issued since its last round.
 func (o *RestoreOptions) checkStoreClock() error {
-	store, hasClock := o.Store.(interface {
-		readModificationTime(path string) (time.Time, error)
-	})
+	store, hasClock := o.Store.(objectstore.Clock)
 	if !hasClock || !o.StartTime.IsZero() {
 		return nil
 	}
 	// A concurrent restore may have removed the file. The zero time then refuses nothing.
-	storeTime, err := store.readModificationTime(probePath)
+	storeTime, err := store.ReadModificationTime(objectstore.ProbePath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/domain/attestation"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
@@ -65,7 +66,7 @@ type Supply struct {
 }
 
 // OpenSupply reads the manifest and verifies the checkpoint. A writer may continue the backup meanwhile.
-func OpenSupply(ctx context.Context, store Store, rootKey ed25519.PublicKey, allowsUnattested bool) (*Supply, error) {
+func OpenSupply(ctx context.Context, store objectstore.Store, rootKey ed25519.PublicKey, allowsUnattested bool) (*Supply, error) {
 	// The cluster of a restored backup has been replaced, and its successor knows the same keys.
 	if err := checkNotRestored(store); err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 func TestSupplyTakesItsStartBoundFromTheAttestation(t *testing.T) {
@@ -17,7 +18,7 @@ func TestSupplyTakesItsStartBoundFromTheAttestation(t *testing.T) {
 	writer.Service = c
 	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
 	require.NoError(t, err)
-	forged := forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) { fields["min_unsealed"] = fmt.Sprint(c.timestamp) })
+	forged := forgeManifest(t, c.store, func(_ objectstore.Store, fields jsonObject) { fields["min_unsealed"] = fmt.Sprint(c.timestamp) })
 	supply, err := backup.OpenSupply(t.Context(), forged, writer.RootKey, false)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, supply.GetState().MinUncoveredTimestamp)

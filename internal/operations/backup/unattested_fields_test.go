@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
@@ -18,9 +18,11 @@ func TestForgedManifestCannotStartARestoreInTheFuture(t *testing.T) {
 	c := newAttestingCluster(t)
 	c.startWriter(t)
 	futureTimestamp := fmt.Sprint(c.timestamp + uint64(time.Hour))
-	for field, change := range map[string]func(backup.Store, jsonObject){
-		"release_limit":   func(_ backup.Store, fields jsonObject) { fields["release_limit"] = futureTimestamp },
-		"clock.timestamp": func(_ backup.Store, fields jsonObject) { fields["clock"].(jsonObject)["timestamp"] = futureTimestamp },
+	for field, change := range map[string]func(objectstore.Store, jsonObject){
+		"release_limit": func(_ objectstore.Store, fields jsonObject) { fields["release_limit"] = futureTimestamp },
+		"clock.timestamp": func(_ objectstore.Store, fields jsonObject) {
+			fields["clock"].(jsonObject)["timestamp"] = futureTimestamp
+		},
 	} {
 		t.Run(field, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -65,7 +67,7 @@ func TestForgedWallTimeCannotStartARestoreInTheFuture(t *testing.T) {
 	c.startWriter(t)
 	attestedTime := time.Unix(0, int64(c.timestamp))
 	for attestedLead, sampleAge := range map[time.Duration]time.Duration{0: time.Hour, time.Minute: 1000 * 24 * time.Hour} {
-		options := c.newRestoreOptions(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) {
+		options := c.newRestoreOptions(t, forgeManifest(t, c.store, func(_ objectstore.Store, fields jsonObject) {
 			fields["clock"] = jsonObject{"timestamp": fmt.Sprint(c.timestamp + uint64(4*time.Second)), "wall_time": attestedTime.Add(-sampleAge)}
 		}))
 		options.AllowsFork, options.GetWallTime = true, func() time.Time { return attestedTime.Add(-attestedLead) }
@@ -80,7 +82,7 @@ func TestForgedWallTimeCannotStartARestoreInTheFuture(t *testing.T) {
 func TestZeroedTimestampDoesNotReplaceAnAttestation(t *testing.T) {
 	c := newAttestingCluster(t)
 	c.startWriter(t)
-	c.requireRefused(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) {
+	c.requireRefused(t, forgeManifest(t, c.store, func(_ objectstore.Store, fields jsonObject) {
 		fields["timestamp"] = "0"
 		delete(fields, "attestation")
 		delete(fields, "release_limit")
@@ -93,7 +95,7 @@ func restoreWithForgedSample(t *testing.T, ledgerLead, timestampOffset, wallTime
 	c := newAttestingCluster(t)
 	c.startWriter(t)
 	now := time.Unix(0, int64(c.timestamp)).Add(-ledgerLead)
-	options := c.newRestoreOptions(t, forgeManifest(t, c.store, func(_ backup.Store, fields jsonObject) {
+	options := c.newRestoreOptions(t, forgeManifest(t, c.store, func(_ objectstore.Store, fields jsonObject) {
 		fields["clock"] = jsonObject{"timestamp": fmt.Sprint(c.timestamp + uint64(timestampOffset)), "wall_time": now.Add(wallTimeOffset)}
 	}))
 	options.AllowsFork, options.GetWallTime = true, func() time.Time { return now }

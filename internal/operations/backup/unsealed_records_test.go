@@ -12,12 +12,13 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // undecidedCluster is a stalledCluster whose time passes with each round. Its first scan yields page.
 type undecidedCluster struct {
 	stalledCluster
-	store backup.Store
+	store objectstore.Store
 	page  kaldenv1.ScanUnsealedResponse
 }
 

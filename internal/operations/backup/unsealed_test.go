@@ -12,6 +12,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // stalledCluster is a mockCluster whose sealer has stopped at signedCheckpoint.
@@ -32,7 +33,7 @@ func (c *stalledCluster) ScanUnsealed(context.Context, *kaldenv1.ScanUnsealedReq
 }
 
 // copyUnsealed runs the rounds in which a writer notices the stall and stores leaves.
-func (c *stalledCluster) copyUnsealed(t *testing.T, store backup.Store, leaves [][]byte) {
+func (c *stalledCluster) copyUnsealed(t *testing.T, store objectstore.Store, leaves [][]byte) {
 	writer := c.newWriter(store)
 	writer.Service, c.unsealedLeaves = c, leaves
 	for range 2 {

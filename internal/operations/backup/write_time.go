@@ -1,45 +1,32 @@
 package backup
 
 import (
-	"context"
 	"fmt"
-	"path/filepath"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-
-	"github.com/kalden/kalden/internal/replication/provenance"
+	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
-// maxManifestDelay is how long after its WriteTime a writer's manifest can have been created. S3 counts whole seconds.
-const maxManifestDelay = 5 * time.Second
+const (
+	// maxManifestDelay is how long after its WriteTime, or its slowWrite.PendingTime, a writer's manifest can have been
+	// created. S3 counts whole seconds.
+	maxManifestDelay = 5 * time.Second
+	// slowWritePath holds the slowWrite of the last manifest whose write took longer than slowWriteInterval.
+	slowWritePath     = "slow-write"
+	slowWriteInterval = 2 * time.Second
+)
 
-// datingStore tells when it created a file, by its own clock. No copy can set that time.
-type datingStore interface {
-	// readCreationTime returns the zero time if the file system stores none.
-	readCreationTime(path string) (time.Time, error)
-}
-
-func (s directoryStore) readCreationTime(path string) (time.Time, error) {
-	id, err := provenance.ReadFileID(filepath.Join(s.String(), path))
-	if err != nil || id.BirthTime == 0 {
-		return time.Time{}, err
-	}
-	return time.Unix(0, id.BirthTime), nil
-}
-
-func (s *s3Store) readCreationTime(path string) (creationTime time.Time, err error) {
-	err = s.callWithKey("read", path, func(ctx context.Context, key string) error {
-		info, err := s.client.StatObject(ctx, s.bucket, key, minio.StatObjectOptions{})
-		creationTime = info.LastModified
-		return err
-	})
-	return creationTime, err
+// slowWrite explains why a manifest was created long after its WriteTime. Both times are of the store's clock.
+type slowWrite struct {
+	WriteTime time.Time `json:"write_time"`
+	// PendingTime is the latest time at which the write is known to have been in progress.
+	PendingTime time.Time `json:"pending_time"`
 }
 
 // writeManifest dates next by the store's clock, whose offset the previous write has shown.
 func (w *Writer) writeManifest(next *manifest) error {
-	store, hasClock := w.Store.(datingStore)
+	store, hasClock := w.Store.(objectstore.Clock)
 	if next.WriteTime = (time.Time{}); !hasClock {
 		return next.writeTo(w.Store)
 	}
@@ -50,38 +37,75 @@ func (w *Writer) writeManifest(next *manifest) error {
 	}
 	wallTime := w.GetWallTime().UTC()
 	next.WriteTime = wallTime.Add(w.storeClockOffset)
-	if err := next.writeTo(w.Store); err != nil {
-		return err
+	isSlow, err := w.writeDatedManifest(next)
+	if err == nil && !isSlow {
+		w.updateStoreClockOffset(store, manifestPath, wallTime)
 	}
-	w.updateStoreClockOffset(store, manifestPath, wallTime)
-	return nil
+	return err
+}
+
+// writeDatedManifest records a slow write already while it is pending, because the writer may not outlive it.
+func (w *Writer) writeDatedManifest(next *manifest) (isSlow bool, _ error) {
+	writeTime, startTime, done := next.WriteTime, time.Now(), make(chan error, 1)
+	recordSlowWrite := func() error {
+		return w.Store.WriteFile(slowWritePath, encodeHashedJSON(slowWrite{writeTime, writeTime.Add(time.Since(startTime))}))
+	}
+	go func() { done <- next.writeTo(w.Store) }()
+	for ; ; isSlow = true {
+		select {
+		case err := <-done:
+			if err == nil && isSlow {
+				err = recordSlowWrite()
+			}
+			return isSlow, err
+		case <-time.After(slowWriteInterval):
+			_ = recordSlowWrite() // Only the last record must succeed.
+		}
+	}
 }
 
 // probeStoreClock measures the offset for a manifest that follows no successful write of this writer.
-func (w *Writer) probeStoreClock(store datingStore) error {
+func (w *Writer) probeStoreClock(store objectstore.Clock) error {
 	wallTime := w.GetWallTime()
-	if err := w.Store.WriteFile(lockProbePath, nil); err != nil {
+	if err := w.Store.WriteFile(objectstore.LockProbePath, nil); err != nil {
 		return err
 	}
-	w.updateStoreClockOffset(store, lockProbePath, wallTime)
-	return w.Store.RemoveAll(lockProbePath)
+	w.updateStoreClockOffset(store, objectstore.LockProbePath, wallTime)
+	return w.Store.RemoveAll(objectstore.LockProbePath)
 }
 
 // updateStoreClockOffset follows a write of path that began at wallTime. After an error, the previous offset serves as well.
-func (w *Writer) updateStoreClockOffset(store datingStore, path string, wallTime time.Time) {
-	if creationTime, _ := store.readCreationTime(path); !creationTime.IsZero() {
+func (w *Writer) updateStoreClockOffset(store objectstore.Clock, path string, wallTime time.Time) {
+	if creationTime, _ := store.ReadCreationTime(path); !creationTime.IsZero() {
 		w.storeClockOffset = creationTime.Sub(wallTime)
 	}
 }
 
+// readWriteEndTime returns the latest time at which the write of the manifest is known to have been in progress.
+func (m *manifest) readWriteEndTime(store tiles.Store) (time.Time, error) {
+	content, err := store.ReadFile(slowWritePath)
+	if err != nil && !isLost(err) {
+		return time.Time{}, err
+	}
+	var record slowWrite
+	if decodeHashedJSON(content, &record) && record.WriteTime.Equal(m.WriteTime) {
+		return record.PendingTime, nil
+	}
+	return m.WriteTime, nil
+}
+
 // checkWriteTime refuses a manifest that a mirror has put back. That also removes the round marker, and S3 has none.
 func (s *source) checkWriteTime() error {
-	store, hasClock := s.Store.(datingStore)
+	store, hasClock := s.Store.(objectstore.Clock)
 	if !hasClock || s.manifest.WriteTime.IsZero() {
 		return nil
 	}
-	creationTime, err := store.readCreationTime(manifestPath)
-	if err == nil && creationTime.Sub(s.manifest.WriteTime) > maxManifestDelay {
+	creationTime, err := store.ReadCreationTime(manifestPath)
+	if err != nil {
+		return err
+	}
+	writeEndTime, err := s.manifest.readWriteEndTime(s.Store)
+	if err == nil && creationTime.Sub(writeEndTime) > maxManifestDelay {
 		return fmt.Errorf("file %s of backup %q was created at %s, but its writer dated it %s, so an old copy that lacks released receipts may have been written over it; "+
 			"if it has the last round of `kalden backup run`, add --moved", manifestPath, s.Store, formatTime(creationTime), formatTime(s.manifest.WriteTime))
 	}

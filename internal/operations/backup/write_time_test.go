@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 func TestOldCopyThatIsMirroredOverTheOriginalIsRefused(t *testing.T) {
-	for name, openStore := range map[string]func(*testing.T) backup.Store{
-		"directory": func(t *testing.T) backup.Store { return newStore(t) }, "s3": openMemoryS3Store,
+	for name, openStore := range map[string]func(*testing.T) objectstore.Store{
+		"directory": func(t *testing.T) objectstore.Store { return newStore(t) }, "s3": openMemoryS3Store,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,7 +40,7 @@ func TestOldCopyThatIsMirroredOverTheOriginalIsRefused(t *testing.T) {
 }
 
 func TestBackupOfAWriterWithASlowClockIsNoOldCopy(t *testing.T) {
-	for _, store := range []backup.Store{newStore(t), openMemoryS3Store(t)} {
+	for _, store := range []objectstore.Store{newStore(t), openMemoryS3Store(t)} {
 		cluster := newMockCluster(3)
 		writer := cluster.newWriter(store)
 		writer.GetWallTime = func() time.Time { return time.Now().Add(-time.Hour) }
@@ -53,7 +54,7 @@ func TestBackupOfAWriterWithASlowClockIsNoOldCopy(t *testing.T) {
 }
 
 func TestFirstManifestOfAWriterWithASlowClockIsNoOldCopy(t *testing.T) {
-	for _, store := range []backup.Store{newStore(t), openMemoryS3Store(t)} {
+	for _, store := range []objectstore.Store{newStore(t), openMemoryS3Store(t)} {
 		cluster := newMockCluster(3)
 		cluster.attachBackup(t, store)
 		writer := cluster.newWriter(store)

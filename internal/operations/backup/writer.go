@@ -14,12 +14,13 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
-// Writer extends and repairs a backup. Store must have no other Writer; see RunAsOnlyWriter. One call of
+// Writer extends and repairs a backup. Store must have no other Writer; see objectstore.RunAsOnlyWriter. One call of
 // RunRound and one of RunScanStep may run at a time.
 type Writer struct {
-	Store   Store
+	Store   objectstore.Store
 	Service kaldenv1.BackupClient
 	// RootKey is the bank's public key.
 	RootKey ed25519.PublicKey

@@ -15,6 +15,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 func TestBackupCoversTheReleasedCheckpointAfterAFailureOfAnyWrite(t *testing.T) {
@@ -61,14 +62,14 @@ func TestManifestStaysSmall(t *testing.T) {
 	require.Less(t, len(manifest)-len(initialManifest), 800)
 }
 
-func copyBackup(t *testing.T, original backup.Store) backup.Store {
+func copyBackup(t *testing.T, original objectstore.Store) objectstore.Store {
 	copied := newStore(t)
 	require.NoError(t, os.CopyFS(fmt.Sprint(copied), os.DirFS(fmt.Sprint(original))))
 	return copied
 }
 
 // convertToFormat1 removes the newer fields from a manifest.
-func convertToFormat1(t *testing.T, store backup.Store) {
+func convertToFormat1(t *testing.T, store objectstore.Store) {
 	content, err := store.ReadFile("manifest")
 	require.NoError(t, err)
 	var fields map[string]any
@@ -106,7 +107,7 @@ func TestWriterOnAnotherHostIsRefused(t *testing.T) {
 	lock, err := vfs.Default.Lock(fmt.Sprint(store, "/lock"))
 	require.NoError(t, err)
 	defer lock.Close()
-	require.ErrorContains(t, backup.RunAsOnlyWriter(store, func(backup.Store) error { return nil }), "another host")
+	require.ErrorContains(t, objectstore.RunAsOnlyWriter(store, func(objectstore.Store) error { return nil }), "another host")
 }
 
 // A writer is paused after it has read the manifest, and another stores a later checkpoint of the same tree.

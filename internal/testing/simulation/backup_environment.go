@@ -28,7 +28,7 @@ type location struct {
 	files map[string][]byte
 }
 
-// command is the process of one backup or restore command. It is the backup.Store of its location and
+// command is the process of one backup or restore command. It is the objectstore.Store of its location and
 // its connection to the gateways, and can be killed before and after each change and each call.
 type command struct {
 	grpc.ClientConnInterface

@@ -1,4 +1,4 @@
-package backup
+package objectstore
 
 import (
 	"cmp"
@@ -6,11 +6,17 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // maxPendingReadCount bounds the threads that hung reads hold, because a read of a file cannot be cancelled.
 const maxPendingReadCount = 1024
+
+// directoryReadTimeout limits a read of a writer, which a file server may never answer.
+const directoryReadTimeout = 30 * time.Second
 
 var errReadTimeout = errors.New("no answer")
 
@@ -24,6 +30,27 @@ type lockedDirectoryStore struct {
 	// pendingReads has one element for each read that has not returned.
 	pendingReads chan struct{}
 }
+
+func (s directoryStore) runAsOnlyWriter(write func(Store) error) error {
+	lock, err := s.AcquireLock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	// NFS shows other hosts the lock of a regular file, but not that of a directory.
+	fileLock, err := vfs.Default.Lock(filepath.Join(s.String(), lockPath))
+	if err != nil {
+		return fmt.Errorf("lock file %s of backup %q, which another host may be writing to: %w", lockPath, s, err)
+	}
+	defer fileLock.Close()
+	locked, err := lock.Stat()
+	if err != nil {
+		return err
+	}
+	return write(lockedDirectoryStore{s, locked, directoryReadTimeout, make(chan struct{}, maxPendingReadCount)})
+}
+
+func (lockedDirectoryStore) IsLocked() bool { return true }
 
 // checkPath never wraps fs.ErrNotExist, which would pass for a lost file.
 func (s lockedDirectoryStore) checkPath() error {
@@ -45,7 +72,7 @@ func (s lockedDirectoryStore) runAtPath(operation func() error) error {
 func (s lockedDirectoryStore) ReadFile(path string) ([]byte, error) {
 	content, err := s.readWithTimeout(path)
 	if errors.Is(err, errReadTimeout) {
-		return repeatRead(s.readWithTimeout, path, err)
+		return RepeatRead(s.readWithTimeout, path, err)
 	}
 	return content, err
 }

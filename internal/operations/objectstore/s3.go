@@ -1,4 +1,4 @@
-package backup
+package objectstore
 
 import (
 	"bytes"
@@ -8,33 +8,22 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/time/rate"
 
 	"github.com/kalden/kalden/evidence/tiles"
 )
-
-// s3CallTimeout limits one call of the store, with the library's retries.
-const s3CallTimeout = 30 * time.Second
-
-var (
-	errChanged        = errors.New("the file has changed since it was read")
-	errIncompleteBody = errors.New("the response ended early")
-)
-
-// requiredActions has the permissions of each operation. Without s3:ListBucket, S3 denies the read of an absent file.
-var requiredActions = map[string]string{
-	"read": "s3:GetObject, and s3:ListBucket on the bucket", "write": "s3:PutObject and s3:GetObject", "remove": "s3:DeleteObject",
-}
 
 // S3Options selects and authenticates an S3-compatible server. Nothing is looked up elsewhere: no
 // default endpoint, no configuration file and no metadata service.
@@ -45,6 +34,10 @@ type S3Options struct {
 	Region string
 	// SessionToken may be empty.
 	AccessKeyID, SecretAccessKey, SessionToken string
+	// Logger, if not nil, receives the failures of requests that are repeated.
+	Logger *slog.Logger
+	// Transport, if not nil, replaces the network.
+	Transport http.RoundTripper
 }
 
 func openS3Store(ctx context.Context, bucket, prefix string, options S3Options) (Store, error) {
@@ -61,24 +54,46 @@ func openS3Store(ctx context.Context, bucket, prefix string, options S3Options) 
 	if endpointRegion != "" && endpointRegion != region {
 		return nil, fmt.Errorf("s3-region=%q is not the region of s3-endpoint=%q, %s", region, options.Endpoint, endpointRegion)
 	}
+	network, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(options.AccessKeyID, options.SecretAccessKey, options.SessionToken),
 		Secure: endpoint.Scheme == "https", Region: region,
+		Transport:  s3Transport{cmp.Or[http.RoundTripper](options.Transport, network)},
+		MaxRetries: 1, // The library counts the first attempt, and sendWithRetries makes the others.
 	})
 	if err != nil {
 		return nil, fmt.Errorf("s3-endpoint=%q: %w", options.Endpoint, err)
 	}
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
-	return &s3Store{ctx: ctx, client: client, bucket: bucket, prefix: strings.Trim(prefix, "/"), isWriteOnce: new(atomic.Bool)}, nil
+	return &s3Store{ctx: ctx, retryTimeout: defaultRetryTimeout, checkWrite: func() error { return nil }, s3Connection: &s3Connection{
+		client: client, closeIdleConnections: network.CloseIdleConnections, bucket: bucket, prefix: strings.Trim(prefix, "/"),
+		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), logLimiter: rate.Sometimes{Interval: retryLogInterval},
+	}}, nil
+}
+
+// s3Connection is what the copies of an s3Store share.
+type s3Connection struct {
+	client               *minio.Client
+	closeIdleConnections func()
+	bucket, prefix       string
+	logger               *slog.Logger
+	logLimiter           rate.Sometimes
+	// acceptedOperations is the set of operations that the server has not always rejected.
+	acceptedOperations sync.Map
+	// isWriteOnce is set once the server has denied a removal.
+	isWriteOnce atomic.Bool
 }
 
 // s3Store implements Store. The server must have read-after-write consistency, as S3 has.
 type s3Store struct {
-	ctx            context.Context
-	client         *minio.Client
-	bucket, prefix string
-	// isWriteOnce is set once the server has denied a removal.
-	isWriteOnce *atomic.Bool
+	*s3Connection
+	ctx          context.Context
+	retryTimeout time.Duration
+	// checkWrite precedes each attempt of a write or a removal, which fails with its error.
+	checkWrite func() error
 }
 
 func (s *s3Store) String() string { return "s3://" + path.Join(s.bucket, s.prefix) }
@@ -91,37 +106,16 @@ func (s *s3Store) withContext(ctx context.Context) *s3Store {
 	return &derived
 }
 
-// isRetryable reports the failures that S3 tells clients to retry, and that the library does not.
-func isRetryable(err error) bool {
-	code := minio.ToErrorResponse(err).Code
-	return code == "ConditionalRequestConflict" || code == "OperationAborted" || errors.Is(err, errIncompleteBody)
+func (s *s3Store) withRetryTimeout(retryTimeout time.Duration) *s3Store {
+	derived := *s
+	derived.retryTimeout = retryTimeout
+	return &derived
 }
 
-// callWithKey runs call with the object key of filePath, retries and a timeout.
-func (s *s3Store) callWithKey(operation, filePath string, call func(ctx context.Context, key string) error) error {
-	ctx, cancel := context.WithTimeout(s.ctx, s3CallTimeout)
-	defer cancel()
-	delays := backoff.NewExponentialBackOff()
-	delays.InitialInterval = 50 * time.Millisecond
-	var err error
-	_, _ = backoff.Retry(ctx, func() (struct{}, error) {
-		if err = call(ctx, path.Join(s.prefix, filePath)); isRetryable(err) {
-			return struct{}{}, err
-		}
-		return struct{}{}, nil
-	}, backoff.WithBackOff(delays))
-	if err == nil {
-		return nil
-	}
-	switch response := minio.ToErrorResponse(err); {
-	case response.Code == minio.NoSuchKey:
-		err = fs.ErrNotExist
-	case response.StatusCode == http.StatusPreconditionFailed:
-		err = errChanged
-	case response.Code == minio.AccessDenied:
-		err = fmt.Errorf("%w: %w (the credentials need %s)", fs.ErrPermission, err, requiredActions[operation])
-	}
-	return fmt.Errorf("%s %s/%s: %w", operation, s, filePath, err)
+func (s *s3Store) withWriteCheck(checkWrite func() error) *s3Store {
+	derived := *s
+	derived.checkWrite = checkWrite
+	return &derived
 }
 
 func (s *s3Store) ReadFile(filePath string) ([]byte, error) {
@@ -129,31 +123,31 @@ func (s *s3Store) ReadFile(filePath string) ([]byte, error) {
 	return content, err
 }
 
-func (s *s3Store) readModificationTime(filePath string) (modificationTime time.Time, err error) {
-	err = s.callWithKey("read", filePath, func(ctx context.Context, key string) error {
-		body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
-		if modificationTime = info.LastModified; err != nil {
-			return err
-		}
-		return body.Close()
-	})
-	return modificationTime, err
+func (s *s3Store) ReadModificationTime(filePath string) (time.Time, error) {
+	_, info, err := s.readObject(filePath)
+	return info.LastModified, err
 }
 
-func (s *s3Store) readObject(filePath string) (content []byte, etag string, err error) {
-	err = s.callWithKey("read", filePath, func(ctx context.Context, key string) error {
-		body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+// ReadCreationTime returns the modification time, because each write creates a new object.
+func (s *s3Store) ReadCreationTime(filePath string) (time.Time, error) {
+	return s.ReadModificationTime(filePath)
+}
+
+// readObject returns zero values with an error.
+func (s *s3Store) readObject(filePath string) (content []byte, info minio.ObjectInfo, err error) {
+	err = s.sendWithRetries(operationRead, filePath, func(ctx context.Context, key string) error {
+		body, header, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
 		if err != nil {
 			return err
 		}
 		defer body.Close()
-		etag = info.ETag
-		if content, err = io.ReadAll(io.LimitReader(body, tiles.MaxFileSize+1)); err != nil {
-			return fmt.Errorf("%w: %w", errIncompleteBody, err)
+		received, err := io.ReadAll(io.LimitReader(body, tiles.MaxFileSize+1))
+		if err == nil {
+			content, info = received, header
 		}
-		return nil
+		return err
 	})
-	return content, etag, err
+	return content, info, err
 }
 
 func (s *s3Store) WriteFile(filePath string, content []byte) error {
@@ -175,7 +169,7 @@ func (s *s3Store) replaceObject(filePath string, content []byte, expectedETag st
 	if !errors.Is(err, errChanged) {
 		return err
 	}
-	// The library repeats a write whose response is lost, and the repetition conflicts with the original.
+	// A write whose response is lost is repeated, and the repetition conflicts with the original.
 	stored, readErr := s.ReadFile(filePath)
 	if errors.Is(readErr, fs.ErrNotExist) || readErr == nil && !bytes.Equal(stored, content) {
 		return err
@@ -201,32 +195,39 @@ func (s *s3Store) writeObject(filePath string, content []byte, options minio.Put
 	if filePath == tiles.CheckpointPath { // The headers that tlog-tiles specifies. The default type is that of a tile.
 		options.ContentType, options.CacheControl = "text/plain; charset=utf-8", "no-cache"
 	}
-	return s.callWithKey("write", filePath, func(ctx context.Context, key string) error {
+	return s.sendWithRetries(operationWrite, filePath, func(ctx context.Context, key string) error {
 		_, err := s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(content), int64(len(content)), options)
 		return err
 	})
 }
 
-// RemoveAll keeps the files if the credentials may not delete them. No reader depends on a removal.
+// RemoveAll makes one attempt, and keeps the files if that fails. No reader depends on a removal, so it must not delay a writer.
 func (s *s3Store) RemoveAll(filePath string) error {
 	if s.isWriteOnce.Load() {
 		return nil
 	}
-	err := s.callWithKey("remove", filePath, func(ctx context.Context, key string) error {
-		for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: key, Recursive: true}) {
-			err := object.Err
-			if err == nil && (object.Key == key || strings.HasPrefix(object.Key, key+"/")) {
-				err = s.client.RemoveObject(ctx, s.bucket, object.Key, minio.RemoveObjectOptions{})
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return ctx.Err()
-	})
-	if errors.Is(err, fs.ErrPermission) {
+	switch err := s.sendOnce(operationRemove, filePath, minRequestTimeout, s.removeObjects); {
+	case errors.Is(err, ErrLocked):
+		return err
+	case errors.Is(err, fs.ErrPermission):
 		s.isWriteOnce.Store(true)
-		return nil
+	case err != nil:
+		s.logFailure("superseded files could not be removed", operationRemove, filePath, err)
 	}
-	return err
+	return nil
 }
+
+func (s *s3Store) removeObjects(ctx context.Context, key string) error {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: key, Recursive: true}) {
+		err := object.Err
+		if err == nil && (object.Key == key || strings.HasPrefix(object.Key, key+"/")) {
+			err = s.client.RemoveObject(ctx, s.bucket, object.Key, minio.RemoveObjectOptions{})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *s3Store) CheckUnlocked() error { return checkUnlocked(s) }

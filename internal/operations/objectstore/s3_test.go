@@ -1,4 +1,4 @@
-package backup_test
+package objectstore_test
 
 import (
 	"fmt"
@@ -12,7 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/objectstore"
+	"github.com/kalden/kalden/internal/operations/objectstore/objectstoretest"
 )
 
 // exchange is a request that a scripted server expects, and its response. The body of an error is its code.
@@ -26,12 +27,13 @@ type exchange struct {
 const truncatedBody = "truncated"
 
 // openScriptedStore returns a store that must make exactly the requests of script.
-func openScriptedStore(t *testing.T, script ...exchange) backup.Store {
+func openScriptedStore(t *testing.T, script ...exchange) objectstore.Store {
 	var requestCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		step := script[min(int(requestCount.Add(1)), len(script))-1]
 		assert.Equal(t, step.method, request.Method)
 		response.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
+		response.Header().Set("ETag", `"1"`)
 		if step.body == truncatedBody {
 			response.Header().Set("Content-Length", "100")
 		}
@@ -44,7 +46,7 @@ func openScriptedStore(t *testing.T, script ...exchange) backup.Store {
 		server.Close()
 		require.EqualValues(t, len(script), requestCount.Load())
 	})
-	store, err := backup.OpenStore(t.Context(), "s3://bucket", backup.S3Options{Endpoint: server.URL, AccessKeyID: "id", SecretAccessKey: "secret"})
+	store, err := objectstore.Open(t.Context(), "s3://bucket", objectstore.S3Options{Endpoint: server.URL, AccessKeyID: "id", SecretAccessKey: "secret"})
 	require.NoError(t, err)
 	return store
 }
@@ -89,29 +91,29 @@ func TestDeniedS3RemovalIsNotRepeated(t *testing.T) {
 }
 
 func TestS3LocationNeedsAnEndpointAndCredentials(t *testing.T) {
-	for expectedMessage, options := range map[string]backup.S3Options{
+	for expectedMessage, options := range map[string]objectstore.S3Options{
 		"AWS_ACCESS_KEY_ID":            {Endpoint: "http://127.0.0.1:1"},
 		`s3-region="us-east-1" is not`: {AccessKeyID: "id", SecretAccessKey: "secret", Endpoint: "https://s3.eu-central-1.amazonaws.com", Region: "us-east-1"},
 		`s3-endpoint=""`:               {AccessKeyID: "id", SecretAccessKey: "secret"},
 		`s3-endpoint="127.0.0.1:9000"`: {AccessKeyID: "id", SecretAccessKey: "secret", Endpoint: "127.0.0.1:9000"},
 	} {
-		_, err := backup.OpenStore(t.Context(), "s3://bucket/prefix", options)
+		_, err := objectstore.Open(t.Context(), "s3://bucket/prefix", options)
 		require.ErrorContains(t, err, expectedMessage)
 	}
 	for _, location := range []string{"", "s3://", "gs://bucket"} {
-		_, err := backup.OpenStore(t.Context(), location, backup.S3Options{})
+		_, err := objectstore.Open(t.Context(), location, objectstore.S3Options{})
 		require.ErrorContains(t, err, "neither a directory nor")
 	}
 }
 
 func TestServerWithoutConditionalWritesIsRefused(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodGet {
-			response.WriteHeader(http.StatusNotFound)
+		if response.Header().Set("ETag", `"1"`); request.Method == http.MethodGet {
+			objectstoretest.NewErrorHandler(http.StatusNotFound, "NoSuchKey")(response, request)
 		}
 	}))
 	defer server.Close()
-	store, err := backup.OpenStore(t.Context(), "s3://bucket", backup.S3Options{Endpoint: server.URL, Region: "us-east-1", AccessKeyID: "id", SecretAccessKey: "secret"})
+	store, err := objectstore.Open(t.Context(), "s3://bucket", objectstore.S3Options{Endpoint: server.URL, Region: "us-east-1", AccessKeyID: "id", SecretAccessKey: "secret"})
 	require.NoError(t, err)
-	require.ErrorContains(t, backup.RunAsOnlyWriter(store, func(backup.Store) error { return nil }), "the server ignores If-Match")
+	require.ErrorContains(t, objectstore.RunAsOnlyWriter(store, func(objectstore.Store) error { return nil }), "the server ignores If-Match")
 }

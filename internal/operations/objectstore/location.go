@@ -1,9 +1,10 @@
-package backup
+package objectstore
 
 import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,6 +35,12 @@ func parseDirectoryID(locationID string) (id directoryID, isValid bool) {
 	return id, fieldCount > 0
 }
 
+// CutLocationTimes splits a location ID before the times of its directory, if it has any.
+func CutLocationTimes(locationID string) (prefix, times string) {
+	prefix, _, _ = strings.Cut(locationID, directoryTimesPrefix)
+	return prefix, locationID[len(prefix):]
+}
+
 func (s directoryStore) GetLocationID() (string, error) {
 	path := filepath.Join(s.String(), locationPath)
 	if err := durable.MkdirAll(path, 0o750); err != nil {
@@ -47,41 +54,20 @@ func (s directoryStore) GetLocationID() (string, error) {
 	return fmt.Sprintf(directoryIDFormat, id.Inode, id.BirthTime, status.Ctim.Nano()), err
 }
 
-// isWrittenAt reports whether the manifest was written at the location that now has locationID.
-func (m *manifest) isWrittenAt(locationID string) bool {
-	stored, isStoredValid := parseDirectoryID(m.LocationID)
+// IsSameLocation reports whether the location that had storedID at storedTime now has locationID. storedTime may be zero.
+func IsSameLocation(storedID string, storedTime time.Time, locationID string) bool {
+	stored, isStoredValid := parseDirectoryID(storedID)
 	current, isCurrentValid := parseDirectoryID(locationID)
 	switch {
 	case !isStoredValid || !isCurrentValid:
-		return m.LocationID == locationID
+		return storedID == locationID
 	case stored.inode != current.inode:
 		return false
 	case stored.changeTime == 0:
 		// An earlier writer stored neither time, but the original is older than its last round.
-		return m.Clock.WallTime.IsZero() || current.birthTime <= m.Clock.WallTime.UnixNano()
+		return storedTime.IsZero() || current.birthTime <= storedTime.UnixNano()
 	case stored.birthTime != 0 && current.birthTime != 0:
 		return stored.birthTime == current.birthTime
 	}
 	return stored.changeTime == current.changeTime
-}
-
-const (
-	// maxFirstRoundLag is how long after the timestamp of its last round a short-lived backup can have stored its first tile.
-	maxFirstRoundLag = 10 * time.Second
-	// maxWriteDelay is how long after its birth a writer's file can have been written.
-	maxWriteDelay = time.Second
-)
-
-// hasTimesOfOriginal reports whether a writer whose last round ended at endTime can have created the files. A later copy has
-// tiles that are too young. One that preserves times has set the manifest's modification time, which then matches neither its
-// birth time nor its change time.
-func (s directoryStore) hasTimesOfOriginal(endTime time.Time) bool {
-	var status unix.Stat_t
-	tileID, tileErr := provenance.ReadFileID(filepath.Join(s.String(), "tile"))
-	manifestID, manifestErr := provenance.ReadFileID(filepath.Join(s.String(), manifestPath))
-	if tileErr != nil || manifestErr != nil || unix.Stat(filepath.Join(s.String(), manifestPath), &status) != nil || tileID.BirthTime == 0 {
-		return false
-	}
-	writeDelay := time.Duration(status.Mtim.Nano() - manifestID.BirthTime)
-	return time.Unix(0, tileID.BirthTime).Before(endTime.Add(maxFirstRoundLag)) && writeDelay >= 0 && (writeDelay < maxWriteDelay || status.Mtim == status.Ctim)
 }

@@ -1,4 +1,4 @@
-package backup
+package objectstore
 
 import (
 	"os"
@@ -15,15 +15,14 @@ func TestFileWhoseReadsHangCountsAsLost(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "hung")
 	require.NoError(t, syscall.Mkfifo(path, 0o600))
-	store, err := OpenStore(t.Context(), directory, S3Options{})
+	store, err := Open(t.Context(), directory, S3Options{})
 	require.NoError(t, err)
 	require.NoError(t, RunAsOnlyWriter(store, func(store Store) error {
 		locked := store.(lockedDirectoryStore)
 		locked.readTimeout = time.Second
-		for readerName, reader := range map[string]Store{"scan": &scanner{Store: locked}, "round": locked} {
-			_, err := reader.ReadFile("hung")
-			require.ErrorIs(t, err, errUnreadable, readerName)
-		}
+		_, err := locked.ReadFile("hung")
+		require.ErrorIs(t, err, errUnreadable)
+		require.True(t, IsLost(err))
 		return os.WriteFile(path, nil, 0o600)
 	}))
 }

@@ -1,0 +1,128 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+// unreadableTimeout is how long the reads of one file must fail, twice, before a writer counts it as lost.
+const unreadableTimeout = 15 * time.Second
+
+// lockedS3Store is an s3Store with one writer.
+//
+// A lock that expires cannot stop a write that a paused holder has begun. Such a write of a tile or a
+// segment is harmless, because its name determines its content. The two files that change are replaced
+// only if they are still as the writer read them.
+type lockedS3Store struct {
+	*s3Store
+	holderID string
+
+	mutex sync.Mutex
+	// readETags holds the ETags of the checkpoint and the manifest. That of an absent file is empty.
+	readETags map[string]string
+}
+
+func (s *s3Store) runAsOnlyWriter(write func(Store) error) error {
+	lock := &s3Lock{store: s, holderID: rand.Text()}
+	if err := lock.acquireLock(); err != nil {
+		return fmt.Errorf("lock %s: %w", s, err)
+	}
+	var renewal sync.WaitGroup
+	ctx, stopRenewal := context.WithCancel(s.ctx)
+	renewal.Go(func() { lock.runRenewals(ctx) })
+	defer func() {
+		stopRenewal()
+		renewal.Wait()
+		lock.releaseLock()
+	}()
+	if err := s.checkConditionalWrites(); err != nil {
+		return fmt.Errorf("lock %s: %w", s, err)
+	}
+	return write(&lockedS3Store{s3Store: s.withWriteCheck(lock.checkLock), holderID: lock.holderID, readETags: map[string]string{}})
+}
+
+// checkConditionalWrites uses its own file, because writes of the lock may queue behind those of refused writers.
+func (s *s3Store) checkConditionalWrites() error {
+	if err := s.WriteFile(LockProbePath, []byte(rand.Text())); err != nil {
+		return err
+	}
+	// Neither an absent file nor this ETag can match now.
+	for _, etag := range []string{"", strings.Repeat("0", 32)} {
+		if err := s.replaceObject(LockProbePath, []byte(rand.Text()), etag); err == nil {
+			return fmt.Errorf("%w: the server ignores If-Match or If-None-Match in a write, so it cannot keep two writers apart", ErrRejected)
+		} else if !errors.Is(err, errChanged) {
+			return err
+		}
+	}
+	_, info, err := s.readObject(LockProbePath)
+	if err == nil {
+		err = s.replaceObject(LockProbePath, []byte(rand.Text()), info.ETag)
+	}
+	if errors.Is(err, errChanged) {
+		err = errIfMatchFails
+	}
+	return cmp.Or(err, s.RemoveAll(LockProbePath))
+}
+
+func isReplacedFile(path string) bool { return path == tiles.CheckpointPath || path == ManifestPath }
+
+func (s *lockedS3Store) ReadFile(path string) ([]byte, error) {
+	if !isReplacedFile(path) {
+		return s.readRepairableFile(path)
+	}
+	content, info, err := s.readObject(path)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = cmp.Or(s.recordETag(path, info.ETag), err)
+	}
+	return content, err
+}
+
+// readRepairableFile waits for the end of an outage, but not for one file that the server cannot read, which the writer can store again.
+func (s *lockedS3Store) readRepairableFile(path string) ([]byte, error) {
+	readFile, startTime := s.withRetryTimeout(unreadableTimeout).ReadFile, time.Now()
+	content, err := readFile(path)
+	for err != nil && !IsLost(err) && s.ctx.Err() == nil && time.Since(startTime) < s.retryTimeout {
+		if _, probeErr := s.s3Store.ReadFile(ProbePath); probeErr != nil && !IsLost(probeErr) {
+			return nil, probeErr
+		}
+		content, err = RepeatRead(readFile, path, err)
+	}
+	return content, err
+}
+
+// recordETag fails with ErrLocked if a successor may have written the version etag. A detach changes the manifest before
+// the cluster, and a round reads it before it attaches, so a paused writer cannot undo a detach, whatever its clock shows.
+func (s *lockedS3Store) recordETag(path, etag string) error {
+	if etag == s.getReadETag(path) {
+		return nil
+	}
+	if current, err := readLock(s.s3Store); err != nil || current.holderID != s.holderID {
+		return cmp.Or(err, ErrLocked)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.readETags[path] = etag
+	return nil
+}
+
+func (s *lockedS3Store) getReadETag(path string) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.readETags[path]
+}
+
+func (s *lockedS3Store) WriteFile(path string, content []byte) error {
+	if !isReplacedFile(path) {
+		return s.s3Store.WriteFile(path, content)
+	}
+	return s.replaceObject(path, content, s.getReadETag(path))
+}

@@ -1,0 +1,183 @@
+package objectstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync"
+	"time"
+)
+
+// challengeSuffix ends a lock whose holder must write it again to keep it. A holder otherwise only reads
+// its lock, because a write-once bucket stores every write for years.
+const challengeSuffix = " challenged"
+
+// Durations on the local monotonic clock. A challenged lock that does not change for lockTimeout is taken over.
+const (
+	lockRenewalInterval = time.Second
+	lockPollInterval    = lockRenewalInterval / 2
+	lockTimeout         = 10 * time.Second
+	// lockValidity is how long after the start of a renewal its holder starts writes.
+	lockValidity = lockTimeout / 2
+)
+
+var errIfMatchFails = fmt.Errorf("%w: the server refuses a write whose If-Match has the current ETag, so no file could be replaced", ErrRejected)
+
+// s3Lock is the lock of one writer of an S3 store.
+type s3Lock struct {
+	store    *s3Store
+	holderID string
+
+	mutex       sync.Mutex
+	renewalTime time.Time
+	renewalErr  error
+}
+
+// lockState is one version of the lock. That of an absent file is zero.
+type lockState struct {
+	holderID, etag string
+	isChallenged   bool
+}
+
+func (l *s3Lock) acquireLock() error {
+	observed, err := readLock(l.store)
+	if err == nil && observed.holderID != "" {
+		observed, err = l.challengeHolder(observed)
+	}
+	if err != nil {
+		return err
+	}
+	// Of concurrent writes, the losers may also time out or get status 409, so the lock shows who has won.
+	err = l.writeLock(l.store.withWriteCheck(func() error {
+		current, err := readLock(l.store)
+		if err == nil && current.etag != observed.etag && current.holderID != l.holderID {
+			return ErrLocked
+		}
+		return err
+	}), observed.etag)
+	if errors.Is(err, errChanged) {
+		return ErrLocked
+	}
+	return err
+}
+
+// writeChallenge returns the lock after an attempt to challenge it.
+func (l *s3Lock) writeChallenge(held lockState) (lockState, error) {
+	if err := l.store.replaceObject(lockPath, []byte(held.holderID+" "+rand.Text()+challengeSuffix), held.etag); err != nil && !errors.Is(err, errChanged) {
+		return held, err
+	}
+	current, err := readLock(l.store)
+	if err == nil && current.etag == held.etag {
+		err = errIfMatchFails
+	}
+	return current, err
+}
+
+// challengeHolder returns the lock once it has been released, or has stayed challenged for lockTimeout.
+func (l *s3Lock) challengeHolder(held lockState) (current lockState, err error) {
+	if !held.isChallenged {
+		held, err = l.writeChallenge(held)
+	}
+	// Only the delays between answered reads count, because the holder cannot write during an outage of the server.
+	current = held
+	for waited := time.Duration(0); err == nil && current.holderID != ""; current, err = readLock(l.store) {
+		if !current.isChallenged || current.etag != held.etag {
+			return current, ErrLocked
+		}
+		if waited >= lockTimeout {
+			break
+		}
+		select {
+		case <-time.After(lockPollInterval):
+			waited += lockPollInterval
+		case <-l.store.ctx.Done():
+			return current, l.store.ctx.Err()
+		}
+	}
+	return current, err
+}
+
+func readLock(store *s3Store) (lockState, error) {
+	content, info, err := store.readObject(lockPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	holderID, _, _ := strings.Cut(string(content), " ")
+	return lockState{holderID: holderID, etag: info.ETag, isChallenged: strings.HasSuffix(string(content), challengeSuffix)}, err
+}
+
+func (l *s3Lock) setRenewalTime(startTime time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.renewalTime = startTime
+}
+
+// renewLock needs no write without a challenge: a later one takes lockTimeout from after the start of this read.
+func (l *s3Lock) renewLock(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, lockValidity) // A later success would permit no write.
+	defer cancel()
+	store, startTime := l.store.withContext(ctx), time.Now()
+	current, err := readLock(store)
+	switch {
+	case err != nil:
+		return err
+	case current.holderID != l.holderID:
+		return ErrLocked
+	case current.isChallenged:
+		return l.writeLock(store, current.etag)
+	}
+	l.setRenewalTime(startTime)
+	return nil
+}
+
+func (l *s3Lock) writeLock(store *s3Store, expectedETag string) error {
+	startTime := time.Now()
+	err := store.replaceObject(lockPath, []byte(l.holderID+" "+rand.Text()), expectedETag)
+	if err == nil {
+		l.setRenewalTime(startTime)
+	}
+	return err
+}
+
+func (l *s3Lock) runRenewals(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(lockRenewalInterval):
+		case <-ctx.Done():
+			return
+		}
+		err := l.renewLock(ctx)
+		l.mutex.Lock()
+		l.renewalErr = err
+		l.mutex.Unlock()
+		if errors.Is(err, ErrLocked) {
+			return
+		}
+	}
+}
+
+// releaseLock works after the store's context has ended. If it fails, the next writer waits for lockTimeout.
+func (l *s3Lock) releaseLock() {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(l.store.ctx), lockValidity)
+	defer cancel()
+	store := l.store.withContext(ctx)
+	if current, err := readLock(store); err == nil && current.holderID == l.holderID {
+		_ = store.replaceObject(lockPath, nil, current.etag)
+	}
+}
+
+// checkLock fails unless a write may start now. Its error is transient while a renewal can still succeed.
+func (l *s3Lock) checkLock() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch age := time.Since(l.renewalTime); {
+	case errors.Is(l.renewalErr, ErrLocked), age > lockValidity && errors.Is(l.renewalErr, ErrRejected):
+		return l.renewalErr
+	case age > lockValidity:
+		return fmt.Errorf("the lock of %s was last renewed %s ago", l.store, age.Round(time.Millisecond))
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+// Package objectstore holds the files of a backup in a directory or on an S3-compatible server.
+//
+// Invariants:
+//
+//  1. Absence. A read fails with fs.ErrNotExist only if the store itself has said so (s3_transport.go, locked_directory.go).
+//  2. Persistence. A call outlasts a transient failure of S3, and reports a permanent one as ErrRejected (s3_retry.go).
+//  3. Exclusion. A location has one writer, and a paused one cannot undo its successor's changes (s3_lock.go, locked_s3.go).
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kalden/kalden/evidence/tiles"
+)
+
+const (
+	// ManifestPath is the file that commits a writer's changes.
+	ManifestPath = "manifest"
+	// ProbePath is written when a restore checks its write access, and read to see whether the store answers.
+	ProbePath = "probe"
+	// LockProbePath is written when the holder of the lock checks the server's conditional writes or its clock.
+	LockProbePath = "lock-probe"
+	// lockPath is empty in a directory. In an S3 store it holds the ID of the writer and a random value that
+	// each write changes, or nothing after a release.
+	lockPath = "lock"
+)
+
+// ErrLocked reports that another process writes to a backup.
+var ErrLocked = errors.New("another process is writing to this backup")
+
+// Store holds the files of a backup.
+type Store interface {
+	tiles.Store
+	// CreateFile is WriteFile that fails with fs.ErrExist instead of replacing a file.
+	CreateFile(path string, content []byte) error
+	// GetLocationID returns a value that differs for a copy of the files. It may write to the store.
+	GetLocationID() (string, error)
+	// CheckUnlocked fails if a process holds the lock of RunAsOnlyWriter. It may write to the store.
+	CheckUnlocked() error
+	// IsRemote reports whether reading a file twice costs more than copying it to a local disk.
+	IsRemote() bool
+}
+
+// Clock is implemented by the stores of this package. It tells the times of files by the store's own clock.
+type Clock interface {
+	// ReadCreationTime returns a time that no copy can set, or zero if the file system stores none.
+	ReadCreationTime(path string) (time.Time, error)
+	ReadModificationTime(path string) (time.Time, error)
+}
+
+// Open returns the store at location, which is a directory or s3://BUCKET[/PREFIX]. It does no
+// I/O. The calls of an S3 store end when ctx does.
+func Open(ctx context.Context, location string, options S3Options) (Store, error) {
+	scheme, rest, hasScheme := strings.Cut(location, "://")
+	bucket, prefix, _ := strings.Cut(rest, "/")
+	switch {
+	case location != "" && !hasScheme:
+		return directoryStore{tiles.Directory(location)}, nil
+	case scheme != "s3" || bucket == "":
+		return nil, fmt.Errorf("location=%q is neither a directory nor s3://BUCKET/PREFIX", location)
+	}
+	return openS3Store(ctx, bucket, prefix, options)
+}
+
+// RunAsOnlyWriter locks store, a result of Open, and calls write with the store to use meanwhile.
+func RunAsOnlyWriter(store Store, write func(Store) error) error {
+	return store.(interface{ runAsOnlyWriter(func(Store) error) error }).runAsOnlyWriter(write)
+}
+
+func checkUnlocked(store Store) error {
+	return RunAsOnlyWriter(store, func(Store) error { return nil })
+}

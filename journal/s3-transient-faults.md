@@ -1,0 +1,23 @@
+# Ordinary faults of S3 ended restores and stopped receipts
+
+**How it showed.** Five scripts against a mock server. A proxy's 404 made the writer believe that its lock was gone. One stalled response used up the 30 s of a call and ended a
+restore. An expired token left a writer that failed every round and never exited. A server whose `If-Match` always fails passed the check at the start. A manifest that took 8 s to
+store was refused as an old copy.
+
+**Cause.** minio-go invents the code `NoSuchKey` for any 404 without an XML body, and its ten attempts shared one deadline. It also accepts any 200, so a maintenance page
+counted as a stored tile; no script had shown that one.
+
+**Fix.** The library makes one attempt. A transport below it turns every response that is not from S3 into a network error, and one loop above it repeats whatever is not known
+to be permanent. The tests run outages of 8 and 30 minutes in virtual time.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Timeout | 10 s, tripled after each expiry up to 60 s | A fixed one either fails slow links or holds receipts for a minute after each stall. Measuring progress fails for uploads, which socket buffers hide. |
+| Expired token | Exit, so that the supervisor supplies a new one | A chain of credential providers would contact addresses that the operator has not named. |
+| `AccessDenied`, `NoSuchBucket` | Repeat for 15 s if the operation has succeeded before | Exiting at once would end a restore of hours on a brief denial. Repeating for minutes would hide a wrong key. |
+| One object that always fails | The writer counts it as lost after twice 15 s, if another file answers before and after | With the general 10 minutes, its repair and all receipts would wait that long. |
+| Removal | One attempt | A repetition would hold receipts for the sake of garbage. |
+| Slow manifest | The writer records every 2 s in `slow-write` that it is still pending | A larger tolerance would accept older mirrors. Dating each attempt anew misses a single slow attempt, and loses the comparison that recognizes an applied write. |
+
+**What remains.** If a write lands over 5 s after the writer's last record of it, and the writer is dead by then, the restore asks for `--moved`. A server that always needs over 5 s to
+answer a read lets no writer keep its lock.
