@@ -54,6 +54,20 @@ type testNode struct {
 }
 
 func startCluster(t *testing.T, nodeCount int, settings placement.Settings) *cluster {
+	c := bootstrapCluster(t, nodeCount, settings, (*cluster).startNode)
+	c.waitUntilHealthy(nodeCount)
+	for index := range payerCount + 1 {
+		accountID := merchantID
+		if index < payerCount {
+			accountID = fmt.Sprint("payer-", index)
+		}
+		runCall(c, ledger.NewOpenAccountCall("test", &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR", AllowNegative: true}))
+	}
+	return c
+}
+
+// bootstrapCluster starts each node with startNode, and returns once the gateway is ready.
+func bootstrapCluster(t *testing.T, nodeCount int, settings placement.Settings, startNode func(*cluster, *testNode)) *cluster {
 	c := &cluster{
 		t: t, world: simworld.New(1), settings: settings,
 		logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
@@ -69,7 +83,7 @@ func startCluster(t *testing.T, nodeCount int, settings placement.Settings) *clu
 	require.NoError(t, err)
 	for index, created := range c.nodes {
 		require.NoError(t, multiraft.WriteManifest(created.fileSystem, dataDirectory, manifests[index]))
-		c.startNode(created)
+		startNode(c, created)
 	}
 	t.Cleanup(func() {
 		c.process.Kill(false)
@@ -85,14 +99,6 @@ func startCluster(t *testing.T, nodeCount int, settings placement.Settings) *clu
 	})
 	c.process.Handler = c.core
 	require.True(t, c.world.RunUntil(callTimeout, c.core.Sealer.IsReady))
-	c.waitUntilHealthy(nodeCount)
-	for index := range payerCount + 1 {
-		accountID := merchantID
-		if index < payerCount {
-			accountID = fmt.Sprint("payer-", index)
-		}
-		runCall(c, ledger.NewOpenAccountCall("test", &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR", AllowNegative: true}))
-	}
 	return c
 }
 

@@ -24,6 +24,8 @@ var ErrCheckOutdated = errors.New("the cluster has changed since the check")
 type NodeChange struct {
 	Names []string  `json:"names"`
 	State NodeState `json:"state"`
+	// StoreAddress is set only in the check of a retirement. It identifies a store that has never reported its name.
+	StoreAddress string `json:"previous_address,omitempty"`
 }
 
 // NodeCheck is the verdict on a NodeChange.
@@ -39,18 +41,8 @@ type NodeCheck struct {
 	Fingerprint   uint64 `json:"fingerprint"`
 	// HasLiveNode is set if a named node has reported too recently to count as down.
 	HasLiveNode bool `json:"has_live_node,omitempty"`
-}
-
-// CheckRetirement judges the check of a drain as the permission for a stopped node to give up its store. Placement
-// must already count the node as down. Of two nodes that stop silently, each would otherwise rely on the other's last report.
-func (c *NodeCheck) CheckRetirement() error {
-	switch {
-	case c.Refusal != "":
-		return errors.New(c.Refusal)
-	case c.HasLiveNode:
-		return errors.New("placement has not yet noticed that the node has stopped")
-	}
-	return nil
+	// UnregisteredStore is the store at NodeChange.StoreAddress, if it has replicas and has never reported.
+	UnregisteredStore protocol.StoreID `json:"unregistered_store,omitempty"`
 }
 
 // CheckNodeChange returns the verdict on change, and changes nothing.
@@ -127,6 +119,23 @@ func (m *stateMachine) applyNodeChange(change NodeChange, fingerprint uint64) (r
 	return response{}, nil
 }
 
+// handleNodeCheck answers actionCheckNodeChange.
+func (l *leader) handleNodeCheck(state *clusterState, change NodeChange) (response, error) {
+	check := state.checkNodeChange(change)
+	if change.StoreAddress != "" {
+		// The node need not be registered, so only a complete directory shows which ranges need its store.
+		return response{Check: check, IsRetryRequired: !l.directory.isComplete()}, nil
+	}
+	if check.Refusal == "" && change.State == StateDecommissioning {
+		check.Refusal = l.findSeedRefusal(state, change.Names)
+		if check.Refusal != "" && !l.listGateways().IsComplete {
+			return response{IsRetryRequired: true}, nil
+		}
+	}
+	check.Fingerprint = l.computeFingerprint(change.Names)
+	return response{Check: check}, l.registry.validateChange(change)
+}
+
 // checkNodeChange counts the nodes that are already draining as stopped, since their operator may
 // stop them at any time. A decommissioning includes the drain, so those nodes count toward no quorum either.
 func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
@@ -135,11 +144,22 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 		isNamed[name] = true
 	}
 	check, isStopped := new(NodeCheck), make(map[protocol.StoreID]bool)
+	isNamedAddress := map[string]bool{change.StoreAddress: true}
+	for _, store := range s.stores {
+		isNamedAddress[store.Address] = isNamedAddress[store.Address] || isNamed[store.Name]
+	}
 	var stoppedNames []string
 	remainingCount := 0
 	for _, store := range s.stores {
 		check.AwaitsReports = check.AwaitsReports || store.isLive && !store.isReportCurrent || store.countUnconfirmedRanges() > 0
 		switch {
+		case store.Name == "" && isNamedAddress[store.Address]:
+			// Only its address links a store that has never reported to a node.
+			isStopped[store.Store], stoppedNames = true, append(stoppedNames, store.Address)
+			check.HasLiveNode = check.HasLiveNode || store.isLive
+			if store.Address == change.StoreAddress {
+				check.UnregisteredStore = store.Store
+			}
 		case store.IsSuperseded:
 			// The node may be about to give up this store, if it has run without its disk in between.
 			isStopped[store.Store] = isNamed[store.Name]

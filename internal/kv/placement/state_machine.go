@@ -227,15 +227,7 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 		if read.Change == nil {
 			return response{}, errors.New("action check_node_change requires the field change")
 		}
-		check := state.checkNodeChange(*read.Change)
-		if check.Refusal == "" && read.Change.State == StateDecommissioning {
-			check.Refusal = m.leader.findSeedRefusal(state, read.Change.Names)
-			if check.Refusal != "" && !m.leader.listGateways().IsComplete {
-				return response{IsRetryRequired: true}, nil
-			}
-		}
-		check.Fingerprint = m.computeFingerprint(read.Change.Names)
-		return response{Check: check}, m.registry.validateChange(*read.Change)
+		return m.leader.handleNodeCheck(state, *read.Change)
 	default:
 		return response{}, fmt.Errorf("read action %q is unknown", read.Action)
 	}

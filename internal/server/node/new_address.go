@@ -42,7 +42,7 @@ func adoptNewAddress(ctx context.Context, settings *config.Node, tlsConfig *tls.
 		if cancel(); isRunning {
 			return fmt.Errorf("another process already runs this node at its previous address=%q; no file was changed", previousAddress)
 		}
-		err := checkRetirement(ctx, settings, tlsConfig)
+		err := prepareRetirement(ctx, settings, tlsConfig, previousAddress)
 		if err == nil {
 			break
 		}
@@ -74,8 +74,8 @@ func (h responseHandler) HandleFrame(peer string, frame []byte) {
 	}
 }
 
-// checkRetirement asks placement, over connections of its own, whether the node could be drained.
-func checkRetirement(ctx context.Context, settings *config.Node, tlsConfig *tls.Config) error {
+// prepareRetirement calls placement.Client.PrepareRetirement over connections of its own.
+func prepareRetirement(ctx context.Context, settings *config.Node, tlsConfig *tls.Config, storeAddress string) error {
 	loop, timing := eventloop.NewRunner(), settings.GetTiming()
 	network := transport.New(transport.Options{Loop: loop, Timing: timing, TLS: tlsConfig, Name: settings.Address})
 	sender := router.New(router.Options{Loop: loop, Network: network, Timing: timing, Seeds: settings.Seeds, IsBackground: true})
@@ -85,10 +85,8 @@ func checkRetirement(ctx context.Context, settings *config.Node, tlsConfig *tls.
 		eventloop.Spawn(loop, func(task *eventloop.Task) {
 			defer finish()
 			client := placement.Client{Loop: loop, Task: task, Sender: sender, Timing: timing, Deadline: loop.Now() + timing.Apply(retirementCheckTimeout)}
-			check, err := client.CheckNodeChange(placement.NodeChange{Names: []string{settings.Name}, State: placement.StateDraining})
-			if result = err; err == nil {
-				result = check.CheckRetirement()
-			}
+			previous := placement.Node{Name: settings.Name, Rack: settings.Rack, Machine: settings.Machine, Address: storeAddress}
+			result = client.PrepareRetirement(previous, settings.ServerGeneration)
 		})
 	})
 	var goroutines sync.WaitGroup

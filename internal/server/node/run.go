@@ -110,7 +110,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	for _, override := range overrides {
 		override(&options)
 	}
-	node, err := openOrRetire(ctx, options, func() error { return checkRetirement(ctx, settings, tlsConfig) })
+	node, err := openOrRetire(ctx, options, func() error { return prepareRetirement(ctx, settings, tlsConfig, settings.Address) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err), listener.Close())
 	}
