@@ -9,10 +9,11 @@ import (
 	"sync"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // minLiveNodeCount is the number of live nodes below which none can stop, and no repair changes that.
-const minLiveNodeCount = 3
+const minLiveNodeCount = quorum.MinVoterCount
 
 // errNodeDown reports a node that has failed during its drain.
 var errNodeDown = errors.New("the node is down")

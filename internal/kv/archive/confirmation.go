@@ -9,6 +9,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // slowVoterDelay, before scaling, is the time after which a voter no longer delays a pass that has a majority without it.
@@ -75,7 +76,7 @@ func (p *pass) collectDigests(descriptor *protocol.Descriptor, endKey []byte, de
 			}
 		}
 		for _, voter := range descriptor.Replicas {
-			if voter.Role == protocol.RoleLearner {
+			if voter.Role == quorum.RoleLearner {
 				continue
 			}
 			pending = append(pending, voter.Address)

@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/network/transport"
 )
 
@@ -229,7 +230,7 @@ func (c *Clock) listVoterClocks(minSendTime time.Duration) (voters []VoterClock,
 	uptime, ownWallTime := c.options.Loop.GetUptime(), c.readWallTime()
 	for _, replica := range c.machine.host.GetDescriptor().Replicas {
 		switch answer, hasAnswered := c.samples[replica.Address]; {
-		case replica.Role == protocol.RoleLearner:
+		case replica.Role == quorum.RoleLearner:
 		case !hasAnswered || answer.sendTime < minSendTime || c.isExpired(&answer, uptime):
 			silentCount++
 		default:

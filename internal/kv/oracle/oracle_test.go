@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -52,7 +53,7 @@ func (f *fakeRange) HandleFrame(peer string, frame []byte) { f.clock.HandleFrame
 func (*fakeRange) HandleDisconnect(string)                 {}
 
 func (f *fakeRange) GetDescriptor() *protocol.Descriptor {
-	return &protocol.Descriptor{Replicas: []protocol.Replica{{Location: protocol.Location{Address: f.process.GetName()}, Role: protocol.RoleVoter}}}
+	return &protocol.Descriptor{Replicas: []protocol.Replica{{Location: protocol.Location{Address: f.process.GetName()}, Role: quorum.RoleVoter}}}
 }
 
 func (f *fakeRange) resetClock() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -45,21 +46,22 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 	if tailCount < 1 || tailCount > keyspace.MaxTailCount {
 		return nil, fmt.Errorf("tail count %d must be from 1 to %d", tailCount, keyspace.MaxTailCount)
 	}
-	plan := bootstrapPlan{random: random, splitKeys: options.SplitKeys, machineCounts: make(map[string]int)}
+	plan := bootstrapPlan{random: random, policy: quorum.DefaultPolicy, splitKeys: options.SplitKeys, machineCounts: make(map[string]int)}
 	manifests := make([]multiraft.Manifest, len(nodes))
-	rackSizes := make(map[string]int)
+	rackSizes := make(quorum.RackSizes)
 	for index, node := range nodes {
 		rackSizes[node.Rack]++
 		manifests[index].Store = node.Store
 		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, machine: node.getMachine(), manifest: &manifests[index]})
 	}
+	capacity := hotCapacity{rackSizes: rackSizes, voterCount: plan.policy.HotVoterCount}
 	hashedSplitKeys := slices.DeleteFunc(slices.Clone(options.SplitKeys), func(key []byte) bool { return !slices.Contains(hashedTables, keyspace.GetTable(key)) })
-	hotCount := max(getMinHotCopysetCount(options.MinHotCopysets, tailCount, rackSizes), len(hashedSplitKeys)/restoredRangesPerCopyset)
+	hotCount := max(capacity.getMinCopysetCount(options.MinHotCopysets, tailCount), len(hashedSplitKeys)/restoredRangesPerCopyset)
 	hotNodes, coldNodes := plan.nodes, plan.nodes
-	if canFormHotSet(rackSizes, hotCount) {
+	if capacity.canFormHotSet(hotCount) {
 		hotNodes, coldNodes = plan.drawHotCopysets(hotCount)
 		plan.hasSingleLeaders = tailCount == 1
-	} else if spanningCount := getSpanningCopysetCount(rackSizes); spanningCount > 0 && !canFormHotSet(rackSizes, divideRoundingUp(tailCount, dataVoterCount)) {
+	} else if spanningCount := capacity.getSpanningCopysetCount(); spanningCount > 0 && !capacity.canFormHotSet(capacity.countCopysetsForTails(tailCount)) {
 		hotNodes, _ = plan.drawHotCopysets(spanningCount)
 		plan.spansCluster = true
 	}
@@ -67,11 +69,11 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 	if rangeCount < 1 || rangeCount > maxRangesPerTable {
 		return nil, fmt.Errorf("ranges per table %d must be from 1 to %d", rangeCount, maxRangesPerTable)
 	}
-	plan.addSystemRange(keyspace.TablePlacement, getSystemVoterCount(rackSizes), coldNodes)
+	plan.addSystemRange(keyspace.TablePlacement, rackSizes.GetSystemVoterCount(), coldNodes)
 	for _, members := range plan.hotCopysets {
 		members[0].leaderCount++ // The oracle's leader is another member.
 	}
-	plan.addSystemRange(keyspace.TableOracle, getSystemVoterCount(rackSizes), hotNodes)
+	plan.addSystemRange(keyspace.TableOracle, rackSizes.GetSystemVoterCount(), hotNodes)
 	for _, node := range slices.Concat(plan.hotCopysets...) {
 		node.leaderCount = 0
 	}
@@ -117,6 +119,7 @@ type bootstrapNode struct {
 
 type bootstrapPlan struct {
 	random *rand.Rand
+	policy quorum.Policy
 	nodes  []*bootstrapNode
 	// hotCopysets, if there are any, take the hashed ranges in turn, and dataCopysets all others.
 	hotCopysets, dataCopysets [][]*bootstrapNode
@@ -168,7 +171,7 @@ func (p *bootstrapPlan) drawCopyset(size int, pool []*bootstrapNode) []*bootstra
 func (p *bootstrapPlan) drawHotCopysets(count int) (hotNodes, coldNodes []*bootstrapNode) {
 	coldNodes = slices.Clone(p.nodes)
 	for index := range count {
-		members := p.drawCopyset(dataVoterCount, coldNodes)
+		members := p.drawCopyset(p.policy.HotVoterCount, coldNodes)
 		slices.SortStableFunc(members, func(a, b *bootstrapNode) int { return cmp.Compare(a.Rack, b.Rack) })
 		members = rotateSlice(members, index)
 		for _, member := range members {
@@ -185,7 +188,7 @@ func (p *bootstrapPlan) drawDataCopysets(pool []*bootstrapNode) {
 		node.copysetCount = 0
 	}
 	for slices.ContainsFunc(pool, func(node *bootstrapNode) bool { return node.copysetCount < targetCopysetCount }) {
-		p.dataCopysets = append(p.dataCopysets, p.drawCopyset(min(dataVoterCount, len(pool)), pool))
+		p.dataCopysets = append(p.dataCopysets, p.drawCopyset(min(p.policy.ColdVoterCount, len(pool)), pool))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 func TestBootstrapCoversKeySpaceAndSpreadsLeaders(t *testing.T) {
@@ -30,7 +31,7 @@ func TestBootstrapCoversKeySpaceAndSpreadsLeaders(t *testing.T) {
 					descriptors, leaderCount = append(descriptors, descriptor), leaderCount+1
 				}
 			}
-			require.LessOrEqual(t, len(peers), 2*targetCopysetCount+2*systemVoterCount)
+			require.LessOrEqual(t, len(peers), 2*targetCopysetCount+2*quorum.MaxSystemVoterCount)
 			if slices.ContainsFunc(manifest.Descriptors, func(descriptor *protocol.Descriptor) bool { return getRangeClass(descriptor) == classHashed }) {
 				leaderCounts = append(leaderCounts, leaderCount)
 			}
@@ -47,9 +48,9 @@ func TestBootstrapCoversKeySpaceAndSpreadsLeaders(t *testing.T) {
 		require.Equal(t, keyspace.TableJournal.GetEndKey(), coveredKey)
 		require.Len(t, rangeCounts, 6)
 		require.Equal(t, tailCount, rangeCounts[keyspace.TableEvidence])
-		expectedVoterCount := min(nodeCount, dataVoterCount)
-		if nodeCount >= systemVoterCount {
-			expectedVoterCount = systemVoterCount
+		expectedVoterCount := min(nodeCount, quorum.MinVoterCount)
+		if nodeCount >= quorum.MaxSystemVoterCount {
+			expectedVoterCount = quorum.MaxSystemVoterCount
 		}
 		require.Len(t, descriptors[1].Replicas, expectedVoterCount)
 		require.Equal(t, nodeCount == 1, descriptors[0].Replicas[0].Store == descriptors[1].Replicas[0].Store)

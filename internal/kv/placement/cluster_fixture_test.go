@@ -17,6 +17,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
@@ -261,7 +262,7 @@ func (c *cluster) requireConsistentData() {
 		leader, _ := result.Status.Descriptor.FindReplica(result.Status.Leader)
 		require.NotEmpty(c.t, result.Checksums[leader.Store])
 		for _, replica := range result.Status.Descriptor.Replicas {
-			if replica.Role == protocol.RoleVoter {
+			if replica.Role == quorum.RoleVoter {
 				require.Equal(c.t, result.Checksums[leader.Store], result.Checksums[replica.Store], "range %d on %s", descriptor.ID, replica.Address)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // clusterState is the input of the scheduler and of status queries.
@@ -95,10 +96,10 @@ func (s *clusterState) addCopyset(set copyset) {
 		store := s.storesByID[member.Store]
 		store.copysets = append(store.copysets, added)
 		added.stores = append(added.stores, store)
-		if member.Role != protocol.RoleLearner {
+		if member.Role.CanVote() {
 			store.voterCount += set.rangeCount
 		}
-		added.isSettled = added.isSettled && member.Role == protocol.RoleVoter
+		added.isSettled = added.isSettled && member.Role == quorum.RoleVoter
 	}
 	added.addRanges(set.rangeCount, set.weight)
 	s.copysets = append(s.copysets, added)
@@ -120,7 +121,7 @@ func (c *copysetState) holdsRanges(class rangeClass) bool {
 // listVoters returns the voters of the configuration that the copyset has or is entering.
 func (c *copysetState) listVoters() (voters []*storeState) {
 	for index, member := range c.template.Replicas {
-		if member.Role == protocol.RoleVoter || member.Role == protocol.RoleIncoming {
+		if member.Role.IsNewVoter() {
 			voters = append(voters, c.stores[index])
 		}
 	}

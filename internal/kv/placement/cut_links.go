@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Two stores that both report to placement may still not reach each other.
@@ -33,14 +34,14 @@ func (s *clusterState) isLinkCut(a, b protocol.Replica) bool {
 // hasCutLink reports whether voter does not reach another voter of descriptor.
 func (s *clusterState) hasCutLink(descriptor *protocol.Descriptor, voter protocol.Replica) bool {
 	return slices.ContainsFunc(descriptor.Replicas, func(other protocol.Replica) bool {
-		return other.Role != protocol.RoleLearner && s.isLinkCut(voter, other)
+		return other.Role.CanVote() && s.isLinkCut(voter, other)
 	})
 }
 
 // hasConnectedQuorum reports whether one of the voters that isCounted accepts reaches a quorum of them.
 func (s *clusterState) hasConnectedQuorum(descriptor *protocol.Descriptor, isCounted func(protocol.Replica) bool) bool {
 	return slices.ContainsFunc(descriptor.Replicas, func(candidate protocol.Replica) bool {
-		return candidate.Role != protocol.RoleLearner && isCounted(candidate) &&
+		return candidate.Role.CanVote() && isCounted(candidate) &&
 			descriptor.HasQuorum(func(member protocol.Replica) bool { return isCounted(member) && !s.isLinkCut(candidate, member) })
 	})
 }
@@ -67,7 +68,7 @@ func (s *storeState) isUnreachableFrom(others []*storeState) bool {
 func (l *leader) findSilentLearner(planned *move, status protocol.RangeStatus) (learner protocol.Replica, found bool) {
 	sender, _ := status.Descriptor.FindReplica(status.Leader)
 	for _, member := range status.Descriptor.Replicas {
-		if member.Role == protocol.RoleLearner && slices.Contains(planned.voters, member.Location) && l.isReportedSilent(sender, member) {
+		if member.Role == quorum.RoleLearner && slices.Contains(planned.voters, member.Location) && l.isReportedSilent(sender, member) {
 			return member, true
 		}
 	}
@@ -92,7 +93,7 @@ func (l *leader) abandonCopy(task *eventloop.Task, planned *move, status protoco
 		return err
 	}
 	for _, member := range status.Descriptor.Replicas {
-		if member.Role == protocol.RoleVoter && l.isLive(member.Store) && !l.isReportedSilent(member, learner) {
+		if member.Role == quorum.RoleVoter && l.isLive(member.Store) && !l.isReportedSilent(member, learner) {
 			planned.oldLeader, planned.newLeader = sender.Store, member.Location
 			return errors.Join(err, l.transferLeader(task, planned, status))
 		}

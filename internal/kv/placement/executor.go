@@ -159,7 +159,7 @@ func (l *leader) checkNewVoters(planned *move, current *protocol.Descriptor) err
 	for _, voter := range planned.voters {
 		member, isMember := current.FindStore(voter.Store)
 		switch state := l.registry.getState(voter.Store); {
-		case isMember && member.Role != protocol.RoleLearner:
+		case isMember && member.Role.CanVote():
 		case !l.isLive(voter.Store):
 			return fmt.Errorf("new voter %s is down", voter.Address)
 		case state == StateDecommissioning || state == StateDraining && !survivesDrains:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 const (
@@ -40,7 +41,7 @@ func (m *model) splitRange(descriptor *protocol.Descriptor, key []byte) {
 // growHistory rotates the tail and doubles the archive until each cold node stores nodeBytes.
 func (m *model) growHistory(nodeBytes float64) {
 	coldCount := len(m.listRole(RoleCold, RoleTail))
-	totalBytes := nodeBytes * float64(coldCount) / dataVoterCount
+	totalBytes := nodeBytes * float64(coldCount) / quorum.MinVoterCount
 	doublingCount := int(math.Ceil(math.Log2(archiveFraction * totalBytes / defaultMaxRangeBytes)))
 	m.rangeBytes[classHashed], m.rangeBytes[classCold] = hashedRangeBytes, defaultMaxRangeBytes
 	m.rangeBytes[classArchive] = archiveFraction * totalBytes / math.Exp2(float64(doublingCount))

@@ -81,7 +81,7 @@ type hotCopyset struct {
 // assignRoles derives hotCopysets and the role of each store from hotSet.
 func (s *clusterState) assignRoles() {
 	s.hotCopysets = nil
-	isMajority := 2*dataVoterCount*len(s.hotSet.Copysets) > s.nodeCount
+	isMajority := 2*s.settings.policy.HotVoterCount*len(s.hotSet.Copysets) > s.nodeCount
 	for _, store := range s.stores {
 		switch store.hotCopyset, store.acceptsColdRanges, store.acceptsTails = nil, isMajority, s.hotSet.SpansCluster; {
 		case len(s.hotSet.Copysets) == 0:

@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // makeSharedNodes returns nodes in three racks, nodesPerMachine to a host.
@@ -41,7 +42,7 @@ func (m *model) requireHotSet(copysetCount, machineCount int) {
 	state := m.machine.leader.getClusterState()
 	for _, set := range state.copysets {
 		for _, store := range set.stores {
-			if set.class.belongsOnHotSet() || set.class == classTail || 2*dataVoterCount*copysetCount <= state.nodeCount {
+			if set.class.belongsOnHotSet() || set.class == classTail || 2*quorum.MinVoterCount*copysetCount <= state.nodeCount {
 				require.Equal(m.t, set.class.belongsOnHotSet(), store.hotCopyset != nil, "class=%d on %s", set.class, store.Name)
 			}
 			if set.class == classHashed {
@@ -49,7 +50,7 @@ func (m *model) requireHotSet(copysetCount, machineCount int) {
 			}
 		}
 	}
-	require.Equal(m.t, copysetCount*dataVoterCount, hashedCount)
+	require.Equal(m.t, copysetCount*quorum.MinVoterCount, hashedCount)
 	require.Len(m.t, stores, hashedCount)
 	require.Len(m.t, machines, machineCount)
 }
@@ -180,7 +181,7 @@ func TestHotSetFormsAndEndsWithTheClusterSize(t *testing.T) {
 			m.addNode(node)
 		}
 		m.runUntilIdle()
-		m.requireHotSet(step.copysetCount, dataVoterCount*step.copysetCount)
+		m.requireHotSet(step.copysetCount, quorum.MinVoterCount*step.copysetCount)
 	}
 
 	decommission := func(names ...string) {
@@ -412,7 +413,7 @@ func TestColdRangesStayOffTheHotSetThroughRepairAndGrowth(t *testing.T) {
 		tail = m.rotateTail(tail)
 	}
 	m.listRole(RoleCold)[0].isDown = true
-	m.totalUsage.Disk = 3*dataVoterCount + 0.1
+	m.totalUsage.Disk = 3*quorum.MinVoterCount + 0.1
 	m.runUntilIdle()
 	m.requireHotSet(4, 12)
 }

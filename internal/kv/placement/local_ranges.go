@@ -124,7 +124,7 @@ func (r *localRanges) classifyRange(local *localRange, exists bool) {
 	setMembership(&r.degraded, local, isLeader && len(local.status.UnhealthyReplicas) > 0)
 	setMembership(&r.leaderless, local, exists && local.status.Leader == 0)
 	own, isMember := local.status.Descriptor.FindStore(r.store)
-	setMembership(&r.voters, local, exists && local.status.Leader != 0 && isMember && own.Role != protocol.RoleLearner)
+	setMembership(&r.voters, local, exists && local.status.Leader != 0 && isMember && own.Role.CanVote())
 	r.isDegradedReportStale = true
 }
 
@@ -233,7 +233,7 @@ func (r *localRanges) aggregateDegraded() (groups []degradedRanges) {
 		descriptor := local.status.Descriptor
 		var stores []protocol.StoreID
 		for _, replica := range descriptor.Replicas {
-			if replica.Role != protocol.RoleLearner && slices.Contains(local.status.UnhealthyReplicas, replica.ID) {
+			if replica.Role.CanVote() && slices.Contains(local.status.UnhealthyReplicas, replica.ID) {
 				stores = append(stores, replica.Store)
 			}
 		}

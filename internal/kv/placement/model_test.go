@@ -13,6 +13,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/storage"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -204,7 +205,7 @@ func (m *model) runStep() bool {
 			}
 			nodeReport.Usage.Load = nodeReport.Load / modelOperationRate
 			for _, set := range state.storesByID[node.Store].copysets {
-				share := float64(set.weight) / totalWeight / dataVoterCount
+				share := float64(set.weight) / totalWeight / quorum.MinVoterCount
 				nodeReport.Usage.Disk += share * m.totalUsage.Disk
 				nodeReport.Usage.Memory += share * m.totalUsage.Memory
 				nodeReport.Usage.HasUncachedAccounts = m.totalUsage.HasUncachedAccounts
@@ -386,7 +387,7 @@ func (m *model) requireHealthy(rackCount int) {
 	m.t.Helper()
 	summary := m.getSummary()
 	expectedCount := 0
-	if rackCount == 2 && summary.NodeCount >= dataVoterCount {
+	if rackCount == 2 && summary.NodeCount >= quorum.MinVoterCount {
 		expectedCount = summary.RangeCount
 	}
 	require.Zero(m.t, summary.UnavailableRangeCount, "%+v", summary)

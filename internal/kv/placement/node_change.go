@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // A change of node states is checked by a read, because the check needs the leader's reports, and
@@ -181,8 +182,8 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 	case change.State == StateDraining && check.BlockingRangeCount > 0:
 		check.Refusal = fmt.Sprintf("%d ranges, among them %v, would have no majority of live, caught-up replicas without the nodes %v",
 			check.BlockingRangeCount, rangeIDs, stoppedNames)
-	case change.State == StateDecommissioning && remainingCount < dataVoterCount:
-		check.Refusal = fmt.Sprintf("%d live, active nodes would remain, expected at least %d: add a node first", remainingCount, dataVoterCount)
+	case change.State == StateDecommissioning && remainingCount < quorum.MinVoterCount:
+		check.Refusal = fmt.Sprintf("%d live, active nodes would remain, expected at least %d: add a node first", remainingCount, quorum.MinVoterCount)
 	}
 	return check
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Hashes spread transfers evenly, so the load of a range follows from its bounds. A cluster that grows for its
@@ -28,7 +29,7 @@ type weightLimits struct {
 
 // getWeightLimits limits nothing at a load that single leaders and one tail carry, because ranges never merge.
 func (s *clusterState) getWeightLimits() (limits weightLimits) {
-	if !s.hotSet.AllMembersLead || s.nodeCount < 2*dataVoterCount {
+	if !s.hotSet.AllMembersLead || s.nodeCount < 2*s.settings.policy.ColdVoterCount {
 		return limits
 	}
 	limits.Archive = totalWeight / int64(archiveRangesPerNode*min(s.nodeCount, maxArchiveNodeCount))
@@ -110,5 +111,5 @@ func (a *Agent) startPartition() bool {
 
 // hasOnlyVoters reports whether no membership change of the range is under way.
 func hasOnlyVoters(descriptor *protocol.Descriptor) bool {
-	return !slices.ContainsFunc(descriptor.Replicas, func(member protocol.Replica) bool { return member.Role != protocol.RoleVoter })
+	return !slices.ContainsFunc(descriptor.Replicas, func(member protocol.Replica) bool { return member.Role != quorum.RoleVoter })
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // rangeClass selects the rules that place a range. It follows from the range's bounds, and is stored.
@@ -58,6 +59,14 @@ func (c rangeClass) isSystem() bool { return c == classPlacement || c == classOr
 func (c rangeClass) belongsOnHotSet() bool { return c == classHashed || c == classOracle }
 
 func (c rangeClass) isWrittenByTransfers() bool { return c.belongsOnHotSet() || c == classTail }
+
+// getVoterCount applies to data ranges. The voter count of a system range follows from the racks.
+func (c rangeClass) getVoterCount(policy quorum.Policy) int {
+	if c.isWrittenByTransfers() {
+		return policy.HotVoterCount
+	}
+	return policy.ColdVoterCount
+}
 
 func (c rangeClass) getTargetCopysetCount() int {
 	if c == classCold {

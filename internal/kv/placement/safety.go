@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Operators stop nodes once Summary.UnderReplicatedRangeCount is zero, so a lack of information must
@@ -33,22 +34,14 @@ func (s *storeState) countUnconfirmedRanges() int {
 // lacksHealthyVoters reports whether a voter of descriptor is not on a healthy store or is cut off from another,
 // or it has fewer voters than the cluster allows.
 func (s *clusterState) lacksHealthyVoters(descriptor *protocol.Descriptor) bool {
-	oldCount, newCount := 0, 0
+	var tally quorum.Tally
 	for _, member := range descriptor.Replicas {
-		if member.Role == protocol.RoleLearner {
-			continue
-		}
-		if !s.isMemberHealthy(member) || s.hasCutLink(descriptor, member) {
+		if member.Role.CanVote() && (!s.isMemberHealthy(member) || s.hasCutLink(descriptor, member)) {
 			return true
 		}
-		if member.Role != protocol.RoleIncoming {
-			oldCount++
-		}
-		if member.Role != protocol.RoleOutgoing {
-			newCount++
-		}
+		tally.AddMember(member.Role, true)
 	}
-	return min(oldCount, newCount) < min(dataVoterCount, s.nodeCount)
+	return tally.CountVoters() < min(quorum.MinVoterCount, s.nodeCount)
 }
 
 func (s *clusterState) isMemberHealthy(member protocol.Replica) bool {
@@ -59,7 +52,7 @@ func (s *clusterState) isMemberHealthy(member protocol.Replica) bool {
 // dependsOnRack reports whether the loss of one rack would leave descriptor, whose voters are healthy,
 // without a quorum. Racks are no failure domains in a cluster of one rack or fewer than three nodes.
 func (s *clusterState) dependsOnRack(descriptor *protocol.Descriptor) bool {
-	return s.hasSeveralRacks && s.nodeCount >= dataVoterCount && slices.ContainsFunc(descriptor.Replicas, func(lost protocol.Replica) bool {
+	return s.hasSeveralRacks && s.nodeCount >= quorum.MinVoterCount && slices.ContainsFunc(descriptor.Replicas, func(lost protocol.Replica) bool {
 		lostRack := s.storesByID[lost.Store].Rack
 		return !descriptor.HasQuorum(func(member protocol.Replica) bool { return s.storesByID[member.Store].Rack != lostRack })
 	})
@@ -92,7 +85,7 @@ func (s *clusterState) buildSummary() *Summary {
 		summary.OldestLockAge = max(summary.OldestLockAge, store.report.Locks.OldestAge)
 	}
 	if s.hotSet.SpansCluster {
-		summary.MinTailCount = dataVoterCount * len(s.hotCopysets)
+		summary.MinTailCount = quorum.MinVoterCount * len(s.hotCopysets)
 	}
 	degradedCounts := make(map[*copysetState]int)
 	s.visitDegraded(func(set *copysetState, degraded degradedRanges) { degradedCounts[set] += degraded.RangeCount })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // newNextJournal returns the next generation of the journal's descriptor.
@@ -30,8 +31,8 @@ func TestUnconfirmedReplicaIsUnderReplicatedAndBlocksDrains(t *testing.T) {
 	for name, inject := range map[string]func(*model){
 		"joint configuration with its lost store": func(m *model) {
 			joint := m.newNextJournal()
-			joint.Replicas[0].Role = protocol.RoleIncoming
-			joint.Replicas = append(joint.Replicas, protocol.Replica{Location: protocol.Location{Store: 99, Address: m.nodes[0].Address}, Role: protocol.RoleOutgoing})
+			joint.Replicas[0].Role = quorum.RoleIncoming
+			joint.Replicas = append(joint.Replicas, protocol.Replica{Location: protocol.Location{Store: 99, Address: m.nodes[0].Address}, Role: quorum.RoleOutgoing})
 			m.machine.directory.recordDescriptor(joint)
 		},
 		"stopped or leaderless replica": func(m *model) { m.amendReport(0, func(amended *report) { amended.VoterCount-- }) },
@@ -101,7 +102,7 @@ func TestSystemRangesSurviveTheLargestOfUnevenRacks(t *testing.T) {
 	m.addNode(makeNode(5, "b"))
 	m.runUntilIdle()
 	m.requireHealthy(3)
-	require.Len(t, m.machine.directory.findRange(keyspace.TableOracle.GetStartKey()).Replicas, systemVoterCount)
+	require.Len(t, m.machine.directory.findRange(keyspace.TableOracle.GetStartKey()).Replicas, quorum.MaxSystemVoterCount)
 }
 
 func TestSecondOfTwoConcurrentChangesIsCheckedAgain(t *testing.T) {
@@ -171,7 +172,7 @@ func TestShrinkingSystemRangeKeepsAQuorumWithoutDrainedNodes(t *testing.T) {
 	stores[3].State, stores[4].State = StateDraining, StateDraining
 	s := &scheduler{clusterState: &clusterState{}, remainingCount: 5, remainingRackSizes: map[string]int{"a": 3, "b": 1, "c": 1}}
 	voters := s.chooseVoters(&copysetState{copyset: copyset{class: classOracle, template: template}, stores: stores})
-	require.Len(t, voters, dataVoterCount)
+	require.Len(t, voters, quorum.MinVoterCount)
 	require.Zero(t, countRackPairs(voters))
 	require.Equal(t, 1, countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 const (
@@ -109,7 +110,7 @@ type scheduler struct {
 	racks [][]*storeState
 	// remainingCount counts the stores that need no replacement, and remainingRackSizes does so per rack.
 	remainingCount     int
-	remainingRackSizes map[string]int
+	remainingRackSizes quorum.RackSizes
 	isMoving           map[protocol.RangeID]bool
 	replicaMoveCount   int
 	idleLeaderWeight   float64
@@ -121,7 +122,7 @@ func planMoves(state *clusterState) schedule {
 	if !state.isLivenessKnown {
 		return schedule{}
 	}
-	s := &scheduler{clusterState: state, isMoving: make(map[protocol.RangeID]bool), remainingRackSizes: make(map[string]int)}
+	s := &scheduler{clusterState: state, isMoving: make(map[protocol.RangeID]bool), remainingRackSizes: make(quorum.RackSizes)}
 	s.classifyStores()
 	s.computeLeaderWeights()
 	for _, running := range state.runningMoves {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Two hot copysets are balanced if their weights differ by at most the larger over weightToleranceDivisor.
@@ -113,7 +114,7 @@ func (s *scheduler) chooseHotCopysets(count int) (copysets [][]*storeState) {
 		addCopyset(hot.stores)
 	}
 	for _, set := range s.copysets {
-		if set.holdsRanges(classHashed) && len(set.stores) == dataVoterCount &&
+		if set.holdsRanges(classHashed) && len(set.stores) == s.settings.policy.HotVoterCount &&
 			!slices.ContainsFunc(set.stores, func(store *storeState) bool { return selection.isMember[store] || store.Name == "" }) {
 			addCopyset(set.stores)
 		}
@@ -121,7 +122,7 @@ func (s *scheduler) chooseHotCopysets(count int) (copysets [][]*storeState) {
 	copysets = append(copysets, make([][]*storeState, count-len(copysets))...)
 	for index, members := range copysets {
 		selection.replaceMembers(members)
-		for range dataVoterCount - len(members) {
+		for range s.settings.policy.HotVoterCount - len(members) {
 			if standby := selection.findStandby(members); standby != nil {
 				selection.setMember(standby, true)
 				members = append(members, standby)
@@ -132,10 +133,11 @@ func (s *scheduler) chooseHotCopysets(count int) (copysets [][]*storeState) {
 	return slices.DeleteFunc(copysets, func(members []*storeState) bool { return len(members) == 0 })
 }
 
-// findHotCopyset returns the hot copyset that has two or more of stores, or nil.
-func findHotCopyset(stores []*storeState) *hotCopyset {
-	for index, store := range stores {
-		if store.hotCopyset != nil && slices.ContainsFunc(stores[:index], func(other *storeState) bool { return other.hotCopyset == store.hotCopyset }) {
+// findHotCopyset returns the hot copyset of which stores includes a majority, or nil.
+func (s *scheduler) findHotCopyset(stores []*storeState) *hotCopyset {
+	majority := quorum.GetMajority(s.settings.policy.HotVoterCount)
+	for _, store := range stores {
+		if store.hotCopyset != nil && countFunc(stores, func(other *storeState) bool { return other.hotCopyset == store.hotCopyset }) >= majority {
 			return store.hotCopyset
 		}
 	}
@@ -150,7 +152,7 @@ func (s *scheduler) planHotRanges() {
 		if set.class != classHashed || set.rangeCount <= 0 {
 			continue
 		}
-		hot := findHotCopyset(set.listVoters())
+		hot := s.findHotCopyset(set.listVoters())
 		if hot == nil {
 			strays = append(strays, set)
 			continue
@@ -161,7 +163,7 @@ func (s *scheduler) planHotRanges() {
 		if set.class != classHashed {
 			continue
 		}
-		for hot := findHotCopyset(set.stores); hot != nil && !containsAll(set.stores, hot.stores); {
+		for hot := s.findHotCopyset(set.stores); hot != nil && !containsAll(set.stores, hot.stores); {
 			if s.moveToHotCopyset(set, hot, set.weight) == 0 {
 				break
 			}
@@ -169,7 +171,7 @@ func (s *scheduler) planHotRanges() {
 	}
 	compareWeights := func(a, b *hotCopyset) int { return cmp.Compare(a.weight, b.weight) }
 	ready := slices.DeleteFunc(slices.Clone(s.hotCopysets), func(hot *hotCopyset) bool {
-		return countFunc(hot.stores, func(store *storeState) bool { return store.isPreferred() && store.isStable }) < dataVoterCount
+		return countFunc(hot.stores, func(store *storeState) bool { return store.isPreferred() && store.isStable }) < s.settings.policy.HotVoterCount
 	})
 	if len(ready) == 0 {
 		return

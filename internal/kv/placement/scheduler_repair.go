@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // maxSerialRepairCount full ranges take one store about half an hour.
@@ -65,8 +66,8 @@ func (s *scheduler) resumesMove(descriptor *protocol.Descriptor) bool {
 // addSecondReceiver starts to repair a large copyset on another store than that of voters, because its two
 // remaining members can send twice as much as one store receives. Later runs find both copysets.
 func (s *scheduler) addSecondReceiver(set *copysetState, voters []*storeState) {
-	kept := slices.DeleteFunc(slices.Clone(set.stores), set.mustVacate)
-	if set.rangeCount <= maxSerialRepairCount || set.class.isWrittenByTransfers() || !set.isSettled || len(kept) != dataVoterCount-1 || len(voters) != dataVoterCount {
+	kept, voterCount := slices.DeleteFunc(slices.Clone(set.stores), set.mustVacate), s.settings.policy.ColdVoterCount
+	if set.rangeCount <= maxSerialRepairCount || set.class.isWrittenByTransfers() || !set.isSettled || len(kept) != voterCount-1 || len(voters) != voterCount {
 		return
 	}
 	if countFunc(kept[0].copysets, func(other *copysetState) bool {
@@ -74,7 +75,7 @@ func (s *scheduler) addSecondReceiver(set *copysetState, voters []*storeState) {
 	}) != 1 {
 		return
 	}
-	candidate := s.findCandidate(set.class, kept, nil, dataVoterCount, voters...)
+	candidate := s.findCandidate(set.class, kept, nil, voterCount, voters...)
 	if second := append(kept, candidate); candidate != nil && candidate.canBalance(set.class) && countRackPairs(second) <= countRackPairs(voters) {
 		s.moveRange(reasonRepair, set, second, nil)
 	}
@@ -86,18 +87,18 @@ func (c *copysetState) mustVacate(store *storeState) bool {
 
 // getVoterCount returns the number of voters that set should have. It never shrinks below three.
 func (s *scheduler) getVoterCount(set *copysetState) int {
-	count := min(dataVoterCount, s.remainingCount)
+	count := min(set.class.getVoterCount(s.settings.policy), s.remainingCount)
 	if set.class.isSystem() {
-		count = getSystemVoterCount(s.remainingRackSizes)
+		count = s.remainingRackSizes.GetSystemVoterCount()
 	}
 	// Fewer voters of the oracle would void the fences, with which a rebooted store can restore a quorum.
-	if set.class == classOracle && count < systemVoterCount && len(set.listVoters()) == systemVoterCount && slices.ContainsFunc(s.copysets, s.mayNeedFence) {
-		return systemVoterCount
+	if set.class == classOracle && count < quorum.MaxSystemVoterCount && len(set.listVoters()) == quorum.MaxSystemVoterCount && slices.ContainsFunc(s.copysets, s.mayNeedFence) {
+		return quorum.MaxSystemVoterCount
 	}
-	if count >= dataVoterCount {
+	if count >= quorum.MinVoterCount {
 		return count
 	}
-	return max(count, min(dataVoterCount, len(set.listVoters())))
+	return max(count, min(quorum.MinVoterCount, len(set.listVoters())))
 }
 
 // mayNeedFence reports whether the ranges of set lack a quorum, or have an untrusted member that has just returned.
@@ -110,7 +111,7 @@ func (s *scheduler) mayNeedFence(set *copysetState) bool {
 // awaits a dead voter until its removal, and meanwhile cannot be the replacement in another range.
 func (s *scheduler) mustDropDeadVoters(set *copysetState, voters []*storeState) bool {
 	isUntrusted := func(store *storeState) bool { return store.report.IsUntrusted }
-	return set.class.isSystem() && countFunc(voters, isStoreLive) >= dataVoterCount && slices.ContainsFunc(voters, isUntrusted) &&
+	return set.class.isSystem() && countFunc(voters, isStoreLive) >= quorum.MinVoterCount && slices.ContainsFunc(voters, isUntrusted) &&
 		!slices.ContainsFunc(s.copysets, s.mayNeedFence)
 }
 
@@ -127,7 +128,7 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 	}
 	voterCount := s.getVoterCount(set)
 	for len(voters) > voterCount {
-		hasTooManyDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) > (voterCount-1)/2
+		hasTooManyDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) > quorum.CountToleratedFailures(voterCount)
 		voters = removeStore(voters, slices.MinFunc(voters, func(a, b *storeState) int {
 			return cmp.Or(compareBool(a.isLive, b.isLive), compareBool(hasTooManyDraining && b.State == StateDraining, hasTooManyDraining && a.State == StateDraining),
 				countRack(voters, b.Rack)-countRack(voters, a.Rack), compareBool(set.isSystemLeader(a), set.isSystemLeader(b)))
@@ -158,13 +159,13 @@ func (c *copysetState) isSystemLeader(store *storeState) bool {
 // needsEveryNode reports whether a range must use drained nodes too. After a recovery has left two nodes
 // of a larger cluster, it serves only once it is on both.
 func needsEveryNode(voterCount, registeredCount int) bool {
-	return voterCount < dataVoterCount && registeredCount >= dataVoterCount
+	return voterCount < quorum.MinVoterCount && registeredCount >= quorum.MinVoterCount
 }
 
 // findCandidate returns the best store to add to voters, or nil. holders already have a copy.
 // Draining stores may stop at any time, so they stay a minority of the final voterCount.
 func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeState, voterCount int, excluded ...*storeState) *storeState {
-	allowsDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) < (voterCount-1)/2
+	allowsDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) < quorum.CountToleratedFailures(voterCount)
 	allowsDraining = allowsDraining || needsEveryNode(voterCount, len(s.stores))
 	var completingStores []*storeState
 	if len(voters) > 0 {
@@ -174,7 +175,7 @@ func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeStat
 			}
 		}
 	}
-	if hot := findHotCopyset(voters); hot != nil && class == classHashed {
+	if hot := s.findHotCopyset(voters); hot != nil && class == classHashed {
 		completingStores = hot.stores
 	}
 	var machineCounts map[string]int
@@ -229,7 +230,7 @@ func (s *scheduler) planRackSpread() {
 		if countRackPairs(set.stores) == 0 || !set.isMovable() {
 			continue
 		}
-		if hot := findHotCopyset(set.stores); set.class == classHashed && hot != nil && countRackPairs(hot.stores) < countRackPairs(set.stores) && isDestination(set, hot.stores) {
+		if hot := s.findHotCopyset(set.stores); set.class == classHashed && hot != nil && countRackPairs(hot.stores) < countRackPairs(set.stores) && isDestination(set, hot.stores) {
 			continue // planHotRanges moves them.
 		}
 		var best []*storeState

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 const (
@@ -77,7 +79,8 @@ func (s *scheduler) measureDemand() (loadDemand, diskDemand, memoryDemand float6
 			total.Memory += store.report.Usage.Memory
 		}
 	}
-	return total.Load / dataVoterCount, total.Disk / dataVoterCount, total.Memory / dataVoterCount
+	voterCount := float64(s.settings.policy.HotVoterCount)
+	return total.Load / voterCount, total.Disk / voterCount, total.Memory / voterCount
 }
 
 // getHashedUsage returns usage.Load without the share of tails.
@@ -95,18 +98,18 @@ func (s *scheduler) needsAllLeaders() bool {
 		for _, store := range hot.stores {
 			load, reads = load+store.getHashedUsage(), reads+store.report.Usage.Reads
 		}
-		demand = max(demand, load/dataVoterCount, reads)
+		demand = max(demand, load/float64(s.settings.policy.HotVoterCount), reads)
 	}
 	leaderCount := 1
 	if s.hotSet.AllMembersLead {
-		leaderCount = dataVoterCount
+		leaderCount = s.settings.policy.HotVoterCount
 	}
 	return s.leaderHistory.adjustCount(leaderCount, demand, s.clock, s.leaderShrinkAfter) > 1
 }
 
 // sizeHotSet updates the counts of the hot set, and returns its number of copysets, which is 0 if the cluster is too small.
 func (s *scheduler) sizeHotSet() int {
-	tailCount, rackSizes := 0, make(map[string]int)
+	tailCount, capacity := 0, hotCapacity{rackSizes: make(quorum.RackSizes), voterCount: s.settings.policy.HotVoterCount}
 	for _, set := range s.copysets {
 		if set.class == classTail {
 			tailCount += set.rangeCount
@@ -119,14 +122,14 @@ func (s *scheduler) sizeHotSet() int {
 	// Nodes that are down count too, so that no outage ends the hot set.
 	for _, store := range s.stores {
 		if store.Name != "" && !store.IsSuperseded && store.State != StateDecommissioning {
-			rackSizes[store.Rack]++
+			capacity.rackSizes[store.Rack]++
 		}
 	}
 	loadDemand, diskDemand, memoryDemand := s.measureDemand()
 	loadDemand = s.loadTrend.forecastDemand(loadDemand)
 	// Memory never ends the hot set: the other nodes would add at most half to its caches, and a miss costs one read.
 	maxCount := 0
-	for canFormHotSet(rackSizes, maxCount+1) {
+	for capacity.canFormHotSet(maxCount + 1) {
 		maxCount++
 	}
 	dataDemand := max(diskDemand, min(memoryDemand, math.Floor(float64(maxCount)/growthSlack)))
@@ -134,24 +137,24 @@ func (s *scheduler) sizeHotSet() int {
 		return max(minCount, history.adjustCount(max(minCount, count), demand, s.clock, s.settings.ShrinkAfter))
 	}
 	hot := &s.hotSet
-	hot.LoadCopysetCount = adjustCount(&s.loadHistory, hot.LoadCopysetCount, getMinHotCopysetCount(s.settings.MinHotCopysets, tailCount, rackSizes), loadDemand)
+	hot.LoadCopysetCount = adjustCount(&s.loadHistory, hot.LoadCopysetCount, capacity.getMinCopysetCount(s.settings.MinHotCopysets, tailCount), loadDemand)
 	hot.CopysetCount = adjustCount(&s.dataHistory, hot.CopysetCount, hot.LoadCopysetCount, dataDemand)
 	hot.ExceedsCaches = s.exceedsCaches()
 	hot.AllMembersLead = s.needsAllLeaders() || tailCount > 1 || hot.ExceedsCaches
 	fitsCluster := func(count int) bool {
 		if s.hasHotSet() && !hot.SpansCluster {
 			// It needs less room than to form, so that removing a few nodes does not scatter its ranges.
-			return hasRoomForCopysets(rackSizes, count+divideRoundingUp(count, 3))
+			return capacity.hasRoomFor(count + divideRoundingUp(count, 3))
 		}
-		return canFormHotSet(rackSizes, count)
+		return capacity.canFormHotSet(count)
 	}
 	// A count that only a setting or a formerly larger cluster explains does not make the set span the cluster.
-	spanningCount, neededCount := getSpanningCopysetCount(rackSizes), hot.LoadCopysetCount
+	spanningCount, neededCount := capacity.getSpanningCopysetCount(), hot.LoadCopysetCount
 	if !hot.SpansCluster {
-		neededCount = min(neededCount, max(int(math.Ceil(growthSlack*loadDemand)), divideRoundingUp(tailCount, dataVoterCount)))
+		neededCount = min(neededCount, max(int(math.Ceil(growthSlack*loadDemand)), capacity.countCopysetsForTails(tailCount)))
 	}
 	// New tails are placed once, while they are empty. On under a third of the nodes they would add little capacity.
-	hasRoomForTails := canFormHotSet(rackSizes, divideRoundingUp(tailCount, dataVoterCount))
+	hasRoomForTails := capacity.canFormHotSet(capacity.countCopysetsForTails(tailCount))
 	isSpanning, hasRoom := spanningCount > 0 && (!hasRoomForTails || !fitsCluster(neededCount)), fitsCluster(hot.CopysetCount)
 	switch hot.SpansCluster = isSpanning; {
 	case isSpanning:
@@ -161,43 +164,4 @@ func (s *scheduler) sizeHotSet() int {
 		return hot.CopysetCount
 	}
 	return 0
-}
-
-// getSpanningCopysetCount returns the highest number of disjoint copysets, or 0 if they are too few for a
-// hot set or leave over a quarter of the nodes unused.
-func getSpanningCopysetCount(rackSizes map[string]int) int {
-	count, nodeCount := 0, 0
-	for _, size := range rackSizes {
-		nodeCount += size
-	}
-	for nodeCount > 0 && hasRoomForCopysets(rackSizes, count+1) {
-		count++
-	}
-	if count < defaultMinHotCopysets || 4*dataVoterCount*count < 3*nodeCount {
-		return 0
-	}
-	return count
-}
-
-// canFormHotSet reports whether copysetCount copysets leave a third of the nodes for tails and as standbys.
-func canFormHotSet(rackSizes map[string]int, copysetCount int) bool {
-	return hasRoomForCopysets(rackSizes, copysetCount+divideRoundingUp(copysetCount, 2))
-}
-
-// getMinHotCopysetCount gives a cluster a hot node per tail, because its tails show the load it was built for.
-func getMinHotCopysetCount(configuredCount, tailCount int, rackSizes map[string]int) int {
-	defaultCount := defaultMinHotCopysets
-	if !canFormHotSet(rackSizes, defaultCount) {
-		defaultCount--
-	}
-	return max(cmp.Or(configuredCount, defaultCount), divideRoundingUp(tailCount, dataVoterCount))
-}
-
-// hasRoomForCopysets reports whether count disjoint copysets can each span as many racks as possible.
-func hasRoomForCopysets(rackSizes map[string]int, count int) bool {
-	usableCount := 0
-	for _, size := range rackSizes {
-		usableCount += min(size, count*divideRoundingUp(dataVoterCount, len(rackSizes)))
-	}
-	return usableCount >= count*dataVoterCount
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // countBusyNodes returns, per machine, the members of the hot set and the replicas of tails.
@@ -81,7 +82,7 @@ func (s *scheduler) findHotCopysetForTail(source *copysetState, compare func(a, 
 		return nil
 	}
 	hasItsShare := func(store *storeState) bool {
-		return store.replicaCounts[classTail]-countFunc(source.stores, func(holder *storeState) bool { return holder == store }) >= dataVoterCount
+		return store.replicaCounts[classTail]-countFunc(source.stores, func(holder *storeState) bool { return holder == store }) >= s.settings.policy.HotVoterCount
 	}
 	for _, hot := range s.hotCopysets {
 		if isDestination(source, hot.stores) && !slices.ContainsFunc(hot.stores, hasItsShare) && (best == nil || compare(hot.stores, best) < 0) {
@@ -108,7 +109,7 @@ func findTailLeader(voters []*storeState, oldLeader protocol.StoreID) *storeStat
 // findTailCandidate returns the best store with too few copysets in a rack that has room beside voters.
 func (s *scheduler) findTailCandidate(voters []*storeState, compare func(a, b []*storeState) int) (best *storeState) {
 	for _, store := range s.stores {
-		if store.canBalance(classTail) && countRack(voters, store.Rack) < divideRoundingUp(dataVoterCount, len(s.racks)) && !slices.Contains(voters, store) &&
+		if store.canBalance(classTail) && countRack(voters, store.Rack) < quorum.GetRackShare(s.settings.policy.HotVoterCount, len(s.racks)) && !slices.Contains(voters, store) &&
 			store.getCopysetCount(classCold) < classCold.getTargetCopysetCount() &&
 			(best == nil || cmp.Or(compare([]*storeState{store}, []*storeState{best}), cmp.Compare(store.leaderWeight, best.leaderWeight)) < 0) {
 			best = store

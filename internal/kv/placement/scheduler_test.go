@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
@@ -122,8 +123,8 @@ func TestSingleNodeGrowsToFullReplication(t *testing.T) {
 		m.runUntilIdle()
 	}
 	m.requireHealthy(3)
-	require.Len(t, m.machine.directory.findRange(keyspace.TableOracle.GetStartKey()).Replicas, systemVoterCount)
-	require.Len(t, m.machine.directory.findRange(keyspace.TableJournal.GetStartKey()).Replicas, dataVoterCount)
+	require.Len(t, m.machine.directory.findRange(keyspace.TableOracle.GetStartKey()).Replicas, quorum.MaxSystemVoterCount)
+	require.Len(t, m.machine.directory.findRange(keyspace.TableJournal.GetStartKey()).Replicas, quorum.MinVoterCount)
 }
 
 func TestDeadVoterStaysWithoutReplacement(t *testing.T) {
@@ -147,17 +148,17 @@ func TestOracleKeepsFiveVotersWhileARangeMayNeedAFence(t *testing.T) {
 	rebooted, dead := m.nodes[members[0].Store-1], m.nodes[members[1].Store-1]
 	rebooted.isDown, dead.isDown = true, true
 	m.runFor(2 * m.machine.settings.ReplaceAfter)
-	require.Len(t, listHosts(), systemVoterCount)
+	require.Len(t, listHosts(), quorum.MaxSystemVoterCount)
 
 	for range 10 {
 		m.executeRead(request{Action: actionReport, Node: &rebooted.Node, Report: &report{IsUntrusted: true}})
 		m.runStep()
 	}
-	require.Len(t, listHosts(), systemVoterCount)
+	require.Len(t, listHosts(), quorum.MaxSystemVoterCount)
 
 	rebooted.isDown = false
 	m.runUntilIdle()
-	require.Len(t, listHosts(), dataVoterCount, "every range has a majority")
+	require.Len(t, listHosts(), quorum.MinVoterCount, "every range has a majority")
 }
 
 // requireRepairAfterReboot keeps each node of rebooted untrusted while it shares the oracle or placement with dead.
@@ -200,7 +201,7 @@ func TestUntrustedStoresDoNotBlockEachOthersRepair(t *testing.T) {
 		m.runUntilIdle()
 		m.requireRepairAfterReboot(m.nodes[deadIndex], m.nodes[(deadIndex+1)%3], m.nodes[(deadIndex+2)%3])
 		for _, table := range []keyspace.Table{keyspace.TableOracle, keyspace.TablePlacement} {
-			require.Len(t, m.machine.directory.findRange(table.GetStartKey()).Replicas, systemVoterCount)
+			require.Len(t, m.machine.directory.findRange(table.GetStartKey()).Replicas, quorum.MaxSystemVoterCount)
 		}
 	}
 }
@@ -221,7 +222,7 @@ func TestShrinkingSystemRangeKeepsItsLeader(t *testing.T) {
 			m.nodes[4].isDown = true
 			m.runFor(m.machine.settings.ReplaceAfter * 3 / 2)
 			for table, leader := range leaders {
-				require.Len(t, m.machine.directory.findRange(table.GetStartKey()).Replicas, dataVoterCount)
+				require.Len(t, m.machine.directory.findRange(table.GetStartKey()).Replicas, quorum.MinVoterCount)
 				require.True(t, m.isSystemMember(table, leader), "rackCount=%d table=%v leader=%s", rackCount, table, leader.Name)
 			}
 		}
@@ -271,8 +272,8 @@ func TestHotLeadersSpreadOverTheirCopysetAndStay(t *testing.T) {
 	require.Empty(t, m.moveCounts, "a burst moves nothing")
 	m.runUntilIdle()
 	_, highestLoad := m.getExtremes(func(store *storeState) int { return int(store.report.Load) })
-	require.Equal(t, hotCount*load/dataVoterCount, highestLoad)
-	require.Equal(t, hotCount-hotCount/dataVoterCount, m.moveCounts[reasonLoad])
+	require.Equal(t, hotCount*load/quorum.MinVoterCount, highestLoad)
+	require.Equal(t, hotCount-hotCount/quorum.MinVoterCount, m.moveCounts[reasonLoad])
 	m.requireHealthy(3)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Settings configures placement. A zero field selects its default. All nodes of a cluster should
@@ -37,6 +38,8 @@ type Settings struct {
 	NodeOperationRate float64
 	// ShrinkAfter is the period to whose peak demand the hot set shrinks. Default: a week.
 	ShrinkAfter time.Duration
+	// policy holds the voter counts. Default: quorum.DefaultPolicy.
+	policy quorum.Policy
 }
 
 func (s Settings) applyDefaults() Settings {
@@ -47,14 +50,13 @@ func (s Settings) applyDefaults() Settings {
 	s.SplitOperationRate = cmp.Or(s.SplitOperationRate, 2500)
 	s.MovesPerNode = cmp.Or(s.MovesPerNode, 2)
 	s.ShrinkAfter = cmp.Or(s.ShrinkAfter, 7*24*time.Hour)
+	s.policy = cmp.Or(s.policy, quorum.DefaultPolicy)
 	return s
 }
 
 const (
 	// defaultMaxRangeBytes gives a node with 2 TB about a thousand replicas (journal/cold-ranges.md).
 	defaultMaxRangeBytes = 2 << 30
-	dataVoterCount       = 3
-	systemVoterCount     = 5
 	// defaultMinHotCopysets carry a step from idle to 100,000 transfers/s, which no move could follow in time.
 	defaultMinHotCopysets = 3
 
@@ -77,20 +79,6 @@ const (
 	requestTimeout     = 2 * time.Second
 	pollInterval       = 20 * time.Millisecond
 )
-
-// getSystemVoterCount returns the size of the placement and oracle groups. A fourth voter would
-// enlarge the quorum without tolerating another failure. So would five where one rack must hold three
-// of them, although three voters could be in three racks.
-func getSystemVoterCount(rackSizes map[string]int) int {
-	nodeCount, spreadCount := 0, 0
-	for _, size := range rackSizes {
-		nodeCount, spreadCount = nodeCount+size, spreadCount+min(size, systemVoterCount/2)
-	}
-	if spreadCount >= systemVoterCount || nodeCount >= systemVoterCount && len(rackSizes) < dataVoterCount {
-		return systemVoterCount
-	}
-	return min(nodeCount, dataVoterCount)
-}
 
 // Node identifies a node and its current store.
 type Node struct {

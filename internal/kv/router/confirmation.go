@@ -7,6 +7,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Durations before scaling.
@@ -76,7 +77,7 @@ func (r *Router) beginConfirmation(batch *request, now time.Duration) (claim pro
 		if voter.isDown {
 			r.markUsed(voter)
 		}
-		if voter.isDown || voter == batch.target || descriptor.Replicas[index].Role == protocol.RoleLearner {
+		if voter.isDown || voter == batch.target || descriptor.Replicas[index].Role == quorum.RoleLearner {
 			state.refused |= 1 << index &^ state.confirmed
 		}
 	}

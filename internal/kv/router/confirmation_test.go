@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 func listKinds(requests []protocol.Request) (kinds []protocol.Kind) {
@@ -17,24 +18,24 @@ func listKinds(requests []protocol.Request) (kinds []protocol.Kind) {
 }
 
 func TestProvisionalResultNeedsQuorumOfTheLeadersConfiguration(t *testing.T) {
-	const voter, learner, incoming, outgoing = protocol.RoleVoter, protocol.RoleLearner, protocol.RoleIncoming, protocol.RoleOutgoing
+	const voter, learner, incoming, outgoing = quorum.RoleVoter, quorum.RoleLearner, quorum.RoleIncoming, quorum.RoleOutgoing
 	silent, refused := protocol.Response{}, protocol.Response{Status: protocol.StatusUnconfirmed}
 	for name, scenario := range map[string]struct {
 		// roles and answers describe the replicas with IDs from 2 up. The leader has ID 1.
-		roles    []protocol.Role
+		roles    []quorum.Role
 		answers  []protocol.Response
 		isQuorum bool
 	}{
-		"one of two followers":    {[]protocol.Role{voter, voter}, []protocol.Response{silent, makeConfirmation(3)}, true},
-		"one refusal":             {[]protocol.Role{voter, voter}, []protocol.Response{refused, makeConfirmation(3)}, true},
-		"silent followers":        {[]protocol.Role{voter, voter}, []protocol.Response{silent, silent}, false},
-		"followers of a new term": {[]protocol.Role{voter, voter}, []protocol.Response{refused, refused}, false},
-		"successor at an address": {[]protocol.Role{voter, voter}, []protocol.Response{silent, makeConfirmation(9)}, false},
-		"learner":                 {[]protocol.Role{voter, voter, learner}, []protocol.Response{silent, makeConfirmation(4), makeConfirmation(4)}, false},
-		"duplicate answer":        {[]protocol.Role{voter, voter, voter, voter}, []protocol.Response{silent, silent, makeConfirmation(5), makeConfirmation(5)}, false},
-		"incoming half":           {[]protocol.Role{voter, incoming, outgoing}, []protocol.Response{silent, makeConfirmation(3), silent}, false},
-		"outgoing half":           {[]protocol.Role{voter, incoming, outgoing}, []protocol.Response{silent, silent, makeConfirmation(4)}, false},
-		"both halves":             {[]protocol.Role{voter, incoming, outgoing}, []protocol.Response{silent, makeConfirmation(3), makeConfirmation(4)}, true},
+		"one of two followers":    {[]quorum.Role{voter, voter}, []protocol.Response{silent, makeConfirmation(3)}, true},
+		"one refusal":             {[]quorum.Role{voter, voter}, []protocol.Response{refused, makeConfirmation(3)}, true},
+		"silent followers":        {[]quorum.Role{voter, voter}, []protocol.Response{silent, silent}, false},
+		"followers of a new term": {[]quorum.Role{voter, voter}, []protocol.Response{refused, refused}, false},
+		"successor at an address": {[]quorum.Role{voter, voter}, []protocol.Response{silent, makeConfirmation(9)}, false},
+		"learner":                 {[]quorum.Role{voter, voter, learner}, []protocol.Response{silent, makeConfirmation(4), makeConfirmation(4)}, false},
+		"duplicate answer":        {[]quorum.Role{voter, voter, voter, voter}, []protocol.Response{silent, silent, makeConfirmation(5), makeConfirmation(5)}, false},
+		"incoming half":           {[]quorum.Role{voter, incoming, outgoing}, []protocol.Response{silent, makeConfirmation(3), silent}, false},
+		"outgoing half":           {[]quorum.Role{voter, incoming, outgoing}, []protocol.Response{silent, silent, makeConfirmation(4)}, false},
+		"both halves":             {[]quorum.Role{voter, incoming, outgoing}, []protocol.Response{silent, makeConfirmation(3), makeConfirmation(4)}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newFakeCluster(t, 1, 1+len(scenario.roles))

@@ -1,6 +1,9 @@
 package liveness
 
-import "github.com/kalden/kalden/internal/network/protocol"
+import (
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
+)
 
 // heldFences is what a witness holds of another store's fences. It is never persisted, so a witness that
 // has restarted, from whatever disk, holds nothing that it may have missed the release of.
@@ -53,14 +56,14 @@ type hostTenure struct {
 
 // ObserveHosts must be called with each descriptor that the local replica of the hosts' range applies.
 func (f *Fencer) ObserveHosts(descriptor *protocol.Descriptor) {
-	roleCounts := map[protocol.Role]int{}
+	roleCounts := map[quorum.Role]int{}
 	for _, host := range descriptor.Replicas {
 		roleCounts[host.Role]++
 	}
 	next := hostTenure{firstGeneration: descriptor.Generation, lastGeneration: descriptor.Generation}
 	self, isHost := descriptor.FindStore(f.group.monitor.options.Store)
-	if isHost && self.Role == protocol.RoleVoter && roleCounts[protocol.RoleIncoming] == roleCounts[protocol.RoleOutgoing] {
-		next.voterCount = roleCounts[protocol.RoleVoter] + roleCounts[protocol.RoleIncoming]
+	if isHost && self.Role == quorum.RoleVoter && roleCounts[quorum.RoleIncoming] == roleCounts[quorum.RoleOutgoing] {
+		next.voterCount = roleCounts[quorum.RoleVoter] + roleCounts[quorum.RoleIncoming]
 	}
 	if next.voterCount != 0 && next.voterCount == f.tenure.voterCount && next.lastGeneration-f.tenure.lastGeneration <= 1 {
 		next.firstGeneration = f.tenure.firstGeneration

@@ -98,7 +98,7 @@ func (g *WitnessGroup) HasQuorumAnswered() bool { return g.hasQuorum(g.hasAnswer
 func (g *WitnessGroup) hasQuorum(hasAnswered func(host protocol.Replica) bool) bool {
 	isRemaining := func(host protocol.Replica) bool { return !g.monitor.IsAbandoned(host.Store) }
 	isAwaited := func(host protocol.Replica) bool {
-		return host.Role != protocol.RoleLearner && isRemaining(host) && !hasAnswered(host)
+		return host.Role.CanVote() && isRemaining(host) && !hasAnswered(host)
 	}
 	if g.descriptor != nil && !g.descriptor.HasQuorum(isRemaining) {
 		return !slices.ContainsFunc(g.descriptor.Replicas, isAwaited)

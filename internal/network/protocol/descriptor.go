@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 type (
@@ -20,17 +21,6 @@ type (
 	OwnerID uint64
 )
 
-// Role is the part that a replica has in its Raft configuration.
-type Role uint8
-
-// Roles. RoleIncoming and RoleOutgoing occur only in a joint configuration.
-const (
-	RoleVoter Role = iota
-	RoleLearner
-	RoleIncoming
-	RoleOutgoing
-)
-
 // Location names a store and the address at which its node listens.
 type Location struct {
 	Store   StoreID `json:"store"`
@@ -40,8 +30,8 @@ type Location struct {
 // Replica is one member of a range.
 type Replica struct {
 	Location
-	ID   ReplicaID `json:"id"`
-	Role Role      `json:"role"`
+	ID   ReplicaID   `json:"id"`
+	Role quorum.Role `json:"role"`
 }
 
 // Descriptor is the replicated definition of a range. It is immutable once shared.
@@ -94,29 +84,18 @@ func (d *Descriptor) findMatchingReplica(matches func(Replica) bool) (Replica, b
 // IsJoint reports whether the range is in a joint configuration.
 func (d *Descriptor) IsJoint() bool {
 	_, isJoint := d.findMatchingReplica(func(replica Replica) bool {
-		return replica.Role == RoleIncoming || replica.Role == RoleOutgoing
+		return replica.Role == quorum.RoleIncoming || replica.Role == quorum.RoleOutgoing
 	})
 	return isJoint
 }
 
 // HasQuorum reports whether the members for which isAvailable returns true form a Raft quorum.
 func (d *Descriptor) HasQuorum(isAvailable func(Replica) bool) bool {
-	for _, excludedRole := range []Role{RoleIncoming, RoleOutgoing} {
-		margin := 0
-		for _, replica := range d.Replicas {
-			switch {
-			case replica.Role == RoleLearner || replica.Role == excludedRole:
-			case isAvailable(replica):
-				margin++
-			default:
-				margin--
-			}
-		}
-		if margin <= 0 {
-			return false
-		}
+	var tally quorum.Tally
+	for _, replica := range d.Replicas {
+		tally.AddMember(replica.Role, replica.Role.CanVote() && isAvailable(replica))
 	}
-	return true
+	return tally.HasQuorum()
 }
 
 // AppendTo appends the binary encoding of the descriptor.
@@ -157,7 +136,7 @@ func ReadDescriptor(reader *codec.Reader) *Descriptor {
 		replica.ID = ReplicaID(reader.ReadUvarint())
 		replica.Store = StoreID(reader.ReadUint64())
 		replica.Address = string(reader.ReadBytes())
-		if replica.Role = Role(reader.ReadUint8()); replica.Role&recoveryFlag != 0 && index == len(descriptor.Replicas)-1 {
+		if replica.Role = quorum.Role(reader.ReadUint8()); replica.Role&recoveryFlag != 0 && index == len(descriptor.Replicas)-1 {
 			replica.Role, descriptor.Recovery = replica.Role&^recoveryFlag, RangeRecovery{RecoveryStage(reader.ReadUint8()), reader.ReadUvarint()}
 		}
 	}

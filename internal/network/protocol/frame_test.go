@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // fuzzDecoder checks that seed survives a round trip, that each of its proper prefixes is refused,
@@ -43,7 +44,7 @@ func FuzzReadRequest(f *testing.F) {
 func FuzzReadResponse(f *testing.F) {
 	descriptor := &Descriptor{
 		ID: 300, StartKey: []byte{3}, EndKey: []byte{4}, Epoch: 2, Generation: 5, NextReplicaID: 8,
-		Replicas: []Replica{{Location: Location{Store: 1 << 60, Address: "node:1"}, ID: 7, Role: RoleLearner}},
+		Replicas: []Replica{{Location: Location{Store: 1 << 60, Address: "node:1"}, ID: 7, Role: quorum.RoleLearner}},
 	}
 	response := Response{
 		RequestID: 1 << 63, Status: StatusRedirect, FirstIndex: 200, Results: []byte{1, 7},

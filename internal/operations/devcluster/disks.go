@@ -9,6 +9,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // RemoveRetiredStores deletes the files that a node has kept of its earlier stores.
@@ -38,7 +39,7 @@ func GetRepairedStores(ctx context.Context, cluster *client.Client) (map[string]
 			return nil, err
 		}
 		for _, info := range page.Ranges {
-			if info.Leader == "" || len(info.Replicas) < 3 || len(info.UnhealthyReplicas) > 0 {
+			if info.Leader == "" || len(info.Replicas) < quorum.MinVoterCount || len(info.UnhealthyReplicas) > 0 {
 				return nil, fmt.Errorf("range {%v} is not repaired", info)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -123,5 +124,5 @@ func (r *replica) handleRemoved(m *member, body []byte) {
 // newSender describes the sender of a message, which need not be a member.
 func newSender(peer *liveness.Peer, header envelope) *member {
 	location := protocol.Location{Store: peer.Store, Address: peer.Address}
-	return &member{Replica: protocol.Replica{Location: location, ID: header.from, Role: protocol.RoleLearner}, peer: peer}
+	return &member{Replica: protocol.Replica{Location: location, ID: header.from, Role: quorum.RoleLearner}, peer: peer}
 }

@@ -44,7 +44,7 @@ func (f *failedReplica) handlePositionAnswer(senderID protocol.ReplicaID, body [
 	if r.descriptor.HasQuorum(func(voter protocol.Replica) bool { return f.hasIntactLog[voter.ID] }) {
 		f.canDiscardLog = true
 	}
-	if sender, isMember := r.descriptor.FindReplica(senderID); isMember && sender.Role != protocol.RoleLearner && !answer.last.isBefore(r.log.getLastPosition()) {
+	if sender, isMember := r.descriptor.FindReplica(senderID); isMember && sender.Role.CanVote() && !answer.last.isBefore(r.log.getLastPosition()) {
 		f.canDiscardLog = true
 	}
 	if f.acceptsSnapshot(answer.committed) {
@@ -71,7 +71,7 @@ func (f *failedReplica) visitWaits(visit func(protocol.Location, protocol.WaitCa
 	}
 	hasAbsentVoter := false
 	for _, m := range f.members {
-		if m.Role != protocol.RoleLearner && !m.peer.IsUp() {
+		if m.Role.CanVote() && !m.peer.IsUp() {
 			hasAbsentVoter = true
 			visit(m.Location, protocol.CauseAbsentVoter)
 		}

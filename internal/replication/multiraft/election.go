@@ -9,6 +9,7 @@ import (
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Election delays, before scaling. Voters campaign in descriptor order, one stagger apart, so that
@@ -153,7 +154,7 @@ func (e *election) getRank(isCounted func(protocol.Replica) bool) (rank int) {
 		if listed.ID == e.replica.id {
 			break
 		}
-		if listed.Role != protocol.RoleLearner && isCounted(listed) {
+		if listed.Role.CanVote() && isCounted(listed) {
 			rank++
 		}
 	}
@@ -200,13 +201,13 @@ func (e *election) startElection() {
 	switch {
 	case r.isPassive:
 		return
-	case r.membership.getRole() == protocol.RoleLearner || r.isBelowFloor():
+	case r.membership.getRole() == quorum.RoleLearner || r.isBelowFloor():
 		// Such a replica cannot campaign, but must still find the leader or learn of its removal.
 		for _, m := range r.membership.members {
 			r.sendMessage(m, messageCheckLeader, nil)
 			// A voter that has not applied this replica's demotion still needs its vote, which a
 			// longer log refuses forever. A voter that has applied as much declines the snapshot.
-			if e.campaignCount >= missingCampaignCount && m.Role != protocol.RoleLearner && m.isUp() {
+			if e.campaignCount >= missingCampaignCount && m.Role.CanVote() && m.isUp() {
 				r.store.snapshotSender.requestSnapshot(r, m)
 			}
 		}

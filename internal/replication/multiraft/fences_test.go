@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
@@ -492,7 +493,7 @@ func TestImageWaitsForLearnerThatMayHaveLed(t *testing.T) {
 	f.transferLeader(f.survivor)
 	f.cutLinks(f.rebooted, f.dead)
 	f.world.RunFor(fenceDelay)
-	hasRole := func(node *testNode, role protocol.Role) bool {
+	hasRole := func(node *testNode, role quorum.Role) bool {
 		descriptor := node.getStatus().Descriptor
 		if descriptor == nil {
 			return false
@@ -502,10 +503,10 @@ func TestImageWaitsForLearnerThatMayHaveLed(t *testing.T) {
 	}
 	image := f.takeImage(f.rebooted)
 	f.pollAdmin(newReplicaChange(f.rebooted, f.dead, promoted), f.client.Now()+time.Second, func(protocol.AdminResponse, error) {})
-	require.True(t, f.world.RunUntil(time.Second, func() bool { return hasRole(f.survivor, protocol.RoleIncoming) }))
+	require.True(t, f.world.RunUntil(time.Second, func() bool { return hasRole(f.survivor, quorum.RoleIncoming) }))
 	survivorFiles := f.survivor.fs.CrashClone(vfs.CrashCloneCfg{})
 	f.survivor.delayJobs("startLogWrite", time.Hour)
-	require.True(t, f.world.RunUntil(time.Second, func() bool { return hasRole(promoted, protocol.RoleIncoming) }))
+	require.True(t, f.world.RunUntil(time.Second, func() bool { return hasRole(promoted, quorum.RoleIncoming) }))
 	f.crashNodes(f.survivor)
 	key := f.writeDataKey()
 	f.crashNodes(f.rebooted, f.dead, promoted)

@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // A range whose majority is lost continues from one replica, at an operator's command (docs/range-recovery.md).
@@ -135,7 +136,7 @@ func (r *replica) applyForce(data []byte) {
 	r.removeOtherMembers()
 	next := r.membership.newNextDescriptor()
 	self, _ := next.FindReplica(r.id)
-	self.Role = protocol.RoleVoter
+	self.Role = quorum.RoleVoter
 	next.Replicas, next.NextReplicaID = []protocol.Replica{self}, max(next.NextReplicaID, command.Newest.NextReplicaID)+forcedCounterGap
 	next.Generation, next.Epoch = max(next.Generation, command.Newest.Generation)+forcedCounterGap, max(next.Epoch, command.Newest.Epoch)+forcedCounterGap
 	if next.IsIncomplete() {

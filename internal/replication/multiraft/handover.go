@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // maxHandoverCount bounds the elections that one call of HandOverLeaders starts.
@@ -55,7 +56,7 @@ func (s *Store) handOverAmong(replicas []*replica, rankSuccessor func(address st
 		var bestRank int
 		for _, m := range r.membership.members {
 			rank, isEligible := rankSuccessor(m.Address)
-			if isEligible && m.Role == protocol.RoleVoter && r.replicator.isCaughtUp(m.ID) &&
+			if isEligible && m.Role == quorum.RoleVoter && r.replicator.isCaughtUp(m.ID) &&
 				(best == nil || cmp.Or(rank-bestRank, receivedCounts[m.Address]-receivedCounts[best.Address]) < 0) {
 				best, bestRank = m, rank
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // membership holds a replica's view of the other members, and changes the set of members.
@@ -90,7 +91,7 @@ func (ms *membership) findMember(replicaID protocol.ReplicaID) *member {
 	return nil
 }
 
-func (ms *membership) getRole() protocol.Role {
+func (ms *membership) getRole() quorum.Role {
 	self, _ := ms.replica.descriptor.FindReplica(ms.replica.id)
 	return self.Role
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // maxCaughtUpLag is the number of applied entries that a member may lack and still be promoted or
@@ -35,7 +36,7 @@ func (ms *membership) transferLeaderTo(targets []protocol.Location) (isDone bool
 		return false, fmt.Errorf("targets has %d elements, expected 1", len(targets))
 	}
 	target, isMember := r.descriptor.FindStore(targets[0].Store)
-	if !isMember || target.Role == protocol.RoleLearner || target.Role == protocol.RoleOutgoing {
+	if !isMember || !target.Role.IsNewVoter() {
 		return false, fmt.Errorf("store %d at %s is not a voter of range %d", targets[0].Store, targets[0].Address, r.descriptor.ID)
 	}
 	if target.ID != r.id && r.replicator.isCaughtUp(target.ID) {
@@ -75,13 +76,13 @@ func (ms *membership) setReplicas(targets []protocol.Location, generation uint64
 		member := &next.Replicas[index]
 		isTarget := slices.ContainsFunc(targets, func(target protocol.Location) bool { return target.Store == member.Store })
 		switch {
-		case isTarget && member.Role == protocol.RoleLearner:
-			member.Role, areLearnersReady = protocol.RoleIncoming, areLearnersReady && r.replicator.isCaughtUp(member.ID)
+		case isTarget && member.Role == quorum.RoleLearner:
+			member.Role, areLearnersReady = quorum.RoleIncoming, areLearnersReady && r.replicator.isCaughtUp(member.ID)
 			roleChanges = append(roleChanges, newChange(raftpb.ConfChangeAddNode, member.ID))
-		case !isTarget && member.Role == protocol.RoleLearner:
+		case !isTarget && member.Role == quorum.RoleLearner:
 			surplusIndex = index
 		case !isTarget:
-			member.Role = protocol.RoleOutgoing
+			member.Role = quorum.RoleOutgoing
 			roleChanges = append(roleChanges, newChange(raftpb.ConfChangeAddLearnerNode, member.ID))
 		}
 	}
@@ -106,7 +107,7 @@ func (ms *membership) setReplicas(targets []protocol.Location, generation uint64
 
 func (ms *membership) addLearner(location protocol.Location) {
 	next := ms.newNextDescriptor()
-	learner := protocol.Replica{Location: location, ID: next.NextReplicaID, Role: protocol.RoleLearner}
+	learner := protocol.Replica{Location: location, ID: next.NextReplicaID, Role: quorum.RoleLearner}
 	next.Replicas = append(next.Replicas, learner)
 	next.NextReplicaID++
 	ms.proposeMembership(next, raftpb.ConfChangeTransitionAuto, newChange(raftpb.ConfChangeAddLearnerNode, learner.ID))
@@ -129,16 +130,16 @@ func (ms *membership) leaveJointConfiguration() {
 	next := ms.newNextDescriptor()
 	for index := range next.Replicas {
 		switch member := &next.Replicas[index]; member.Role {
-		case protocol.RoleIncoming:
-			member.Role = protocol.RoleVoter
-		case protocol.RoleOutgoing:
-			member.Role = protocol.RoleLearner
+		case quorum.RoleIncoming:
+			member.Role = quorum.RoleVoter
+		case quorum.RoleOutgoing:
+			member.Role = quorum.RoleLearner
 		}
 	}
-	if ms.getRole() != protocol.RoleOutgoing {
+	if ms.getRole() != quorum.RoleOutgoing {
 		ms.proposeMembership(next, raftpb.ConfChangeTransitionAuto)
 	} else if index := slices.IndexFunc(next.Replicas, func(member protocol.Replica) bool {
-		return member.Role == protocol.RoleVoter && r.replicator.isCaughtUp(member.ID)
+		return member.Role == quorum.RoleVoter && r.replicator.isCaughtUp(member.ID)
 	}); index >= 0 && r.raft.BasicStatus().LeadTransferee == 0 {
 		ms.transferLeader(next.Replicas[index].ID)
 	}

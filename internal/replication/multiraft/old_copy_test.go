@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
 )
@@ -76,7 +77,7 @@ func TestFiveVotersRecoverFromPowerLossWithoutTwo(t *testing.T) {
 
 // The copy and node 2 are a majority of the former voters, and neither knows of the change.
 func TestOldCopyFromBeforeJointConfigurationWaits(t *testing.T) {
-	for _, expectedRole := range []protocol.Role{protocol.RoleIncoming, protocol.RoleVoter} {
+	for _, expectedRole := range []quorum.Role{quorum.RoleIncoming, quorum.RoleVoter} {
 		c := startCluster(t, 1, 4)
 		c.writeKeys(1)
 		c.waitUntilRecovered()

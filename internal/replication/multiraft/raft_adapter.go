@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // quorumCheckTickCount is the number of ticks after which a leader without an active quorum steps
@@ -97,16 +98,16 @@ func newConfState(descriptor *protocol.Descriptor) *raftpb.ConfState {
 	for _, member := range descriptor.Replicas {
 		id := uint64(member.ID)
 		switch member.Role {
-		case protocol.RoleVoter:
+		case quorum.RoleVoter:
 			if state.Voters = append(state.Voters, id); isJoint {
 				state.VotersOutgoing = append(state.VotersOutgoing, id)
 			}
-		case protocol.RoleIncoming:
+		case quorum.RoleIncoming:
 			state.Voters = append(state.Voters, id)
-		case protocol.RoleOutgoing:
+		case quorum.RoleOutgoing:
 			state.VotersOutgoing = append(state.VotersOutgoing, id)
 			state.LearnersNext = append(state.LearnersNext, id)
-		case protocol.RoleLearner:
+		case quorum.RoleLearner:
 			state.Learners = append(state.Learners, id)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 const (
@@ -81,14 +82,14 @@ func (r *replica) recoverAfterSnapshot(old *replica) {
 	s, isFirst := r.store, old.machine == nil
 	// A trusted store has waited for an absent voter once, and would only give up again.
 	wouldStopWaiting := s.tickCount >= answerTickCount && slices.ContainsFunc(r.descriptor.Replicas, func(listed protocol.Replica) bool {
-		return listed.Role != protocol.RoleLearner && !r.membership.isUp(listed)
+		return listed.Role.CanVote() && !r.membership.isUp(listed)
 	})
 	switch {
 	case old.recovery != nil:
 		r.continueRecovery(old)
-	case r.isBelowFloor(), isFirst && !s.handshake.isTrusted, isFirst && r.membership.getRole() != protocol.RoleLearner && !wouldStopWaiting:
+	case r.isBelowFloor(), isFirst && !s.handshake.isTrusted, isFirst && r.membership.getRole().CanVote() && !wouldStopWaiting:
 		r.beginRecovery()
-	case isFirst && r.membership.getRole() != protocol.RoleLearner:
+	case isFirst && r.membership.getRole().CanVote():
 		r.scheduleTermSkip()
 	}
 }
@@ -142,7 +143,7 @@ func (rc *recovery) needsAnswers() bool {
 // isAwaited reports whether a round needs the answer of listed.
 func (rc *recovery) isAwaited(listed protocol.Replica) bool {
 	r := rc.replica
-	return listed.ID != r.id && listed.Role != protocol.RoleLearner && !r.store.monitor.IsAbandoned(listed.Store)
+	return listed.ID != r.id && listed.Role.CanVote() && !r.store.monitor.IsAbandoned(listed.Store)
 }
 
 func (rc *recovery) isAbsent(listed protocol.Replica) bool {
@@ -166,7 +167,7 @@ func (rc *recovery) adoptDescriptor(descriptor *protocol.Descriptor) {
 	rc.descriptor = descriptor
 	for _, listed := range descriptor.Replicas {
 		if listed.ID != r.id && r.membership.findMember(listed.ID) == nil && !isRemoved(r.descriptor, listed.ID) {
-			r.membership.addMember(protocol.Replica{Location: listed.Location, ID: listed.ID, Role: protocol.RoleLearner})
+			r.membership.addMember(protocol.Replica{Location: listed.Location, ID: listed.ID, Role: quorum.RoleLearner})
 		}
 	}
 	rc.restartRound()
@@ -255,7 +256,7 @@ func (rc *recovery) finishRoundIfComplete() {
 		rc.target = round.highest
 	}
 	isAbandonedVoter := func(listed protocol.Replica) bool {
-		return listed.Role != protocol.RoleLearner && !s.isRemaining(listed)
+		return listed.Role.CanVote() && !s.isRemaining(listed)
 	}
 	rc.needsAbandonedStore = r.isPassive && !s.handshake.isTrusted && !rc.hasLeader() && slices.ContainsFunc(rc.descriptor.Replicas, isAbandonedVoter)
 	if r.isPassive && !rc.needsAbandonedStore {

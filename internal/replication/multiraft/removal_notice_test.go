@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // The second range keeps the stores peers, so the removed replica never doubts its idle leader.
@@ -18,7 +19,7 @@ func TestRemovedReplicaIsDeletedAlthoughItsNoticeIsLost(t *testing.T) {
 		removed.process.Handler = frameFilter{removed.store, func(string) (isDropped bool) {
 			removed.store.VisitRanges(func(status protocol.RangeStatus) {
 				own, _ := status.Descriptor.FindStore(removed.store.GetID())
-				isDropped = isDropped || isNoticeLost && own.Role == protocol.RoleLearner
+				isDropped = isDropped || isNoticeLost && own.Role == quorum.RoleLearner
 			})
 			return isDropped
 		}}

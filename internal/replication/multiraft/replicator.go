@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // missingTickCount is how long a voter may lack its replica before it is sent a snapshot. It is
@@ -228,7 +229,7 @@ func (rp *replicator) yieldIfDiskLags() {
 	rp.diskLagTickCount = 0
 	var targetID protocol.ReplicaID
 	rp.visitProgress(func(m *member, progress tracker.Progress) {
-		if progress.Match >= status.GetCommit() && m.isUp() && m.Role == protocol.RoleVoter {
+		if progress.Match >= status.GetCommit() && m.isUp() && m.Role == quorum.RoleVoter {
 			targetID = m.ID
 		}
 	})
@@ -263,7 +264,7 @@ func (rp *replicator) handleMissing(m *member) {
 	if !r.isLeader() {
 		r.election.forgetLeader(m)
 		// No leader can be elected to create a missing voter if the election needs that voter.
-		if r.election.leaderID == 0 && r.election.campaignCount >= missingCampaignCount && m.Role != protocol.RoleLearner {
+		if r.election.leaderID == 0 && r.election.campaignCount >= missingCampaignCount && m.Role.CanVote() {
 			r.store.snapshotSender.requestSnapshot(r, m)
 		}
 		return
@@ -272,7 +273,7 @@ func (rp *replicator) handleMissing(m *member) {
 		m.missingTick = r.store.tickCount + 1
 		r.store.changed.addReplica(r)
 	}
-	if rp.startTicking(); m.Role == protocol.RoleLearner {
+	if rp.startTicking(); m.Role == quorum.RoleLearner {
 		r.store.snapshotSender.requestSnapshot(r, m)
 	}
 }

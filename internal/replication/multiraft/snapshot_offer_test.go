@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/network/transport"
 )
 
@@ -91,7 +92,7 @@ func TestDemotedReplicaUnblocksElection(t *testing.T) {
 	}
 	hasAppliedDemotion := func(node *testNode) bool {
 		member, _ := getDescriptor(node).FindStore(demoted.store.GetID())
-		return member.Role == protocol.RoleLearner
+		return member.Role == quorum.RoleLearner
 	}
 	// The leader applies an entry before the voters hear of its commit.
 	c.world.Route = func(from, to string, _ []byte) []time.Duration {

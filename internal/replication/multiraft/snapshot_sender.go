@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -237,7 +236,7 @@ func (ss *snapshotSender) endSnapshot(o *outgoingSnapshot, isInstalled bool) {
 			Type: raftpb.MsgAppResp.Enum(), From: new(uint64(m.ID)), Term: new(r.log.term), Index: new(o.index),
 		})
 		s.statistics.SnapshotCount++
-	} else if isInstalled && r.election.leaderID == 0 && r.membership.getRole() != protocol.RoleLearner {
+	} else if isInstalled && r.election.leaderID == 0 && r.membership.getRole().CanVote() {
 		r.election.restartCampaign(m.ID) // The member can now vote, and the backoff may have grown to seconds.
 	}
 	if b := m.backlog; b != nil && isInstalled {

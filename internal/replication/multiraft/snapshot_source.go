@@ -52,7 +52,7 @@ func (c *checksummer) isConfirmationLate() bool {
 }
 
 func (m *member) canConfirmSource() bool {
-	return m.canReportChecksum() && m.Role != protocol.RoleLearner
+	return m.canReportChecksum() && m.Role.CanVote()
 }
 
 // updateExemption decides whether o may start without a comparison.
@@ -69,7 +69,7 @@ func (o *outgoingSnapshot) updateExemption() {
 	canCommit := tick-o.commitTick < maxCommitWaitTickCount && r.descriptor.HasQuorum(func(listed protocol.Replica) bool {
 		return listed.ID == r.id || r.membership.findMember(listed.ID).canReportChecksum()
 	})
-	o.isExempt = !r.checksummer.isDisputed() && (isSoleVoter || !r.isLeader() || !canCommit && o.member.Role != protocol.RoleLearner)
+	o.isExempt = !r.checksummer.isDisputed() && (isSoleVoter || !r.isLeader() || !canCommit && o.member.Role.CanVote())
 }
 
 func (m *member) canReportChecksum() bool { return m.isUp() && !m.needsSnapshot() }
@@ -87,7 +87,7 @@ func (c *checksummer) judgeSource(round *checksumRound, isFinal bool) (isConfirm
 	}
 	var otherDigests []string
 	for _, m := range r.membership.members {
-		if digest := round.digests[m.Store]; digest != "" && m.Role != protocol.RoleLearner {
+		if digest := round.digests[m.Store]; digest != "" && m.Role.CanVote() {
 			otherDigests = append(otherDigests, digest)
 		}
 	}

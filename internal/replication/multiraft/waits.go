@@ -46,7 +46,7 @@ func (r *replica) visitWaits(visit func(protocol.Location, protocol.WaitCause)) 
 	case !r.descriptor.HasQuorum(r.membership.isUp):
 		for _, m := range r.membership.members {
 			// A voter whose node has another store by now will not return.
-			if m.Role != protocol.RoleLearner && !m.peer.IsUp() {
+			if m.Role.CanVote() && !m.peer.IsUp() {
 				visit(m.Location, protocol.CauseNoMajority)
 			}
 		}

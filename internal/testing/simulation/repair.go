@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 const (
@@ -66,7 +67,7 @@ func (r *run) checkConvergence() error {
 	for _, descriptor := range append(leaders, &protocol.Descriptor{StartKey: keyspace.TableJournal.GetEndKey()}) {
 		stores := holders[descriptor.ID]
 		isComplete := len(stores) >= minVoterCount && len(stores) == len(descriptor.Replicas) && !slices.ContainsFunc(descriptor.Replicas, func(member protocol.Replica) bool {
-			return member.Role != protocol.RoleVoter || !slices.Contains(stores, member.Store)
+			return member.Role != quorum.RoleVoter || !slices.Contains(stores, member.Store)
 		})
 		if !bytes.Equal(endKey, descriptor.StartKey) {
 			return fmt.Errorf("keys %x to %x do not have exactly one leader:%s", endKey, descriptor.StartKey, r.describeReplicas(endKey))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
 
@@ -70,7 +71,7 @@ func (r *run) listExposures() map[string]time.Duration {
 		}
 		for _, member := range descriptor.Replicas {
 			switch n := r.findMemberNode(member); {
-			case member.Role == protocol.RoleLearner:
+			case member.Role == quorum.RoleLearner:
 			case n.opened == nil || n.Store != member.Store:
 				exposures[fmt.Sprintf("range %d has a voter on the stopped store %d of %s", descriptor.ID, member.Store, n.Name)] = maxDisconnectDelay
 			case hasSeveralRacks && !descriptor.HasQuorum(func(other protocol.Replica) bool { return r.findMemberNode(other).Rack != n.Rack }):

@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -99,7 +100,7 @@ func (s *Service) convertRanges(ranges []protocol.RangeStatus) []*kaldenv1.Range
 		}
 		for _, replica := range descriptor.Replicas {
 			name := s.getNodeName(replica.Location)
-			if replica.Role == protocol.RoleLearner {
+			if replica.Role == quorum.RoleLearner {
 				info.Learners = append(info.Learners, name)
 			} else {
 				info.Replicas = append(info.Replicas, name)
@@ -293,7 +294,7 @@ func (s *Service) chooseLeader(described protocol.RangeStatus, name string) (pro
 	var names []string
 	for _, replica := range described.Descriptor.Replicas {
 		state := cmp.Or(s.nodesByStore[replica.Store].State, placement.StateActive)
-		if replica.Role != protocol.RoleVoter || slices.Contains(described.UnhealthyReplicas, replica.ID) || state != placement.StateActive {
+		if replica.Role != quorum.RoleVoter || slices.Contains(described.UnhealthyReplicas, replica.ID) || state != placement.StateActive {
 			continue
 		}
 		names = append(names, s.getNodeName(replica.Location))

@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // recoveryQueryTimeout is before scaling.
@@ -61,7 +62,7 @@ func (c *RecoveryClient) QueryNodesWithin(
 	task *eventloop.Task, addresses []string, query protocol.RecoveryQuery, maxTimeout time.Duration,
 ) (merged protocol.RecoveryAnswer, hasMajority bool) {
 	merged.Names = make(map[string]string)
-	majorityCount, timeout := len(addresses)/2+1, min(c.options.Timing.Apply(recoveryQueryTimeout), maxTimeout)
+	majorityCount, timeout := quorum.GetMajority(len(addresses)), min(c.options.Timing.Apply(recoveryQueryTimeout), maxTimeout)
 	hasAnswered := c.sendQuery(task, addresses, query, majorityCount, timeout, func(_ string, answer protocol.RecoveryAnswer) { mergeAnswer(&merged, answer) })
 	return merged, len(hasAnswered) >= majorityCount
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -349,4 +350,4 @@ func (s *step) waitForSecondVoter(target *incompleteRange) error {
 	return fmt.Errorf("range %d has one replica: start another node, and repeat the command", target.ID)
 }
 
-func isLearner(member protocol.Replica) bool { return member.Role == protocol.RoleLearner }
+func isLearner(member protocol.Replica) bool { return member.Role == quorum.RoleLearner }

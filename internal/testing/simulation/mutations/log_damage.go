@@ -36,8 +36,8 @@ func init() {
 		},
 		{
 			"campaign_below_floor", multiraft, "damaged_log",
-			" == protocol.RoleLearner || r.isBelowFloor():",
-			" == protocol.RoleLearner:",
+			" == quorum.RoleLearner || r.isBelowFloor():",
+			" == quorum.RoleLearner:",
 		},
 		{
 			"floor_is_not_durable", multiraft, "damaged_log",
