@@ -16,10 +16,18 @@ const abandonedCounter = math.MaxUint64
 // process on the original may still run, and its own log writes must not take it to the counter of its successor.
 const StartIncrement = 1 << 32
 
+// CopyIncrement replaces StartIncrement at the first start on files that may be a copy. The original is still
+// trusted, and its own starts, where no observer knows of the copy, must not take it to that counter either.
+const CopyIncrement = 1 << 44
+
 // isSuperseded reports whether counter is of an earlier incarnation than witnessedCounter. A delayed frame of
 // the same incarnation trails by far less, and zero is what a store sends while it may be foreign.
 func isSuperseded(counter, witnessedCounter uint64) bool {
-	return counter != 0 && witnessedCounter > counter && witnessedCounter-counter > StartIncrement/2
+	return counter != 0 && isLaterIncarnation(witnessedCounter, counter)
+}
+
+func isLaterIncarnation(counter, other uint64) bool {
+	return counter > other && counter-other > StartIncrement/2
 }
 
 // Witnesses holds the highest sync counter seen from each other store. The store persists it.
@@ -28,25 +36,49 @@ type Witnesses struct {
 	changed  []protocol.StoreID
 	// abandoned lists the stores with abandonedCounter.
 	abandoned []protocol.StoreID
+	// unsyncedStarts lists the stores whose counter has superseded an incarnation, and is not durable yet.
+	// The first writingCount of them are in the output of the last AppendChanges.
+	unsyncedStarts []protocol.StoreID
+	writingCount   int
 }
 
 // NewWitnesses returns an empty table.
 func NewWitnesses() *Witnesses { return &Witnesses{counters: make(map[protocol.StoreID]uint64)} }
 
 func (w *Witnesses) raiseCounter(store protocol.StoreID, counter uint64) {
-	if w.mergeCounter(store, counter) && !slices.Contains(w.changed, store) {
+	previous := w.mergeCounter(store, counter)
+	if counter <= previous {
+		return
+	}
+	if !slices.Contains(w.changed, store) {
 		w.changed = append(w.changed, store)
+	}
+	if isLaterIncarnation(counter, previous) {
+		w.unsyncedStarts = append(w.unsyncedStarts, store)
 	}
 }
 
-func (w *Witnesses) mergeCounter(store protocol.StoreID, counter uint64) (hasRisen bool) {
-	if counter <= w.counters[store] {
-		return false
+func (w *Witnesses) mergeCounter(store protocol.StoreID, counter uint64) (previous uint64) {
+	if previous = w.counters[store]; counter <= previous {
+		return previous
 	}
 	if w.counters[store] = counter; counter == abandonedCounter {
 		w.abandoned = append(w.abandoned, store)
 	}
-	return true
+	return previous
+}
+
+// HasUnsyncedStart reports whether a crash would forget the latest start or the exclusion of store.
+func (w *Witnesses) HasUnsyncedStart(store protocol.StoreID) bool {
+	return slices.Contains(w.unsyncedStarts, store)
+}
+
+// HasUnwrittenStarts reports whether AppendChanges has such a counter to write.
+func (w *Witnesses) HasUnwrittenStarts() bool { return len(w.unsyncedStarts) > w.writingCount }
+
+// MarkSynced records that the output of the last AppendChanges is durable.
+func (w *Witnesses) MarkSynced() {
+	w.unsyncedStarts, w.writingCount = slices.Delete(w.unsyncedStarts, 0, w.writingCount), 0
 }
 
 // HasChanges reports whether AppendChanges has counters to write.
@@ -61,7 +93,7 @@ func (w *Witnesses) AppendChanges(buffer []byte) []byte {
 	for _, store := range w.changed {
 		buffer = codec.AppendUvarint(codec.AppendUint64(buffer, store), w.counters[store])
 	}
-	w.changed = w.changed[:0]
+	w.changed, w.writingCount = w.changed[:0], len(w.unsyncedStarts)
 	return buffer
 }
 

@@ -44,6 +44,8 @@ type handshake struct {
 	anchoredCounter     uint64
 	// volatileAnchor belongs to the job that writes the log.
 	volatileAnchor *provenance.VolatileAnchor
+	// startIncrement is what step 2 adds to the sync counter.
+	startIncrement uint64
 	// isNew is set if this process drew the store's ID, so that no older copy can exist.
 	isNew bool
 	// canWrite is set by step 1, and hasJoined by step 3.
@@ -78,6 +80,9 @@ func (h *handshake) checkStore() error {
 		s.options.Logger.Info("store is untrusted, so its ranges wait for all their voters", "reason", reason)
 	}
 	h.isConfirmed, h.hasCaughtUp = h.isTrusted, h.isTrusted
+	if h.startIncrement = liveness.StartIncrement; !h.isTrusted && reason != provenance.ReasonNotCaughtUp {
+		h.startIncrement = liveness.CopyIncrement
+	}
 	if err == nil && reason == "" {
 		err = h.volatileAnchor.WriteCounter(s.id, s.logWriter.counter, true)
 	}

@@ -110,6 +110,23 @@ func (w *logWriter) findUnsyncedBatch(log *rangeLog) *logBatch {
 	}
 }
 
+// getStartBatch returns the batch that makes the unsynced starts of other stores durable. There must be one.
+func (w *logWriter) getStartBatch() *logBatch {
+	if w.witnesses.HasUnwrittenStarts() {
+		return w.open
+	}
+	return w.writing
+}
+
+// runAfterLogSync calls done once the latest record of log is durable.
+func (w *logWriter) runAfterLogSync(log *rangeLog, done func()) {
+	if batch := w.findUnsyncedBatch(log); batch != nil {
+		batch.callbacks = append(batch.callbacks, done)
+	} else {
+		done()
+	}
+}
+
 // appendToLog handles a MsgStorageAppend. A new commit index alone is written only for placement,
 // whose replicas must know the names of the nodes after a restart, even if no leader is elected.
 func (w *logWriter) appendToLog(r *replica, message *raftpb.Message) {
@@ -169,7 +186,7 @@ func (w *logWriter) startLogWrite() {
 	for index := range w.open.parts {
 		recordBytes += w.open.parts[index].records.countBytes()
 	}
-	isWitnessDue := s.handshake.hasJoined && w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount
+	isWitnessDue := s.handshake.hasJoined && (w.witnesses.HasUnwrittenStarts() || w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount)
 	raisesCounter := recordBytes > 0 || w.open.raisesCounter
 	if w.isWriting || !s.handshake.canWrite || !raisesCounter && w.open.truncateSegment == 0 && !isWitnessDue {
 		return
@@ -179,7 +196,7 @@ func (w *logWriter) startLogWrite() {
 	w.open.sequence = w.writing.sequence + 1
 	counter, truncateSegment := w.counter, w.writing.truncateSegment
 	if raisesCounter && !s.handshake.hasJoined {
-		counter += liveness.StartIncrement
+		counter += s.handshake.startIncrement
 	} else if raisesCounter {
 		counter++
 	}
@@ -215,6 +232,7 @@ func (w *logWriter) finishLogWrite() {
 	batch := w.writing
 	w.isWriting, w.syncedSequence, w.isDiskStalled = false, batch.sequence, false
 	s.monitor.SetCounter(w.counter)
+	w.witnesses.MarkSynced()
 	s.statistics.LogSyncCount++
 	duration := s.options.Loop.Now() - w.startTime
 	s.pacer.RecordLatency(background.SignalLogWrite, duration, 0)

@@ -158,7 +158,7 @@ func (s *Store) Start() {
 	s.monitor = liveness.NewMonitor(liveness.Options{
 		Logger: s.options.Logger,
 		Loop:   s.options.Loop, Timing: s.options.Timing, Store: s.id, Counter: s.logWriter.counter, Witnesses: s.logWriter.witnesses,
-		SendHeartbeat: func(peer *liveness.Peer) { s.frameSender.getOutbox(0, getDestination(peer)) },
+		SendHeartbeat: s.frameSender.sendHeartbeat,
 		OnChange:      s.handlePeerChange,
 		OnSuspicion:   s.handleSuspicion,
 		OnAbandon:     s.handleAbandonedStore,

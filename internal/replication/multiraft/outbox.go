@@ -23,6 +23,8 @@ type destination struct {
 type outbox struct {
 	destination
 	body []byte
+	// isHeartbeat makes the frame leave even if its messages are held.
+	isHeartbeat bool
 	// next is the following part of the same frame.
 	next *outbox
 }
@@ -47,7 +49,7 @@ type frameSender struct {
 	frameIndexes map[destination]int
 }
 
-// getOutbox returns the outbox to append to. A frame is sent even if nothing is appended.
+// getOutbox returns the outbox to append to.
 func (f *frameSender) getOutbox(rangeID protocol.RangeID, to destination) *outbox {
 	f.store.scheduler.triggerStep()
 	return f.store.getShard(rangeID).outboxes.getOutbox(to)
@@ -83,6 +85,11 @@ func (o *outboxSet) moveMessages(target *outboxSet) {
 
 func getDestination(peer *liveness.Peer) destination { return destination{peer.Address, peer} }
 
+// sendHeartbeat sends a frame to peer in this step, with or without messages.
+func (f *frameSender) sendHeartbeat(peer *liveness.Peer) {
+	f.getOutbox(0, getDestination(peer)).isHeartbeat = true
+}
+
 // sendMessage sends a message of any kind but messageRaft.
 func (f *frameSender) sendMessage(peer *liveness.Peer, header envelope, body []byte) {
 	box := f.getOutbox(header.rangeID, getDestination(peer))
@@ -105,6 +112,9 @@ func (f *frameSender) sendOutboxes() {
 	for index := range s.shards {
 		set := &s.shards[index].outboxes
 		for _, box := range set.boxes[:set.usedCount] {
+			if f.holdMessages(index, box) && !box.isHeartbeat {
+				continue
+			}
 			frameIndex, found := f.frameIndexes[box.destination]
 			if !found || f.frames[frameIndex].byteCount >= maxFrameBytes {
 				f.frameIndexes[box.destination] = len(f.frames)
@@ -126,6 +136,18 @@ func (f *frameSender) sendOutboxes() {
 	for index := range s.shards {
 		s.shards[index].outboxes.resetOutboxes()
 	}
+}
+
+// holdMessages keeps the messages to a store until its latest start is durable here, and reports whether it has. A copy
+// of a data directory that got an answer would replace its original, which this store would accept again after a crash.
+func (f *frameSender) holdMessages(shardIndex int, box *outbox) bool {
+	w := &f.store.logWriter
+	if box.peer == nil || len(box.body) == 0 || !w.witnesses.HasUnsyncedStart(box.peer.Store) {
+		return false
+	}
+	held := w.getStartBatch().parts[shardIndex].outboxes.getOutbox(box.destination)
+	held.body, box.body = append(held.body, box.body...), box.body[:0]
+	return true
 }
 
 // sendFrame drops the frame while the disk is stalled. Peers and gateways then see the store as

@@ -116,7 +116,12 @@ func (r *replica) answerPositionQuery(asker *member, query positionQuery, answer
 			}
 		})
 	}
-	r.sendMessage(asker, messagePosition, answer.encodeBody())
+	send := func() { r.sendMessage(asker, messagePosition, answer.encodeBody()) }
+	if query.roundID == 0 {
+		r.store.logWriter.runAfterLogSync(r.log, send) // A damaged replica discards the entries that the answer reports.
+	} else {
+		send()
+	}
 	if r.recovery != nil {
 		r.recovery.sendQuery(asker) // It dropped the earlier ones if it has only just joined.
 	}

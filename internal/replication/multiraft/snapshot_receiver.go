@@ -51,9 +51,8 @@ func (sr *snapshotReceiver) handleSnapshotPart(peer *liveness.Peer, header envel
 			s.frameSender.sendMessage(peer, header.newReply(messageSnapshotReply), append(beginSnapshotMessage(transferID, sequence), byte(status)))
 		}
 		// snapshotInstalled acknowledges the snapshot's index, which a follower can apply before it is durable.
-		if log := s.logs[header.rangeID]; status == snapshotInstalled && !s.logWriter.isLogSynced(log) {
-			batch := s.logWriter.findUnsyncedBatch(log)
-			batch.callbacks = append(batch.callbacks, send)
+		if status == snapshotInstalled {
+			s.logWriter.runAfterLogSync(s.logs[header.rangeID], send)
 		} else {
 			send()
 		}
@@ -217,11 +216,7 @@ func (sr *snapshotReceiver) installSnapshot(in *incomingSnapshot, reply func(sna
 	job.done = func() {
 		old.isOverwritten = true
 		// The new replica takes the entries in its log to be durable.
-		if batch := s.logWriter.findUnsyncedBatch(getRangeLog(s.logs, descriptor.ID, old.id)); batch != nil {
-			batch.callbacks = append(batch.callbacks, reopen)
-		} else {
-			reopen()
-		}
+		s.logWriter.runAfterLogSync(getRangeLog(s.logs, descriptor.ID, old.id), reopen)
 	}
 	s.flusher.enqueueStorageJob(job)
 }

@@ -105,3 +105,15 @@ func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.Recov
 	answer.Reports, answer.SharedAnchorCount = s.handshake.witnessGroup.ListWaits()
 	return answer
 }
+
+// RunAfterExclusionSync calls done once the stores that have been abandoned so far stay so after a crash. A store that
+// may not write its log yet calls it at once: its first batch stores them, and precedes its first vote.
+func (s *Store) RunAfterExclusionSync(done func()) {
+	if s.handshake.canWrite && slices.ContainsFunc(s.ListAbandonedStores(), s.logWriter.witnesses.HasUnsyncedStart) {
+		batch := s.logWriter.getStartBatch()
+		batch.callbacks = append(batch.callbacks, done)
+		s.scheduler.triggerStep()
+	} else {
+		done()
+	}
+}

@@ -19,5 +19,6 @@ func (n *Node) answerRecoveryQuery(peer string, frame []byte) {
 	if query.NeedsRegistry {
 		answer.Registry = n.agent.EncodeRegistry()
 	}
-	n.network.Send(peer, append([]byte{protocol.FrameRecovery}, protocol.EncodeJSON(answer)...))
+	answerFrame := append([]byte{protocol.FrameRecovery}, protocol.EncodeJSON(answer)...)
+	n.Store.RunAfterExclusionSync(func() { n.network.Send(peer, answerFrame) })
 }
