@@ -44,3 +44,15 @@ func TestFollowerThatHasAppliedWinsFailover(t *testing.T) {
 	c.requireKeys(keys)
 	require.True(t, c.nodes[2].getStatus().IsLeader)
 }
+
+// The leader's last tick before it becomes idle finds a report of the follower, which expires later.
+func TestIdleLeaderNoticesEndOfApplyLag(t *testing.T) {
+	for reportDelay := time.Duration(0); reportDelay < 500*time.Millisecond; reportDelay += 25 * time.Millisecond {
+		c := startCluster(t, 1, 3)
+		c.writeKeys(300)
+		c.world.RunFor(reportDelay)
+		c.nodes[0].store.DeliverApplyLagReport(1, 2, 1)
+		c.world.RunFor(2 * time.Second)
+		require.Empty(t, c.nodes[0].getStatus().UnhealthyReplicas, "reportDelay=%s", reportDelay)
+	}
+}

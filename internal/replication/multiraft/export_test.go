@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -141,4 +142,10 @@ func (s *Store) MeasureWaitingReads(rangeID protocol.RangeID) (byteCount int) {
 		}
 	}
 	return byteCount
+}
+
+// DeliverApplyLagReport makes the leader of rangeID receive a delayed messageApplyLag of replicaID.
+func (s *Store) DeliverApplyLagReport(rangeID protocol.RangeID, replicaID protocol.ReplicaID, appliedIndex uint64) {
+	r := s.replicas[rangeID]
+	r.replicator.handleApplyLag(r.membership.findMember(replicaID), codec.AppendUvarint(nil, appliedIndex))
 }

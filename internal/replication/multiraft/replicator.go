@@ -151,6 +151,7 @@ func (rp *replicator) handleTick() {
 	hasQuorum := r.descriptor.HasQuorum(r.membership.isUp)
 	isIdle, needsHeartbeat := rp.announcedIndex == lastIndex, isWaiting || !hasQuorum
 	rp.visitProgress(func(m *member, progress tracker.Progress) {
+		rp.updateLag(m, rp.getUsableIndex(m, progress.Match)) // Only a tick ends a lag, so isIdle must see a new one.
 		if m.isUp() {
 			isSettled = isSettled && progress.Match == lastIndex
 			isIdle = isIdle && m.hasAnsweredHeartbeat && !m.isLagging
@@ -159,7 +160,6 @@ func (rp *replicator) handleTick() {
 				r.runOnLoop(func() { r.store.snapshotSender.requestSnapshot(r, m) })
 			}
 		}
-		rp.updateLag(m, rp.getUsableIndex(m, progress.Match))
 		m.matchAtTick, m.wasSentEntries, m.hasAnsweredHeartbeat = progress.Match, false, false
 	})
 	// A periodic read can be in flight at every tick of an idle store, without ever being late.
