@@ -143,7 +143,7 @@ func Open(options Options) (*Engine, error) {
 		merger: merger{hasGarbage: true}, compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
 		manifests: manifestFS{FS: markerFS{files}, directory: options.Directory}, damagedPaths: map[string]bool{},
 	}
-	engine.options.FS = yieldingFS{badSectorFS{&engine.manifests, engine}}
+	engine.options.FS = yieldingFS{badSectorFS{checkpointFS{&engine.manifests, options.FS.PathDir(staging)}, engine}}
 	engine.cache.Cache = pebble.NewCache(cmp.Or(options.CacheBytes, defaultCacheBytes))
 	defer engine.cache.Unref() // The database has a reference of its own.
 	pebbleOptions := engine.newPebbleOptions()

@@ -48,6 +48,8 @@ func (e *Engine) openDatabase(options *pebble.Options) (*pebble.DB, error) {
 	return pebble.Open(directory, options)
 }
 
+const optionsPrefix = "OPTIONS-"
+
 // removeOptionsFiles deletes Pebble's record of the previous options, which has no checksum. Pebble writes a new
 // one at each start, and reads the old one only to refuse a database whose options seem to have changed.
 func removeOptionsFiles(files vfs.FS, directory string) error {
@@ -56,9 +58,32 @@ func removeOptionsFiles(files vfs.FS, directory string) error {
 		return nil
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if strings.HasPrefix(name, "OPTIONS-") {
+		if strings.HasPrefix(name, optionsPrefix) {
 			err = errors.Join(err, files.Remove(files.PathJoin(directory, name)))
 		}
+	}
+	return err
+}
+
+// checkpointFS lets Pebble's Checkpoint link the remaining sstables when a file is lost. That function parses the
+// options, which no start needs, and deletes all its links if one sstable is missing.
+type checkpointFS struct {
+	vfs.FS
+	directory string
+}
+
+func (f checkpointFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(f.PathBase(name), optionsPrefix) {
+		return vfs.NewMemFile(nil), nil
+	}
+	return f.FS.Open(name, options...)
+}
+
+func (f checkpointFS) Link(oldName, newName string) error {
+	err := f.FS.Link(oldName, newName)
+	// An ingestion links from the staging directory, and must fail without its file.
+	if errors.Is(err, fs.ErrNotExist) && f.PathDir(oldName) == f.directory {
+		return createEmptyFile(f.FS, newName)
 	}
 	return err
 }

@@ -215,6 +215,23 @@ func TestDamagedOptionsFileIsReplaced(t *testing.T) {
 	require.NoError(t, engine.Close())
 }
 
+func TestLinkSpanKeepsTablesBesideLostFile(t *testing.T) {
+	for name, loseFile := range map[string]func(damageFixture){
+		"damaged options": func(f damageFixture) {
+			f.writeFile(t, f.findNewestFile(t, optionsPrefix), []byte("[Options]\n  comparer<other\n"))
+		},
+		"missing options": func(f damageFixture) { require.NoError(t, f.files.Remove(f.findNewestFile(t, optionsPrefix))) },
+		"missing sstable": func(f damageFixture) { require.NoError(t, f.files.Remove(f.table.path)) },
+	} {
+		f := newDamageFixture(t)
+		engine := f.openEngine(t)
+		loseFile(f)
+		require.NoError(t, engine.LinkSpan("/damaged", []byte{firstDamageKey}, []byte{firstDamageKey + 1}), name)
+		require.Len(t, listFiles(t, f.files, "/damaged", ".sst"), len(engine.ListTables()), name)
+		require.NoError(t, engine.Close())
+	}
+}
+
 // The statistics of a range deletion read the properties of the sstables that it covers in part.
 func TestDamagedPropertiesBlockFailsNoBackgroundJob(t *testing.T) {
 	f := newDamageFixture(t)
