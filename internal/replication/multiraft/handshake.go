@@ -19,6 +19,9 @@ const (
 	foreignTickCount = 100
 	// anchorDelay, before scaling, is how long the anchor trails the log.
 	anchorDelay = 100 * time.Millisecond
+	// A deleted volatile anchor is noticed after volatileCheckInterval. A failure to recreate it is retried after volatileRetryInterval.
+	volatileCheckInterval = time.Second
+	volatileRetryInterval = time.Minute
 )
 
 // handshake keeps a restarted store out of Raft until its witnesses have answered, and maintains its anchor.
@@ -42,8 +45,7 @@ type handshake struct {
 	scheduleAnchorWrite func()
 	isWritingAnchor     bool
 	anchoredCounter     uint64
-	// volatileAnchor belongs to the job that writes the log.
-	volatileAnchor *provenance.VolatileAnchor
+	volatileAnchor      *provenance.VolatileAnchor
 	// startIncrement is what step 2 adds to the sync counter.
 	startIncrement uint64
 	// isNew is set if this process drew the store's ID, so that no older copy can exist.
@@ -115,6 +117,26 @@ func (h *handshake) startHandshake() {
 	h.witnessGroup.ObserveDescriptor(h.probeDescriptor)
 	h.startFencer()
 	h.tickHandshake()
+	if s.options.Provenance.CreateVolatileFile != nil {
+		h.maintainVolatileAnchor()
+	}
+}
+
+// maintainVolatileAnchor has a timer of its own, because an idle store writes no log batch.
+func (h *handshake) maintainVolatileAnchor() {
+	options := &h.store.options
+	var isRecreated bool
+	var err error
+	options.Loop.Go(func() { isRecreated, err = h.volatileAnchor.RecreateDeletedFile() }, func() {
+		delay := volatileCheckInterval
+		if err != nil {
+			delay = volatileRetryInterval
+			options.Logger.Warn("cannot recreate the deleted volatile anchor, so the next start counts as a reboot", "path", options.Provenance.VolatileFile, "error", err)
+		} else if isRecreated {
+			options.Logger.Info("recreated the deleted volatile anchor", "path", options.Provenance.VolatileFile)
+		}
+		options.Loop.After(delay, h.maintainVolatileAnchor)
+	})
 }
 
 func (h *handshake) tickHandshake() {

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
 	"github.com/kalden/kalden/internal/testing/knownbug"
@@ -54,6 +55,21 @@ func TestRebootedClusterRecoversAndIsTrustedAgain(t *testing.T) {
 
 	c.crashNodes(c.nodes...)
 	c.restartNodes(c.nodes[1:]...)
+	c.requireKeys(keys)
+}
+
+func TestIdleStoreRecreatesDeletedVolatileAnchor(t *testing.T) {
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 3, rangeCount: 1, bufferBytes: 16 << 10, configureStore: func(options *multiraft.Options) {
+		options.Provenance.CreateVolatileFile = func() error { return nil }
+	}})
+	keys := c.writeKeys(1)
+	c.waitUntilRecovered()
+	c.world.RunFor(2 * time.Second)
+	require.NoError(t, c.nodes[1].fs.Remove(provenancetest.VolatileFile))
+	require.NoError(t, provenance.SyncAncestors(c.nodes[1].fs, provenancetest.VolatileFile))
+	c.world.RunFor(2 * time.Second)
+	c.crashNodes(c.nodes[:2]...)
+	c.restartNodes(c.nodes[1])
 	c.requireKeys(keys)
 }
 

@@ -43,6 +43,8 @@ type Options struct {
 	// If it is empty, the store is untrusted after each restart.
 	VolatileFS   vfs.FS
 	VolatileFile string
+	// CreateVolatileFile, if set, prepares VolatileFile and its directory again after a deletion.
+	CreateVolatileFile func() error
 	// GetFileID is ReadFileID on a real file system.
 	GetFileID func(path string) (FileID, error)
 }

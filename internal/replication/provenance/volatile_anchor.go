@@ -1,7 +1,9 @@
 package provenance
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -9,17 +11,22 @@ import (
 )
 
 // VolatileAnchor records each sync counter of a store in the machine's memory, before anything that depends on it
-// is acknowledged. No image of the disks includes it, so it alone can prove a store current. It is not safe for
+// is acknowledged. No image of the disks includes it, so it alone can prove a store current. It is safe for
 // concurrent use.
 type VolatileAnchor struct {
-	fs   vfs.FS
-	path string
-	file vfs.File
+	fs         vfs.FS
+	path       string
+	createFile func() error
+
+	mutex sync.Mutex
+	file  vfs.File
+	// latest is the record of the last WriteCounter.
+	latest record
 }
 
 // NewVolatileAnchor returns the anchor in options.VolatileFile. It does no I/O.
 func NewVolatileAnchor(options Options) *VolatileAnchor {
-	return &VolatileAnchor{fs: options.VolatileFS, path: options.VolatileFile}
+	return &VolatileAnchor{fs: options.VolatileFS, path: options.VolatileFile, createFile: options.CreateVolatileFile}
 }
 
 // ReadCounter returns the last counter that store has recorded since the machine started, if it was trusted then.
@@ -36,11 +43,13 @@ func (a *VolatileAnchor) WriteCounter(store protocol.StoreID, counter uint64, is
 	if a.path == "" {
 		return nil
 	}
-	if a.file == nil {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.latest = (record{Store: store, Counter: counter, IsTrusted: isTrusted}); a.file == nil {
 		a.file, err = a.fs.OpenReadWrite(a.path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
-		_, err = a.file.WriteAt(record{Store: store, Counter: counter, IsTrusted: isTrusted}.encodeSector(), 0)
+		_, err = a.file.WriteAt(a.latest.encodeSector(), 0)
 	}
 	if err != nil {
 		return fmt.Errorf("write path=%q: %w", a.path, err)
@@ -48,8 +57,31 @@ func (a *VolatileAnchor) WriteCounter(store protocol.StoreID, counter uint64, is
 	return nil
 }
 
+// RecreateDeletedFile writes the latest counter to a new file if the path has no record any more, as after
+// RemoveIPC of systemd-logind. After an error, WriteCounter continues with the deleted file.
+func (a *VolatileAnchor) RecreateDeletedFile() (isRecreated bool, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.file == nil || readRecord(a.fs, a.path).Store != 0 {
+		return false, nil
+	}
+	if err := a.createFile(); err != nil {
+		return false, err
+	}
+	file, err := a.fs.OpenReadWrite(a.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false, err
+	}
+	if _, err = file.WriteAt(a.latest.encodeSector(), 0); err == nil {
+		a.file, file = file, a.file
+	}
+	return err == nil, errors.Join(err, file.Close())
+}
+
 // Close releases the file.
 func (a *VolatileAnchor) Close() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	if a.file == nil {
 		return nil
 	}

@@ -77,7 +77,10 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if anchors.VolatileFile, err = createVolatileFile(sharedMemoryDirectory, settings.DataDirectory, anchors.Owner); err != nil {
 		slog.Warn("the node has no file in memory, so after each restart its ranges wait for all their voters", "error", err)
 	}
-	anchors.VolatileFS = vfs.Default
+	anchors.VolatileFS, anchors.CreateVolatileFile = vfs.Default, func() error {
+		_, err := createVolatileFile(sharedMemoryDirectory, settings.DataDirectory, anchors.Owner)
+		return err
+	}
 	if err := adoptNewAddress(ctx, settings, tlsConfig, anchors.Owner); err != nil {
 		return fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err)
 	}
