@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -29,4 +31,20 @@ func (s *Store) QueryAsDamagedReplica(rangeID protocol.RangeID) {
 	for _, m := range r.membership.members {
 		r.sendMessage(m, messagePositionQuery, positionQuery{generation: r.descriptor.Generation}.encodeBody())
 	}
+}
+
+// CountVoteResponses returns the number of Raft messages of type MsgVoteResp in frame.
+func CountVoteResponses(frame []byte) int {
+	return countMessages(frame, func(header envelope, body []byte) bool {
+		return header.kind == messageRaft && raftpb.MessageType(body[0]) == raftpb.MsgVoteResp
+	})
+}
+
+// DeliverVoteRequest makes the replica of rangeID grant its vote in the next term to candidateID.
+func (s *Store) DeliverVoteRequest(rangeID protocol.RangeID, candidateID protocol.ReplicaID) {
+	r := s.replicas[rangeID]
+	r.stepMemberMessage(r.membership.findMember(candidateID), &raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), From: new(uint64(candidateID)), Term: new(r.log.term + 1), LogTerm: new(r.log.term + 1), Context: []byte("CampaignTransfer"),
+	})
+	s.scheduler.triggerStep()
 }

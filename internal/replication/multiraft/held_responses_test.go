@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/replication/multiraft"
@@ -35,4 +36,34 @@ func TestVoterReportsOnlyDurableEntriesToDamagedReplica(t *testing.T) {
 	require.Zero(t, *answerCount)
 	c.world.RunFor(time.Second)
 	require.Equal(t, 1, *answerCount)
+}
+
+// An old copy could otherwise count a vote that was granted to the longer log of its predecessor.
+func TestDelayedVoteDoesNotReachNextIncarnation(t *testing.T) {
+	for name, delayVote := range map[string]func(voter *testNode) (resume func()){
+		"log write": func(voter *testNode) func() {
+			voter.delayJobs("startLogWrite", 100*time.Millisecond)
+			return func() {}
+		},
+		"round of the deposed leader": func(voter *testNode) func() { return voter.store.SuspendApplying(1) },
+	} {
+		for isRestarted, expectedCount := range map[bool]int{false: 1, true: 0} {
+			c := startCluster(t, 1, 3)
+			voter, candidate := c.nodes[0], c.nodes[1]
+			c.writeKeys(1)
+			c.waitUntilRecovered()
+			c.crashNodes(c.nodes[2]) // The restarted candidate stays passive, and asks for no vote itself.
+			resume := delayVote(voter)
+			voteCount := c.countSentMessages(voter, candidate, multiraft.CountVoteResponses)
+			voter.process.Post(func() { voter.store.DeliverVoteRequest(1, 2) })
+			if c.world.RunFor(time.Millisecond); isRestarted {
+				c.crashNodes(candidate)
+				c.restartNodes(candidate)
+			}
+			c.world.RunFor(100 * time.Millisecond)
+			voter.process.Post(resume)
+			c.world.RunUntil(700*time.Millisecond, func() bool { return *voteCount > 0 })
+			assert.Equal(t, expectedCount, *voteCount, "name=%q isRestarted=%t", name, isRestarted)
+		}
+	}
 }

@@ -150,6 +150,16 @@ func (w *logWriter) appendToLog(r *replica, message *raftpb.Message) {
 	}
 }
 
+// dropResponses removes the messages to the members on peer from each element of responses.
+func dropResponses(responses []heldResponses, peer *liveness.Peer) {
+	for index, held := range responses {
+		responses[index].messages = slices.DeleteFunc(held.messages, func(message *raftpb.Message) bool {
+			m := held.replica.membership.findMember(protocol.ReplicaID(message.GetTo()))
+			return m != nil && m.peer == peer
+		})
+	}
+}
+
 func (h heldResponses) deliverMessages() {
 	for _, message := range h.messages {
 		if h.replica.isRunning() {
@@ -169,14 +179,19 @@ func (w *logWriter) addRecord(log *rangeLog, entries []*raftpb.Entry) {
 func (w *logWriter) recordCommitIndexes() {
 	if s := w.store; s.tickCount%witnessTickCount == 0 && !s.monitor.AreAllPeersUp() {
 		s.byStartKey.Scan(func(_ string, r *replica) bool {
-			if r.election.leaderID != 0 && r.log.commit > max(r.log.recordedCommit, r.log.flushedIndex) {
-				// No vote or acknowledgement depends on this record, so none waits for it.
-				lastBatch := r.log.lastBatch
-				w.addRecord(r.log, nil)
-				r.log.lastBatch = lastBatch
+			if r.election.leaderID != 0 {
+				w.recordCommitIndex(r.log)
 			}
 			return true
 		})
+	}
+}
+
+// recordCommitIndex adds a record on which no vote or acknowledgement depends, so none waits for it.
+func (w *logWriter) recordCommitIndex(log *rangeLog) {
+	if lastBatch := log.lastBatch; log.commit > max(log.recordedCommit, log.flushedIndex) {
+		w.addRecord(log, nil)
+		log.lastBatch = lastBatch
 	}
 }
 

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
@@ -17,6 +20,8 @@ type membership struct {
 	memberArray [4]*member
 	// isChanging is set while a split or membership change is proposed and not yet applied.
 	isChanging bool
+	// staleRecipients went down while the library had output, whose responses to them must be dropped.
+	staleRecipients []uint64
 }
 
 // member is the local state about another replica.
@@ -99,6 +104,23 @@ func (ms *membership) getRole() quorum.Role {
 // isUp reports whether listed is this replica or a member that is up.
 func (ms *membership) isUp(listed protocol.Replica) bool {
 	return listed.ID == ms.replica.id || ms.findMember(listed.ID).isUp()
+}
+
+// markUnpolledResponses completes frameSender.dropMessages, because the next Ready can wait for a long round.
+func (ms *membership) markUnpolledResponses(peer *liveness.Peer) {
+	for _, m := range ms.members {
+		if m.peer == peer && !peer.IsUp() && ms.replica.raft.HasReady() {
+			ms.staleRecipients = append(ms.staleRecipients, uint64(m.ID))
+		}
+	}
+}
+
+// dropStaleResponses filters the messages of a Ready, including those that wait for its log write.
+func (ms *membership) dropStaleResponses(messages []*raftpb.Message) []*raftpb.Message {
+	return slices.DeleteFunc(messages, func(message *raftpb.Message) bool {
+		message.Responses = ms.dropStaleResponses(message.GetResponses())
+		return raft.IsResponseMsg(message.GetType()) && slices.Contains(ms.staleRecipients, message.GetTo())
+	})
 }
 
 func (ms *membership) releaseMembers() {

@@ -180,6 +180,8 @@ func (ms *membership) applyMembershipChange(data []byte, previous position) {
 	}
 	r.raft.ApplyConfChange(change)
 	ms.setDescriptor(next)
+	// After a restart the replica would otherwise need a quorum of the previous members to learn of the commit.
+	r.store.logWriter.recordCommitIndex(r.log)
 	if r.isLeader() {
 		r.store.options.Logger.Info("changed replicas", "range_id", next.ID, "replicas", next.Replicas)
 		r.replicator.sendHeartbeats()

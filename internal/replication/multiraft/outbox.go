@@ -85,6 +85,28 @@ func (o *outboxSet) moveMessages(target *outboxSet) {
 
 func getDestination(peer *liveness.Peer) destination { return destination{peer.Address, peer} }
 
+// dropMessages discards all that waits to be sent to a peer that is down. Its next incarnation may be an old copy,
+// and must not get the responses to its predecessor. The header of a frame covers only the time in the network.
+func (f *frameSender) dropMessages(peer *liveness.Peer) {
+	s := f.store
+	for index := range s.shards {
+		s.shards[index].outboxes.dropMessages(peer)
+		dropResponses(s.shards[index].synced, peer)
+		for _, batch := range [...]*logBatch{s.logWriter.open, s.logWriter.writing} {
+			batch.parts[index].outboxes.dropMessages(peer)
+			dropResponses(batch.parts[index].responses, peer)
+		}
+	}
+}
+
+func (o *outboxSet) dropMessages(peer *liveness.Peer) {
+	for _, box := range o.boxes[:o.usedCount] {
+		if box.peer == peer {
+			box.body = box.body[:0]
+		}
+	}
+}
+
 // sendHeartbeat sends a frame to peer in this step, with or without messages.
 func (f *frameSender) sendHeartbeat(peer *liveness.Peer) {
 	f.getOutbox(0, getDestination(peer)).isHeartbeat = true

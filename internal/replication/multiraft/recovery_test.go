@@ -94,6 +94,18 @@ func TestOperatorAcceptsLossOfDamagedEntry(t *testing.T) {
 	}
 }
 
+// Two of the four former voters are no majority of the joint configuration.
+func TestIdleRangeRemembersEndOfJointConfiguration(t *testing.T) {
+	c := startClusterWithOptions(t, 1, clusterOptions{nodeCount: 6, voterCount: 4, rangeCount: 1, bufferBytes: 16 << 10})
+	keys := c.writeKeys(1)
+	c.waitUntilRecovered()
+	c.setReplicas(c.nodes...)
+	c.world.RunFor(2 * time.Second)
+	c.crashNodes(c.nodes...)
+	c.restartNodes(c.nodes[2:]...)
+	c.requireKeys(keys)
+}
+
 func BenchmarkRestartWithManyReplicas(b *testing.B) {
 	c := startClusterWithOptions(b, 1, clusterOptions{nodeCount: 3, rangeCount: 10_000, bufferBytes: 16 << 20})
 	c.waitUntilRecovered()

@@ -131,6 +131,9 @@ func (r *replica) pollReady() {
 		return // The end of a term needs the state machine.
 	}
 	ready := r.raft.Ready()
+	if ms := &r.membership; len(ms.staleRecipients) > 0 {
+		ready.Messages, ms.staleRecipients = ms.dropStaleResponses(ready.Messages), nil
+	}
 	if ready.SoftState == nil && (ready.HardState == nil || ready.GetTerm() == r.log.term) {
 		r.handleReady(&ready)
 		return

@@ -221,9 +221,12 @@ func (s *Store) handlePeerChange(peer *liveness.Peer) {
 	if peer.IsWatched() {
 		s.options.Logger.Info("peer changed state", "peer", peer.Address, "is_up", peer.IsUp())
 	}
-	s.peerRouter.dropMessages(peer)
+	if s.peerRouter.dropMessages(peer); !peer.IsUp() {
+		s.frameSender.dropMessages(peer)
+	}
 	for _, r := range s.byStartKey.Values() {
 		if r.isRunning() {
+			r.membership.markUnpolledResponses(peer)
 			r.election.handlePeerChange(peer)
 			if r.recovery != nil {
 				r.recovery.handlePeerChange(peer)
