@@ -100,6 +100,11 @@ func TestRecoveryReplaysAttemptAcrossClockStep(t *testing.T) {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
 	c.separateRanges(keyspace.TableAccount.GetStartKey())
 	stepClock := c.prepareClockStep(10 * time.Minute)
+	// The writes after isolateSurvivor have no time for an election.
+	require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
+		_, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: c.lostKeys[0], Targets: []protocol.Location{c.victims[0].GetLocation()}})
+		return err
+	}))
 	staged := c.planAttempt(newTransferRecord(mvcc.Digest{1}, 100))
 	c.sendWrites(staged.otherPrewrites...)
 	stepClock()

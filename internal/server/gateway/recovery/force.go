@@ -257,9 +257,10 @@ func (s *step) planForces(lostNodes []string) (*planner, error) {
 			spans = append(spans, replica.Descriptor)
 		}
 	}
-	firstStores := p.stores
+	firstStores, firstNames := p.stores, p.names
 	if len(spans) > 0 {
 		p.clusterSurvey = s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{Spans: spans}})
+		maps.Copy(p.names, firstNames) // The nodes that have a registry may have missed this survey.
 	}
 	p.known = spans
 	p.waiting = slices.DeleteFunc(slices.Concat(p.replicas, p.damaged), func(replica surveyedReplica) bool { return len(replica.Waits) == 0 })
