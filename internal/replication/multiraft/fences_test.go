@@ -426,9 +426,10 @@ func TestFenceEndsOnlyWithAQuorumOfWitnesses(t *testing.T) {
 	f := startFenceTest(t, 1, 5)
 	f.crashNodes(f.dead)
 	f.world.RunFor(fenceDelay)
-	f.crashNodes(f.survivor)
 	f.cutLinks(f.rebooted, f.witnesses[:3]...)
 	f.startNode(f.dead)
+	f.waitUntilRecovered() // Its own wait for an absent voter is no part of the release.
+	f.crashNodes(f.survivor)
 	require.Error(t, f.executeOperation(protocol.KindWrite, f.newDataKey()))
 	f.healNetwork()
 	startTime := f.world.Now()

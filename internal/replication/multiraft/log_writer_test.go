@@ -11,9 +11,13 @@ import (
 
 // delayJobs delays the jobs that the function with functionName starts.
 func (node *testNode) delayJobs(functionName string, delay time.Duration) {
+	node.delayJobsWhile(functionName, delay, func() bool { return true })
+}
+
+func (node *testNode) delayJobsWhile(functionName string, delay time.Duration, isDelayed func() bool) {
 	drawDelay := node.process.DrawJobDelay
 	node.process.DrawJobDelay = func() time.Duration {
-		if bytes.Contains(debug.Stack(), []byte(functionName)) {
+		if bytes.Contains(debug.Stack(), []byte(functionName)) && isDelayed() {
 			return delay
 		}
 		return drawDelay()
