@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -41,7 +43,7 @@ func replaceFile(t *testing.T, path string, change func(content string) string) 
 
 func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 	t.Parallel()
-	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 3.0, "wire_version": 5.0, "oldest_wire_version": 4.0, "configuration_version": 1.0})
+	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 4.0, "wire_version": 5.0, "oldest_wire_version": 4.0, "configuration_version": 1.0})
 	local := startAdminCluster(t, 1)
 	node, gateway := local.Nodes[0], local.Gateways[0]
 	runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")
@@ -66,6 +68,12 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 		}
 	})
 
+	for _, process := range []*devcluster.Process{node, gateway} {
+		waitUntil(t, process.Name+" has saved the cluster version", func() bool {
+			content, _ := os.ReadFile(filepath.Join(filepath.Dir(getConfigFile(process)), "cluster-state.json"))
+			return strings.Contains(string(content), `"cluster_version": 5`)
+		})
+	}
 	node.Stop()
 	gateway.Stop()
 	requireRefusal := func(t *testing.T, expectedMessage string, args ...string) {
@@ -90,19 +98,43 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 		}
 	})
 
+	t.Run("rolling upgrade from wire version 3", func(t *testing.T) {
+		settings, err := config.LoadNode(getConfigFile(node))
+		require.NoError(t, err)
+		clusterTLS, err := settings.LoadClusterTLS()
+		require.NoError(t, err)
+		oldSeed, err := tls.Listen("tcp", node.Address, clusterTLS)
+		require.NoError(t, err)
+		defer oldSeed.Close()
+		go func() {
+			for connection, err := oldSeed.Accept(); err == nil; connection, err = oldSeed.Accept() {
+				_, _ = io.WriteString(connection, "kalden\x00\x03\x00\x03\x00\x03")
+				_, _ = io.Copy(io.Discard, connection)
+				_ = connection.Close()
+			}
+		}()
+		for _, process := range []*devcluster.Process{node, gateway} {
+			restoreFile := replaceFile(t, filepath.Join(filepath.Dir(getConfigFile(process)), "cluster-state.json"), func(content string) string {
+				return strings.Replace(content, `"cluster_version": 5`, `"cluster_version": 3`, 1)
+			})
+			requireRefusal(t, "the cluster has version=3: stop all processes", process.Command[1:]...)
+			restoreFile()
+		}
+	})
+
 	t.Run("storage", func(t *testing.T) {
-		// In format 3, each of these files would retire the store.
+		// In format 4, each of these files would retire the store.
 		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "store", "*", "*"))
 		require.NoError(t, err)
 		for _, path := range paths {
 			if strings.HasSuffix(path, ".log") || strings.HasSuffix(path, ".sst") {
-				defer replaceFile(t, path, func(string) string { return "the layout of format 4" })()
+				defer replaceFile(t, path, func(string) string { return "the layout of format 5" })()
 			}
 		}
-		for _, name := range []string{"format-4", "store/RETIRED"} {
+		for _, name := range []string{"format-5", "store/RETIRED"} {
 			require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, name), nil, 0o600))
 			defer os.Remove(filepath.Join(node.DataDirectory, name))
-			requireRefusal(t, "storage format=4 is newer than format=3 of this binary", node.Command[1:]...)
+			requireRefusal(t, "storage format=5 is newer than format=4 of this binary", node.Command[1:]...)
 		}
 
 		_, stderr, err := captureKalden(t, append(node.Command[1:], "--log-format", "json")...)
@@ -112,7 +144,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 			require.NoError(t, json.Unmarshal([]byte(line), &record), line)
 		}
 		require.Subset(t, record, map[string]any{"level": "ERROR", "process": node.Name})
-		require.Contains(t, record["error"], "storage format=4")
+		require.Contains(t, record["error"], "storage format=5")
 	})
 
 	require.NoError(t, node.Start())

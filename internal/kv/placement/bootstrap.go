@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -37,7 +38,7 @@ type BootstrapOptions struct {
 	SplitKeys [][]byte
 }
 
-// PlanBootstrap returns the manifest of each node of a new cluster, in the order of nodes.
+// PlanBootstrap returns the manifest of each node of a new cluster, in the order of nodes. The cluster starts at versions.Latest.
 func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([]multiraft.Manifest, error) {
 	if err := validateNodes(nodes); err != nil {
 		return nil, err
@@ -244,5 +245,8 @@ func (p *bootstrapPlan) addRange(startKey, endKey []byte, members []*bootstrapNo
 	for index, member := range members {
 		descriptor.Replicas = append(descriptor.Replicas, protocol.Replica{Location: member.GetLocation(), ID: protocol.ReplicaID(index + 1)})
 		member.manifest.Descriptors = append(member.manifest.Descriptors, descriptor)
+		if keyspace.GetTable(startKey) == keyspace.TablePlacement {
+			member.manifest.States = map[protocol.RangeID][]byte{descriptor.ID: encodeState(0, versions.Latest)}
+		}
 	}
 }

@@ -16,7 +16,7 @@ const CheckInInterval = time.Second
 
 // ClusterView is what each process learns from placement.
 type ClusterView struct {
-	// Version is the cluster version, or zero until all nodes of a new cluster have started.
+	// Version is the cluster version. It can be below versions.Oldest until the first check-in after an upgrade.
 	Version versions.Version `json:"version,omitempty"`
 	// Seeds are the sorted addresses of the hosts of placement and the oracle. It is empty if they are unknown.
 	Seeds []string `json:"seeds,omitempty"`
@@ -129,6 +129,8 @@ func (c Client) RaiseGatewayGeneration(name string, minGeneration uint64, isRepl
 func (c Client) findStoppedGateway(name string) (ProcessStatus, error) {
 	list, err := c.ListProcesses()
 	switch index := slices.IndexFunc(list.Processes, func(process ProcessStatus) bool { return process.Name == name }); {
+	case err == nil && list.Version < generationsVersion:
+		return ProcessStatus{}, fmt.Errorf("%w: the cluster has version=%d", versions.ErrInactive, list.Version)
 	case err != nil || index < 0:
 		return ProcessStatus{}, err
 	case !list.Processes[index].IsGateway:

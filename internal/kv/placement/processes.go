@@ -85,7 +85,7 @@ type processTable struct {
 	rows    *storage.Range
 	entries btree.Map[string, processEntry]
 	header  struct {
-		// Version is zero until the first raise.
+		// Version is stateMachine.initialVersion until the first raise.
 		Version  versions.Version `json:"version"`
 		Revision uint64           `json:"revision"`
 		// RemovalTimestamp is that of Registry.
@@ -93,8 +93,9 @@ type processTable struct {
 	}
 }
 
-func openProcessTable(rows *storage.Range) *processTable {
+func openProcessTable(rows *storage.Range, initialVersion versions.Version) *processTable {
 	table := &processTable{rows: rows}
+	table.header.Version = initialVersion
 	if value, found := rows.Get(storage.ColumnData, makeRowKey(rowVersion)); found {
 		assertRowDecoded(makeRowKey(rowVersion), json.Unmarshal(value, &table.header))
 	}

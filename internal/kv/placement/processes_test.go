@@ -107,3 +107,12 @@ func TestDecommissioningEndsOnlyOnceOtherSeedsAreSaved(t *testing.T) {
 	m.checkIn(Process{Name: "node-5", Version: versions.Latest, Seeds: []string{"node-1:7400", "node-2:7400"}})
 	require.Empty(t, m.checkChange(StateDecommissioning, "node-1").Check.Refusal)
 }
+
+func TestInitialVersionOutlastsARestart(t *testing.T) {
+	m := newModel(t, makeNodes(3, 3), 1)
+	m.machine.initialVersion = versions.Latest
+	for range 2 {
+		m.reopenMachine()
+		require.Equal(t, versions.Latest, m.getClusterVersion())
+	}
+}

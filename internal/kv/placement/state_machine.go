@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -52,6 +53,8 @@ type stateMachine struct {
 	processes *processTable
 	directory *directory
 	hotSet    hotSet
+	// initialVersion is the cluster version at the creation of the cluster, or zero before storage format 4.
+	initialVersion versions.Version
 	// holdDeadlines suspends leader balancing per store. It is a hint that is not saved.
 	holdDeadlines map[protocol.StoreID]time.Duration
 	// isLoaded is set by loadRows, which runs outside the loop. Until then the Agent must not read the fields above.
@@ -82,9 +85,12 @@ func (m *stateMachine) loadRows(state []byte) {
 			invariant.Failf("placement state has version=%d, expected at most %d", version, stateVersion)
 		}
 		boundaryHash = reader.ReadUint64()
+		if reader.Len() > 0 {
+			m.initialVersion = versions.Version(reader.ReadUvarint())
+		}
 		assertRowDecoded(nil, reader.Finish())
 	}
-	m.registry, m.processes = openRegistry(rows), openProcessTable(rows)
+	m.registry, m.processes = openRegistry(rows), openProcessTable(rows, m.initialVersion)
 	m.directory, m.hotSet = openDirectory(rows, boundaryHash), readHotSet(rows)
 	m.isLoaded.Store(true)
 }
@@ -244,7 +250,15 @@ func (m *stateMachine) listRoutes(key []byte, limit int) (encoded []byte) {
 
 // Save implements multiraft.StateMachine.
 func (m *stateMachine) Save() []byte {
-	return codec.AppendUint64([]byte{stateVersion}, m.directory.boundaryHash)
+	return encodeState(m.directory.boundaryHash, m.initialVersion)
+}
+
+func encodeState(boundaryHash uint64, initialVersion versions.Version) []byte {
+	state := codec.AppendUint64([]byte{stateVersion}, boundaryHash)
+	if initialVersion != 0 {
+		state = codec.AppendUvarint(state, uint64(initialVersion))
+	}
+	return state
 }
 
 // SetLeader implements multiraft.StateMachine.

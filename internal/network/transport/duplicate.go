@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"math"
 
 	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // A server that was replaced or moved while it was frozen or cut off still has a certificate for its address.
@@ -46,14 +48,14 @@ func (n *TLSNetwork) isContested(link *connection) bool {
 }
 
 // probeProcess returns the ID of the process that answers at address.
-func (n *TLSNetwork) probeProcess(ctx context.Context, address string) (processID, error) {
-	socket, err := dialNode(ctx, address, n.tlsConfig)
+func probeProcess(ctx context.Context, address string, config *tls.Config, tracker *versions.Tracker) (processID, error) {
+	socket, err := dialNode(ctx, address, config)
 	if err != nil {
 		return 0, err
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	if _, err := exchangeHello(socket, n.options.Version); err != nil {
+	if _, err := exchangeHello(socket, tracker); err != nil {
 		return 0, err
 	}
 	return exchangeProcessIDs(socket, probeProcessID)
@@ -66,7 +68,7 @@ func (n *TLSNetwork) GetProcessID() uint64 { return uint64(n.process) }
 func (n *TLSNetwork) CheckAddress(ctx context.Context, address string, expected uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout+n.options.Timing.Apply(handshakeTimeout))
 	defer cancel()
-	owner, err := n.probeProcess(ctx, address)
+	owner, err := probeProcess(ctx, address, n.tlsConfig, n.options.Version)
 	if err == nil && uint64(owner) != expected {
 		return ErrDuplicateProcess
 	}
@@ -78,7 +80,7 @@ func (n *TLSNetwork) CheckAddress(ctx context.Context, address string, expected 
 func (n *TLSNetwork) refuseDuplicate(link *connection) bool {
 	ctx, cancel := context.WithTimeout(link.ctx, n.options.Timing.Apply(connectTimeout))
 	defer cancel()
-	if owner, err := n.probeProcess(ctx, link.identity); err != nil || owner == link.process {
+	if owner, err := probeProcess(ctx, link.identity, n.tlsConfig, n.options.Version); err != nil || owner == link.process {
 		return false
 	}
 	n.refuseConnection(link, fmt.Errorf("%w at address=%q", ErrDuplicateProcess, link.identity))

@@ -11,6 +11,8 @@ import (
 
 const helloMagic = "kalden"
 
+var errIncompatiblePeer = errors.New("incompatible releases")
+
 var errOutdatedPeer = errors.New("the cluster version has risen above the peer's wire version: upgrade the peer")
 
 // hello is what each side sends after the TLS handshake: helloMagic, then each field as 2 bytes. Before
@@ -43,7 +45,7 @@ func readHello(stream io.Reader) (hello, error) {
 		return hello{}, fmt.Errorf("peer sent hello=%q, which is not the node protocol", start[:])
 	}
 	if latest < versions.Negotiation {
-		return hello{}, fmt.Errorf("peer has wire version=%d, which cannot run beside version=%d of this binary: stop all processes, and upgrade the peer", latest, versions.Latest)
+		return hello{}, fmt.Errorf("%w: peer has wire version=%d, which cannot run beside version=%d of this binary: stop all processes, and upgrade the peer", errIncompatiblePeer, latest, versions.Latest)
 	}
 	var rest [2]versions.Version
 	if err := binary.Read(stream, binary.BigEndian, &rest); err != nil {
@@ -63,12 +65,12 @@ func negotiateVersion(own, peer hello) error {
 	case peer.latest < version:
 		remedy = "upgrade the peer"
 	case max(own.oldest, peer.oldest) > version:
-		remedy = "first upgrade all processes to a release that supports both"
+		remedy = "stop all processes before the upgrade, or first upgrade them to a release that supports both"
 	default:
 		return nil
 	}
-	return fmt.Errorf("peer supports wire versions %d to %d and this binary %d to %d, but the cluster has version=%d: %s",
-		peer.oldest, peer.latest, own.oldest, own.latest, version, remedy)
+	return fmt.Errorf("%w: peer supports wire versions %d to %d and this binary %d to %d, but the cluster has version=%d: %s",
+		errIncompatiblePeer, peer.oldest, peer.latest, own.oldest, own.latest, version, remedy)
 }
 
 // exchangeHello returns the peer's latest version. tracker learns the peer's cluster version, also if that

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/versions"
 )
 
@@ -82,4 +83,36 @@ func FuzzHello(f *testing.F) {
 			require.GreaterOrEqual(t, peerLatest, tracker.GetActive())
 		}
 	})
+}
+
+// startOldNode answers each connection with the hello of wire version 3, and returns its address.
+func startOldNode(t *testing.T, issuer *authority) string {
+	listener := listenLoopback(t)
+	t.Cleanup(func() { _ = listener.Close() })
+	config := issuer.newConfig(t, NodeUnit, listener.Addr().String())
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			secured := tls.Server(socket, config)
+			_, _ = secured.Write(hello{3, 3, 3}.encodeHello())
+			_, _ = readHello(secured)
+			_ = secured.Close()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestOnlyARunningClusterOfAnotherVersionIsRefused(t *testing.T) {
+	issuer, closed := newAuthority(t), listenLoopback(t)
+	oldAddress, node := startOldNode(t, issuer), issuer.newNode(t, listenLoopback(t)).startNetwork(t)
+	require.NoError(t, closed.Close())
+	checkCluster := func(addresses ...string) error {
+		return CheckRunningCluster(t.Context(), append(addresses, closed.Addr().String()), issuer.newConfig(t, GatewayUnit, "first"), protocol.Timing{})
+	}
+	require.NoError(t, checkCluster())
+	require.NoError(t, checkCluster(node.name))
+	require.ErrorContains(t, checkCluster(oldAddress, node.name), "the cluster has version=3: stop all processes")
+	node.options.Version.ObserveVersion(versions.Oldest)
+	require.NoError(t, checkCluster(oldAddress, node.name), "the old node has missed the upgrade")
+	node.options.Version.ObserveVersion(versions.Latest + 1)
+	require.ErrorContains(t, checkCluster(node.name), "install a newer kalden")
 }

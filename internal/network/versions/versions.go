@@ -25,9 +25,6 @@ const (
 // Negotiation is the first version whose processes can connect to those of another.
 const Negotiation Version = 3
 
-// SafetyChecks is the version of the frames and operations that fence stores and verify replicas and recoveries.
-const SafetyChecks Version = 4
-
 // Extensions is the version of every frame, operation and tagged field that a binary of version Oldest cannot decode.
 // The code that originates one passes it to Tracker.Require or Tracker.IsActive.
 const Extensions Version = 5
@@ -56,7 +53,8 @@ func (t *Tracker) GetActive() Version { return max(t.GetKnown(), Oldest) }
 
 // IsActive reports whether every node and gateway supports version. A true result is permanent. Processes
 // learn it at different times, so the Apply of a state machine must not depend on it.
-func (t *Tracker) IsActive(version Version) bool { return version <= t.GetActive() }
+// On a nil Tracker, every version is active.
+func (t *Tracker) IsActive(version Version) bool { return t == nil || version <= t.GetActive() }
 
 // Require returns ErrInactive unless IsActive(version).
 func (t *Tracker) Require(version Version) error {

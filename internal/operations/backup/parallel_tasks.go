@@ -269,7 +269,7 @@ func (w *nodeWorker) writeStore(ctx context.Context, replayed []replaySummary, s
 		return err
 	}
 	own := manifests[w.nodeIndex]
-	err = multiraft.PrefillStore(vfs.Default, w.settings.DataDirectory, own.Store, w.Fail, func(writeReplica multiraft.WriteReplica) error {
+	err = multiraft.PrefillStore(vfs.Default, w.settings.DataDirectory, own, w.Fail, func(writeReplica multiraft.WriteReplica) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(2 * w.taskLimit)
 		for _, descriptor := range own.Descriptors {

@@ -214,7 +214,7 @@ func TestRowsWithoutStoreIDAreRetired(t *testing.T) {
 	node, descriptor := c.nodes[0], newDescriptors(1, c.nodes)[0]
 	c.crashNodes(node)
 	node.fs = vfs.NewCrashableMem()
-	require.ErrorIs(t, multiraft.PrefillStore(node.fs, "/data", 1, func(err error) { panic(err) }, func(write multiraft.WriteReplica) error {
+	require.ErrorIs(t, multiraft.PrefillStore(node.fs, "/data", multiraft.Manifest{Store: 1}, func(err error) { panic(err) }, func(write multiraft.WriteReplica) error {
 		require.NoError(t, write(descriptor, nil, func(func([]byte) error) error { return nil }))
 		return errorfs.ErrInjected
 	}), errorfs.ErrInjected)

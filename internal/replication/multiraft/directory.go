@@ -38,6 +38,8 @@ type Manifest struct {
 	// Descriptors are the initial ranges that have a replica on Store. The first replica of each
 	// starts the first election.
 	Descriptors []*protocol.Descriptor `json:"descriptors"`
+	// States has the state for OpenStateMachine of each of those ranges that starts with one.
+	States map[protocol.RangeID][]byte `json:"states,omitempty"`
 }
 
 type manifestFile struct {

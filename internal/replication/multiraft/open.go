@@ -142,7 +142,7 @@ func (s *Store) initializeRows(directory dataDirectory) (storeMetadata, error) {
 	}
 	writes := []storage.MetadataWrite{stored.newWrite()}
 	for _, descriptor := range manifest.Descriptors {
-		metadata := replicaMetadata{descriptor: descriptor, applied: initialPosition}
+		metadata := replicaMetadata{descriptor: descriptor, applied: initialPosition, state: manifest.States[descriptor.ID]}
 		s.recovered, writes = append(s.recovered, metadata), append(writes, metadata.newWrite())
 	}
 	flush := s.engine.BeginFlush(nil, writes)

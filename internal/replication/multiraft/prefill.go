@@ -26,7 +26,7 @@ type ReadInitialRange func(descriptor *protocol.Descriptor) (rows *storage.Snaps
 // WritePrefilledStore is WriteManifest for a new cluster whose ranges start with content. After an
 // error, directory must be discarded.
 func WritePrefilledStore(ctx context.Context, fs vfs.FS, directory string, manifest Manifest, readRange ReadInitialRange, fail func(error)) error {
-	return PrefillStore(fs, directory, manifest.Store, fail, func(writeReplica WriteReplica) error {
+	return PrefillStore(fs, directory, manifest, fail, func(writeReplica WriteReplica) error {
 		for _, descriptor := range manifest.Descriptors {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -52,7 +52,8 @@ func VisitChunks(rows *storage.Snapshot, visit func(chunk []byte) error) (err er
 	return err
 }
 
-// WriteReplica stores an initial range, whose chunks readRows yields. It may be called concurrently.
+// WriteReplica stores an initial range, whose chunks readRows yields. A nil state selects that of Manifest.States.
+// It may be called concurrently.
 type WriteReplica func(descriptor *protocol.Descriptor, state []byte, readRows func(addChunk func([]byte) error) error) error
 
 // CheckUnusedDirectory fails if a node has run on directory, or if it has the manifest of WriteManifest.
@@ -78,7 +79,7 @@ func CheckPrefilledStore(fs vfs.FS, directory string) error {
 
 // PrefillStore replaces the store in directory, which must pass CheckUnusedDirectory, by one with the replicas that
 // fill writes. fail is that of storage.Options.
-func PrefillStore(fs vfs.FS, directory string, storeID protocol.StoreID, fail func(error), fill func(WriteReplica) error) (err error) {
+func PrefillStore(fs vfs.FS, directory string, manifest Manifest, fail func(error), fill func(WriteReplica) error) (err error) {
 	if err := CheckUnusedDirectory(fs, directory); err != nil {
 		return err
 	}
@@ -93,6 +94,9 @@ func PrefillStore(fs vfs.FS, directory string, storeID protocol.StoreID, fail fu
 	defer func() { err = errors.Join(err, engine.Close()) }()
 	var commitMutex sync.Mutex
 	err = fill(func(descriptor *protocol.Descriptor, state []byte, readRows func(func([]byte) error) error) error {
+		if state == nil {
+			state = manifest.States[descriptor.ID]
+		}
 		ingestion := engine.NewIngestion(descriptor.StartKey, descriptor.EndKey)
 		err := readRows(ingestion.AddChunk)
 		if err == nil {
@@ -108,7 +112,7 @@ func PrefillStore(fs vfs.FS, directory string, storeID protocol.StoreID, fail fu
 	if err != nil {
 		return err
 	}
-	flush := engine.BeginFlush(nil, []storage.MetadataWrite{storeMetadata{id: storeID}.newWrite()})
+	flush := engine.BeginFlush(nil, []storage.MetadataWrite{storeMetadata{id: manifest.Store}.newWrite()})
 	defer flush.Finish()
 	return flush.Write()
 }

@@ -33,7 +33,7 @@ func TestPrefillReportsAFailedCompaction(t *testing.T) {
 		}
 		return nil
 	}))
-	require.NoError(t, PrefillStore(files, "data", 1, func(error) { os.Exit(7) }, func(writeReplica WriteReplica) (err error) {
+	require.NoError(t, PrefillStore(files, "data", Manifest{Store: 1}, func(error) { os.Exit(7) }, func(writeReplica WriteReplica) (err error) {
 		descriptor := &protocol.Descriptor{ID: 1, StartKey: []byte{4}, EndKey: []byte{5}}
 		for count := 0; err == nil && count < 10_000; count++ {
 			err = writeReplica(descriptor, nil, func(addChunk func([]byte) error) error {

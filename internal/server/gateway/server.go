@@ -49,6 +49,9 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	if err := errors.Join(memberErr, describeErr, clusterIDErr); err != nil {
 		return err
 	}
+	if err := member.CheckRunningCluster(ctx, clusterTLS); err != nil {
+		return err
+	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen on listen_address=%q: %w", settings.ListenAddress, err)

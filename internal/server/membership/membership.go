@@ -4,6 +4,7 @@ package membership
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/server/config"
 )
@@ -56,6 +58,18 @@ func Open(settings *config.Process) (*Member, error) {
 		return nil, fmt.Errorf("%s: %w", settings.StateFile, err)
 	}
 	return m, nil
+}
+
+// CheckRunningCluster fails if this binary cannot join the processes that run. It must precede every change of a file, so
+// that the previous binary can start again. A saved version that Open has accepted makes it unnecessary to ask the seeds.
+func (m *Member) CheckRunningCluster(ctx context.Context, clusterTLS *tls.Config) error {
+	if m.saved.ClusterVersion >= versions.Oldest {
+		return nil
+	}
+	if err := transport.CheckRunningCluster(ctx, m.listSeeds(), clusterTLS, m.settings.GetTiming()); err != nil {
+		return fmt.Errorf("cannot join the running cluster, and no file was changed: %w", err)
+	}
+	return nil
 }
 
 func (m *Member) listSeeds() []string {

@@ -62,6 +62,9 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if err := errors.Join(memberErr, describeErr); err != nil {
 		return err
 	}
+	if err := member.CheckRunningCluster(ctx, tlsConfig); err != nil {
+		return err
+	}
 	lock, err := lockDataDirectory(ctx, settings, tlsConfig)
 	if err != nil {
 		return fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err)

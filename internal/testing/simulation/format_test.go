@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -151,6 +153,8 @@ func TestStorageFormat1(t *testing.T) { checkFixture(t, "testdata/format-1") }
 
 func TestStorageFormat2(t *testing.T) { checkFixture(t, "testdata/format-2") }
 
+func TestStorageFormat3(t *testing.T) { checkFixture(t, "testdata/format-3") }
+
 func checkFixture(t *testing.T, directory string) {
 	r := newFixtureRun(t, 2)
 	loadFixtureStores(t, r, filepath.Join(directory, fixtureStoresFile))
@@ -240,4 +244,26 @@ func requireStoredStatement(t *testing.T, r *run, accountIndex int, expected []v
 	require.Equal(t, opening.Currency, account.Currency)
 	require.Equal(t, opening.AllowNegative, account.AllowNegative)
 	return account.Balance
+}
+
+// No simulated process checks in, like a node that dies before its first check-in.
+func TestNewAndRestoredClustersStartAtTheLatestVersion(t *testing.T) {
+	requireLatestVersion := func(r *run) {
+		require.NoError(t, runTask(r, stageTimeout, func(_ *Gateway, admin placement.Client) error {
+			list, err := admin.ListProcesses()
+			assert.Equal(t, versions.Latest, list.Version)
+			return err
+		}))
+	}
+	r := newFixtureRun(t, 1)
+	r.AddGateway()
+	requireLatestVersion(r)
+	r.injector.StartBackup()
+	r.runFinalLoad(6 * time.Second)
+	r.injector.Backup.IsSupervised = false
+	restored, err := r.runRestores()
+	require.NoError(t, err)
+	restored[0].AddGateway()
+	requireLatestVersion(restored[0].run)
+	require.NoError(t, restored[0].Close())
 }
