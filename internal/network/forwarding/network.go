@@ -32,7 +32,7 @@ type Options struct {
 	Address string
 	// Forwarders are tried in order. A node without any still forwards for others.
 	Forwarders []string
-	// ShouldForward selects among the frames of type protocol.FrameRequest and protocol.FrameWitness.
+	// ShouldForward selects among the frames of type protocol.FrameRequest and protocol.FrameCounter.
 	ShouldForward func(destination string, frame []byte) bool
 	// IsSilent reports whether destination has stopped answering requests. ListLivePeers returns, in a new
 	// slice, the candidates for a detour.
@@ -87,8 +87,8 @@ func getReplyType(frame []byte) byte {
 	switch {
 	case frame[0] == protocol.FrameRequest:
 		return protocol.FrameResponse
-	case liveness.IsWitnessReport(frame):
-		return protocol.FrameWitness
+	case liveness.IsCounterReport(frame):
+		return protocol.FrameCounter
 	}
 	return 0
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/kalden/kalden/internal/network/transport"
 )
 
-// The second byte of a protocol.FrameWitness with a fenceMessage. That of a witnessMessage is 0 or 1.
+// The second byte of a protocol.FrameCounter with a fenceMessage. That of a counterMessage is 0 or 1.
 const (
 	fenceRequest byte = iota + 2
 	fenceAnswer
@@ -14,17 +14,17 @@ const (
 	fenceRelay
 )
 
-// fenceMessage asks a witness to hold the fences of a store, or answers that.
+// fenceMessage asks an observer to hold the fences of a store, or answers that.
 type fenceMessage struct {
 	kind              byte
 	sender, recipient protocol.StoreID
 	// incarnation and counter are those of the fencing store.
 	incarnation, counter uint64
-	// challenge is that of the witness. A request takes effect only if it echoes it.
+	// challenge is that of the observer. A request takes effect only if it echoes it.
 	challenge uint64
 	// sequence orders the requests of an incarnation. An answer has the highest that has taken effect.
 	sequence uint64
-	// hostGeneration, in an answer with fences, is the latest generation of the hosts' descriptor that the witness has accepted.
+	// hostGeneration, in an answer with fences, is the latest generation of the hosts' descriptor that the observer has accepted.
 	hostGeneration uint64
 	// list is the store's current one in a request, and that of its previous incarnation in an answer.
 	list fenceList
@@ -44,11 +44,11 @@ type listedFence struct {
 
 // IsFenceFrame reports whether frame belongs to Fencer.HandleFrame.
 func IsFenceFrame(frame []byte) bool {
-	return len(frame) > 1 && frame[0] == protocol.FrameWitness && frame[1] >= fenceRequest && frame[1] <= fenceRelay
+	return len(frame) > 1 && frame[0] == protocol.FrameCounter && frame[1] >= fenceRequest && frame[1] <= fenceRelay
 }
 
 func encodeRelayFrame(address string, frame []byte) []byte {
-	return append(codec.AppendBytes([]byte{protocol.FrameWitness, fenceRelay}, address), frame...)
+	return append(codec.AppendBytes([]byte{protocol.FrameCounter, fenceRelay}, address), frame...)
 }
 
 // readRelayFrame decodes the output of encodeRelayFrame. address is empty if frame is of another kind, or malformed.
@@ -63,7 +63,7 @@ func readRelayFrame(frame []byte) (address string, inner []byte) {
 }
 
 func (f *fenceMessage) encodeFrame() []byte {
-	frame := []byte{protocol.FrameWitness, f.kind}
+	frame := []byte{protocol.FrameCounter, f.kind}
 	for _, value := range [...]uint64{
 		uint64(f.sender), uint64(f.recipient), f.incarnation, f.counter, f.challenge, f.sequence, f.hostGeneration, f.list.incarnation, f.list.generation,
 	} {

@@ -42,11 +42,11 @@ type FencerOptions struct {
 // Fencer collects the evidence with which a store can recover from a reboot without a peer that died before it.
 //
 // The store fences a silent peer: it exchanges no Raft message with it, syncs its log, and has the hosts of the
-// WitnessGroup hold the fence in memory. The fence ends only after a quorum of the hosts has dropped it: on request
+// CounterObserverGroup hold the fence in memory. The fence ends only after a quorum of the hosts has dropped it: on request
 // when the peer returns, or by answering the store's next incarnation. So if the hosts that still hold a fence
 // intersect every quorum, then every copy of the disk from after that sync has all that was exchanged with the peer.
 type Fencer struct {
-	group   *WitnessGroup
+	group   *CounterObserverGroup
 	options FencerOptions
 	// silentStores and searchSequence are the result of the search at searchTick, and the first request after it.
 	silentStores            []protocol.StoreID
@@ -85,7 +85,7 @@ type fence struct {
 }
 
 // NewFencer must be called before the store joins.
-func NewFencer(group *WitnessGroup, options FencerOptions) *Fencer {
+func NewFencer(group *CounterObserverGroup, options FencerOptions) *Fencer {
 	f := &Fencer{group: group, options: options, hosts: make(map[protocol.StoreID]fenceHost), holdings: make(map[holding]bool)}
 	f.triggerRequests = eventloop.NewTrigger(group.monitor.options.Loop, f.sendRequests)
 	group.monitor.onFencedFrame = f.beginRelease

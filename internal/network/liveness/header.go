@@ -26,8 +26,8 @@ type header struct {
 	counter uint64
 	// challenge is Peer.challenge of the sender, and echoedChallenge the recipient's as the sender last saw it.
 	challenge, echoedChallenge uint64
-	// witnessedCounter is the highest sync counter that the sender has seen from the recipient's store.
-	witnessedCounter uint64
+	// observedCounter is the highest sync counter that the sender has seen from the recipient's store.
+	observedCounter uint64
 	// isReceiving is set if the sender has recently received a frame from the recipient.
 	isReceiving bool
 	// isWatching asks the recipient for heartbeats.
@@ -39,7 +39,7 @@ type header struct {
 
 func (h *header) appendTo(buffer []byte) []byte {
 	for _, value := range [...]uint64{
-		uint64(h.store), h.incarnation, h.counter, h.challenge, h.echoedChallenge, h.witnessedCounter,
+		uint64(h.store), h.incarnation, h.counter, h.challenge, h.echoedChallenge, h.observedCounter,
 	} {
 		buffer = codec.AppendUint64(buffer, value)
 	}
@@ -48,15 +48,15 @@ func (h *header) appendTo(buffer []byte) []byte {
 
 func readHeader(reader *codec.Reader) header {
 	return header{
-		store:            protocol.StoreID(reader.ReadUint64()),
-		incarnation:      reader.ReadUint64(),
-		counter:          reader.ReadUint64(),
-		challenge:        reader.ReadUint64(),
-		echoedChallenge:  reader.ReadUint64(),
-		witnessedCounter: reader.ReadUint64(),
-		isReceiving:      reader.ReadBool(),
-		isWatching:       reader.ReadBool(),
-		isProbe:          reader.ReadBool(),
-		pace:             pace(reader.ReadUint8()),
+		store:           protocol.StoreID(reader.ReadUint64()),
+		incarnation:     reader.ReadUint64(),
+		counter:         reader.ReadUint64(),
+		challenge:       reader.ReadUint64(),
+		echoedChallenge: reader.ReadUint64(),
+		observedCounter: reader.ReadUint64(),
+		isReceiving:     reader.ReadBool(),
+		isWatching:      reader.ReadBool(),
+		isProbe:         reader.ReadBool(),
+		pace:            pace(reader.ReadUint8()),
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzHeader(f *testing.F) {
-	f.Add((&header{store: 1, incarnation: 2, counter: 3, challenge: 4, echoedChallenge: 5, witnessedCounter: 6, isWatching: true}).appendTo(nil))
+	f.Add((&header{store: 1, incarnation: 2, counter: 3, challenge: 4, echoedChallenge: 5, observedCounter: 6, isWatching: true}).appendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := codec.NewReader(data)
 		decoded := readHeader(&reader)

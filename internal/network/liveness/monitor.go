@@ -69,9 +69,9 @@ type Options struct {
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Counter is the sync counter that the store recovered from its disk.
-	Counter   uint64
-	Witnesses *Witnesses
-	// MayBeForeign is set for a store that could belong to another cluster. Until the WitnessGroup has
+	Counter          uint64
+	ObservedCounters *ObservedCounters
+	// MayBeForeign is set for a store that could belong to another cluster. Until the CounterObserverGroup has
 	// recognized it, it sends nothing that another store would record.
 	MayBeForeign bool
 	// SendHeartbeat must cause a frame to be sent to peer soon.
@@ -208,11 +208,13 @@ func (m *Monitor) GetIncarnation() uint64 { return m.incarnation }
 
 // IsAbandoned reports whether an operator has given up store.
 func (m *Monitor) IsAbandoned(store protocol.StoreID) bool {
-	return slices.Contains(m.options.Witnesses.abandoned, store)
+	return slices.Contains(m.options.ObservedCounters.abandoned, store)
 }
 
 // ListAbandonedStores returns the stores that operators have given up. The result must not be modified.
-func (m *Monitor) ListAbandonedStores() []protocol.StoreID { return m.options.Witnesses.abandoned }
+func (m *Monitor) ListAbandonedStores() []protocol.StoreID {
+	return m.options.ObservedCounters.abandoned
+}
 
 // AbandonStores excludes stores forever: they are never up again, and retire when they learn of it.
 // The next log batch makes that durable, so it precedes every vote that depends on it.
@@ -224,7 +226,7 @@ func (m *Monitor) AbandonStores(stores []protocol.StoreID) {
 		if m.IsAbandoned(store) {
 			continue
 		}
-		m.options.Witnesses.raiseCounter(store, abandonedCounter)
+		m.options.ObservedCounters.raiseCounter(store, abandonedCounter)
 		m.setStoreDown(store)
 		m.options.OnAbandon(store)
 	}
@@ -242,16 +244,16 @@ func (m *Monitor) setStoreDown(store protocol.StoreID) {
 func (m *Monitor) AppendHeader(buffer []byte, peer *Peer) []byte {
 	peer.hasSent = true
 	outgoing := header{
-		store:            m.options.Store,
-		incarnation:      m.incarnation,
-		counter:          m.options.Counter,
-		challenge:        peer.challenge,
-		echoedChallenge:  peer.last.challenge,
-		witnessedCounter: m.options.Witnesses.counters[peer.Store],
-		isReceiving:      peer.isReceiving() && !m.IsFenced(peer.Store),
-		isWatching:       peer.watchCount > 0,
-		isProbe:          peer.isProbeDue,
-		pace:             m.getPace(peer),
+		store:           m.options.Store,
+		incarnation:     m.incarnation,
+		counter:         m.options.Counter,
+		challenge:       peer.challenge,
+		echoedChallenge: peer.last.challenge,
+		observedCounter: m.options.ObservedCounters.counters[peer.Store],
+		isReceiving:     peer.isReceiving() && !m.IsFenced(peer.Store),
+		isWatching:      peer.watchCount > 0,
+		isProbe:         peer.isProbeDue,
+		pace:            m.getPace(peer),
 	}
 	peer.isProbeDue = false
 	if m.mayBeForeign {
@@ -293,8 +295,8 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 	if !isAnswer || m.IsAbandoned(peer.Store) {
 		return nil
 	}
-	m.recordAnswer(address, peer.Store, incoming.witnessedCounter)
-	m.options.Witnesses.raiseCounter(peer.Store, incoming.counter)
+	m.recordAnswer(address, peer.Store, incoming.observedCounter)
+	m.options.ObservedCounters.raiseCounter(peer.Store, incoming.counter)
 	if m.setUp(peer, incoming.isReceiving && !peer.awaitsRelease && !m.isSuperseded(peer.Store, incoming.counter)); !peer.isUp {
 		return nil
 	}
@@ -303,20 +305,20 @@ func (m *Monitor) ReadHeader(address string, reader *codec.Reader) *Peer {
 }
 
 func (m *Monitor) isSuperseded(store protocol.StoreID, counter uint64) bool {
-	return isSuperseded(counter, m.options.Witnesses.counters[store])
+	return isSuperseded(counter, m.options.ObservedCounters.counters[store])
 }
 
 // recordAnswer checks an answer of store to this incarnation. Only the first cannot include its own counters.
-func (m *Monitor) recordAnswer(address string, store protocol.StoreID, witnessedCounter uint64) {
-	if witnessedCounter == abandonedCounter {
+func (m *Monitor) recordAnswer(address string, store protocol.StoreID, observedCounter uint64) {
+	if observedCounter == abandonedCounter {
 		m.options.OnRollback(errAbandoned)
 	}
 	counter := m.counter
 	if !m.hasAnswered[store] {
 		counter, m.hasAnswered[store] = m.options.Counter, true
 	}
-	if witnessedCounter > counter {
-		m.options.OnRollback(fmt.Errorf("witness %s has seen sync counter %d, but the disk holds %d", address, witnessedCounter, counter))
+	if observedCounter > counter {
+		m.options.OnRollback(fmt.Errorf("counter observer %s has seen sync counter %d, but the disk holds %d", address, observedCounter, counter))
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 func TestDelayedFrameOfEarlierIncarnationIsDropped(t *testing.T) {
 	loop := simworld.New(1).NewProcess("node")
 	newMonitor := func(store protocol.StoreID) *Monitor {
-		return NewMonitor(Options{Loop: loop, Store: store, Witnesses: NewWitnesses(), SendHeartbeat: func(*Peer) {}, OnChange: func(*Peer) {}})
+		return NewMonitor(Options{Loop: loop, Store: store, ObservedCounters: NewObservedCounters(), SendHeartbeat: func(*Peer) {}, OnChange: func(*Peer) {}})
 	}
 	encodeFrame := func(sender *Monitor) []byte { return sender.AppendHeader(nil, sender.getPeer("peer")) }
 	isAccepted := func(recipient *Monitor, frame []byte) bool {

@@ -24,7 +24,7 @@ func newSilenceFixture() *silenceFixture {
 	f := &silenceFixture{world: simworld.New(1)}
 	newMonitor := func(store protocol.StoreID, name string) *Monitor {
 		return NewMonitor(Options{
-			Loop: f.world.NewProcess(name), Store: store, Witnesses: NewWitnesses(), SendHeartbeat: func(*Peer) {},
+			Loop: f.world.NewProcess(name), Store: store, ObservedCounters: NewObservedCounters(), SendHeartbeat: func(*Peer) {},
 			OnChange: func(peer *Peer) {
 				if store == 1 && !peer.IsUp() {
 					f.downCount++

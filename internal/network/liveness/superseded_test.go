@@ -16,10 +16,10 @@ type testStore struct {
 	rollbackErr error
 }
 
-func startTestStore(world *simworld.World, name string, id protocol.StoreID, counter uint64, witnesses *Witnesses) *testStore {
+func startTestStore(world *simworld.World, name string, id protocol.StoreID, counter uint64, observedCounters *ObservedCounters) *testStore {
 	store := new(testStore)
 	store.Monitor = NewMonitor(Options{
-		Loop: world.NewProcess(name), Store: id, Counter: counter, Witnesses: witnesses,
+		Loop: world.NewProcess(name), Store: id, Counter: counter, ObservedCounters: observedCounters,
 		SendHeartbeat: func(*Peer) {}, OnChange: func(*Peer) {}, OnRollback: func(err error) { store.rollbackErr = err },
 	})
 	store.SetCounter(counter + StartIncrement)
@@ -40,13 +40,13 @@ func (s *testStore) exchangeFrames(other *testStore) (hasAccepted bool) {
 }
 
 func TestPeerRefusesOriginalOfCopiedStore(t *testing.T) {
-	world, witnesses := simworld.New(1), NewWitnesses()
-	peer, original := startTestStore(world, "peer", 1, 1, witnesses), startTestStore(world, "original", 2, 1, NewWitnesses())
+	world, observedCounters := simworld.New(1), NewObservedCounters()
+	peer, original := startTestStore(world, "peer", 1, 1, observedCounters), startTestStore(world, "original", 2, 1, NewObservedCounters())
 	require.True(t, peer.exchangeFrames(original))
-	moved := startTestStore(world, "moved", 2, original.counter, NewWitnesses())
+	moved := startTestStore(world, "moved", 2, original.counter, NewObservedCounters())
 	require.True(t, peer.exchangeFrames(moved))
 
-	peer = startTestStore(world, "restarted", 1, peer.counter, witnesses)
+	peer = startTestStore(world, "restarted", 1, peer.counter, observedCounters)
 	original.SetCounter(original.counter + 1_000_000)
 	require.False(t, peer.exchangeFrames(original))
 	require.ErrorContains(t, original.rollbackErr, "has seen sync counter")
@@ -56,18 +56,18 @@ func TestPeerRefusesOriginalOfCopiedStore(t *testing.T) {
 }
 
 func TestGatewayRefusesOriginalOfCopiedStore(t *testing.T) {
-	var answers []witnessMessage
-	gateway := NewGatewayWitness(7, func(_ string, frame []byte) {
+	var answers []counterMessage
+	gateway := NewGatewayCounterObserver(7, func(_ string, frame []byte) {
 		reader := codec.NewReader(frame[1:])
-		answers = append(answers, readWitnessMessage(&reader))
+		answers = append(answers, readCounterMessage(&reader))
 	})
 	isRefused := func(counter uint64) bool {
-		gateway.HandleFrame("node", (&witnessMessage{sender: 2, recipient: 7, counter: counter}).encodeFrame(), nil)
+		gateway.HandleFrame("node", (&counterMessage{sender: 2, recipient: 7, counter: counter}).encodeFrame(), nil)
 		return gateway.IsSuperseded("node")
 	}
 	require.False(t, isRefused(2*StartIncrement+9))
 	require.False(t, isRefused(2*StartIncrement+8), "a delayed report")
 	require.True(t, isRefused(StartIncrement+1000))
-	require.Equal(t, []witnessMessage{{isAnswer: true, sender: 7, counter: 2*StartIncrement + 9}}, answers)
+	require.Equal(t, []counterMessage{{isAnswer: true, sender: 7, counter: 2*StartIncrement + 9}}, answers)
 	require.False(t, isRefused(2*StartIncrement+9))
 }

@@ -16,8 +16,8 @@ const (
 	FrameResponse byte = 2
 	// FramePeer carries traffic between stores. Package multiraft defines its contents.
 	FramePeer byte = 3
-	// FrameWitness carries a sync counter between stores. Package liveness defines its contents.
-	FrameWitness byte = 4
+	// FrameCounter carries a sync counter between stores. Package liveness defines its contents.
+	FrameCounter byte = 4
 	// FrameForwarded carries a frame through a third node. Package forwarding defines its contents.
 	FrameForwarded byte = 8
 	// FrameClock carries the ledger clock between the oracle's replicas. Package oracle defines its contents.

@@ -56,7 +56,7 @@ func (c *testCluster) forkHistory(writeLost func()) {
 	c.crashNodes(restored)
 	restored.fs = oldFiles
 	c.restartNodes(restored, lagging)
-	// The logs are compacted, and the copy's counter overtakes the one that node 0 has witnessed.
+	// The logs are compacted, and the copy's counter overtakes the one that node 0 has observed.
 	c.writeKeys(1000)
 }
 

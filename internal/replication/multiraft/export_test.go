@@ -71,11 +71,13 @@ func (s *Store) CountCampaigns() (count int) {
 // GetFlushSequence returns the number of flushes, including those that only precede storage jobs.
 func (s *Store) GetFlushSequence() uint64 { return s.flusher.sequence }
 
-// ListWaits returns what the store reports to its witnesses.
+// ListWaits returns what the store reports to its observers.
 func (s *Store) ListWaits() []protocol.Wait { return s.listWaits() }
 
-// ForgetWitnessedCounters makes the store a witness that knows nothing.
-func (s *Store) ForgetWitnessedCounters() { *s.logWriter.witnesses = *liveness.NewWitnesses() }
+// ForgetObservedCounters makes the store an observer that knows nothing.
+func (s *Store) ForgetObservedCounters() {
+	*s.logWriter.observedCounters = *liveness.NewObservedCounters()
+}
 
 // GetIncarnation returns the number that identifies this run of the store.
 func (s *Store) GetIncarnation() uint64 { return s.monitor.GetIncarnation() }

@@ -51,31 +51,31 @@ func (d dataDirectory) writeFenceOwner(owner liveness.FenceOwner) error {
 
 func (h *handshake) startFencer() {
 	s := h.store
-	h.fencer = liveness.NewFencer(h.witnessGroup, liveness.FencerOptions{
+	h.fencer = liveness.NewFencer(h.observerGroup, liveness.FencerOptions{
 		Previous: h.previousFenceOwner,
 		SaveOwner: func(owner liveness.FenceOwner, done func()) {
 			s.options.Loop.Go(func() {
 				s.checkIO("write "+fenceOwnerName, dataDirectory{s.options.FS, s.options.Directory}.writeFenceOwner(owner))
 			}, done)
 		},
-		SyncLog: h.syncBatch, IsTrusted: s.IsTrusted, ListSilentStores: s.listSilentStores, IsLatestGeneration: s.isLatestWitnessGeneration,
+		SyncLog: h.syncBatch, IsTrusted: s.IsTrusted, ListSilentStores: s.listSilentStores, IsLatestGeneration: s.isLatestObserverGeneration,
 		OnProof: s.handleFenceProof,
 	})
-	if r := s.byStartKey.findReplica(s.options.WitnessKey); r != nil {
+	if r := s.byStartKey.findReplica(s.options.CounterObserverKey); r != nil {
 		h.observeDescriptor(r.descriptor)
 	}
 }
 
 // observeDescriptor is called with each descriptor that a replica applies.
 func (h *handshake) observeDescriptor(descriptor *protocol.Descriptor) {
-	if h.fencer != nil && descriptor.ContainsKey(h.store.options.WitnessKey) {
+	if h.fencer != nil && descriptor.ContainsKey(h.store.options.CounterObserverKey) {
 		h.fencer.ObserveHosts(descriptor)
 	}
 }
 
 // FenceBeforeStop ends the store's part in all its ranges, and calls done once it could recover from a reboot
 // without any of its peers, or if it is untrusted, without those that its previous run had fenced.
-// It calls done at once if that cannot be, and never if too few witnesses answer or confirm such a fence.
+// It calls done at once if that cannot be, and never if too few observers answer or confirm such a fence.
 func (s *Store) FenceBeforeStop(done func()) {
 	if !s.handshake.hasJoined {
 		done()
@@ -104,8 +104,8 @@ func (s *Store) listSilentStores() (stores []protocol.StoreID) {
 	return stores
 }
 
-func (s *Store) isLatestWitnessGeneration(generation uint64) bool {
-	r := s.byStartKey.findReplica(s.options.WitnessKey)
+func (s *Store) isLatestObserverGeneration(generation uint64) bool {
+	r := s.byStartKey.findReplica(s.options.CounterObserverKey)
 	return r != nil && r.isRunning() && r.recovery == nil && r.descriptor.Generation == generation && !r.hasMembershipChangeUpTo(r.log.getLastIndex())
 }
 
@@ -118,7 +118,7 @@ func (s *Store) handleFenceProof(store protocol.StoreID) {
 		}
 	}
 	if isAwaited && !s.handshake.isTrusted {
-		s.options.Logger.Info("the witnesses confirm a fence from before the restart, so no range waits for that store", "fenced_store", store)
+		s.options.Logger.Info("the counter observers confirm a fence from before the restart, so no range waits for that store", "fenced_store", store)
 		s.ticker.markActive()
 	}
 }

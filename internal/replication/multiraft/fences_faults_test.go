@@ -35,7 +35,7 @@ func runImageFaults(t *testing.T, seed uint64) {
 	world.PreserveOrder = false
 	world.Route = func(from, to string, frame []byte) []time.Duration {
 		delays := route(from, to, frame)
-		if delays != nil && len(frame) > 0 && frame[0] == protocol.FrameWitness && random.IntN(10) == 0 {
+		if delays != nil && len(frame) > 0 && frame[0] == protocol.FrameCounter && random.IntN(10) == 0 {
 			return append(delays[:random.IntN(2)], world.DrawDuration(0, 3*time.Second))
 		}
 		return delays
@@ -116,7 +116,7 @@ func (f *imageFaults) drawPartition() {
 		f.cutLinks(f.nodes[8], f.rebooted)
 	}
 	if random.IntN(3) != 0 {
-		others := slices.DeleteFunc(slices.Clone(f.witnesses), func(node *testNode) bool { return node == f.rebooted || node == f.dead })
+		others := slices.DeleteFunc(slices.Clone(f.observers), func(node *testNode) bool { return node == f.rebooted || node == f.dead })
 		f.cutLinks(f.rebooted, f.drawNodes(2+random.IntN(2), others...)...)
 	}
 }
@@ -148,9 +148,9 @@ func (f *imageFaults) injectFault() {
 	case 6:
 		sendAdmin(protocol.ActionSetReplicas, dataKey, append(drawNodes(2, f.survivor, f.dead, f.nodes[8], f.nodes[9]), f.rebooted))
 	case 9:
-		sendAdmin(protocol.ActionSetReplicas, witnessKey, append(drawNodes(4, f.witnesses...), f.nodes[8]))
+		sendAdmin(protocol.ActionSetReplicas, observerKey, append(drawNodes(4, f.observers...), f.nodes[8]))
 	case 7:
-		sendAdmin(protocol.ActionSetReplicas, witnessKey, drawNodes(3+2*random.IntN(2), f.nodes...))
+		sendAdmin(protocol.ActionSetReplicas, observerKey, drawNodes(3+2*random.IntN(2), f.nodes...))
 	default:
 		sendAdmin(protocol.ActionSplit, dataKey, nil)
 	}

@@ -22,28 +22,28 @@ import (
 // fenceDelay lets the peers of a silent node fence it.
 const fenceDelay = 3 * time.Second
 
-// witnessKey is in the second of two ranges.
-var witnessKey = append(keyspace.TableRequest.GetStartKey(), "ffff"...)
+// observerKey is in the second of two ranges.
+var observerKey = append(keyspace.TableRequest.GetStartKey(), "ffff"...)
 
-// fenceTest has a range on the nodes rebooted, survivor and dead, and another on the five witnesses.
+// fenceTest has a range on the nodes rebooted, survivor and dead, and another on the five observers.
 type fenceTest struct {
 	*testCluster
 	rebooted, survivor, dead *testNode
-	witnesses                []*testNode
+	observers                []*testNode
 	// isDropped selects the frames that the network loses.
 	isDropped func(from, to *testNode, frame []byte) bool
 }
 
-// startFenceTest puts the first range on three of ten nodes from firstIndex. The first five are the witnesses.
+// startFenceTest puts the first range on three of ten nodes from firstIndex. The first five are the observers.
 func startFenceTest(t *testing.T, seed uint64, firstIndex int) *fenceTest {
 	c := startClusterWithOptions(t, seed, clusterOptions{
 		nodeCount: 10, voterCount: 5, rangeCount: 2, bufferBytes: 16 << 10,
 		configureStore: func(options *multiraft.Options) {
-			options.WitnessKey = witnessKey
+			options.CounterObserverKey = observerKey
 			options.Seeds = []string{"node-0", "node-1", "node-2", "node-3", "node-4"}
 		},
 	})
-	f := &fenceTest{testCluster: c, rebooted: c.nodes[firstIndex], survivor: c.nodes[firstIndex+1], dead: c.nodes[firstIndex+2], witnesses: c.nodes[:5]}
+	f := &fenceTest{testCluster: c, rebooted: c.nodes[firstIndex], survivor: c.nodes[firstIndex+1], dead: c.nodes[firstIndex+2], observers: c.nodes[:5]}
 	f.healNetwork()
 	route := c.world.Route
 	c.world.Route = func(from, to string, frame []byte) []time.Duration {
@@ -93,9 +93,9 @@ func (f *fenceTest) transferLeader(node *testNode) {
 	f.runAdmin(request)
 }
 
-func (f *fenceTest) setWitnesses(nodes ...*testNode) {
+func (f *fenceTest) setObservers(nodes ...*testNode) {
 	request := newReplicaChange(nodes...)
-	request.Key = witnessKey
+	request.Key = observerKey
 	f.runAdmin(request)
 }
 
@@ -118,7 +118,7 @@ func (f *fenceTest) rebootNodes(nodes ...*testNode) {
 // restoreImage starts rebooted on image, and lets no sync counter reveal that.
 func (f *fenceTest) restoreImage(image *vfs.MemFS) {
 	running := slices.DeleteFunc(slices.Clone(f.nodes), func(node *testNode) bool { return node.store == nil || node == f.rebooted })
-	f.restoreUnwitnessedCopy(f.rebooted, image, running...)
+	f.restoreUnobservedCopy(f.rebooted, image, running...)
 }
 
 // requireNoLoss requires that no read misses key: neither now, nor after all nodes have returned.
@@ -247,23 +247,23 @@ func TestCleanStopOfImageRenewsNoEndedFence(t *testing.T) {
 	f.requireNoLoss(key)
 }
 
-// In each case rebooted and the witnesses without its fence are a quorum, which could have taken a release.
+// In each case rebooted and the observers without its fence are a quorum, which could have taken a release.
 func TestKnownBugRebootWithFewFenceHoldersNeedsNoOperator(t *testing.T) {
 	for name, injectFault := range map[string]func(f *fenceTest){
-		"one of three witnesses is dead": func(f *fenceTest) {
-			f.setWitnesses(f.witnesses[:3]...)
+		"one of three observers is dead": func(f *fenceTest) {
+			f.setObservers(f.observers[:3]...)
 			f.crashNodes(f.dead)
 		},
-		"two of five witnesses are dead": func(f *fenceTest) { f.crashNodes(f.dead, f.witnesses[3]) },
-		"one of five witnesses is dead and one restarts": func(f *fenceTest) {
+		"two of five observers are dead": func(f *fenceTest) { f.crashNodes(f.dead, f.observers[3]) },
+		"one of five observers is dead and one restarts": func(f *fenceTest) {
 			f.crashNodes(f.dead)
 			f.world.RunFor(fenceDelay)
 			f.requestStop(f.rebooted)
-			f.restartNodes(f.witnesses[3])
+			f.restartNodes(f.observers[3])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "a fence proves nothing unless its holders intersect every quorum of the witnesses", `range did not answer before the deadline`, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "a fence proves nothing unless its holders intersect every quorum of the observers", `range did not answer before the deadline`, func(t *testing.T) {
 				f := startFenceTest(t, 1, 0)
 				key := f.writeDataKey()
 				injectFault(f)
@@ -275,11 +275,11 @@ func TestKnownBugRebootWithFewFenceHoldersNeedsNoOperator(t *testing.T) {
 	}
 }
 
-// requireRecoveryBesideFencedNode stops rebooted once witnessCount witnesses hold its fence of dead, calls injectFault,
-// and reboots it. Neither node is a witness.
-func requireRecoveryBesideFencedNode(t *testing.T, witnessCount int, injectFault func(f *fenceTest)) {
+// requireRecoveryBesideFencedNode stops rebooted once observerCount observers hold its fence of dead, calls injectFault,
+// and reboots it. Neither node is an observer.
+func requireRecoveryBesideFencedNode(t *testing.T, observerCount int, injectFault func(f *fenceTest)) {
 	f := startFenceTest(t, 1, 5)
-	f.setWitnesses(f.witnesses[:witnessCount]...)
+	f.setObservers(f.observers[:observerCount]...)
 	f.crashNodes(f.dead)
 	key := f.writeDataKey()
 	f.world.RunFor(fenceDelay)
@@ -289,16 +289,16 @@ func requireRecoveryBesideFencedNode(t *testing.T, witnessCount int, injectFault
 	f.requireKeys([][]byte{key})
 }
 
-func TestThreeOrFiveWitnessesHoldAFence(t *testing.T) {
-	for _, witnessCount := range []int{3, 5} {
-		requireRecoveryBesideFencedNode(t, witnessCount, func(*fenceTest) {})
+func TestThreeOrFiveObserversHoldAFence(t *testing.T) {
+	for _, observerCount := range []int{3, 5} {
+		requireRecoveryBesideFencedNode(t, observerCount, func(*fenceTest) {})
 	}
 }
 
 func TestKnownBugRebootAfterALostFenceNeedsNoOperator(t *testing.T) {
 	for name, test := range map[string]struct {
-		witnessCount int
-		injectFault  func(f *fenceTest)
+		observerCount int
+		injectFault   func(f *fenceTest)
 	}{
 		"a crash just after a start": {5, func(f *fenceTest) {
 			f.rebootNodes(f.rebooted)
@@ -306,19 +306,19 @@ func TestKnownBugRebootAfterALostFenceNeedsNoOperator(t *testing.T) {
 			f.crashNodes(f.rebooted)
 		}},
 		"a stop before the join": {5, func(f *fenceTest) {
-			// The witnesses answer this start, and their answers do not arrive.
+			// The observers answer this start, and their answers do not arrive.
 			f.isDropped = func(_, to *testNode, _ []byte) bool { return to == f.rebooted }
 			f.rebootNodes(f.rebooted)
 			require.False(f.t, f.world.RunUntil(100*time.Millisecond, f.rebooted.store.IsHealthy))
 			f.requestStop(f.rebooted)
 			f.healNetwork()
 		}},
-		"a change from five witnesses to three": {5, func(f *fenceTest) { f.setWitnesses(f.witnesses[:3]...) }},
-		"a change from three witnesses to five": {3, func(f *fenceTest) { f.setWitnesses(f.witnesses...) }},
+		"a change from five observers to three": {5, func(f *fenceTest) { f.setObservers(f.observers[:3]...) }},
+		"a change from three observers to five": {3, func(f *fenceTest) { f.setObservers(f.observers...) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.ExpectFailure(t, name+" loses a fence, so the ranges of a rebooted node wait for a dead one", `range did not answer before the deadline`, func(t *testing.T) {
-				requireRecoveryBesideFencedNode(t, test.witnessCount, test.injectFault)
+				requireRecoveryBesideFencedNode(t, test.observerCount, test.injectFault)
 			})
 		})
 	}
@@ -331,7 +331,7 @@ func TestImageFromCleanStopWaitsAfterAnotherRun(t *testing.T) {
 	f.stopCleanly(f.rebooted)
 	image := f.takeImage(f.rebooted)
 	f.crashNodes(f.survivor)
-	f.cutLinks(f.rebooted, f.witnesses[:2]...)
+	f.cutLinks(f.rebooted, f.observers[:2]...)
 	f.startNode(f.rebooted)
 	key := f.writeDataKey()
 	f.crashNodes(f.rebooted, f.dead)
@@ -341,14 +341,14 @@ func TestImageFromCleanStopWaitsAfterAnotherRun(t *testing.T) {
 	f.requireNoLoss(key)
 }
 
-func TestFenceOutlastsReplacementOfWitnessesDuringTheReboot(t *testing.T) {
+func TestFenceOutlastsReplacementOfObserversDuringTheReboot(t *testing.T) {
 	f := startFenceTest(t, 1, 4)
 	f.crashNodes(f.dead)
 	key := f.writeDataKey()
 	f.world.RunFor(fenceDelay)
 	f.crashNodes(f.rebooted)
-	f.setWitnesses(f.nodes[0], f.nodes[1], f.nodes[2], f.nodes[3], f.nodes[8])
-	f.setWitnesses(f.nodes[0], f.nodes[1], f.nodes[2], f.nodes[9], f.nodes[8])
+	f.setObservers(f.nodes[0], f.nodes[1], f.nodes[2], f.nodes[3], f.nodes[8])
+	f.setObservers(f.nodes[0], f.nodes[1], f.nodes[2], f.nodes[9], f.nodes[8])
 	f.rebootNodes(f.rebooted)
 	f.requireKeys([][]byte{key})
 }
@@ -358,32 +358,32 @@ func TestImageWithEndedFenceWaits(t *testing.T) {
 	for name, endFence := range map[string]func(f *fenceTest){
 		"release": func(*fenceTest) {},
 		"release by a bare quorum": func(f *fenceTest) {
-			f.cutLinks(f.rebooted, f.witnesses[:2]...)
+			f.cutLinks(f.rebooted, f.observers[:2]...)
 		},
 		"restart of the process": func(f *fenceTest) {
-			f.cutLinks(f.rebooted, f.witnesses[:2]...)
+			f.cutLinks(f.rebooted, f.observers[:2]...)
 			f.restartNodes(f.rebooted)
 		},
-		"restart of the witnesses that took the release": func(f *fenceTest) {
+		"restart of the observers that took the release": func(f *fenceTest) {
 			f.startNode(f.dead)
 			f.writeDataKey()
-			f.restartNodes(f.witnesses...)
+			f.restartNodes(f.observers...)
 		},
-		"more witnesses": func(f *fenceTest) {
-			// Three of five witnesses hold the fence, and four of seven drop it.
+		"more observers": func(f *fenceTest) {
+			// Three of five observers hold the fence, and four of seven drop it.
 			f.isDropped = func(from, to *testNode, frame []byte) bool {
-				return from == f.rebooted && slices.Contains(f.witnesses[:3], to) && liveness.IsFenceFrame(frame)
+				return from == f.rebooted && slices.Contains(f.observers[:3], to) && liveness.IsFenceFrame(frame)
 			}
-			f.setWitnesses(slices.Concat(f.witnesses, f.nodes[8:])...)
+			f.setObservers(slices.Concat(f.observers, f.nodes[8:])...)
 		},
-		"other witnesses, and then the first again": func(f *fenceTest) {
+		"other observers, and then the first again": func(f *fenceTest) {
 			f.isDropped = func(from, to *testNode, frame []byte) bool {
-				return from == f.rebooted && slices.Contains(f.witnesses[:3], to) && liveness.IsFenceFrame(frame)
+				return from == f.rebooted && slices.Contains(f.observers[:3], to) && liveness.IsFenceFrame(frame)
 			}
-			f.setWitnesses(slices.Concat(f.witnesses, f.nodes[8:])...)
+			f.setObservers(slices.Concat(f.observers, f.nodes[8:])...)
 			f.startNode(f.dead)
 			f.writeDataKey()
-			f.setWitnesses(f.witnesses...)
+			f.setObservers(f.observers...)
 		},
 		"new fence": func(*fenceTest) {},
 	} {
@@ -412,8 +412,8 @@ func TestImageWithEndedFenceWaits(t *testing.T) {
 			f.crashNodes(f.rebooted)
 			f.healNetwork()
 			// A forwarder can deliver a request late, and twice.
-			for _, witness := range slices.Concat(f.witnesses, f.witnesses) {
-				witness.process.Post(func() { witness.store.HandleFrame(f.rebooted.address, requests[witness]) })
+			for _, observer := range slices.Concat(f.observers, f.observers) {
+				observer.process.Post(func() { observer.store.HandleFrame(f.rebooted.address, requests[observer]) })
 			}
 			f.startNode(f.survivor)
 			f.restoreImage(image)
@@ -422,11 +422,11 @@ func TestImageWithEndedFenceWaits(t *testing.T) {
 	}
 }
 
-func TestFenceEndsOnlyWithAQuorumOfWitnesses(t *testing.T) {
+func TestFenceEndsOnlyWithAQuorumOfObservers(t *testing.T) {
 	f := startFenceTest(t, 1, 5)
 	f.crashNodes(f.dead)
 	f.world.RunFor(fenceDelay)
-	f.cutLinks(f.rebooted, f.witnesses[:3]...)
+	f.cutLinks(f.rebooted, f.observers[:3]...)
 	f.startNode(f.dead)
 	f.waitUntilRecovered() // Its own wait for an absent voter is no part of the release.
 	f.crashNodes(f.survivor)
@@ -437,9 +437,9 @@ func TestFenceEndsOnlyWithAQuorumOfWitnesses(t *testing.T) {
 	require.Less(t, f.world.Now()-startTime, 500*time.Millisecond)
 }
 
-func TestNodeWithoutWitnessesSetsNoFence(t *testing.T) {
+func TestNodeWithoutObserversSetsNoFence(t *testing.T) {
 	f := startFenceTest(t, 1, 5)
-	f.cutLinks(f.rebooted, f.witnesses[:3]...)
+	f.cutLinks(f.rebooted, f.observers[:3]...)
 	f.crashNodes(f.dead)
 	f.world.RunFor(fenceDelay)
 	f.crashNodes(f.survivor)

@@ -149,7 +149,7 @@ func (f *flusher) startStorageJob() {
 	}
 	isFlushDue := f.dirty.hasReplicas() && (f.bufferedBytes >= s.options.BufferBytes-f.earlyBytes ||
 		f.unflushedLogBytes >= 2*s.options.BufferBytes || s.tickCount-f.lastTick >= flushTickCount)
-	// A store that applies nothing still logs the counters that it witnesses, and only a flush truncates the log.
+	// A store that applies nothing still logs the counters that it observes, and only a flush truncates the log.
 	isFlushDue = isFlushDue || s.tickCount-f.lastTick >= flushTickCount && s.handshake.hasJoined && s.logWriter.segment > s.logWriter.markSegment
 	if f.isRunning || len(f.jobs) == 0 && !isFlushDue {
 		s.executor.resumeRounds()

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// joinWarningTickCount is the wait for witnesses that is logged.
+	// joinWarningTickCount is the wait for observers that is logged.
 	joinWarningTickCount = 40
-	// foreignTickCount is how long a quorum of witnesses may fail to recognize a store.
+	// foreignTickCount is how long a quorum of observers may fail to recognize a store.
 	foreignTickCount = 100
 	// anchorDelay, before scaling, is how long the anchor trails the log.
 	anchorDelay = 100 * time.Millisecond
@@ -24,20 +24,20 @@ const (
 	volatileRetryInterval = time.Minute
 )
 
-// handshake keeps a restarted store out of Raft until its witnesses have answered, and maintains its anchor.
+// handshake keeps a restarted store out of Raft until its observers have answered, and maintains its anchor.
 //
 // The store joins in three steps, whose order matters:
 //
-//  1. A quorum of witnesses answers. A batch before that could raise the counter of an old copy above theirs.
+//  1. A quorum of observers answers. A batch before that could raise the counter of an old copy above theirs.
 //  2. One batch raises the counter, so that every earlier copy is old, however short this run is.
 //  3. The anchor records that counter. Were it first, a crash would leave an intact store below its anchor.
 //
-// An anchor or a witness can only prove a store old. A store is trusted if nothing suggests a copy and its
+// An anchor or an observer can only prove a store old. A store is trusted if nothing suggests a copy and its
 // volatile anchor proves it current. Only then may its replicas stop waiting for an absent voter: see recovery.
 type handshake struct {
-	store        *Store
-	witnessGroup *liveness.WitnessGroup
-	fencer       *liveness.Fencer
+	store         *Store
+	observerGroup *liveness.CounterObserverGroup
+	fencer        *liveness.Fencer
 	// previousFenceOwner is the one that Open has read.
 	previousFenceOwner liveness.FenceOwner
 	// anchor belongs to a job while isWritingAnchor is set.
@@ -56,7 +56,7 @@ type handshake struct {
 	// log, and isTrusted from that of its anchor.
 	isConfirmed, hasCaughtUp, isTrusted bool
 	unrecognizedTickCount               int
-	// probeDescriptor is nil, or the stored descriptor of the witnesses' range (see unowned.go).
+	// probeDescriptor is nil, or the stored descriptor of the observers' range (see unowned.go).
 	probeDescriptor *protocol.Descriptor
 }
 
@@ -103,18 +103,18 @@ func (h *handshake) checkAddress() error {
 	return nil
 }
 
-// mayBeForeign reports whether only the witnesses can tell that the store belongs to this cluster.
+// mayBeForeign reports whether only the observers can tell that the store belongs to this cluster.
 func (h *handshake) mayBeForeign() bool {
-	return !h.anchor.HasOwner() && h.store.logWriter.counter > 0 && h.store.options.WitnessKey != nil
+	return !h.anchor.HasOwner() && h.store.logWriter.counter > 0 && h.store.options.CounterObserverKey != nil
 }
 
 func (h *handshake) startHandshake() {
 	s := h.store
 	h.scheduleAnchorWrite = eventloop.NewDelayedTrigger(s.options.Loop, s.options.Timing.Apply(anchorDelay), h.writeAnchor)
-	h.witnessGroup = liveness.NewWitnessGroup(s.monitor, s.options.Seeds, s.options.Network.Send, func() liveness.StoreStatus {
+	h.observerGroup = liveness.NewCounterObserverGroup(s.monitor, s.options.Seeds, s.options.Network.Send, func() liveness.StoreStatus {
 		return liveness.StoreStatus{Waits: s.listWaits(), HasSharedAnchor: s.options.HasSharedAnchor}
 	})
-	h.witnessGroup.ObserveDescriptor(h.probeDescriptor)
+	h.observerGroup.ObserveDescriptor(h.probeDescriptor)
 	h.startFencer()
 	h.tickHandshake()
 	if s.options.Provenance.CreateVolatileFile != nil {
@@ -140,25 +140,25 @@ func (h *handshake) maintainVolatileAnchor() {
 }
 
 func (h *handshake) tickHandshake() {
-	if h.store.options.WitnessKey != nil {
-		h.tickWitnessGroup()
+	if h.store.options.CounterObserverKey != nil {
+		h.tickObserverGroup()
 	}
 	h.joinIfConfirmed()
 }
 
-func (h *handshake) tickWitnessGroup() {
+func (h *handshake) tickObserverGroup() {
 	s := h.store
-	if r := s.byStartKey.findReplica(s.options.WitnessKey); r != nil {
-		h.witnessGroup.ObserveDescriptor(r.descriptor)
+	if r := s.byStartKey.findReplica(s.options.CounterObserverKey); r != nil {
+		h.observerGroup.ObserveDescriptor(r.descriptor)
 	}
-	h.witnessGroup.Tick(s.tickCount, !h.canWrite)
+	h.observerGroup.Tick(s.tickCount, !h.canWrite)
 	if h.hasJoined {
 		h.fencer.Tick(s.tickCount)
 	}
 	if !h.canWrite && s.tickCount == joinWarningTickCount {
 		s.options.Logger.Warn("store has not joined: a majority of the oracle's hosts has not confirmed it")
 	}
-	if h.witnessGroup.MayBeForeign() && h.witnessGroup.HasQuorumAnswered() {
+	if h.observerGroup.MayBeForeign() && h.observerGroup.HasQuorumAnswered() {
 		if h.unrecognizedTickCount++; h.unrecognizedTickCount == foreignTickCount {
 			s.options.Fail(fmt.Errorf("%w: it belongs to another cluster: no node of this one knows store=%d", provenance.ErrForeignDirectory, s.id))
 		}
@@ -170,7 +170,7 @@ func (h *handshake) joinIfConfirmed() {
 	if h.canWrite {
 		return
 	}
-	h.canWrite = h.isNew || s.options.WitnessKey == nil || h.witnessGroup.HasQuorumAnswered() && !h.witnessGroup.MayBeForeign()
+	h.canWrite = h.isNew || s.options.CounterObserverKey == nil || h.observerGroup.HasQuorumAnswered() && !h.observerGroup.MayBeForeign()
 	if h.canWrite && h.mayBeForeign() {
 		h.adoptDirectory()
 	} else if h.canWrite {
@@ -200,7 +200,7 @@ func (h *handshake) writeAnchor() {
 		h.isWritingAnchor, h.anchoredCounter, h.isTrusted = false, counter, isTrusted
 		if !h.hasJoined {
 			h.hasJoined = true
-			h.witnessGroup.ReportSoon()
+			h.observerGroup.ReportSoon()
 			s.options.Logger.Info("store joined", "store", s.id, "replica_count", len(s.replicas))
 			s.tickRecoveries()
 		}

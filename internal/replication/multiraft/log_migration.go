@@ -16,20 +16,20 @@ const convertedBatchBytes = 1 << 20
 // records of range ID, replica ID, term, vote, commit index, reset flag and entries.
 type format1Converter struct {
 	// header is that of the last buffered batch, or zero if none is buffered.
-	header    batchHeader
-	witnesses *liveness.Witnesses
-	records   recordBuffer
+	header           batchHeader
+	observedCounters *liveness.ObservedCounters
+	records          recordBuffer
 	// latest holds the summary of the latest record of each range.
 	latest map[protocol.RangeID]recordSummary
 }
 
 func newFormat1Converter() *format1Converter {
-	return &format1Converter{witnesses: liveness.NewWitnesses(), latest: map[protocol.RangeID]recordSummary{}}
+	return &format1Converter{observedCounters: liveness.NewObservedCounters(), latest: map[protocol.RangeID]recordSummary{}}
 }
 
 func (c *format1Converter) ConvertBatch(payload []byte, target *raftlog.Log) error {
 	reader := codec.NewReader(payload)
-	for c.header = readBatchHeader(&reader, c.witnesses); reader.Len() > 0; {
+	for c.header = readBatchHeader(&reader, c.observedCounters); reader.Len() > 0; {
 		summary := recordSummary{
 			rangeID: protocol.RangeID(reader.ReadUvarint()), replicaID: protocol.ReplicaID(reader.ReadUvarint()),
 			term: reader.ReadUvarint(), vote: reader.ReadUvarint(), commit: reader.ReadUvarint(), isReset: reader.ReadBool(),
@@ -57,8 +57,8 @@ func (c *format1Converter) FlushBatches(target *raftlog.Log) error {
 		return nil
 	}
 	// The counters of other stores reveal their old copies, and show that they belong to this cluster.
-	c.witnesses.MarkAllChanged()
-	err := target.Append([][]byte{c.header.encodeWithWitnesses(c.witnesses), c.records.summaries}, [][]byte{c.records.body})
+	c.observedCounters.MarkAllChanged()
+	err := target.Append([][]byte{c.header.encodeWithCounters(c.observedCounters), c.records.summaries}, [][]byte{c.records.body})
 	c.header = batchHeader{}
 	c.records.clearRecords()
 	return err

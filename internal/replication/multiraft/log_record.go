@@ -8,7 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// batchHeader starts the manifest of a log batch. Changed witness counters and the summaries of the
+// batchHeader starts the manifest of a log batch. Changed observed counters and the summaries of the
 // records follow it. The body of the batch holds the entries of those records, in the same order.
 type batchHeader struct {
 	storeID protocol.StoreID
@@ -16,14 +16,14 @@ type batchHeader struct {
 	counter, flushSequence uint64
 }
 
-func (h batchHeader) encodeWithWitnesses(witnesses *liveness.Witnesses) []byte {
+func (h batchHeader) encodeWithCounters(observedCounters *liveness.ObservedCounters) []byte {
 	buffer := codec.AppendUvarint(codec.AppendUint64(make([]byte, 0, 64), h.storeID), h.counter)
-	return witnesses.AppendChanges(codec.AppendUvarint(buffer, h.flushSequence))
+	return observedCounters.AppendChanges(codec.AppendUvarint(buffer, h.flushSequence))
 }
 
-func readBatchHeader(reader *codec.Reader, witnesses *liveness.Witnesses) batchHeader {
+func readBatchHeader(reader *codec.Reader, observedCounters *liveness.ObservedCounters) batchHeader {
 	header := batchHeader{protocol.StoreID(reader.ReadUint64()), reader.ReadUvarint(), reader.ReadUvarint()}
-	witnesses.ReadChanges(reader)
+	observedCounters.ReadChanges(reader)
 	return header
 }
 

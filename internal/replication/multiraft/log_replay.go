@@ -23,14 +23,14 @@ type logReplay struct {
 	logs map[protocol.RangeID]*rangeLog
 	// lastPositions holds the position at which each log would end if nothing were lost.
 	lastPositions     map[*rangeLog]position
-	witnesses         *liveness.Witnesses
+	observedCounters  *liveness.ObservedCounters
 	counter           uint64
 	damagedBatchCount int
 }
 
 func (p *logReplay) replayBatch(batch raftlog.Batch) error {
 	reader := codec.NewReader(batch.Manifest)
-	header := readBatchHeader(&reader, p.witnesses)
+	header := readBatchHeader(&reader, p.observedCounters)
 	if header.storeID != p.stored.id || header.flushSequence > p.stored.flushSequence {
 		return fmt.Errorf("%w: log belongs to store %d at flush %d, but rows to store %d at flush %d",
 			errInconsistent, header.storeID, header.flushSequence, p.stored.id, p.stored.flushSequence)
@@ -88,7 +88,7 @@ func (w *logWriter) replayLog(directory dataDirectory, stored storeMetadata) (er
 	s := w.store
 	replay := logReplay{
 		stored: stored, flushedIndexes: map[protocol.RangeID]uint64{},
-		logs: s.logs, lastPositions: map[*rangeLog]position{}, witnesses: w.witnesses,
+		logs: s.logs, lastPositions: map[*rangeLog]position{}, observedCounters: w.observedCounters,
 	}
 	for _, metadata := range s.recovered {
 		replay.flushedIndexes[metadata.descriptor.ID] = metadata.applied.index

@@ -17,7 +17,7 @@ import (
 func newTestReplay(flushedIndex uint64) *logReplay {
 	return &logReplay{
 		stored: storeMetadata{id: 1}, flushedIndexes: map[protocol.RangeID]uint64{7: flushedIndex},
-		logs: map[protocol.RangeID]*rangeLog{}, lastPositions: map[*rangeLog]position{}, witnesses: liveness.NewWitnesses(),
+		logs: map[protocol.RangeID]*rangeLog{}, lastPositions: map[*rangeLog]position{}, observedCounters: liveness.NewObservedCounters(),
 	}
 }
 
@@ -63,7 +63,9 @@ func FuzzLogBatch(f *testing.F) {
 	for _, firstIndex := range []uint64{5, 6} {
 		records.appendRecord(recordSummary{rangeID: 7, replicaID: 1, term: 3, last: position{firstIndex + 1, 3}}, newSampleEntries(firstIndex))
 	}
-	newHeader := func() []byte { return batchHeader{storeID: 1, counter: 4}.encodeWithWitnesses(liveness.NewWitnesses()) }
+	newHeader := func() []byte {
+		return batchHeader{storeID: 1, counter: 4}.encodeWithCounters(liveness.NewObservedCounters())
+	}
 	f.Add(append(newHeader(), records.summaries...), records.body)
 	f.Add([]byte{}, appendEntries(append(newHeader(), 7, 1, 3, 2, 5, 0), newSampleEntries(5)))
 	f.Fuzz(func(t *testing.T, manifest, body []byte) {
@@ -90,7 +92,7 @@ func FuzzLogBatch(f *testing.F) {
 	})
 }
 
-func TestMigrationKeepsWitnessedCounters(t *testing.T) {
+func TestMigrationKeepsObservedCounters(t *testing.T) {
 	expected := codec.AppendUvarint(codec.AppendUint64([]byte{1}, protocol.StoreID(9)), 77)
 	options := raftlog.Options{FS: vfs.NewMem(), Directory: "/log", SegmentBytes: 1 << 20}
 	log, err := raftlog.Open(options, nil)
@@ -104,6 +106,6 @@ func TestMigrationKeepsWitnessedCounters(t *testing.T) {
 	log, err = raftlog.Open(options, replay.replayBatch)
 	require.NoError(t, err)
 	require.NoError(t, log.Close())
-	replay.witnesses.MarkAllChanged()
-	require.Equal(t, expected, replay.witnesses.AppendChanges(nil))
+	replay.observedCounters.MarkAllChanged()
+	require.Equal(t, expected, replay.observedCounters.AppendChanges(nil))
 }

@@ -17,14 +17,14 @@ import (
 	"github.com/kalden/kalden/internal/replication/raftlog"
 )
 
-// witnessTickCount is how long changed witness counters may wait for a batch to share.
-const witnessTickCount = 10
+// counterTickCount is how long changed observed counters may wait for a batch to share.
+const counterTickCount = 10
 
 // logWriter groups the records of all replicas into batches, of which one is written at a time.
 type logWriter struct {
-	store     *Store
-	log       *raftlog.Log
-	witnesses *liveness.Witnesses
+	store            *Store
+	log              *raftlog.Log
+	observedCounters *liveness.ObservedCounters
 	// open collects records while writing is on its way to the disk.
 	open, writing *logBatch
 	isWriting     bool
@@ -38,7 +38,7 @@ type logWriter struct {
 	syncedSequence uint64
 	segment        uint64
 	// counter is the durable sync counter. Batches without records do not raise it, or two stores
-	// would keep witnessing each other.
+	// would keep observing each other.
 	counter uint64
 	// markSegment is the segment below which the next truncation releases the log.
 	markSegment uint64
@@ -112,7 +112,7 @@ func (w *logWriter) findUnsyncedBatch(log *rangeLog) *logBatch {
 
 // getStartBatch returns the batch that makes the unsynced starts of other stores durable. There must be one.
 func (w *logWriter) getStartBatch() *logBatch {
-	if w.witnesses.HasUnwrittenStarts() {
+	if w.observedCounters.HasUnwrittenStarts() {
 		return w.open
 	}
 	return w.writing
@@ -177,7 +177,7 @@ func (w *logWriter) addRecord(log *rangeLog, entries []*raftpb.Entry) {
 // recordCommitIndexes runs only while a peer is down, which the loss of entries to an old copy requires.
 // After a restart, a replica defends just the entries that it knows to be committed (see conflict.go).
 func (w *logWriter) recordCommitIndexes() {
-	if s := w.store; s.tickCount%witnessTickCount == 0 && !s.monitor.AreAllPeersUp() {
+	if s := w.store; s.tickCount%counterTickCount == 0 && !s.monitor.AreAllPeersUp() {
 		s.byStartKey.Scan(func(_ string, r *replica) bool {
 			if r.election.leaderID != 0 {
 				w.recordCommitIndex(r.log)
@@ -201,9 +201,9 @@ func (w *logWriter) startLogWrite() {
 	for index := range w.open.parts {
 		recordBytes += w.open.parts[index].records.countBytes()
 	}
-	isWitnessDue := s.handshake.hasJoined && (w.witnesses.HasUnwrittenStarts() || w.witnesses.HasChanges() && s.tickCount-w.startTick >= witnessTickCount)
+	areCountersDue := s.handshake.hasJoined && (w.observedCounters.HasUnwrittenStarts() || w.observedCounters.HasChanges() && s.tickCount-w.startTick >= counterTickCount)
 	raisesCounter := recordBytes > 0 || w.open.raisesCounter
-	if w.isWriting || !s.handshake.canWrite || !raisesCounter && w.open.truncateSegment == 0 && !isWitnessDue {
+	if w.isWriting || !s.handshake.canWrite || !raisesCounter && w.open.truncateSegment == 0 && !areCountersDue {
 		return
 	}
 	w.isWriting, w.startTick, w.startTime = true, s.tickCount, s.options.Loop.Now()
@@ -215,7 +215,7 @@ func (w *logWriter) startLogWrite() {
 	} else if raisesCounter {
 		counter++
 	}
-	header := batchHeader{s.id, counter, s.flusher.sequence}.encodeWithWitnesses(w.witnesses)
+	header := batchHeader{s.id, counter, s.flusher.sequence}.encodeWithCounters(w.observedCounters)
 	manifest, body := append(make([][]byte, 0, 1+shardCount), header), make([][]byte, 0, shardCount)
 	for index := range w.writing.parts {
 		records := &w.writing.parts[index].records
@@ -247,7 +247,7 @@ func (w *logWriter) finishLogWrite() {
 	batch := w.writing
 	w.isWriting, w.syncedSequence, w.isDiskStalled = false, batch.sequence, false
 	s.monitor.SetCounter(w.counter)
-	w.witnesses.MarkSynced()
+	w.observedCounters.MarkSynced()
 	s.statistics.LogSyncCount++
 	duration := s.options.Loop.Now() - w.startTime
 	s.pacer.RecordLatency(background.SignalLogWrite, duration, 0)
@@ -291,7 +291,7 @@ func (w *logWriter) truncateLog() {
 		w.addRecord(log, entries)
 		log.markIndex = log.getLastIndex()
 	}
-	w.witnesses.MarkAllChanged()
+	w.observedCounters.MarkAllChanged()
 	w.open.truncateSegment, w.markSegment = w.markSegment, w.segment
 }
 

@@ -20,15 +20,15 @@ func (c *testCluster) copyWithoutAnchor(node *testNode) *vfs.MemFS {
 	return files
 }
 
-// restoreUnwitnessedCopy restarts node on files, beside peers of which none has seen its later counters.
-func (c *testCluster) restoreUnwitnessedCopy(node *testNode, files *vfs.MemFS, peers ...*testNode) {
+// restoreUnobservedCopy restarts node on files, beside peers of which none has seen its later counters.
+func (c *testCluster) restoreUnobservedCopy(node *testNode, files *vfs.MemFS, peers ...*testNode) {
 	c.crashNodes(node)
 	c.world.RunFor(10 * time.Millisecond)
 	for _, peer := range peers {
 		if peer.store == nil {
 			c.startNode(peer)
 		}
-		peer.store.ForgetWitnessedCounters()
+		peer.store.ForgetObservedCounters()
 	}
 	node.fs = files
 	c.startNode(node)
@@ -40,7 +40,7 @@ func (c *testCluster) requireWaitUntilReturn(key []byte, restored *testNode, abs
 	require.True(c.t, restored.hasWait(protocol.CauseAbsentVoter))
 	c.restartNodes(absent...)
 	for _, node := range absent {
-		node.store.ForgetWitnessedCounters()
+		node.store.ForgetObservedCounters()
 	}
 	c.requireKeys([][]byte{key})
 	c.waitUntilRecovered()
@@ -55,7 +55,7 @@ func TestOldCopyFormsNoMajorityOfFiveVoters(t *testing.T) {
 	oldFiles := c.copyWithoutAnchor(c.nodes[2])
 	key := c.writeKeys(1)[0]
 	c.crashNodes(c.nodes...)
-	c.restoreUnwitnessedCopy(c.nodes[2], oldFiles, c.nodes[3:]...)
+	c.restoreUnobservedCopy(c.nodes[2], oldFiles, c.nodes[3:]...)
 	c.requireWaitUntilReturn(key, c.nodes[2], c.nodes[:2]...)
 }
 
@@ -67,7 +67,7 @@ func TestFiveVotersRecoverFromPowerLossWithoutTwo(t *testing.T) {
 		c.crashNodes(c.nodes...)
 		c.restartNodes(c.nodes[2:]...)
 		if hasUntrustedStore {
-			c.restoreUnwitnessedCopy(c.nodes[1], c.copyWithoutAnchor(c.nodes[1]))
+			c.restoreUnobservedCopy(c.nodes[1], c.copyWithoutAnchor(c.nodes[1]))
 		}
 		startTime := c.world.Now()
 		c.requireKeys(keys)
@@ -93,7 +93,7 @@ func TestOldCopyFromBeforeJointConfigurationWaits(t *testing.T) {
 			return hasRole
 		}))
 		c.crashNodes(c.nodes...)
-		c.restoreUnwitnessedCopy(c.nodes[1], oldFiles, c.nodes[2])
+		c.restoreUnobservedCopy(c.nodes[1], oldFiles, c.nodes[2])
 		c.requireWaitUntilReturn(key, c.nodes[1], c.nodes[0], c.nodes[3])
 	}
 }
@@ -114,7 +114,7 @@ func TestRangeThatOldCopyHasForgottenWaits(t *testing.T) {
 		c.crashNodes(lagging)
 		require.NoError(t, c.executeOperation(protocol.KindWrite, key))
 		c.crashNodes(c.nodes...)
-		c.restoreUnwitnessedCopy(restored, oldFiles, c.nodes[2:]...)
+		c.restoreUnobservedCopy(restored, oldFiles, c.nodes[2:]...)
 		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return restored.store.GetReplicaCount() == 2 }))
 		c.requireWaitUntilReturn(key, restored, absent)
 	}
@@ -126,7 +126,7 @@ func TestLeaderRevealsForgottenAcknowledgement(t *testing.T) {
 	c.waitUntilRecovered()
 	oldFiles := c.nodes[2].fs.CrashClone(vfs.CrashCloneCfg{})
 	keys := c.writeKeys(3)
-	c.restoreUnwitnessedCopy(c.nodes[2], oldFiles, c.nodes[:2]...)
+	c.restoreUnobservedCopy(c.nodes[2], oldFiles, c.nodes[:2]...)
 	c.world.RunFor(time.Second)
 	require.ErrorIs(t, c.nodes[2].failureCause, multiraft.ErrStoreRetired)
 	require.ErrorContains(t, c.nodes[2].failureCause, "holds an acknowledgement")

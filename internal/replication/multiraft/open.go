@@ -157,7 +157,7 @@ func (s *Store) initializeRows(directory dataDirectory) (storeMetadata, error) {
 func (s *Store) Start() {
 	s.monitor = liveness.NewMonitor(liveness.Options{
 		Logger: s.options.Logger,
-		Loop:   s.options.Loop, Timing: s.options.Timing, Store: s.id, Counter: s.logWriter.counter, Witnesses: s.logWriter.witnesses,
+		Loop:   s.options.Loop, Timing: s.options.Timing, Store: s.id, Counter: s.logWriter.counter, ObservedCounters: s.logWriter.observedCounters,
 		SendHeartbeat: s.frameSender.sendHeartbeat,
 		OnChange:      s.handlePeerChange,
 		OnSuspicion:   s.handleSuspicion,

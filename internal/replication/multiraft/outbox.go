@@ -164,7 +164,7 @@ func (f *frameSender) sendOutboxes() {
 // of a data directory that got an answer would replace its original, which this store would accept again after a crash.
 func (f *frameSender) holdMessages(shardIndex int, box *outbox) bool {
 	w := &f.store.logWriter
-	if box.peer == nil || len(box.body) == 0 || !w.witnesses.HasUnsyncedStart(box.peer.Store) {
+	if box.peer == nil || len(box.body) == 0 || !w.observedCounters.HasUnsyncedStart(box.peer.Store) {
 		return false
 	}
 	held := w.getStartBatch().parts[shardIndex].outboxes.getOutbox(box.destination)

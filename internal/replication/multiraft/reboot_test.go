@@ -32,7 +32,7 @@ func TestMachineImageFormsNoMajorityWithLaggingVoter(t *testing.T) {
 			require.NoError(t, provenance.SyncAncestors(image, provenancetest.VolatileFile))
 
 			// A crash at any step of its first start must not make the image trusted.
-			c.restoreUnwitnessedCopy(restored, image, lagging)
+			c.restoreUnobservedCopy(restored, image, lagging)
 			c.world.RunFor(firstRunDuration)
 			c.crashNodes(restored)
 			c.restartNodes(restored)
@@ -95,7 +95,7 @@ func TestKnownBugMemorySnapshotFormsNoMajorityWithLaggingVoter(t *testing.T) {
 		snapshot := restored.fs.CrashClone(vfs.CrashCloneCfg{})
 		keys := c.writeKeys(1)
 		c.crashNodes(c.nodes...)
-		c.restoreUnwitnessedCopy(restored, snapshot, lagging)
+		c.restoreUnobservedCopy(restored, snapshot, lagging)
 		c.requireKeys(keys)
 	})
 }

@@ -127,9 +127,9 @@ func (rr *requestRouter) locateKey(request *clientRequest) {
 			response.Routes = append(response.Routes, route)
 		}
 	}
-	// Every store knows the hosts of the witness range (the oracle) without placement. They in turn
+	// Every store knows the hosts of the observer range (the oracle) without placement. They in turn
 	// know every node, so they find placement if this node has not.
-	if descriptor := s.handshake.witnessGroup.GetDescriptor(); descriptor != nil {
+	if descriptor := s.handshake.observerGroup.GetDescriptor(); descriptor != nil {
 		response.Routes = append(response.Routes, protocol.Route{Descriptor: descriptor})
 	}
 	for range min(maxRedirectRouteCount, s.byStartKey.Len()) {

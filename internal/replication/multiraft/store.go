@@ -34,10 +34,10 @@ type Options struct {
 	OpenStateMachine OpenStateMachine
 	// GetCachedRoute, if set, returns a hint for a key that the store does not hold.
 	GetCachedRoute func(key []byte) (protocol.Route, bool)
-	// WitnessKey names the range whose hosts form the liveness.WitnessGroup, and Seeds the nodes that are
-	// asked for its descriptor. Without a WitnessKey, only the peers of a store are its witnesses.
-	WitnessKey []byte
-	Seeds      []string
+	// CounterObserverKey names the range whose hosts form the liveness.CounterObserverGroup, and Seeds the nodes that are
+	// asked for its descriptor. Without a CounterObserverKey, only the peers of a store are its observers.
+	CounterObserverKey []byte
+	Seeds              []string
 	// Version tracks the cluster version. nil means that versions.Latest is active.
 	Version *versions.Tracker
 	// Provenance names the directory's owner and anchors. HasSharedAnchor is reported to operators.
@@ -132,7 +132,7 @@ func newStore(options Options) *Store {
 		onTick:       func() {},
 	}
 	s.scheduler = scheduler{store: s, deferStep: eventloop.NewTrigger(options.Loop, s.scheduler.runStep)}
-	s.logWriter = logWriter{store: s, witnesses: liveness.NewWitnesses(), open: &logBatch{sequence: 1}, writing: &logBatch{}}
+	s.logWriter = logWriter{store: s, observedCounters: liveness.NewObservedCounters(), open: &logBatch{sequence: 1}, writing: &logBatch{}}
 	s.frameSender = frameSender{store: s, frameIndexes: make(map[destination]int)}
 	s.ticker.store, s.handshake.store, s.requestRouter.store, s.peerRouter.store, s.executor.store = s, s, s, s, s
 	s.repairer.store, s.scrubber.store, s.diskWatchdog.FS = s, s, options.FS
@@ -155,22 +155,22 @@ func newStore(options Options) *Store {
 	return s
 }
 
-// HandleFrame handles a protocol.FrameRequest, protocol.FramePeer or protocol.FrameWitness.
+// HandleFrame handles a protocol.FrameRequest, protocol.FramePeer or protocol.FrameCounter.
 func (s *Store) HandleFrame(peer string, frame []byte) {
 	s.ticker.countSkippedTicks()
 	reader := codec.NewReader(frame[1:])
 	switch {
 	case frame[0] == protocol.FrameRequest:
-		if !transport.IsNode(peer) && s.options.WitnessKey != nil {
-			s.handshake.witnessGroup.ObserveGateway(peer)
+		if !transport.IsNode(peer) && s.options.CounterObserverKey != nil {
+			s.handshake.observerGroup.ObserveGateway(peer)
 		}
 		s.requestRouter.handleRequestFrame(peer, &reader)
 	case frame[0] == protocol.FramePeer && transport.IsNode(peer):
 		s.peerRouter.handlePeerFrame(peer, &reader)
 	case liveness.IsFenceFrame(frame):
 		s.handshake.fencer.HandleFrame(peer, frame)
-	case frame[0] == protocol.FrameWitness:
-		s.handshake.witnessGroup.HandleFrame(peer, &reader)
+	case frame[0] == protocol.FrameCounter:
+		s.handshake.observerGroup.HandleFrame(peer, &reader)
 		s.handshake.joinIfConfirmed()
 	default:
 		reader.Fail()
@@ -185,7 +185,7 @@ func (s *Store) HandleFrame(peer string, frame []byte) {
 func (s *Store) HandleDisconnect(peer string) {
 	s.owners.HandleDisconnect(peer)
 	s.monitor.HandleDisconnect(peer)
-	s.handshake.witnessGroup.HandleDisconnect(peer)
+	s.handshake.observerGroup.HandleDisconnect(peer)
 }
 
 func (s *Store) handleTick() {

@@ -13,7 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-// A directory of storage format 1 has no owner file, and only the witnesses can tell whether it belongs to
+// A directory of storage format 1 has no owner file, and only the observers can tell whether it belongs to
 // their cluster. Opening it would convert it. So the store first runs as a probe, which has its ID and
 // counters but no files or replicas. Once recognized, the probe writes the owner file and restarts.
 
@@ -23,7 +23,7 @@ var ErrDirectoryAdopted = errors.New("the cluster has recognized the data direct
 // openProbe returns nil if the store needs no probe, or is too damaged for one.
 func openProbe(options Options, anchor *provenance.Anchor) (*Store, error) {
 	directory := dataDirectory{options.FS, options.Directory}
-	if anchor.HasOwner() || options.WitnessKey == nil || !directory.hasStore() {
+	if anchor.HasOwner() || options.CounterObserverKey == nil || !directory.hasStore() {
 		return nil, nil
 	}
 	if manifest, err := directory.readManifest(); err != nil || manifest.Store != 0 {
@@ -36,7 +36,7 @@ func openProbe(options Options, anchor *provenance.Anchor) (*Store, error) {
 		return nil, err
 	}
 	for _, metadata := range s.recovered {
-		if metadata.descriptor.ContainsKey(options.WitnessKey) {
+		if metadata.descriptor.ContainsKey(options.CounterObserverKey) {
 			s.handshake.probeDescriptor = s.logs[metadata.descriptor.ID].findNewestDescriptor(metadata.descriptor)
 		}
 	}

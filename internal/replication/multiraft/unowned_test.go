@@ -22,7 +22,7 @@ func TestProbeKnowsUnflushedMembershipChanges(t *testing.T) {
 
 	probe, err := multiraft.Open(multiraft.Options{
 		Loop: c.client, FS: node.fs, Directory: "/data", Logger: slog.New(slog.DiscardHandler), IsDeterministic: true,
-		Provenance: provenancetest.NewOptions(node.address, node.fs), WitnessKey: c.newKey(), BufferBytes: c.bufferBytes,
+		Provenance: provenancetest.NewOptions(node.address, node.fs), CounterObserverKey: c.newKey(), BufferBytes: c.bufferBytes,
 	})
 	require.NoError(t, err)
 	require.Equal(t, expected.Replicas, probe.GetProbeDescriptor().Replicas)

@@ -102,14 +102,14 @@ func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.Recov
 		answer.Store, answer.AbandonedStores, answer.Replicas = s.id, s.monitor.ListAbandonedStores(), s.surveyReplicas(query.Survey)
 		answer.DamagedReplicas, answer.UnconvertedOracle = s.surveyDamagedReplicas(), s.handshake.probeDescriptor
 	}
-	answer.Reports, answer.SharedAnchorCount = s.handshake.witnessGroup.ListWaits()
+	answer.Reports, answer.SharedAnchorCount = s.handshake.observerGroup.ListWaits()
 	return answer
 }
 
 // RunAfterExclusionSync calls done once the stores that have been abandoned so far stay so after a crash. A store that
 // may not write its log yet calls it at once: its first batch stores them, and precedes its first vote.
 func (s *Store) RunAfterExclusionSync(done func()) {
-	if s.handshake.canWrite && slices.ContainsFunc(s.ListAbandonedStores(), s.logWriter.witnesses.HasUnsyncedStart) {
+	if s.handshake.canWrite && slices.ContainsFunc(s.ListAbandonedStores(), s.logWriter.observedCounters.HasUnsyncedStart) {
 		batch := s.logWriter.getStartBatch()
 		batch.callbacks = append(batch.callbacks, done)
 		s.scheduler.triggerStep()

@@ -9,12 +9,12 @@ import (
 )
 
 // shouldForward selects the frames that all nodes send to the same few, unless a connection exists
-// anyway: witness reports, requests to placement, and searches for a route at the seeds.
+// anyway: counter reports, requests to placement, and searches for a route at the seeds.
 func (n *Node) shouldForward(destination string, frame []byte) bool {
 	if n.Store.IsPeer(destination) {
 		return false
 	}
-	if frame[0] == protocol.FrameWitness || slices.Contains(n.seeds, destination) && startsWithLocate(frame) {
+	if frame[0] == protocol.FrameCounter || slices.Contains(n.seeds, destination) && startsWithLocate(frame) {
 		return true
 	}
 	route, isKnown := n.router.GetRoute(keyspace.TablePlacement.GetStartKey())

@@ -134,7 +134,7 @@ func Open(options Options) (*Node, error) {
 		LogBytes:       int(options.MemoryBytes / logDivisor),
 		GetCachedRoute: n.findRoute,
 		// No call succeeds without a majority of the oracle's hosts, so waiting for them fails no further call.
-		WitnessKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds, Version: n.Version,
+		CounterObserverKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds, Version: n.Version,
 		Provenance: options.Provenance, HasSharedAnchor: options.HasSharedAnchor,
 		OpenStateMachine: func(host multiraft.Host, state []byte) multiraft.StateMachine {
 			switch keyspace.GetTable(host.GetDescriptor().StartKey) {
@@ -199,7 +199,7 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 		n.answerRecoveryQuery(peer, frame)
 		return
 	}
-	if frame[0] == protocol.FrameWitness && transport.IsNode(peer) {
+	if frame[0] == protocol.FrameCounter && transport.IsNode(peer) {
 		n.router.AddNode(peer) // The last seed, with an empty disk, knows no other node.
 		n.Clock.AddPeer(peer)
 	}
@@ -215,7 +215,7 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 	default:
 		n.Store.HandleFrame(peer, frame)
 	}
-	if frame[0] == protocol.FrameWitness {
+	if frame[0] == protocol.FrameCounter {
 		n.router.ExcludeStores(n.Store.ListAbandonedStores())
 	}
 }

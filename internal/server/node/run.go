@@ -33,7 +33,7 @@ const (
 	ballastDivisor = 16
 )
 
-// stopFenceTimeout, before scaling, bounds the wait of a stopping node for the witnesses of its fences.
+// stopFenceTimeout, before scaling, bounds the wait of a stopping node for the observers of its fences.
 const stopFenceTimeout = 500 * time.Millisecond
 
 // Run runs a node until ctx is done. It only fences its peers, and does not close the store: stopping is the same as a crash,

@@ -166,7 +166,7 @@ func injectFaults(ctx context.Context, target *localcluster.Cluster, local *devc
 	if len(options.Faults) == 0 {
 		options.Faults = faults.ListNames()
 	}
-	wait.Sleep(ctx, local.GetTimeout(faults.WitnessDelay))
+	wait.Sleep(ctx, local.GetTimeout(faults.ObserverDelay))
 	target.CallInjector(func(injector *faults.Injector) {
 		injector.BeginFaults(options.Duration)
 		for _, names := range injector.ListGroups(options.Faults) {

@@ -54,8 +54,8 @@ var groups = [][]fault{{
 	{"full_disk", hasCapability[Devices], (*Injector).DrawNode, (*Injector).fillDisk},
 }, {
 	{"empty_disk", hasCapability[Disks], (*Injector).drawDisk, (*Injector).loseDisk},
-	{"old_disk", hasCapability[Disks], (*Injector).drawDisk, (*Injector).restoreWitnessedCopy},
-	{"old_copy", hasCapability[Disks], (*Injector).drawDisk, (*Injector).restoreUnwitnessedCopy},
+	{"old_disk", hasCapability[Disks], (*Injector).drawDisk, (*Injector).restoreObservedCopy},
+	{"old_copy", hasCapability[Disks], (*Injector).drawDisk, (*Injector).restoreUnobservedCopy},
 	{"corrupt_disk", hasCapability[Disks], (*Injector).drawDisk, (*Injector).corruptDisk},
 	{"damaged_log", hasCapability[Disks], (*Injector).drawDisk, (*Injector).damageLog},
 	{"damaged_rows", hasCapability[Disks], (*Injector).drawDisk, (*Injector).damageRows},

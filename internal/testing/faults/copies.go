@@ -2,8 +2,8 @@ package faults
 
 import "time"
 
-// WitnessDelay lets every peer witness, and persist, that a copy of a disk is old.
-const WitnessDelay = 700 * time.Millisecond
+// ObserverDelay lets every peer observe, and persist, that a copy of a disk is old.
+const ObserverDelay = 700 * time.Millisecond
 
 const (
 	// anchorWriteCount writes make an anchor newer than a copy. The first may have begun before the copy,
@@ -24,7 +24,7 @@ const (
 	CopyOnNewMachine CopyKind = "new_machine"
 	// CopyOfNodeFiles has new file identities, and the anchor of its time.
 	CopyOfNodeFiles CopyKind = "node_files"
-	// CopyOfMachine has the file identities and the anchor of its time, so only a witness can reveal it.
+	// CopyOfMachine has the file identities and the anchor of its time, so only an observer can reveal it.
 	CopyOfMachine CopyKind = "machine"
 )
 
@@ -63,21 +63,21 @@ func (i *Injector) RestoreDisk(node string, old DiskCopy, kind CopyKind) {
 	i.reportFailure(WriteFile(disk.FS, disk.AnchorFile, old.anchor))
 }
 
-// SaveDisks takes the copies for the fault old_disk. Load must then run for WitnessDelay before BeginFaults.
+// SaveDisks takes the copies for the fault old_disk. Load must then run for ObserverDelay before BeginFaults.
 func (i *Injector) SaveDisks() {
 	for _, node := range i.cluster.ListNodes() {
-		i.witnessedCopies[node] = i.CopyDisk(node)
+		i.observedCopies[node] = i.CopyDisk(node)
 	}
 }
 
-func (i *Injector) restoreWitnessedCopy(target string) bool {
-	old, isSaved := i.witnessedCopies[target]
+func (i *Injector) restoreObservedCopy(target string) bool {
+	old, isSaved := i.observedCopies[target]
 	return isSaved && i.changeDiskBesideLag(target, func(string) { i.RestoreDisk(target, old, CopyOfMachine) })
 }
 
-// restoreUnwitnessedCopy copies the disk of target as another node begins to lag, and restores it when
-// that node is the only one that target reaches. No witness that answers knows the copy to be old.
-func (i *Injector) restoreUnwitnessedCopy(target string) bool {
+// restoreUnobservedCopy copies the disk of target as another node begins to lag, and restores it when
+// that node is the only one that target reaches. No observer that answers knows the copy to be old.
+func (i *Injector) restoreUnobservedCopy(target string) bool {
 	lagging, kind := i.drawAnyNode(), DrawElement(i.options.Random, CopyOfDataFiles, CopyOfDataDevice, CopyOnNewMachine, CopyOfNodeFiles)
 	if lagging == target {
 		return false
@@ -102,7 +102,7 @@ func (i *Injector) restoreUnwitnessedCopy(target string) bool {
 			// A copy that is wrongly trusted waits for 1 s before it votes.
 			i.isolateNodes(i.drawDuration(2*time.Second, 3*time.Second), target, lagging)
 			i.ChangeDisk(target, i.DrawFaultDuration()/8, func(string) { i.RestoreDisk(target, old, kind) })
-			i.KillProcesses(0, i.cluster.ListGateways()...) // They forget the sync counters that they have witnessed.
+			i.KillProcesses(0, i.cluster.ListGateways()...) // They forget the sync counters that they have observed.
 		}
 	})
 	return true

@@ -60,8 +60,8 @@ type Injector struct {
 	// pauseIDs identifies the current pause of each process, so that no fault ends that of another.
 	pauseIDs   map[string]int
 	pauseCount int
-	// witnessedCopies holds the copies of SaveDisks by node.
-	witnessedCopies map[string]DiskCopy
+	// observedCopies holds the copies of SaveDisks by node.
+	observedCopies map[string]DiskCopy
 	// nodeStates holds the nodes that a drain or decommissioning has claimed, and pendingStates those whose
 	// change is not complete.
 	nodeStates, pendingStates map[string]placement.NodeState
@@ -72,7 +72,7 @@ type Injector struct {
 // NewInjector returns an injector that has not begun to inject.
 func NewInjector(cluster Cluster, options Options) *Injector {
 	i := &Injector{
-		options: options, cluster: cluster, pauseIDs: map[string]int{}, witnessedCopies: map[string]DiskCopy{},
+		options: options, cluster: cluster, pauseIDs: map[string]int{}, observedCopies: map[string]DiskCopy{},
 		nodeStates: map[string]placement.NodeState{}, pendingStates: map[string]placement.NodeState{},
 	}
 	i.links, _ = cluster.(Links)

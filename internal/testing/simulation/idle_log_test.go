@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Some of the 12 stores apply no entry, and log only the counters that they witness.
+// Some of the 12 stores apply no entry, and log only the counters that they observe.
 func TestLogsOfIdleStoresStayBounded(t *testing.T) {
 	f := startClockFixture(t, 12)
 	countMaxLogFiles := func() (maxCount int) {

@@ -69,7 +69,7 @@ func (c *oldCopyTest) startNodes(nodes ...*Node) {
 	c.World.RunFor(10 * time.Second)
 }
 
-// restartGateways makes the gateways forget the sync counters that they have witnessed.
+// restartGateways makes the gateways forget the sync counters that they have observed.
 func (r *run) restartGateways() {
 	for _, g := range r.Gateways {
 		if g.Process.IsAlive() {
@@ -138,7 +138,7 @@ func TestOldCopyWaitsForAbsentVoter(t *testing.T) {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			c := newOldCopyTest(t, kind)
-			if kind != faults.CopyOfMachine { // For that kind, the gateway is the only witness.
+			if kind != faults.CopyOfMachine { // For that kind, the gateway is the only observer.
 				c.restartGateways()
 			}
 			c.startNodes(c.restored, c.lagging)
@@ -156,7 +156,7 @@ func TestOldCopyWaitsForAbsentVoter(t *testing.T) {
 }
 
 // The lagging node is a leader that has answered without syncing. It loses the transfers, and also the
-// sync counters that it has witnessed meanwhile.
+// sync counters that it has observed meanwhile.
 func TestOldCopyFormsNoMajorityWithLeaderThatHadNotSynced(t *testing.T) {
 	for _, kind := range []faults.CopyKind{faults.CopyOfDataFiles, faults.CopyOfDataDevice, faults.CopyOnNewMachine, faults.CopyOfNodeFiles} {
 		t.Run(string(kind), func(t *testing.T) {
@@ -265,7 +265,7 @@ func TestReturningVoterKeepsLostEntriesAndStopsRange(t *testing.T) {
 	c.restartGateways()
 	c.startNodes(c.restored, c.lagging)
 	c.postTransfers(false)
-	// The copy's counter overtakes the one that the absent node has witnessed.
+	// The copy's counter overtakes the one that the absent node has observed.
 	for index := range 100 {
 		callGateway[*kaldenv1.TransferResult](t, c.run, buildFixtureTransfer(index))
 	}

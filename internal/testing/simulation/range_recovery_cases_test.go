@@ -571,7 +571,7 @@ func startExcludedStores(t *testing.T, hasTakenPart bool) *rangeLossTest {
 	c.restartGateways()
 	restoreExclusions()
 	if hasTakenPart {
-		defer c.dropWitnessAnswers(c.Gateways[0])()
+		defer c.dropCounterAnswers(c.Gateways[0])()
 	}
 	for _, victim := range c.victims {
 		c.startNode(victim)

@@ -482,11 +482,11 @@ func TestCommitThatOnlyDeposedLeaderHasIsErased(t *testing.T) {
 	require.Equal(t, mvcc.StatusNotFound, status)
 }
 
-// dropWitnessAnswers keeps sender from retiring the victims, until restore is called. Only its router then protects it.
-func (c *rangeLossTest) dropWitnessAnswers(sender *Gateway) (restore func()) {
+// dropCounterAnswers keeps sender from retiring the victims, until restore is called. Only its router then protects it.
+func (c *rangeLossTest) dropCounterAnswers(sender *Gateway) (restore func()) {
 	routeFrame := c.World.Route
 	c.World.Route = func(from, to string, frame []byte) []time.Duration {
-		if from == sender.Process.GetName() && frame[0] == protocol.FrameWitness && slices.ContainsFunc(c.victims, func(n *Node) bool { return n.Address == to }) {
+		if from == sender.Process.GetName() && frame[0] == protocol.FrameCounter && slices.ContainsFunc(c.victims, func(n *Node) bool { return n.Address == to }) {
 			return nil
 		}
 		return routeFrame(from, to, frame)
@@ -522,7 +522,7 @@ func TestGatewayDropsRoutesToExcludedStores(t *testing.T) {
 			c.Gateways = []*Gateway{current, outdated}
 			require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("later", "payer", "payee", 7)).Outcome)
 
-			c.dropWitnessAnswers(outdated)
+			c.dropCounterAnswers(outdated)
 			c.Gateways = []*Gateway{outdated, current}
 			faultTarget{c.run}.CutLinks(0, false, func(from, to string) bool { return from == outdated.name || to == outdated.name })
 			c.World.RunFor(3 * time.Second)
@@ -547,7 +547,7 @@ func TestLostRangesRecoverUnderFaults(t *testing.T) {
 				scenario.FaultDuration, scenario.OperationRate = 2*time.Second, 0.3
 			})
 			c.injector.SaveDisks()
-			c.runLoad(faults.WitnessDelay, 2*callInterval)
+			c.runLoad(faults.ObserverDelay, 2*callInterval)
 			c.runFaults()
 			c.runLoad(recoveryDuration, 20*callInterval)
 			require.NoError(t, c.waitForRepair())

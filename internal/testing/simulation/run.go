@@ -157,7 +157,7 @@ func (r *run) runStages() (*checker.History, error) {
 	r.injector.SaveDisks()
 	r.repeatRequestScans()
 	r.startAudits()
-	r.runLoad(faults.WitnessDelay, 2*callInterval)
+	r.runLoad(faults.ObserverDelay, 2*callInterval)
 	r.runFaults()
 	r.runLoad(recoveryDuration, 20*callInterval)
 	r.traffic.RequireProgress()

@@ -84,7 +84,7 @@ type Core struct {
 	// HasPredecessor is that of Options.
 	HasPredecessor bool
 
-	witness *liveness.GatewayWitness
+	counterObserver *liveness.GatewayCounterObserver
 }
 
 // New starts the parts of a gateway. Call it on the loop, or before the loop runs.
@@ -99,7 +99,7 @@ func New(options Options) *Core {
 		},
 	})
 	core.Recovery = newRecoveryClient(options, core.Router)
-	core.witness = liveness.NewGatewayWitness(core.Router.GetOwner(), options.Network.Send)
+	core.counterObserver = liveness.NewGatewayCounterObserver(core.Router.GetOwner(), options.Network.Send)
 	core.Oracle = oracle.NewClient(loop, core.Router)
 	core.Oracle.StartClockReports(timing, cmp.Or(options.Address, options.RecordSigner.GetCertificate().Name), oracle.FormatMachineAliases(options.Address, "", options.BootID))
 	batchSize := cmp.Or(options.SignatureBatchSize, defaultSignatureBatchSize)
@@ -167,11 +167,11 @@ func (c *Core) checkService() error {
 func (c *Core) HandleFrame(peer string, frame []byte) {
 	switch frame[0] {
 	case protocol.FrameResponse:
-		if !c.witness.IsSuperseded(peer) {
+		if !c.counterObserver.IsSuperseded(peer) {
 			c.Router.HandleFrame(peer, frame)
 		}
-	case protocol.FrameWitness:
-		c.Recovery.ExcludeStores(c.witness.HandleFrame(peer, frame, c.Recovery.stores))
+	case protocol.FrameCounter:
+		c.Recovery.ExcludeStores(c.counterObserver.HandleFrame(peer, frame, c.Recovery.stores))
 	case protocol.FrameHealth:
 		c.Health.HandleFrame(peer, frame)
 	case protocol.FrameRecovery:

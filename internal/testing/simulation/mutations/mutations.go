@@ -28,7 +28,7 @@ var mutations = []mutation{
 	},
 	{
 		"old_disk_votes", "internal/network/liveness", "old_disk",
-		"if witnessedCounter > counter {",
+		"if observedCounter > counter {",
 		"if false {",
 	},
 	{

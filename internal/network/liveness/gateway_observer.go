@@ -7,9 +7,9 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// GatewayWitness remembers the sync counters that stores report to a gateway. It has no disk, but it
+// GatewayCounterObserver remembers the sync counters that stores report to a gateway. It has no disk, but it
 // outlasts an outage of all the nodes that knew a counter.
-type GatewayWitness struct {
+type GatewayCounterObserver struct {
 	id       protocol.StoreID
 	send     func(address string, frame []byte)
 	counters map[protocol.StoreID]uint64
@@ -17,28 +17,28 @@ type GatewayWitness struct {
 	isSuperseded map[string]bool
 }
 
-// NewGatewayWitness returns the witness of the gateway incarnation owner.
-func NewGatewayWitness(owner protocol.OwnerID, send func(address string, frame []byte)) *GatewayWitness {
-	return &GatewayWitness{id: protocol.StoreID(owner), send: send, counters: make(map[protocol.StoreID]uint64), isSuperseded: make(map[string]bool)}
+// NewGatewayCounterObserver returns the observer of the gateway incarnation owner.
+func NewGatewayCounterObserver(owner protocol.OwnerID, send func(address string, frame []byte)) *GatewayCounterObserver {
+	return &GatewayCounterObserver{id: protocol.StoreID(owner), send: send, counters: make(map[protocol.StoreID]uint64), isSuperseded: make(map[string]bool)}
 }
 
 // IsSuperseded reports whether the responses from address must be dropped. A report precedes the first on each connection.
-func (w *GatewayWitness) IsSuperseded(address string) bool { return w.isSuperseded[address] }
+func (w *GatewayCounterObserver) IsSuperseded(address string) bool { return w.isSuperseded[address] }
 
-// HandleFrame handles a protocol.FrameWitness from the node at address, and returns the abandoned stores that it lists.
+// HandleFrame handles a protocol.FrameCounter from the node at address, and returns the abandoned stores that it lists.
 // It answers a store among excluded as a node would, so that the store retires.
-func (w *GatewayWitness) HandleFrame(address string, frame []byte, excluded []protocol.StoreID) (abandoned []protocol.StoreID) {
+func (w *GatewayCounterObserver) HandleFrame(address string, frame []byte, excluded []protocol.StoreID) (abandoned []protocol.StoreID) {
 	if destination, inner := readRelayFrame(frame); destination != "" {
 		w.send(destination, encodeRelayFrame(address, inner))
 		return nil
 	}
 	reader := codec.NewReader(frame[1:])
-	report := readWitnessMessage(&reader)
+	report := readCounterMessage(&reader)
 	if reader.Finish() != nil {
 		return nil
 	}
 	w.isSuperseded[address] = isSuperseded(report.counter, w.counters[report.sender])
-	answer := witnessMessage{isAnswer: true, sender: w.id, incarnation: report.incarnation, counter: w.counters[report.sender]}
+	answer := counterMessage{isAnswer: true, sender: w.id, incarnation: report.incarnation, counter: w.counters[report.sender]}
 	if slices.Contains(excluded, report.sender) {
 		answer.counter = abandonedCounter
 	}

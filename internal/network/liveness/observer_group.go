@@ -16,7 +16,7 @@ const (
 	statusTickCount        = 3 * reportTickCount
 )
 
-// WitnessGroup lets the hosts of one range witness the sync counter of every store, also of those
+// CounterObserverGroup lets the hosts of one range observe the sync counter of every store, also of those
 // that share no range with them. It works without Raft, so a whole-cluster restart cannot deadlock.
 // For the same reason it carries the status of each store to the hosts, and abandoned stores to all.
 //
@@ -24,14 +24,14 @@ const (
 // last one. A report is answered only until the answer has arrived, or if its incarnation, its descriptor of the range
 // or its abandoned stores are outdated. Both carry that descriptor, so it is not persisted: a
 // restarted store learns it from the seeds or from its peers.
-type WitnessGroup struct {
+type CounterObserverGroup struct {
 	monitor   *Monitor
 	seeds     []string
 	send      func(address string, frame []byte)
 	getStatus func() StoreStatus
 	// descriptor is the newest known, or nil.
 	descriptor *protocol.Descriptor
-	// answeredStores holds the witness that last answered this incarnation from each address.
+	// answeredStores holds the observer that last answered this incarnation from each address.
 	answeredStores map[string]protocol.StoreID
 	// isKnown is set once a store of the cluster has answered with a counter of the local one.
 	isKnown bool
@@ -50,16 +50,16 @@ type reportedStatus struct {
 	tick        int
 }
 
-// NewWitnessGroup returns a group whose hosts are not known yet.
-func NewWitnessGroup(monitor *Monitor, seeds []string, send func(address string, frame []byte), getStatus func() StoreStatus) *WitnessGroup {
-	return &WitnessGroup{
+// NewCounterObserverGroup returns a group whose hosts are not known yet.
+func NewCounterObserverGroup(monitor *Monitor, seeds []string, send func(address string, frame []byte), getStatus func() StoreStatus) *CounterObserverGroup {
+	return &CounterObserverGroup{
 		monitor: monitor, seeds: seeds, send: send, getStatus: getStatus,
 		answeredStores: make(map[string]protocol.StoreID), gateways: make(map[string]bool), statuses: make(map[string]reportedStatus),
 	}
 }
 
 // ObserveDescriptor adopts descriptor, which may be nil, if it is newer than the known one.
-func (g *WitnessGroup) ObserveDescriptor(descriptor *protocol.Descriptor) {
+func (g *CounterObserverGroup) ObserveDescriptor(descriptor *protocol.Descriptor) {
 	// A foreign store must not replace the descriptor of the hosts that answer with its own.
 	if isNewer(descriptor, g.descriptor) && (!g.monitor.mayBeForeign || !g.HasQuorumAnswered()) {
 		g.descriptor = descriptor
@@ -67,7 +67,7 @@ func (g *WitnessGroup) ObserveDescriptor(descriptor *protocol.Descriptor) {
 }
 
 // GetDescriptor returns the newest known descriptor, or nil if there is none or it may be another cluster's.
-func (g *WitnessGroup) GetDescriptor() *protocol.Descriptor { return g.newMessage().descriptor }
+func (g *CounterObserverGroup) GetDescriptor() *protocol.Descriptor { return g.newMessage().descriptor }
 
 func isNewer(descriptor, other *protocol.Descriptor) bool {
 	return descriptor != nil && (other == nil || descriptor.Generation > other.Generation)
@@ -75,16 +75,16 @@ func isNewer(descriptor, other *protocol.Descriptor) bool {
 
 // ObserveGateway records a frame from the gateway peer. A new one is asked for its counter at once.
 // One that was idle learns the abandoned stores before it gets a response, such as a timestamp.
-func (g *WitnessGroup) ObserveGateway(peer string) {
+func (g *CounterObserverGroup) ObserveGateway(peer string) {
 	if !g.gateways[peer] {
 		if g.gateways[peer] = true; g.answeredStores[peer] == 0 || len(g.monitor.ListAbandonedStores()) > 0 {
-			g.sendReport(peer, witnessMessage{abandoned: g.newMessage().abandoned})
+			g.sendReport(peer, counterMessage{abandoned: g.newMessage().abandoned})
 		}
 	}
 }
 
 // HandleDisconnect forgets peer if it is a gateway, whose next connection has another name.
-func (g *WitnessGroup) HandleDisconnect(peer string) {
+func (g *CounterObserverGroup) HandleDisconnect(peer string) {
 	if !transport.IsNode(peer) {
 		delete(g.gateways, peer)
 		delete(g.answeredStores, peer)
@@ -93,9 +93,9 @@ func (g *WitnessGroup) HandleDisconnect(peer string) {
 
 // HasQuorumAnswered reports whether the hosts that have answered this incarnation form a quorum.
 // The local store counts if it is a host. Once an operator has given up their majority, all others suffice.
-func (g *WitnessGroup) HasQuorumAnswered() bool { return g.hasQuorum(g.hasAnswered) }
+func (g *CounterObserverGroup) HasQuorumAnswered() bool { return g.hasQuorum(g.hasAnswered) }
 
-func (g *WitnessGroup) hasQuorum(hasAnswered func(host protocol.Replica) bool) bool {
+func (g *CounterObserverGroup) hasQuorum(hasAnswered func(host protocol.Replica) bool) bool {
 	isRemaining := func(host protocol.Replica) bool { return !g.monitor.IsAbandoned(host.Store) }
 	isAwaited := func(host protocol.Replica) bool {
 		return host.Role.CanVote() && isRemaining(host) && !hasAnswered(host)
@@ -106,15 +106,15 @@ func (g *WitnessGroup) hasQuorum(hasAnswered func(host protocol.Replica) bool) b
 	return g.descriptor != nil && g.descriptor.HasQuorum(hasAnswered)
 }
 
-func (g *WitnessGroup) hasAnswered(host protocol.Replica) bool {
+func (g *CounterObserverGroup) hasAnswered(host protocol.Replica) bool {
 	return host.Store == g.monitor.options.Store || g.monitor.hasAnswered[host.Store]
 }
 
 // MayBeForeign is Options.MayBeForeign until a quorum has answered and the cluster has shown that it
 // knows the local store's random ID: as a host, or as a store whose counter it has seen.
-func (g *WitnessGroup) MayBeForeign() bool { return g.monitor.mayBeForeign }
+func (g *CounterObserverGroup) MayBeForeign() bool { return g.monitor.mayBeForeign }
 
-func (g *WitnessGroup) recognizeStore() {
+func (g *CounterObserverGroup) recognizeStore() {
 	if m := g.monitor; m.mayBeForeign && g.HasQuorumAnswered() {
 		_, isHost := g.descriptor.FindStore(m.options.Store)
 		m.mayBeForeign = !isHost && !g.isKnown
@@ -123,7 +123,7 @@ func (g *WitnessGroup) recognizeStore() {
 
 // ListWaits returns the current reports that have waits, in address order, and the number of those
 // with StoreStatus.HasSharedAnchor.
-func (g *WitnessGroup) ListWaits() (reports []protocol.WaitReport, sharedAnchorCount int) {
+func (g *CounterObserverGroup) ListWaits() (reports []protocol.WaitReport, sharedAnchorCount int) {
 	maps.DeleteFunc(g.statuses, func(_ string, status reportedStatus) bool { return g.tick-status.tick > statusTickCount })
 	for _, address := range slices.Sorted(maps.Keys(g.statuses)) {
 		status := g.statuses[address]
@@ -139,7 +139,7 @@ func (g *WitnessGroup) ListWaits() (reports []protocol.WaitReport, sharedAnchorC
 }
 
 // Tick must be called with Monitor.Tick. isJoining is set during the restart handshake.
-func (g *WitnessGroup) Tick(tick int, isJoining bool) {
+func (g *CounterObserverGroup) Tick(tick int, isJoining bool) {
 	g.tick = tick
 	g.recognizeStore()
 	if age := tick - g.reportTick; g.reportTick != 0 && age < reportTickCount && (!isJoining || age < joiningReportTickCount) {
@@ -152,23 +152,23 @@ func (g *WitnessGroup) Tick(tick int, isJoining bool) {
 		g.sendReport(address, report)
 	}
 	for _, peer := range slices.Sorted(maps.Keys(g.gateways)) {
-		g.sendReport(peer, witnessMessage{abandoned: report.abandoned})
+		g.sendReport(peer, counterMessage{abandoned: report.abandoned})
 	}
 	clear(g.gateways)
 }
 
 // ReportSoon makes the next Tick send the reports.
-func (g *WitnessGroup) ReportSoon() { g.reportTick = 0 }
+func (g *CounterObserverGroup) ReportSoon() { g.reportTick = 0 }
 
 // newMessage returns what other stores may adopt from the local one.
-func (g *WitnessGroup) newMessage() witnessMessage {
+func (g *CounterObserverGroup) newMessage() counterMessage {
 	if g.monitor.mayBeForeign {
-		return witnessMessage{}
+		return counterMessage{}
 	}
-	return witnessMessage{abandoned: g.monitor.options.Witnesses.abandoned, descriptor: g.descriptor}
+	return counterMessage{abandoned: g.monitor.options.ObservedCounters.abandoned, descriptor: g.descriptor}
 }
 
-func (g *WitnessGroup) sendReport(address string, report witnessMessage) {
+func (g *CounterObserverGroup) sendReport(address string, report counterMessage) {
 	m := g.monitor
 	if report.sender, report.incarnation = m.options.Store, m.incarnation; !m.mayBeForeign {
 		report.recipient, report.counter = g.answeredStores[address], m.counter
@@ -176,7 +176,7 @@ func (g *WitnessGroup) sendReport(address string, report witnessMessage) {
 	g.send(address, report.encodeFrame())
 }
 
-func (g *WitnessGroup) listRecipients(isJoining bool) (addresses []string) {
+func (g *CounterObserverGroup) listRecipients(isJoining bool) (addresses []string) {
 	needsDescriptor, isHost := isJoining || g.descriptor == nil, false
 	if g.descriptor != nil {
 		_, isHost = g.descriptor.FindStore(g.monitor.options.Store)
@@ -196,10 +196,10 @@ func (g *WitnessGroup) listRecipients(isJoining bool) (addresses []string) {
 	return slices.Compact(addresses)
 }
 
-// HandleFrame consumes the body of a protocol.FrameWitness from address. Of a gateway it takes only
+// HandleFrame consumes the body of a protocol.FrameCounter from address. Of a gateway it takes only
 // the counter of an answer.
-func (g *WitnessGroup) HandleFrame(address string, reader *codec.Reader) {
-	m, incoming := g.monitor, readWitnessMessage(reader)
+func (g *CounterObserverGroup) HandleFrame(address string, reader *codec.Reader) {
+	m, incoming := g.monitor, readCounterMessage(reader)
 	if reader.Finish() != nil {
 		return
 	}
@@ -207,7 +207,7 @@ func (g *WitnessGroup) HandleFrame(address string, reader *codec.Reader) {
 		m.recordAnswer(address, incoming.sender, incoming.counter)
 		g.answeredStores[address] = incoming.sender
 		if !transport.IsNode(address) && !m.mayBeForeign {
-			g.sendReport(address, witnessMessage{}) // The gateway may now record the counter.
+			g.sendReport(address, counterMessage{}) // The gateway may now record the counter.
 		}
 	}
 	if !transport.IsNode(address) {
@@ -221,7 +221,7 @@ func (g *WitnessGroup) HandleFrame(address string, reader *codec.Reader) {
 	}
 }
 
-func (g *WitnessGroup) adoptMessage(incoming *witnessMessage) {
+func (g *CounterObserverGroup) adoptMessage(incoming *counterMessage) {
 	g.monitor.AbandonStores(incoming.abandoned)
 	g.ObserveDescriptor(incoming.descriptor)
 	if g.monitor.mayBeForeign && incoming.descriptor != nil {
@@ -234,18 +234,18 @@ func (g *WitnessGroup) adoptMessage(incoming *witnessMessage) {
 	g.recognizeStore()
 }
 
-func (g *WitnessGroup) handleReport(address string, report *witnessMessage) {
+func (g *CounterObserverGroup) handleReport(address string, report *counterMessage) {
 	m := g.monitor
 	m.observeIncarnation(report.sender, report.incarnation)
 	g.statuses[address] = reportedStatus{report.status, report.sender, report.incarnation, g.tick}
 	isRecipient := report.recipient == m.options.Store
 	if isRecipient && report.sender != m.options.Store {
-		m.options.Witnesses.raiseCounter(report.sender, report.counter)
+		m.options.ObservedCounters.raiseCounter(report.sender, report.counter)
 	}
 	answer := g.newMessage()
 	if !isRecipient || m.isSuperseded(report.sender, report.counter) || isNewer(answer.descriptor, report.descriptor) || len(answer.abandoned) > len(report.abandoned) {
 		answer.isAnswer, answer.sender = true, m.options.Store
-		answer.incarnation, answer.counter = report.incarnation, m.options.Witnesses.counters[report.sender]
+		answer.incarnation, answer.counter = report.incarnation, m.options.ObservedCounters.counters[report.sender]
 		g.send(address, answer.encodeFrame())
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/kalden/kalden/internal/network/quorum"
 )
 
-// heldFences is what a witness holds of another store's fences. It is never persisted, so a witness that
+// heldFences is what an observer holds of another store's fences. It is never persisted, so an observer that
 // has restarted, from whatever disk, holds nothing that it may have missed the release of.
 type heldFences struct {
 	incarnation, challenge, sequence uint64
@@ -27,7 +27,7 @@ func (f *Fencer) answerRequest(request *fenceMessage) []byte {
 	if m.isSuperseded(request.sender, request.counter) {
 		return nil
 	}
-	m.options.Witnesses.raiseCounter(request.sender, request.counter)
+	m.options.ObservedCounters.raiseCounter(request.sender, request.counter)
 	if m.heldFences[request.sender] == nil {
 		m.heldFences[request.sender] = &heldFences{}
 	}
@@ -40,7 +40,7 @@ func (f *Fencer) answerRequest(request *fenceMessage) []byte {
 		kind: fenceAnswer, sender: m.options.Store, recipient: request.sender,
 		incarnation: held.incarnation, challenge: held.challenge, sequence: held.sequence,
 	}
-	// A quorum of any later generation may have taken a release, so the witness must have had the same weight in each.
+	// A quorum of any later generation may have taken a release, so the observer must have had the same weight in each.
 	if tenure := f.tenure; tenure.firstGeneration <= held.previous.generation && held.previous.generation <= tenure.lastGeneration && f.options.IsLatestGeneration(tenure.lastGeneration) {
 		answer.list, answer.hostGeneration = held.previous, tenure.lastGeneration
 	}

@@ -5,12 +5,12 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// witnessMessage is the body of a protocol.FrameWitness: the report of a store, or its answer.
-type witnessMessage struct {
+// counterMessage is the body of a protocol.FrameCounter: the report of a store, or its answer.
+type counterMessage struct {
 	isAnswer bool
 	sender   protocol.StoreID
-	// recipient is the only witness that may record the counter of a report. It is zero until that
-	// witness has answered, so that its first answer cannot include a counter of this incarnation.
+	// recipient is the only observer that may record the counter of a report. It is zero until that
+	// observer has answered, so that its first answer cannot include a counter of this incarnation.
 	recipient protocol.StoreID
 	// incarnation and counter are those of the reporting store. An answer has the highest counter seen.
 	incarnation, counter uint64
@@ -28,8 +28,8 @@ type StoreStatus struct {
 	HasSharedAnchor bool
 }
 
-func (w *witnessMessage) encodeFrame() []byte {
-	frame := codec.AppendBool([]byte{protocol.FrameWitness}, w.isAnswer)
+func (w *counterMessage) encodeFrame() []byte {
+	frame := codec.AppendBool([]byte{protocol.FrameCounter}, w.isAnswer)
 	for _, value := range [...]uint64{uint64(w.sender), uint64(w.recipient), w.incarnation, w.counter} {
 		frame = codec.AppendUint64(frame, value)
 	}
@@ -48,13 +48,13 @@ func (w *witnessMessage) encodeFrame() []byte {
 	return frame
 }
 
-// IsWitnessReport reports whether frame is a protocol.FrameWitness that is not an answer.
-func IsWitnessReport(frame []byte) bool {
-	return frame[0] == protocol.FrameWitness && len(frame) > 1 && (frame[1] == 0 || frame[1] == fenceRequest)
+// IsCounterReport reports whether frame is a protocol.FrameCounter that is not an answer.
+func IsCounterReport(frame []byte) bool {
+	return frame[0] == protocol.FrameCounter && len(frame) > 1 && (frame[1] == 0 || frame[1] == fenceRequest)
 }
 
-func readWitnessMessage(reader *codec.Reader) witnessMessage {
-	message := witnessMessage{
+func readCounterMessage(reader *codec.Reader) counterMessage {
+	message := counterMessage{
 		isAnswer:    reader.ReadBool(),
 		sender:      protocol.StoreID(reader.ReadUint64()),
 		recipient:   protocol.StoreID(reader.ReadUint64()),

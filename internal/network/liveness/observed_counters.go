@@ -20,18 +20,18 @@ const StartIncrement = 1 << 32
 // trusted, and its own starts, where no observer knows of the copy, must not take it to that counter either.
 const CopyIncrement = 1 << 44
 
-// isSuperseded reports whether counter is of an earlier incarnation than witnessedCounter. A delayed frame of
+// isSuperseded reports whether counter is of an earlier incarnation than observedCounter. A delayed frame of
 // the same incarnation trails by far less, and zero is what a store sends while it may be foreign.
-func isSuperseded(counter, witnessedCounter uint64) bool {
-	return counter != 0 && isLaterIncarnation(witnessedCounter, counter)
+func isSuperseded(counter, observedCounter uint64) bool {
+	return counter != 0 && isLaterIncarnation(observedCounter, counter)
 }
 
 func isLaterIncarnation(counter, other uint64) bool {
 	return counter > other && counter-other > StartIncrement/2
 }
 
-// Witnesses holds the highest sync counter seen from each other store. The store persists it.
-type Witnesses struct {
+// ObservedCounters holds the highest sync counter seen from each other store. The store persists it.
+type ObservedCounters struct {
 	counters map[protocol.StoreID]uint64
 	changed  []protocol.StoreID
 	// abandoned lists the stores with abandonedCounter.
@@ -42,10 +42,12 @@ type Witnesses struct {
 	writingCount   int
 }
 
-// NewWitnesses returns an empty table.
-func NewWitnesses() *Witnesses { return &Witnesses{counters: make(map[protocol.StoreID]uint64)} }
+// NewObservedCounters returns an empty table.
+func NewObservedCounters() *ObservedCounters {
+	return &ObservedCounters{counters: make(map[protocol.StoreID]uint64)}
+}
 
-func (w *Witnesses) raiseCounter(store protocol.StoreID, counter uint64) {
+func (w *ObservedCounters) raiseCounter(store protocol.StoreID, counter uint64) {
 	previous := w.mergeCounter(store, counter)
 	if counter <= previous {
 		return
@@ -58,7 +60,7 @@ func (w *Witnesses) raiseCounter(store protocol.StoreID, counter uint64) {
 	}
 }
 
-func (w *Witnesses) mergeCounter(store protocol.StoreID, counter uint64) (previous uint64) {
+func (w *ObservedCounters) mergeCounter(store protocol.StoreID, counter uint64) (previous uint64) {
 	if previous = w.counters[store]; counter <= previous {
 		return previous
 	}
@@ -69,26 +71,26 @@ func (w *Witnesses) mergeCounter(store protocol.StoreID, counter uint64) (previo
 }
 
 // HasUnsyncedStart reports whether a crash would forget the latest start or the exclusion of store.
-func (w *Witnesses) HasUnsyncedStart(store protocol.StoreID) bool {
+func (w *ObservedCounters) HasUnsyncedStart(store protocol.StoreID) bool {
 	return slices.Contains(w.unsyncedStarts, store)
 }
 
 // HasUnwrittenStarts reports whether AppendChanges has such a counter to write.
-func (w *Witnesses) HasUnwrittenStarts() bool { return len(w.unsyncedStarts) > w.writingCount }
+func (w *ObservedCounters) HasUnwrittenStarts() bool { return len(w.unsyncedStarts) > w.writingCount }
 
 // MarkSynced records that the output of the last AppendChanges is durable.
-func (w *Witnesses) MarkSynced() {
+func (w *ObservedCounters) MarkSynced() {
 	w.unsyncedStarts, w.writingCount = slices.Delete(w.unsyncedStarts, 0, w.writingCount), 0
 }
 
 // HasChanges reports whether AppendChanges has counters to write.
-func (w *Witnesses) HasChanges() bool { return len(w.changed) > 0 }
+func (w *ObservedCounters) HasChanges() bool { return len(w.changed) > 0 }
 
 // MarkAllChanged makes the next AppendChanges write every counter.
-func (w *Witnesses) MarkAllChanged() { w.changed = slices.Sorted(maps.Keys(w.counters)) }
+func (w *ObservedCounters) MarkAllChanged() { w.changed = slices.Sorted(maps.Keys(w.counters)) }
 
 // AppendChanges appends the counters that have risen since the last call.
-func (w *Witnesses) AppendChanges(buffer []byte) []byte {
+func (w *ObservedCounters) AppendChanges(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(buffer, len(w.changed))
 	for _, store := range w.changed {
 		buffer = codec.AppendUvarint(codec.AppendUint64(buffer, store), w.counters[store])
@@ -98,7 +100,7 @@ func (w *Witnesses) AppendChanges(buffer []byte) []byte {
 }
 
 // ReadChanges replays the output of AppendChanges.
-func (w *Witnesses) ReadChanges(reader *codec.Reader) {
+func (w *ObservedCounters) ReadChanges(reader *codec.Reader) {
 	for range reader.ReadCount() {
 		w.mergeCounter(protocol.StoreID(reader.ReadUint64()), reader.ReadUvarint())
 	}
