@@ -13,10 +13,18 @@ type heldFences struct {
 	current, previous fenceList
 }
 
-// observeIncarnation must precede every answer to store. A new incarnation does not keep the fences of
-// its predecessor, so it is the only one that gets them as evidence.
+// observeIncarnation must precede every answer to store. It ignores a delayed frame of the owner of the previous
+// list while no later fence is held: even if that incarnation still runs, it ends a fence only by a request.
 func (m *Monitor) observeIncarnation(store protocol.StoreID, incarnation uint64) {
-	if held := m.heldFences[store]; held != nil && held.incarnation != incarnation {
+	if held := m.heldFences[store]; held != nil && (held.previous.incarnation != incarnation || len(held.current.fences) > 0) {
+		m.switchIncarnation(held, incarnation)
+	}
+}
+
+// switchIncarnation makes held that of incarnation. A new incarnation does not keep the fences of
+// its predecessor, so it is the only one that gets them as evidence.
+func (m *Monitor) switchIncarnation(held *heldFences, incarnation uint64) {
+	if held.incarnation != incarnation {
 		*held = heldFences{incarnation: incarnation, challenge: m.newChallenge(), previous: held.current}
 	}
 }
@@ -31,8 +39,8 @@ func (f *Fencer) answerRequest(request *fenceMessage) []byte {
 	if m.heldFences[request.sender] == nil {
 		m.heldFences[request.sender] = &heldFences{}
 	}
-	m.observeIncarnation(request.sender, request.incarnation)
 	held := m.heldFences[request.sender]
+	m.switchIncarnation(held, request.incarnation)
 	if request.challenge == held.challenge && request.sequence > held.sequence {
 		held.sequence, held.current = request.sequence, request.list
 	}
