@@ -82,8 +82,8 @@ type Cluster struct {
 // Node is one server, across restarts.
 type Node struct {
 	placement.Node
-	// Process is the latest incarnation.
-	Process *simworld.Process
+	// Process is the latest incarnation, and previousProcess the one before it.
+	Process, previousProcess *simworld.Process
 	// ExtraSyncTime adds to ClusterOptions.SyncTime. No sstable is synced before RowSyncResumeTime.
 	ExtraSyncTime, RowSyncResumeTime time.Duration
 
@@ -174,7 +174,7 @@ func (c *Cluster) startNode(n *Node) {
 	if n.Process != nil {
 		process.ClockOffset = n.Process.ClockOffset
 	}
-	n.Process = process
+	n.Process, n.previousProcess = process, n.Process
 	n.disk.onSync = func(path string) {
 		process.AddJobTime(c.options.SyncTime + n.ExtraSyncTime)
 		if strings.HasSuffix(path, ".sst") {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
@@ -23,41 +24,87 @@ func (n *Node) eraseMemory() error {
 	return errors.Join(n.disk.files.RemoveAll(provenancetest.VolatileFile), provenance.SyncAncestors(n.disk.files, provenancetest.VolatileFile))
 }
 
-// rebootNode is eraseMemory in a run that must end without an operator. A reboot beside a lost store that was not fenced
-// needs one (TestRebootBesideLostDiskWaitsAndLosesNothing). The simulation knows that the disk is current, so it ends that wait itself.
+// rebootNode is eraseMemory in a run that must end without an operator. docs/disk-recovery.md requires one after a reboot
+// beside a lost voter without a valid fence (TestRebootBesideLostDiskWaitsAndLosesNothing). The simulation knows that the
+// disk is current, so it ends that wait itself. It ends no other wait, so the check progress fails on any other.
 func (r *run) rebootNode(n *Node) {
 	r.counts["reboot"]++
 	if r.reportFailure(n.eraseMemory()); r.areLostStoresReplaced() {
 		return
 	}
 	r.counts["reboot_beside_lost_store"]++
-	var waitDuration time.Duration
-	var poll func()
-	poll = func() {
-		switch {
-		case n.isRemoved || slices.Contains(r.lostStores, n.Store) || n.opened != nil && n.opened.Store.IsTrusted():
-			return
-		case n.opened == nil || !n.isRunning() || !r.sharesRangeWithLostStore(n):
-		case waitDuration < lostVoterTimeout && r.injector.IsInjecting():
-			waitDuration += lostVoterPollInterval
-		default:
-			r.restartAsTrusted(n)
-		}
-		r.World.After(lostVoterPollInterval, poll)
-	}
-	poll()
+	(&rebootMonitor{run: r, node: n, hosts: r.findOracleDescriptor()}).pollNode()
 }
 
-// sharesRangeWithLostStore ignores a restored copy that has not been retired, because that answers.
-func (r *run) sharesRangeWithLostStore(n *Node) (isShared bool) {
-	isGone := func(member protocol.Replica) bool {
-		return slices.Contains(r.lostStores, member.Store) && !slices.ContainsFunc(r.Nodes, func(other *Node) bool { return other.opened != nil && other.Store == member.Store })
+// rebootMonitor applies the documented rules of fences to one reboot. Its inputs are the injected faults, the
+// frames on the network and the members of the ranges, and never the reason for which the store itself waits.
+type rebootMonitor struct {
+	run  *run
+	node *Node
+	// hosts is the oracle's descriptor at the power loss. It is nil if no host ran then, or once its voter count has changed.
+	hosts        *protocol.Descriptor
+	waitDuration time.Duration
+}
+
+// pollNode repeats itself until the store is trusted or gone.
+func (m *rebootMonitor) pollNode() {
+	r, n := m.run, m.node
+	if current := r.findOracleDescriptor(); current == nil || m.hosts != nil && countVoters(current) != countVoters(m.hosts) {
+		m.hosts = nil
 	}
-	r.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
-		_, isMember := status.Descriptor.FindStore(n.Store)
-		isShared = isShared || isMember && slices.ContainsFunc(status.Descriptor.Replicas, isGone)
+	switch {
+	case n.isRemoved || slices.Contains(r.lostStores, n.Store) || n.opened != nil && n.opened.Store.IsTrusted():
+		return
+	case n.opened == nil || !n.isRunning() || !slices.ContainsFunc(r.listNewestDescriptors(), m.isWaitRequired):
+	case m.waitDuration < lostVoterTimeout && r.injector.IsInjecting():
+		m.waitDuration += lostVoterPollInterval
+	default:
+		r.restartAsTrusted(n)
+	}
+	r.World.After(lostVoterPollInterval, m.pollNode)
+}
+
+// isWaitRequired reports whether the node shares the range of descriptor with a lost voter that has no valid fence.
+// A restored copy is not lost until it is retired, because it answers.
+func (m *rebootMonitor) isWaitRequired(descriptor *protocol.Descriptor) bool {
+	_, isMember := descriptor.FindStore(m.node.Store)
+	return isMember && slices.ContainsFunc(descriptor.Replicas, func(member protocol.Replica) bool {
+		memberNode := m.run.findMemberNode(member)
+		isRunning := memberNode.opened != nil && memberNode.Store == member.Store
+		return member.Role.CanVote() && slices.Contains(m.run.lostStores, member.Store) && !isRunning && m.lacksValidFence(member.Store)
 	})
-	return isShared
+}
+
+// lacksValidFence reports whether a majority of the hosts holds no fence of the node's previous process against store.
+// A host that has restarted or was replaced holds none.
+func (m *rebootMonitor) lacksValidFence(store protocol.StoreID) bool {
+	r := m.run
+	return m.hosts == nil || m.hosts.HasQuorum(func(host protocol.Replica) bool {
+		hostNode := r.findMemberNode(host)
+		current, isMember := r.findOracleDescriptor().FindReplica(host.ID)
+		return !isMember || !current.Role.IsNewVoter() || !hostNode.isRunning() ||
+			!r.fences.isHeld(m.node.previousProcess, hostNode.Process, m.hosts.Generation, store)
+	})
+}
+
+// countVoters returns the number of voters that descriptor has after its joint configuration, if any, has ended.
+func countVoters(descriptor *protocol.Descriptor) (voterCount int) {
+	for _, member := range descriptor.Replicas {
+		if member.Role.IsNewVoter() {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+// findOracleDescriptor returns nil if no host of the oracle runs.
+func (r *run) findOracleDescriptor() *protocol.Descriptor {
+	for _, descriptor := range r.listNewestDescriptors() {
+		if keyspace.GetTable(descriptor.StartKey) == keyspace.TableOracle {
+			return descriptor
+		}
+	}
+	return nil
 }
 
 // restartAsTrusted gives n the anchors that it would have without the reboot. It does nothing until n has recorded a sync counter.

@@ -53,6 +53,7 @@ type run struct {
 	counts   map[string]int
 	failure  error
 	monitor  statusMonitor
+	fences   *fenceTracker
 
 	requestScans []requestScan
 	// finalState is that of the read-out, which a restore must reproduce.
@@ -82,19 +83,29 @@ type Options struct {
 
 func newRun(world *simworld.World, scenario Scenario, logOutput io.Writer) (r *run, err error) {
 	r = &run{
-		scenario: scenario, random: world.GetRandom(), counts: map[string]int{},
+		scenario: scenario, random: world.GetRandom(), counts: map[string]int{}, fences: newFenceTracker(world),
 		pauseEndTimes: map[*simworld.Process]time.Duration{}, expectedStores: map[*Node]protocol.StoreID{},
 	}
 	r.network = &network{
 		world: world, latency: scenario.Latency, isHealed: true, cuts: map[link]cut{}, duplicationEndTimes: map[string]time.Duration{},
 		lossRate: scenario.LossRate, duplicationRate: scenario.DuplicationRate, delayRate: scenario.DelayRate,
 	}
-	world.Route, world.PreserveOrder = r.network.routeFrame, scenario.PreserveOrder
+	world.Route, world.PreserveOrder = r.routeFrame, scenario.PreserveOrder
 	if r.Cluster, err = NewCluster(world, newLogger(world, logOutput), scenario.Cluster); err != nil {
 		return nil, err
 	}
 	r.OnNodeFailure, r.injector = r.handleNodeFailure, r.newInjector()
 	return r, nil
+}
+
+// routeFrame passes frame to the network, and shows it to r.fences if a node has sent it.
+func (r *run) routeFrame(from, to string, frame []byte) []time.Duration {
+	delays := r.network.routeFrame(from, to, frame)
+	if index := slices.IndexFunc(r.Nodes, func(n *Node) bool { return n.Address == from }); index >= 0 && len(frame) > 0 {
+		r.fences.observeDelays(r.Nodes[index].Process, delays)
+		r.reportFailure(r.fences.observeFrame(r.Nodes[index].Process, frame))
+	}
+	return delays
 }
 
 // Run simulates seed, and returns an error if a promise is broken.

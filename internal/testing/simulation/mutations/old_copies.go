@@ -8,6 +8,7 @@ func init() {
 		{"missing_anchor_is_trusted", provenance, "old_copy", `return "it has no valid anchor in " + a.options.AnchorFile, nil`, `return "", nil`},
 		{"untrusted_store_stops_waiting", multiraft, "old_copy", "if s.handshake.isTrusted && s.tickCount-rc.silentSinceTick", "if s.tickCount-rc.silentSinceTick"},
 		{"passive_replica_votes", multiraft, "old_copy", "	return r.isPassive\n", "	return false\n"},
+		{"fence_is_not_used", multiraft, "", "&& rc.canSkipFencedMembers() {", "&& false {"},
 		{"other_cluster_accepted", provenance, "foreign_directory", "case actual.Cluster != expected.Cluster:", "case false:"},
 		{"other_node_accepted", provenance, "foreign_directory", "case actual.Address != expected.Address:", "case false:"},
 	}...)

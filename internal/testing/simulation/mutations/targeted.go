@@ -19,6 +19,7 @@ var targetedTests = map[string]targetedTest{
 	"clock_set_by_minority":                 {simulationDirectory, "^TestOutageOfAllVotersNeedsAMajorityOfClocks$"},
 	"damaged_rows_leave_no_floor":           {"internal/replication/multiraft", "^TestRebuiltReplicaDoesNotElectLaggingVoter$"},
 	"damaged_rows_read_as_absent":           {"internal/replication/storage", "^TestReadsReportDamagedBlock$"},
+	"fence_is_not_used":                     {simulationDirectory, "^TestSimulationEndsOnlyDocumentedWaits$/valid_fence"},
 	"floor_is_not_durable":                  {"internal/replication/multiraft", "^TestDamagedLogDoesNotElectLaggingReplica$"},
 	"account_read_ahead_is_reused":          {"internal/kv/mvcc", "^TestReadAheadNeverYields"},
 	"account_scan_omits_frozen_rows":        {"internal/kv/mvcc", "^TestScanListsEachAccountOnce"},
