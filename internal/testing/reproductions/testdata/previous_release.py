@@ -1,13 +1,28 @@
-"""Builds the previous release from the history of the repository in KALDEN_SOURCE."""
-import atexit, os, shutil, subprocess, tempfile
+"""Builds earlier releases from the history of the repository in KALDEN_SOURCE. As a program, it builds all that the scripts use."""
+import os, subprocess, tempfile
+
+PREVIOUS_COMMIT = "9867983"
 
 
 def build_previous_binary():
-    """Returns the path of the binary, which is deleted when the script exits."""
-    source_directory = tempfile.mkdtemp()
-    atexit.register(shutil.rmtree, source_directory)
-    archive = subprocess.check_output(["git", "-C", os.environ["KALDEN_SOURCE"], "archive", "9867983"])
-    subprocess.run(["tar", "-x", "-C", source_directory], input=archive, check=True)
-    # With -trimpath, the build cache applies although each script has another directory.
-    subprocess.run(["go", "build", "-C", source_directory, "-trimpath", "./cmd/kalden"], check=True)
-    return source_directory + "/kalden"
+    return build_release(PREVIOUS_COMMIT)
+
+
+def build_release(commit):
+    """Returns the path of the binary of commit, which is kept in the repository's directory bin."""
+    output_directory = os.environ["KALDEN_SOURCE"] + "/bin"
+    path = f"{output_directory}/kalden-{commit}"
+    if not os.path.exists(path):
+        os.makedirs(output_directory, exist_ok=True)
+        # The rename is atomic, so a concurrent script never runs a partial file.
+        with tempfile.TemporaryDirectory(prefix=".", dir=output_directory) as source_directory:
+            archive = subprocess.check_output(["git", "-C", os.environ["KALDEN_SOURCE"], "archive", commit])
+            subprocess.run(["tar", "-x", "-C", source_directory], input=archive, check=True)
+            subprocess.run(["go", "build", "-C", source_directory, "-buildvcs=false", "./cmd/kalden"], check=True)
+            os.rename(source_directory + "/kalden", path)
+    return path
+
+
+if __name__ == "__main__":
+    for commit in ("bfd9a3f", "0ed8e51", PREVIOUS_COMMIT):
+        build_release(commit)
