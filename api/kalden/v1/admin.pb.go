@@ -179,6 +179,8 @@ type ClusterStatus struct {
 	SharedAnchorNodeCount uint32 `protobuf:"varint,51,opt,name=shared_anchor_node_count,json=sharedAnchorNodeCount,proto3" json:"shared_anchor_node_count,omitempty"`
 	// Ranges whose replicas or leader the scheduler is moving.
 	MovingRangeCount uint32 `protobuf:"varint,11,opt,name=moving_range_count,json=movingRangeCount,proto3" json:"moving_range_count,omitempty"`
+	// The running or latest repair. Absent if there has been none since placement's last election, or if placement did not answer.
+	Repair *RepairStatus `protobuf:"bytes,200,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Set if placement did not answer. live_node_count then counts the nodes that answered the gateway,
 	// node_count and range_count are the last known values, and the other counts are lower bounds.
 	IsPartial bool `protobuf:"varint,12,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
@@ -370,6 +372,13 @@ func (x *ClusterStatus) GetMovingRangeCount() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetRepair() *RepairStatus {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
 func (x *ClusterStatus) GetIsPartial() bool {
 	if x != nil {
 		return x.IsPartial
@@ -475,6 +484,78 @@ func (x *ClusterStatus) GetDifferences() []*ProcessDifference {
 	return nil
 }
 
+// A period in which placement rebuilds the replicas of lost, emptied or decommissioned nodes.
+type RepairStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	IsRunning bool                   `protobuf:"varint,1,opt,name=is_running,json=isRunning,proto3" json:"is_running,omitempty"`
+	// From its start to its end, or to now.
+	DurationMs uint32 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// The time since its end. Zero while it runs.
+	EndAgeMs uint32 `protobuf:"varint,3,opt,name=end_age_ms,json=endAgeMs,proto3" json:"end_age_ms,omitempty"`
+	// The moves of a range's replicas that it has completed.
+	CompletedMoveCount uint32 `protobuf:"varint,4,opt,name=completed_move_count,json=completedMoveCount,proto3" json:"completed_move_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RepairStatus) Reset() {
+	*x = RepairStatus{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairStatus) ProtoMessage() {}
+
+func (x *RepairStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
+func (*RepairStatus) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RepairStatus) GetIsRunning() bool {
+	if x != nil {
+		return x.IsRunning
+	}
+	return false
+}
+
+func (x *RepairStatus) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetEndAgeMs() uint32 {
+	if x != nil {
+		return x.EndAgeMs
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetCompletedMoveCount() uint32 {
+	if x != nil {
+		return x.CompletedMoveCount
+	}
+	return 0
+}
+
 type DegradedLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -488,7 +569,7 @@ type DegradedLink struct {
 
 func (x *DegradedLink) Reset() {
 	*x = DegradedLink{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +581,7 @@ func (x *DegradedLink) String() string {
 func (*DegradedLink) ProtoMessage() {}
 
 func (x *DegradedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +594,7 @@ func (x *DegradedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DegradedLink.ProtoReflect.Descriptor instead.
 func (*DegradedLink) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DegradedLink) GetNode() string {
@@ -548,7 +629,7 @@ type DegradedNode struct {
 
 func (x *DegradedNode) Reset() {
 	*x = DegradedNode{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +641,7 @@ func (x *DegradedNode) String() string {
 func (*DegradedNode) ProtoMessage() {}
 
 func (x *DegradedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +654,7 @@ func (x *DegradedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DegradedNode.ProtoReflect.Descriptor instead.
 func (*DegradedNode) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DegradedNode) GetNode() string {
@@ -601,7 +682,7 @@ type StoppedReplicas struct {
 
 func (x *StoppedReplicas) Reset() {
 	*x = StoppedReplicas{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +694,7 @@ func (x *StoppedReplicas) String() string {
 func (*StoppedReplicas) ProtoMessage() {}
 
 func (x *StoppedReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +707,7 @@ func (x *StoppedReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplicas.ProtoReflect.Descriptor instead.
 func (*StoppedReplicas) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoppedReplicas) GetNode() string {
@@ -662,7 +743,7 @@ type WaitingRanges struct {
 
 func (x *WaitingRanges) Reset() {
 	*x = WaitingRanges{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +755,7 @@ func (x *WaitingRanges) String() string {
 func (*WaitingRanges) ProtoMessage() {}
 
 func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +768,7 @@ func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRanges.ProtoReflect.Descriptor instead.
 func (*WaitingRanges) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WaitingRanges) GetNode() string {
@@ -735,7 +816,7 @@ type AcceptDataLossRequest struct {
 
 func (x *AcceptDataLossRequest) Reset() {
 	*x = AcceptDataLossRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +828,7 @@ func (x *AcceptDataLossRequest) String() string {
 func (*AcceptDataLossRequest) ProtoMessage() {}
 
 func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +841,7 @@ func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptDataLossRequest) GetName() string {
@@ -779,7 +860,7 @@ type AcceptDataLossResponse struct {
 
 func (x *AcceptDataLossResponse) Reset() {
 	*x = AcceptDataLossResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +872,7 @@ func (x *AcceptDataLossResponse) String() string {
 func (*AcceptDataLossResponse) ProtoMessage() {}
 
 func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +885,7 @@ func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcceptDataLossResponse) GetEndedWaits() []*WaitingRanges {
@@ -822,7 +903,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +915,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,12 +928,12 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 // If status.is_partial is set, nodes have no figures and are live if they answered this gateway, the other
 // gateways are as placement last listed them, the ranges are those that this gateway has used, and
-// hot_accounts and oldest_lock are not set.
+// busiest_ranges, hot_accounts and oldest_lock are not set.
 type Overview struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the gateway that answered.
@@ -873,14 +954,16 @@ type Overview struct {
 	OldestLock *LockInfo      `protobuf:"bytes,9,opt,name=oldest_lock,json=oldestLock,proto3" json:"oldest_lock,omitempty"`
 	Gateways   []*GatewayInfo `protobuf:"bytes,10,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The client identities that have a credential with the role post.
-	Identities    []string `protobuf:"bytes,11,rep,name=identities,proto3" json:"identities,omitempty"`
+	Identities []string `protobuf:"bytes,11,rep,name=identities,proto3" json:"identities,omitempty"`
+	// Up to 10, the busiest first.
+	BusiestRanges []*RangeLoad `protobuf:"bytes,12,rep,name=busiest_ranges,json=busiestRanges,proto3" json:"busiest_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +975,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +988,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Overview) GetGateway() string {
@@ -985,6 +1068,83 @@ func (x *Overview) GetIdentities() []string {
 	return nil
 }
 
+func (x *Overview) GetBusiestRanges() []*RangeLoad {
+	if x != nil {
+		return x.BusiestRanges
+	}
+	return nil
+}
+
+type RangeLoad struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RangeId uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	// As in RangeInfo.
+	Table string `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// The node that leads the range and has measured its load.
+	Leader              string `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	OperationsPerSecond uint32 `protobuf:"varint,4,opt,name=operations_per_second,json=operationsPerSecond,proto3" json:"operations_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RangeLoad) Reset() {
+	*x = RangeLoad{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeLoad) ProtoMessage() {}
+
+func (x *RangeLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
+func (*RangeLoad) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RangeLoad) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *RangeLoad) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *RangeLoad) GetOperationsPerSecond() uint32 {
+	if x != nil {
+		return x.OperationsPerSecond
+	}
+	return 0
+}
+
 type OutcomeStatistics struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Outcome        Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=kalden.v1.Outcome" json:"outcome,omitempty"`
@@ -996,7 +1156,7 @@ type OutcomeStatistics struct {
 
 func (x *OutcomeStatistics) Reset() {
 	*x = OutcomeStatistics{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1168,7 @@ func (x *OutcomeStatistics) String() string {
 func (*OutcomeStatistics) ProtoMessage() {}
 
 func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1181,7 @@ func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeStatistics.ProtoReflect.Descriptor instead.
 func (*OutcomeStatistics) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OutcomeStatistics) GetOutcome() Outcome {
@@ -1056,7 +1216,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1228,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1241,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LatencyBucket) GetUpperBoundMs() float64 {
@@ -1110,7 +1270,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1282,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1295,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HotAccount) GetAccountId() string {
@@ -1180,7 +1340,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1352,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1365,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LockInfo) GetNode() string {
@@ -1267,7 +1427,7 @@ type LookUpRequestRequest struct {
 
 func (x *LookUpRequestRequest) Reset() {
 	*x = LookUpRequestRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1439,7 @@ func (x *LookUpRequestRequest) String() string {
 func (*LookUpRequestRequest) ProtoMessage() {}
 
 func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1452,7 @@ func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookUpRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookUpRequestRequest) GetIdentity() string {
@@ -1320,7 +1480,7 @@ type RangeLeader struct {
 
 func (x *RangeLeader) Reset() {
 	*x = RangeLeader{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1492,7 @@ func (x *RangeLeader) String() string {
 func (*RangeLeader) ProtoMessage() {}
 
 func (x *RangeLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1505,7 @@ func (x *RangeLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLeader.ProtoReflect.Descriptor instead.
 func (*RangeLeader) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RangeLeader) GetRangeId() uint64 {
@@ -1378,7 +1538,7 @@ type RangeSelector struct {
 
 func (x *RangeSelector) Reset() {
 	*x = RangeSelector{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1550,7 @@ func (x *RangeSelector) String() string {
 func (*RangeSelector) ProtoMessage() {}
 
 func (x *RangeSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1563,7 @@ func (x *RangeSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSelector.ProtoReflect.Descriptor instead.
 func (*RangeSelector) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RangeSelector) GetRangeId() uint64 {
@@ -1459,7 +1619,7 @@ type RangeInfo struct {
 
 func (x *RangeInfo) Reset() {
 	*x = RangeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1631,7 @@ func (x *RangeInfo) String() string {
 func (*RangeInfo) ProtoMessage() {}
 
 func (x *RangeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1644,7 @@ func (x *RangeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeInfo.ProtoReflect.Descriptor instead.
 func (*RangeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RangeInfo) GetRangeId() uint64 {
@@ -1568,7 +1728,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1740,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1753,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRangesRequest) GetPageSize() uint32 {
@@ -1623,7 +1783,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1795,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1808,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeInfo {
@@ -1681,7 +1841,7 @@ type GetRangeRequest struct {
 
 func (x *GetRangeRequest) Reset() {
 	*x = GetRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1853,7 @@ func (x *GetRangeRequest) String() string {
 func (*GetRangeRequest) ProtoMessage() {}
 
 func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1866,7 @@ func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRangeRequest.ProtoReflect.Descriptor instead.
 func (*GetRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRangeRequest) GetSelector() *RangeSelector {
@@ -1728,7 +1888,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1900,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1913,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SplitRangeRequest) GetSelector() *RangeSelector {
@@ -1780,7 +1940,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1952,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1965,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SplitRangeResponse) GetLeft() *RangeInfo {
@@ -1833,7 +1993,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2005,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2018,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferLeaderRequest) GetSelector() *RangeSelector {
@@ -1883,7 +2043,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2055,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2068,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type ListGatewaysResponse struct {
@@ -1922,7 +2082,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2094,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2107,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*GatewayInfo {
@@ -1984,7 +2144,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2156,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2169,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -2069,7 +2229,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2241,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2254,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type ListNodesResponse struct {
@@ -2106,7 +2266,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[30]
+	mi := &file_kalden_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2278,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[30]
+	mi := &file_kalden_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2291,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -2168,7 +2328,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[31]
+	mi := &file_kalden_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2340,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[31]
+	mi := &file_kalden_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2353,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -2305,7 +2465,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[32]
+	mi := &file_kalden_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2477,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[32]
+	mi := &file_kalden_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2490,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeNodesRequest) GetNames() []string {
@@ -2363,7 +2523,7 @@ type ChangeNodesResponse struct {
 
 func (x *ChangeNodesResponse) Reset() {
 	*x = ChangeNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[33]
+	mi := &file_kalden_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2535,7 @@ func (x *ChangeNodesResponse) String() string {
 func (*ChangeNodesResponse) ProtoMessage() {}
 
 func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[33]
+	mi := &file_kalden_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2548,7 @@ func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChangeNodesResponse) GetRefusal() string {
@@ -2430,7 +2590,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x1cSetEvidenceTailCountResponse\x12\x1d\n" +
 	"\n" +
 	"tail_count\x18\x01 \x01(\rR\ttailCount\"\x12\n" +
-	"\x10GetStatusRequest\"\x8e\r\n" +
+	"\x10GetStatusRequest\"\xc0\r\n" +
 	"\rClusterStatus\x123\n" +
 	"\tdiagnosis\x18\x96\x01 \x01(\v2\x14.kalden.v1.DiagnosisR\tdiagnosis\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
@@ -2453,7 +2613,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\tnodeCount\x12?\n" +
 	"\x0ewaiting_ranges\x182 \x03(\v2\x18.kalden.v1.WaitingRangesR\rwaitingRanges\x127\n" +
 	"\x18shared_anchor_node_count\x183 \x01(\rR\x15sharedAnchorNodeCount\x12,\n" +
-	"\x12moving_range_count\x18\v \x01(\rR\x10movingRangeCount\x12\x1d\n" +
+	"\x12moving_range_count\x18\v \x01(\rR\x10movingRangeCount\x120\n" +
+	"\x06repair\x18\xc8\x01 \x01(\v2\x17.kalden.v1.RepairStatusR\x06repair\x12\x1d\n" +
 	"\n" +
 	"is_partial\x18\f \x01(\bR\tisPartial\x12.\n" +
 	"\x13sealed_record_count\x18\r \x01(\x04R\x11sealedRecordCount\x12)\n" +
@@ -2470,7 +2631,15 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x0edegraded_links\x18[ \x03(\v2\x17.kalden.v1.DegradedLinkR\rdegradedLinks\x12(\n" +
 	"\x0fcluster_version\x18\xa0\x01 \x01(\rR\x0eclusterVersion\x12?\n" +
 	"\vdifferences\x18\xa1\x01 \x03(\v2\x1c.kalden.v1.ProcessDifferenceR\vdifferencesB\x15\n" +
-	"\x13_is_backup_attached\"L\n" +
+	"\x13_is_backup_attached\"\x9e\x01\n" +
+	"\fRepairStatus\x12\x1d\n" +
+	"\n" +
+	"is_running\x18\x01 \x01(\bR\tisRunning\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\rR\n" +
+	"durationMs\x12\x1c\n" +
+	"\n" +
+	"end_age_ms\x18\x03 \x01(\rR\bendAgeMs\x120\n" +
+	"\x14completed_move_count\x18\x04 \x01(\rR\x12completedMoveCount\"L\n" +
 	"\fDegradedLink\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x14\n" +
@@ -2493,7 +2662,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x16AcceptDataLossResponse\x129\n" +
 	"\vended_waits\x18\x01 \x03(\v2\x18.kalden.v1.WaitingRangesR\n" +
 	"endedWaits\"\x14\n" +
-	"\x12GetOverviewRequest\"\xca\x04\n" +
+	"\x12GetOverviewRequest\"\x87\x05\n" +
 	"\bOverview\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12!\n" +
 	"\fgateway_time\x18\x02 \x01(\x04R\vgatewayTime\x12M\n" +
@@ -2509,7 +2678,13 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	" \x03(\v2\x16.kalden.v1.GatewayInfoR\bgateways\x12\x1e\n" +
 	"\n" +
 	"identities\x18\v \x03(\tR\n" +
-	"identities\"\xab\x01\n" +
+	"identities\x12;\n" +
+	"\x0ebusiest_ranges\x18\f \x03(\v2\x14.kalden.v1.RangeLoadR\rbusiestRanges\"\x88\x01\n" +
+	"\tRangeLoad\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\tR\x06leader\x122\n" +
+	"\x15operations_per_second\x18\x04 \x01(\rR\x13operationsPerSecond\"\xab\x01\n" +
 	"\x11OutcomeStatistics\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.kalden.v1.OutcomeR\aoutcome\x12%\n" +
 	"\x0etransfer_count\x18\x02 \x01(\x04R\rtransferCount\x12A\n" +
@@ -2664,134 +2839,138 @@ func file_kalden_v1_admin_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_admin_proto_rawDescData
 }
 
-var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_kalden_v1_admin_proto_goTypes = []any{
 	(*SetEvidenceTailCountRequest)(nil),  // 0: kalden.v1.SetEvidenceTailCountRequest
 	(*SetEvidenceTailCountResponse)(nil), // 1: kalden.v1.SetEvidenceTailCountResponse
 	(*GetStatusRequest)(nil),             // 2: kalden.v1.GetStatusRequest
 	(*ClusterStatus)(nil),                // 3: kalden.v1.ClusterStatus
-	(*DegradedLink)(nil),                 // 4: kalden.v1.DegradedLink
-	(*DegradedNode)(nil),                 // 5: kalden.v1.DegradedNode
-	(*StoppedReplicas)(nil),              // 6: kalden.v1.StoppedReplicas
-	(*WaitingRanges)(nil),                // 7: kalden.v1.WaitingRanges
-	(*AcceptDataLossRequest)(nil),        // 8: kalden.v1.AcceptDataLossRequest
-	(*AcceptDataLossResponse)(nil),       // 9: kalden.v1.AcceptDataLossResponse
-	(*GetOverviewRequest)(nil),           // 10: kalden.v1.GetOverviewRequest
-	(*Overview)(nil),                     // 11: kalden.v1.Overview
-	(*OutcomeStatistics)(nil),            // 12: kalden.v1.OutcomeStatistics
-	(*LatencyBucket)(nil),                // 13: kalden.v1.LatencyBucket
-	(*HotAccount)(nil),                   // 14: kalden.v1.HotAccount
-	(*LockInfo)(nil),                     // 15: kalden.v1.LockInfo
-	(*LookUpRequestRequest)(nil),         // 16: kalden.v1.LookUpRequestRequest
-	(*RangeLeader)(nil),                  // 17: kalden.v1.RangeLeader
-	(*RangeSelector)(nil),                // 18: kalden.v1.RangeSelector
-	(*RangeInfo)(nil),                    // 19: kalden.v1.RangeInfo
-	(*ListRangesRequest)(nil),            // 20: kalden.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),           // 21: kalden.v1.ListRangesResponse
-	(*GetRangeRequest)(nil),              // 22: kalden.v1.GetRangeRequest
-	(*SplitRangeRequest)(nil),            // 23: kalden.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),           // 24: kalden.v1.SplitRangeResponse
-	(*TransferLeaderRequest)(nil),        // 25: kalden.v1.TransferLeaderRequest
-	(*ListGatewaysRequest)(nil),          // 26: kalden.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),         // 27: kalden.v1.ListGatewaysResponse
-	(*GatewayInfo)(nil),                  // 28: kalden.v1.GatewayInfo
-	(*ListNodesRequest)(nil),             // 29: kalden.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),            // 30: kalden.v1.ListNodesResponse
-	(*NodeInfo)(nil),                     // 31: kalden.v1.NodeInfo
-	(*ChangeNodesRequest)(nil),           // 32: kalden.v1.ChangeNodesRequest
-	(*ChangeNodesResponse)(nil),          // 33: kalden.v1.ChangeNodesResponse
-	(*Diagnosis)(nil),                    // 34: kalden.v1.Diagnosis
-	(*LedgerClock)(nil),                  // 35: kalden.v1.LedgerClock
-	(*CosigningStatus)(nil),              // 36: kalden.v1.CosigningStatus
-	(*ProcessDifference)(nil),            // 37: kalden.v1.ProcessDifference
-	(Outcome)(0),                         // 38: kalden.v1.Outcome
-	(*ListSlowRequestsRequest)(nil),      // 39: kalden.v1.ListSlowRequestsRequest
-	(*StepClockRequest)(nil),             // 40: kalden.v1.StepClockRequest
-	(*RemoveGatewayRequest)(nil),         // 41: kalden.v1.RemoveGatewayRequest
-	(*ListProcessesRequest)(nil),         // 42: kalden.v1.ListProcessesRequest
-	(*RecoverRangesRequest)(nil),         // 43: kalden.v1.RecoverRangesRequest
-	(*TransferResult)(nil),               // 44: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil),     // 45: kalden.v1.ListSlowRequestsResponse
-	(*RemoveGatewayResponse)(nil),        // 46: kalden.v1.RemoveGatewayResponse
-	(*ListProcessesResponse)(nil),        // 47: kalden.v1.ListProcessesResponse
-	(*RecoverRangesResponse)(nil),        // 48: kalden.v1.RecoverRangesResponse
+	(*RepairStatus)(nil),                 // 4: kalden.v1.RepairStatus
+	(*DegradedLink)(nil),                 // 5: kalden.v1.DegradedLink
+	(*DegradedNode)(nil),                 // 6: kalden.v1.DegradedNode
+	(*StoppedReplicas)(nil),              // 7: kalden.v1.StoppedReplicas
+	(*WaitingRanges)(nil),                // 8: kalden.v1.WaitingRanges
+	(*AcceptDataLossRequest)(nil),        // 9: kalden.v1.AcceptDataLossRequest
+	(*AcceptDataLossResponse)(nil),       // 10: kalden.v1.AcceptDataLossResponse
+	(*GetOverviewRequest)(nil),           // 11: kalden.v1.GetOverviewRequest
+	(*Overview)(nil),                     // 12: kalden.v1.Overview
+	(*RangeLoad)(nil),                    // 13: kalden.v1.RangeLoad
+	(*OutcomeStatistics)(nil),            // 14: kalden.v1.OutcomeStatistics
+	(*LatencyBucket)(nil),                // 15: kalden.v1.LatencyBucket
+	(*HotAccount)(nil),                   // 16: kalden.v1.HotAccount
+	(*LockInfo)(nil),                     // 17: kalden.v1.LockInfo
+	(*LookUpRequestRequest)(nil),         // 18: kalden.v1.LookUpRequestRequest
+	(*RangeLeader)(nil),                  // 19: kalden.v1.RangeLeader
+	(*RangeSelector)(nil),                // 20: kalden.v1.RangeSelector
+	(*RangeInfo)(nil),                    // 21: kalden.v1.RangeInfo
+	(*ListRangesRequest)(nil),            // 22: kalden.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),           // 23: kalden.v1.ListRangesResponse
+	(*GetRangeRequest)(nil),              // 24: kalden.v1.GetRangeRequest
+	(*SplitRangeRequest)(nil),            // 25: kalden.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),           // 26: kalden.v1.SplitRangeResponse
+	(*TransferLeaderRequest)(nil),        // 27: kalden.v1.TransferLeaderRequest
+	(*ListGatewaysRequest)(nil),          // 28: kalden.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),         // 29: kalden.v1.ListGatewaysResponse
+	(*GatewayInfo)(nil),                  // 30: kalden.v1.GatewayInfo
+	(*ListNodesRequest)(nil),             // 31: kalden.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),            // 32: kalden.v1.ListNodesResponse
+	(*NodeInfo)(nil),                     // 33: kalden.v1.NodeInfo
+	(*ChangeNodesRequest)(nil),           // 34: kalden.v1.ChangeNodesRequest
+	(*ChangeNodesResponse)(nil),          // 35: kalden.v1.ChangeNodesResponse
+	(*Diagnosis)(nil),                    // 36: kalden.v1.Diagnosis
+	(*LedgerClock)(nil),                  // 37: kalden.v1.LedgerClock
+	(*CosigningStatus)(nil),              // 38: kalden.v1.CosigningStatus
+	(*ProcessDifference)(nil),            // 39: kalden.v1.ProcessDifference
+	(Outcome)(0),                         // 40: kalden.v1.Outcome
+	(*ListSlowRequestsRequest)(nil),      // 41: kalden.v1.ListSlowRequestsRequest
+	(*StepClockRequest)(nil),             // 42: kalden.v1.StepClockRequest
+	(*RemoveGatewayRequest)(nil),         // 43: kalden.v1.RemoveGatewayRequest
+	(*ListProcessesRequest)(nil),         // 44: kalden.v1.ListProcessesRequest
+	(*RecoverRangesRequest)(nil),         // 45: kalden.v1.RecoverRangesRequest
+	(*TransferResult)(nil),               // 46: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil),     // 47: kalden.v1.ListSlowRequestsResponse
+	(*RemoveGatewayResponse)(nil),        // 48: kalden.v1.RemoveGatewayResponse
+	(*ListProcessesResponse)(nil),        // 49: kalden.v1.ListProcessesResponse
+	(*RecoverRangesResponse)(nil),        // 50: kalden.v1.RecoverRangesResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
-	34, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
-	17, // 1: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
-	17, // 2: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
-	17, // 3: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	35, // 4: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
-	7,  // 5: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
-	36, // 6: kalden.v1.ClusterStatus.cosigning:type_name -> kalden.v1.CosigningStatus
-	6,  // 7: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
-	5,  // 8: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
-	4,  // 9: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
-	37, // 10: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
-	7,  // 11: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
-	12, // 12: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	3,  // 13: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	31, // 14: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	19, // 15: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	19, // 16: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	14, // 17: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	15, // 18: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	28, // 19: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
-	38, // 20: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	13, // 21: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	17, // 22: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	19, // 23: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	18, // 24: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	18, // 25: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	19, // 26: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	19, // 27: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	18, // 28: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	28, // 29: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
-	31, // 30: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	19, // 31: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	2,  // 32: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	10, // 33: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	16, // 34: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	39, // 35: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
-	40, // 36: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	0,  // 37: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
-	20, // 38: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	22, // 39: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	23, // 40: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	25, // 41: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	29, // 42: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	26, // 43: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	41, // 44: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
-	42, // 45: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
-	32, // 46: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	32, // 47: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	8,  // 48: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	43, // 49: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
-	32, // 50: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	3,  // 51: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	11, // 52: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	44, // 53: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	45, // 54: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	35, // 55: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	1,  // 56: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
-	21, // 57: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	19, // 58: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	24, // 59: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	19, // 60: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	30, // 61: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	27, // 62: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	46, // 63: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
-	47, // 64: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
-	33, // 65: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	33, // 66: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	9,  // 67: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	48, // 68: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
-	33, // 69: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	51, // [51:70] is the sub-list for method output_type
-	32, // [32:51] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	36, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
+	19, // 1: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
+	19, // 2: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
+	19, // 3: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
+	37, // 4: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
+	8,  // 5: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
+	4,  // 6: kalden.v1.ClusterStatus.repair:type_name -> kalden.v1.RepairStatus
+	38, // 7: kalden.v1.ClusterStatus.cosigning:type_name -> kalden.v1.CosigningStatus
+	7,  // 8: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
+	6,  // 9: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
+	5,  // 10: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
+	39, // 11: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
+	8,  // 12: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	14, // 13: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	3,  // 14: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	33, // 15: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	21, // 16: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	21, // 17: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	16, // 18: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	17, // 19: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	30, // 20: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
+	13, // 21: kalden.v1.Overview.busiest_ranges:type_name -> kalden.v1.RangeLoad
+	40, // 22: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	15, // 23: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	19, // 24: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	21, // 25: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	20, // 26: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	20, // 27: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	21, // 28: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	21, // 29: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	20, // 30: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	30, // 31: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	33, // 32: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	21, // 33: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	2,  // 34: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	11, // 35: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	18, // 36: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	41, // 37: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
+	42, // 38: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	0,  // 39: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
+	22, // 40: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	24, // 41: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	25, // 42: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	27, // 43: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	31, // 44: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	28, // 45: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	43, // 46: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
+	44, // 47: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
+	34, // 48: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	34, // 49: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	9,  // 50: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	45, // 51: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
+	34, // 52: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	3,  // 53: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	12, // 54: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	46, // 55: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	47, // 56: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	37, // 57: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	1,  // 58: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
+	23, // 59: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	21, // 60: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	26, // 61: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	21, // 62: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	32, // 63: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	29, // 64: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	48, // 65: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
+	49, // 66: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
+	35, // 67: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	35, // 68: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	10, // 69: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	50, // 70: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
+	35, // 71: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	53, // [53:72] is the sub-list for method output_type
+	34, // [34:53] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -2813,7 +2992,7 @@ func file_kalden_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_admin_proto_rawDesc), len(file_kalden_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,8 @@ const (
 	Diagnosis_PARTLY_MOVING Diagnosis_MoneyState = 2
 	// No transfer can commit, as far as the gateway that answers can tell.
 	Diagnosis_STOPPED Diagnosis_MoneyState = 3
+	// A probe has timed out, and nothing confirms an outage, or transfers have committed in the last second.
+	Diagnosis_UNKNOWN Diagnosis_MoneyState = 4
 )
 
 // Enum value maps for Diagnosis_MoneyState.
@@ -40,12 +42,14 @@ var (
 		1: "MOVING",
 		2: "PARTLY_MOVING",
 		3: "STOPPED",
+		4: "UNKNOWN",
 	}
 	Diagnosis_MoneyState_value = map[string]int32{
 		"MONEY_STATE_UNSPECIFIED": 0,
 		"MOVING":                  1,
 		"PARTLY_MOVING":           2,
 		"STOPPED":                 3,
+		"UNKNOWN":                 4,
 	}
 )
 
@@ -80,7 +84,7 @@ type Problem_Severity int32
 
 const (
 	Problem_SEVERITY_UNSPECIFIED Problem_Severity = 0
-	// A weakness of the setup. Nothing has failed.
+	// A weakness of the setup, or the progress of a repair.
 	Problem_NOTICE Problem_Severity = 1
 	// Something has failed, and transfers continue.
 	Problem_WARNING Problem_Severity = 2
@@ -269,19 +273,20 @@ var File_kalden_v1_diagnosis_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_diagnosis_proto_rawDesc = "" +
 	"\n" +
-	"\x19kalden/v1/diagnosis.proto\x12\tkalden.v1\"\xee\x01\n" +
+	"\x19kalden/v1/diagnosis.proto\x12\tkalden.v1\"\xfb\x01\n" +
 	"\tDiagnosis\x12@\n" +
 	"\vmoney_state\x18\x01 \x01(\x0e2\x1f.kalden.v1.Diagnosis.MoneyStateR\n" +
 	"moneyState\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12.\n" +
-	"\bproblems\x18\x03 \x03(\v2\x12.kalden.v1.ProblemR\bproblems\"U\n" +
+	"\bproblems\x18\x03 \x03(\v2\x12.kalden.v1.ProblemR\bproblems\"b\n" +
 	"\n" +
 	"MoneyState\x12\x1b\n" +
 	"\x17MONEY_STATE_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
 	"\x06MOVING\x10\x01\x12\x11\n" +
 	"\rPARTLY_MOVING\x10\x02\x12\v\n" +
-	"\aSTOPPED\x10\x03\"\xdd\x01\n" +
+	"\aSTOPPED\x10\x03\x12\v\n" +
+	"\aUNKNOWN\x10\x04\"\xdd\x01\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x127\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x1b.kalden.v1.Problem.SeverityR\bseverity\x12 \n" +

@@ -331,7 +331,7 @@ test("the first screen and kalden status explain each failure", async (context) 
       await waitForText(page, "#lookup-result", "The cluster did not answer, which says nothing about this account ID.");
     },
   });
-  await check({ title: "oracle", selector: ["--oracle"], expected: /^No money is moving\..*The oracle has no leader[^\n]*\s+Bring back node-\d/s });
+  await check({ title: "oracle", selector: ["--oracle"], expected: /^No money is moving( through gateway-\d)?\..*The oracle has no leader[^\n]*\s+Bring back node-\d/s });
   await check({
     title: "placement", selector: ["--placement"], expected: /Placement does not answer[^\n]*\s+Bring back node-\d/,
     inspect: async (placementMajority) => {

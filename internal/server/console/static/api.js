@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{kind: string, severity: "NOTICE" | "WARNING" | "CRITICAL", description: string, action: string}} Problem
- * @typedef {{money_state: "MOVING" | "PARTLY_MOVING" | "STOPPED", summary: string, problems: Problem[]}} Diagnosis
+ * @typedef {{money_state: "MOVING" | "PARTLY_MOVING" | "STOPPED" | "UNKNOWN", summary: string, problems: Problem[]}} Diagnosis
  * @typedef {{name: string, url: string, is_live: boolean, problem: string, committed_rate: number, retry_rate: number}} GatewayInfo
  * @typedef {{range_id: string, leader: string}} RangeLeader
  * @typedef {{

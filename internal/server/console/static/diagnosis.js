@@ -5,7 +5,7 @@ import { createElement, getElement, setChildren } from "./elements.js";
 /** @import { Diagnosis, GatewayInfo } from "./api.js" */
 /** @import { Content } from "./elements.js" */
 
-const MONEY_CLASSES = { MOVING: "healthy", PARTLY_MOVING: "critical", STOPPED: "critical" };
+const MONEY_CLASSES = { MOVING: "healthy", PARTLY_MOVING: "critical", STOPPED: "critical", UNKNOWN: "warning" };
 const SEVERITY_CLASSES = { NOTICE: "notice", WARNING: "warning", CRITICAL: "critical" };
 
 /**

@@ -21,7 +21,7 @@ function createTile(title, value, detail, className) {
  */
 function createLeaderTile(title, range) {
   const detail = range.range_id === "0" ? "range unknown" : `${range.leader ? "leads" : "for"} range ${range.range_id}`;
-  return createTile(title, range.leader || "No leader", detail, range.leader ? "" : "critical");
+  return createTile(title, range.leader || "No answer", detail, range.leader ? "" : "critical");
 }
 
 /** @param {ClusterStatus} status */

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/kv/placement"
 )
 
 const (
@@ -30,62 +29,24 @@ type diagnosis struct {
 // diagnoseCluster says whether money is moving, what is broken and what to do. It does no I/O.
 func diagnoseCluster(surveyed *survey) *kaldenv1.Diagnosis {
 	d := &diagnosis{survey: surveyed}
-	if d.status.IsPartial && d.status.LiveNodeCount == 0 {
+	state, summary := d.summarizeMoney()
+	if d.isIsolated() {
 		d.addProblem("no_node_reachable", critical, "No node answers "+d.ownGateway.Name+".",
 			"Ask another gateway. If that one reaches the nodes, repair the network of "+d.ownGateway.Name+". Otherwise start the nodes, with their disks.")
-		return &kaldenv1.Diagnosis{MoneyState: kaldenv1.Diagnosis_STOPPED, Summary: "No money is moving through " + d.ownGateway.Name + ".", Problems: d.problems}
+		return &kaldenv1.Diagnosis{MoneyState: state, Summary: summary, Problems: d.problems}
 	}
 	for _, check := range []func(){
-		d.checkWaits, d.checkOracle, d.checkRanges, d.checkStoppedReplicas, d.checkPlacement, d.checkNodes, d.checkGateways,
+		d.checkWaits, d.checkOracle, d.checkRanges, d.checkProbes, d.checkStoppedReplicas, d.checkPlacement, d.checkNodes, d.checkGateways,
 		d.checkDegradation, d.checkReplication, d.checkDisks, d.checkBackgroundWork, d.checkWitnesses, d.checkSetup,
 	} {
 		check()
 	}
 	slices.SortStableFunc(d.problems, func(a, b *kaldenv1.Problem) int { return cmp.Compare(b.Severity, a.Severity) })
-	state, summary := d.summarizeMoney()
 	return &kaldenv1.Diagnosis{MoneyState: state, Summary: summary, Problems: d.problems}
 }
 
 func (d *diagnosis) addProblem(kind string, severity kaldenv1.Problem_Severity, description, action string) {
 	d.problems = append(d.problems, &kaldenv1.Problem{Kind: kind, Severity: severity, Description: description, Action: action})
-}
-
-// listKnownGateways returns the gateways whose state is current.
-func (d *diagnosis) listKnownGateways() []placement.Gateway {
-	if d.status.IsPartial {
-		return []placement.Gateway{d.ownGateway}
-	}
-	return d.gateways
-}
-
-func (d *diagnosis) canIssueTimestamps() bool {
-	return d.status.Oracle.GetLeader() != "" && (d.status.Clock == nil || d.status.Clock.IsSet)
-}
-
-func (d *diagnosis) isTailDown() bool { return d.status.EvidenceTail.GetLeader() == "" }
-
-func (d *diagnosis) summarizeMoney() (kaldenv1.Diagnosis_MoneyState, string) {
-	var total placement.TransferRates
-	hasReadyGateway := false
-	for _, gateway := range d.listKnownGateways() {
-		total.Committed, total.Refused, total.Retry = total.Committed+gateway.Rates.Committed, total.Refused+gateway.Rates.Refused, total.Retry+gateway.Rates.Retry
-		hasReadyGateway = hasReadyGateway || !gateway.IsDown && gateway.Problem == ""
-	}
-	scope := ""
-	if d.status.IsPartial {
-		scope = " through " + d.ownGateway.Name
-	}
-	switch {
-	case !d.canIssueTimestamps() || d.isTailDown() && d.status.EvidenceTailCount <= 1:
-		return kaldenv1.Diagnosis_STOPPED, "No money is moving."
-	case total.Committed == 0 && (!hasReadyGateway || total.Refused == 0 && total.Retry >= minRetryRate):
-		return kaldenv1.Diagnosis_STOPPED, "No money is moving" + scope + "."
-	case d.hasUnavailableHotRange || d.isTailDown():
-		return kaldenv1.Diagnosis_PARTLY_MOVING, fmt.Sprintf("Only some money can move: %d transfers/s commit%s.", total.Committed, scope)
-	case total.Committed > 0:
-		return kaldenv1.Diagnosis_MOVING, fmt.Sprintf("Money is moving: %d transfers/s%s.", total.Committed, scope)
-	}
-	return kaldenv1.Diagnosis_MOVING, "Money can move, but no transfer has committed" + scope + " in the last second."
 }
 
 // joinNames lists the distinct names in order, such as "a, b and c".

@@ -104,7 +104,7 @@ func (d *diagnosis) checkWaits() {
 func (d *diagnosis) checkOracle() {
 	clock := d.status.Clock
 	switch {
-	case d.status.Oracle.GetLeader() == "":
+	case d.isRangeDown(d.status.Oracle):
 		d.addProblem("oracle_down", critical, "The oracle has no leader, so all transfers and reads fail.", d.describeSystemRecovery(keyspace.TableOracle))
 	case clock != nil && !clock.IsSet:
 		d.addProblem("clock_not_set", critical, "The ledger clock is not set: "+clock.UnsetReason+".", "Correct the clocks of the oracle's nodes, or start more of them.")
@@ -134,6 +134,13 @@ func (d *diagnosis) checkRanges() {
 		d.addProblem("ranges_unavailable", critical, "Unavailable: "+count+". Transfers and reads fail for the accounts and request keys there.", action)
 	case slices.ContainsFunc(d.unavailableRanges, func(info *kaldenv1.RangeInfo) bool { return isDataTable(info.Table) }):
 		d.addProblem("history_unavailable", warning, "Unavailable: "+count+", none of which transfers write. Sealing, archiving and reads of history can wait.", action)
+	}
+}
+
+func (d *diagnosis) checkProbes() {
+	if names := d.listUnconfirmedTimeouts(); len(names) > 0 {
+		d.addProblem("probe_timeout", warning, fmt.Sprintf("%s got no answer from %s in time, but nothing confirms an outage.", d.ownGateway.Name, joinNames(names)),
+			"An election or an overload can cause this. If it lasts, ask another gateway, and check the links of "+d.ownGateway.Name+".")
 	}
 }
 

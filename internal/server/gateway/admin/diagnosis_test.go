@@ -10,11 +10,16 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 )
 
+var rangeIDsByTable = map[string]uint64{"placement": 1, "oracle": 2, "evidence": 3, "account": 4, "archive": 5}
+
 // newHealthySurvey has node-1 to node-9, in the racks a, b and c in turn, and two gateways.
 func newHealthySurvey() *survey {
-	leader := func() *kaldenv1.RangeLeader { return &kaldenv1.RangeLeader{Leader: "node-9"} }
+	newLeader := func(table string) *kaldenv1.RangeLeader {
+		return &kaldenv1.RangeLeader{RangeId: rangeIDsByTable[table], Leader: "node-9"}
+	}
 	s := &survey{status: &kaldenv1.ClusterStatus{
-		Oracle: leader(), Placement: leader(), EvidenceTail: leader(), EvidenceTailCount: 1, Clock: &kaldenv1.LedgerClock{IsSet: true}, NodeCount: 9, LiveNodeCount: 9,
+		Oracle: newLeader("oracle"), Placement: newLeader("placement"), EvidenceTail: newLeader("evidence"),
+		EvidenceTailCount: 1, Clock: &kaldenv1.LedgerClock{IsSet: true}, NodeCount: 9, LiveNodeCount: 9,
 	}}
 	for index := range 9 {
 		s.nodes = append(s.nodes, placement.NodeStatus{
@@ -38,14 +43,16 @@ func (s *survey) stopNodes(numbers ...int) {
 func (s *survey) loseRange(table string) {
 	s.stopNodes(1, 2)
 	s.status.UnavailableRangeCount, s.status.UnderReplicatedRangeCount = 1, 1
+	s.isConfirmedDown = map[uint64]bool{rangeIDsByTable[table]: true}
 	s.unavailableRanges = []*kaldenv1.RangeInfo{{Table: table, UnhealthyReplicas: []string{"node-2", "node-1"}}}
 }
 
 func TestDiagnosisOfEachFailure(t *testing.T) {
-	const moving, partlyMoving, stopped = kaldenv1.Diagnosis_MOVING, kaldenv1.Diagnosis_PARTLY_MOVING, kaldenv1.Diagnosis_STOPPED
+	const moving, partlyMoving, stopped, unknown = kaldenv1.Diagnosis_MOVING, kaldenv1.Diagnosis_PARTLY_MOVING, kaldenv1.Diagnosis_STOPPED, kaldenv1.Diagnosis_UNKNOWN
 	setRates := func(s *survey, rates placement.TransferRates) {
 		s.gateways[0].Rates, s.gateways[1].Rates = rates, rates
 	}
+	clearRates := func(s *survey) { setRates(s, placement.TransferRates{}) }
 	for name, test := range map[string]struct {
 		inject        func(s *survey)
 		expectedState kaldenv1.Diagnosis_MoneyState
@@ -54,7 +61,7 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 		expectedText string
 	}{
 		"none":                         {func(*survey) {}, moving, nil, `^Money is moving: 1000 transfers/s\.$`},
-		"idle":                         {func(s *survey) { setRates(s, placement.TransferRates{}) }, moving, nil, "^Money can move"},
+		"idle":                         {clearRates, moving, nil, "^Money can move"},
 		"a few retries":                {func(s *survey) { s.gateways[1].Rates.Retry = 20 }, moving, nil, "^Money is moving"},
 		"one retry of an idle cluster": {func(s *survey) { setRates(s, placement.TransferRates{Retry: 1}) }, moving, nil, "^Money can move"},
 		"overload":                     {func(s *survey) { s.gateways[1].Rates.Retry = 500 }, moving, []string{"overload"}, `gateway-2 \(50%\).*add gateways or nodes`},
@@ -88,11 +95,11 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 		"slow gateway":   {func(s *survey) { s.gateways[1].Problem = "it is slow" }, moving, []string{"gateways_not_ready"}, "gateway-2, because it is slow"},
 		"no ready gateway": {func(s *survey) { s.gateways = []placement.Gateway{{Name: "gateway-1", Problem: "its key is revoked"}} },
 			stopped, []string{"gateways_not_ready"}, "its key is revoked"},
-		"isolated gateway": {func(s *survey) { s.stopNodes(1, 2, 3, 4, 5, 6, 7, 8, 9); s.status.IsPartial = true },
+		"isolated gateway": {func(s *survey) { s.stopNodes(1, 2, 3, 4, 5, 6, 7, 8, 9); s.status.IsPartial = true; clearRates(s) },
 			stopped, []string{"no_node_reachable"}, "^No money is moving through gateway-1.*Ask another gateway"},
 		"hot range": {func(s *survey) { s.loseRange("account"); s.hasUnavailableHotRange = true }, partlyMoving, []string{"ranges_unavailable", "nodes_down"},
 			"^Only some money can move.*Bring back node-1 and node-2"},
-		"tail": {func(s *survey) { s.loseRange("evidence"); s.status.EvidenceTail.Leader = "" }, stopped, []string{"ranges_unavailable", "nodes_down"}, "evidence tail"},
+		"tail": {func(s *survey) { s.loseRange("evidence"); s.status.EvidenceTail.Leader = ""; clearRates(s) }, stopped, []string{"ranges_unavailable", "nodes_down"}, "evidence tail"},
 		"one of two tails": {func(s *survey) {
 			s.loseRange("evidence")
 			s.status.EvidenceTail.Leader, s.status.EvidenceTailCount = "", 2
@@ -101,16 +108,32 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 		"cold range": {func(s *survey) { s.loseRange("archive") }, moving, []string{"history_unavailable", "nodes_down"}, "Bring back node-1 and node-2"},
 		"oracle": {func(s *survey) {
 			s.loseRange("oracle")
+			clearRates(s)
 			s.status.Oracle.Leader, s.gateways[1].Problem = "", "the oracle is unreachable"
 		},
 			stopped, []string{"oracle_down", "nodes_down"}, "The oracle has no leader.*Bring back node-1 and node-2"},
 		"placement": {func(s *survey) { s.loseRange("placement"); s.status.IsPartial = true }, moving, []string{"placement_down", "nodes_down"},
 			"^Money is moving: 500 transfers/s through gateway-1.*Bring back node-1 and node-2"},
+		"probe timeouts under load": {func(s *survey) {
+			s.loseRange("placement")
+			s.status.IsPartial, s.status.Oracle.Leader, s.status.EvidenceTail.Leader = true, "", ""
+		}, moving, []string{"probe_timeout", "placement_down", "nodes_down"}, "^Money is moving: 500 .*no answer from the oracle and the evidence tail"},
+		"probe timeout of an idle cluster": {func(s *survey) { s.status.Oracle.Leader = ""; clearRates(s) }, unknown, []string{"probe_timeout"}, "^It is unknown"},
+		"probe timeout with only retries": {func(s *survey) { s.status.Oracle.Leader = ""; setRates(s, placement.TransferRates{Retry: 50}) },
+			stopped, []string{"oracle_down"}, "^No money is moving"},
+		"probe timeout with waiting replicas": {func(s *survey) {
+			s.status.EvidenceTail.Leader, s.status.WaitingRanges = "", []*kaldenv1.WaitingRanges{{Node: "node-1", AwaitedNode: "node-2", RangeCount: 2, Cause: "absent_voter"}}
+			clearRates(s)
+		}, stopped, []string{"absent_voter", "ranges_unavailable"}, "^No money is moving"},
+		"commits beside a lost oracle": {func(s *survey) { s.loseRange("oracle"); s.status.Oracle.Leader = "" },
+			unknown, []string{"oracle_down", "nodes_down"}, "^Money may have just stopped: the latest count is 1000 "},
+		"commits beside unanswered pings": {func(s *survey) { s.stopNodes(1, 2, 3, 4, 5, 6, 7, 8, 9); s.status.IsPartial = true },
+			unknown, []string{"no_node_reachable"}, "^Money may have just stopped.* through gateway-1"},
 		"clock jump": {func(s *survey) {
 			s.status.Clock.Voters = []*kaldenv1.VoterClock{{Node: "node-1", SkewMs: -60_000}, {Node: "node-2", SkewMs: 5}}
 		},
 			moving, []string{"clock_skew"}, `clock of node-1 \(by 1m0s\)\.`},
-		"clocks disagree": {func(s *survey) { s.status.Clock.IsSet = false }, stopped, []string{"clock_not_set"}, "Correct the clocks"},
+		"clocks disagree": {func(s *survey) { s.status.Clock.IsSet = false; clearRates(s) }, stopped, []string{"clock_not_set"}, "Correct the clocks"},
 		"background work": {func(s *survey) {
 			s.status.OldestLockAgeMs, s.status.SealingLagMs, s.status.BackupLagMs, s.status.ArchivePassAgeMs = 11_000, 31_000, 31_000, 26*60_000
 		}, moving, []string{"lock_stuck", "sealing_behind", "backup_behind", "archive_stalled"}, ""},

@@ -74,6 +74,35 @@ func TestStatusThatBecomesPartialAllowsNoStop(t *testing.T) {
 	require.Positive(t, status.UnderReplicatedRangeCount)
 }
 
+// summaryTimeoutSender is a placement leader that has lost its majority: it describes its range, and answers no request for a summary.
+type summaryTimeoutSender struct {
+	protocol.Sender
+	loop eventloop.Loop
+}
+
+func (s summaryTimeoutSender) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	if bytes.Contains(operation.AppendTo(nil), []byte("get_summary")) {
+		s.loop.After(deadline-s.loop.Now(), func() { operation.Complete(nil, protocol.ErrDeadlineExceeded) })
+		return
+	}
+	s.Sender.Send(kind, deadline, operation)
+}
+
+func TestSummaryTimeoutLeavesTimeForTheProbes(t *testing.T) {
+	cluster := testcluster.Start(t, 1)
+	cluster.World.RunFor(10 * time.Second)
+	var status *kaldenv1.ClusterStatus
+	// A short deadline stands for a large timeout_scale.
+	runTask(t, cluster, time.Second, func(client placement.Client) {
+		client.Sender = summaryTimeoutSender{client.Sender, client.Loop}
+		status = admin.SurveyCluster(cluster.Gateways[0].Core, client)
+	})
+	require.True(t, status.IsPartial)
+	require.NotEmpty(t, status.Oracle.Leader)
+	require.NotEmpty(t, status.EvidenceTail.Leader)
+	require.Equal(t, kaldenv1.Diagnosis_MOVING, status.Diagnosis.MoneyState)
+}
+
 // silentSender lets no range answer, while the nodes answer pings.
 type silentSender struct{ protocol.Sender }
 

@@ -38,7 +38,8 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 	summary, err := (*placement.Summary)(nil), protocol.ErrDeadlineExceeded
 	if probed.placement.IsLeader {
 		startTime := s.core.Loop.Now()
-		summary, err = client.WithTimeout(summaryTimeout).GetSummary()
+		// The second probes need a part of the remaining time, whatever the timeout scale.
+		summary, err = shortenDeadline(client, 0.6).WithTimeout(summaryTimeout).GetSummary()
 		// The summary's wait for a new leader makes the probes stale.
 		if s.core.Loop.Now()-startTime > client.Timing.Apply(maxProbeAge) {
 			probed = s.probeStatus(client)
@@ -127,7 +128,7 @@ func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
 			probed.placement = s.probeRange(client, keyspace.TablePlacement.GetStartKey())
 		},
 		func(client placement.Client) {
-			probed.timestamp = s.getCurrentTimestamp(client)
+			probed.timestamp = s.getCurrentTimestamp(shortenDeadline(client, 0.6))
 			probed.tail = s.probeRange(client, keyspace.AppendEvidenceKey(nil, 0, probed.timestamp))
 		},
 		func(client placement.Client) {

@@ -35,6 +35,8 @@ type survey struct {
 	unavailableRanges, underReplicatedRanges []*kaldenv1.RangeInfo
 	// hasUnavailableHotRange is set if transfers write to an unavailable range, or may do so to one that is not listed.
 	hasUnavailableHotRange bool
+	// isConfirmedDown holds the IDs of the ranges that placement or the state of their nodes shows to be unavailable.
+	isConfirmedDown map[uint64]bool
 	// details is nil if status.IsPartial is set.
 	details *placement.Details
 }
@@ -68,6 +70,7 @@ func (s *Service) surveyCluster(client placement.Client) *survey {
 		result.nodes, result.details = s.lists.nodes, s.lists.details
 		unavailable, underReplicated = result.details.UnavailableRanges, result.details.UnderReplicatedRanges
 	}
+	result.isConfirmedDown = s.findConfirmedOutages(result, unavailable)
 	result.hasUnavailableHotRange = slices.ContainsFunc(unavailable, s.isHotRange) ||
 		!status.IsPartial && int(status.UnavailableRangeCount) > max(len(unavailable), result.details.ColdUnavailableCount)
 	result.unavailableRanges, result.underReplicatedRanges = s.convertRanges(limitRanges(unavailable)), s.convertRanges(limitRanges(underReplicated))
@@ -82,6 +85,20 @@ func (s *Service) surveyCluster(client placement.Client) *survey {
 	}
 	status.Diagnosis = diagnoseCluster(result)
 	return result
+}
+
+// findConfirmedOutages returns survey.isConfirmedDown.
+func (s *Service) findConfirmedOutages(surveyed *survey, unavailable []protocol.RangeStatus) map[uint64]bool {
+	// Placement lists at most MaxDetailRangeCount ranges, which may omit those whose probes have timed out.
+	if status := surveyed.status; !status.IsPartial && (status.Oracle.Leader == "" || status.EvidenceTail.Leader == "") {
+		cached, _ := s.classifyCachedRanges(surveyed.nodes)
+		unavailable = slices.Concat(unavailable, cached)
+	}
+	isDown := make(map[uint64]bool)
+	for _, described := range unavailable {
+		isDown[uint64(described.Descriptor.ID)] = true
+	}
+	return isDown
 }
 
 // shortenDeadline returns client with fraction of its remaining time.
