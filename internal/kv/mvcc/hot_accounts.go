@@ -8,8 +8,9 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
-// minHotSampleCount keeps out the accounts of uniform traffic that the sample hits by chance.
-const minHotSampleCount = 3
+// minHotSampleCount keeps out the accounts of uniform traffic that the sample hits by chance. Among 100 equally
+// busy accounts, one of 10,000 samples has an account with this count, and an average sample has 14 with a count of 3.
+const minHotSampleCount = 10
 
 // HotAccount is an account that takes a noticeable part of its range's recent operations.
 type HotAccount struct {
