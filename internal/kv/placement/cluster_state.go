@@ -13,6 +13,7 @@ type clusterState struct {
 	settings     Settings
 	directory    *directory
 	runningMoves []*move
+	repair       *RepairStatus
 	newTails     []newTail
 	// announcedTails is the latest count that a gateway has announced to this leader.
 	announcedTails TailCount

@@ -21,6 +21,8 @@ type Details struct {
 	ColdUnavailableCount int `json:"cold_unavailable_count,omitempty"`
 	// HotAccountRanges are the busiest account ranges, in descending order of load.
 	HotAccountRanges []HotRange `json:"hot_account_ranges"`
+	// BusiestRanges are the busiest ranges of any table, in descending order of load.
+	BusiestRanges []HotRange `json:"busiest_ranges,omitempty"`
 	// Locks describes the locks of OldestLockNode, which has the oldest one.
 	Locks          mvcc.LockStatus `json:"locks"`
 	OldestLockNode string          `json:"oldest_lock_node"`
@@ -31,6 +33,8 @@ type HotRange struct {
 	ID       protocol.RangeID `json:"id"`
 	StartKey []byte           `json:"start_key"`
 	Load     float64          `json:"load"`
+	// Leader is the name of the node that has reported Load.
+	Leader string `json:"leader,omitempty"`
 }
 
 func (s *clusterState) collectDetails() *Details {
@@ -39,14 +43,15 @@ func (s *clusterState) collectDetails() *Details {
 		if locks := store.report.Locks; locks.Count > 0 && locks.OldestAge >= details.Locks.OldestAge {
 			details.Locks, details.OldestLockNode = locks, store.Name
 		}
-		for _, led := range store.report.Leaders {
-			if led.Load > 0 && keyspace.GetTable(led.StartKey) == keyspace.TableAccount {
-				details.HotAccountRanges = append(details.HotAccountRanges, HotRange{ID: led.ID, StartKey: led.StartKey, Load: led.Load})
-			}
+	}
+	for _, ranked := range s.rankRangesByLoad() {
+		if len(details.BusiestRanges) < MaxDetailRangeCount {
+			details.BusiestRanges = append(details.BusiestRanges, ranked)
+		}
+		if len(details.HotAccountRanges) < MaxDetailRangeCount && keyspace.GetTable(ranked.StartKey) == keyspace.TableAccount {
+			details.HotAccountRanges = append(details.HotAccountRanges, ranked)
 		}
 	}
-	slices.SortStableFunc(details.HotAccountRanges, func(a, b HotRange) int { return cmp.Compare(b.Load, a.Load) })
-	details.HotAccountRanges = details.HotAccountRanges[:min(len(details.HotAccountRanges), MaxDetailRangeCount)]
 
 	stopped := s.listStoppedRanges()
 	details.UnavailableRanges = stopped[:min(len(stopped), MaxDetailRangeCount)]
@@ -80,6 +85,26 @@ func (s *clusterState) collectDetails() *Details {
 		return slices.ContainsFunc(stopped, func(other protocol.RangeStatus) bool { return other.Descriptor.ID == listed.Descriptor.ID })
 	})
 	return details
+}
+
+// rankRangesByLoad returns the reported ranges that have load, in descending order of it.
+// After a change of leader two stores report a range, and the higher term counts.
+func (s *clusterState) rankRangesByLoad() (ranges []HotRange) {
+	latestTerms := make(map[protocol.RangeID]uint64)
+	for _, store := range s.stores {
+		for _, led := range store.report.Leaders {
+			latestTerms[led.ID] = max(latestTerms[led.ID], led.Term)
+		}
+	}
+	for _, store := range s.stores {
+		for _, led := range store.report.Leaders {
+			if led.Load > 0 && led.Term == latestTerms[led.ID] {
+				ranges = append(ranges, HotRange{ID: led.ID, StartKey: led.StartKey, Load: led.Load, Leader: store.Name})
+			}
+		}
+	}
+	slices.SortStableFunc(ranges, func(a, b HotRange) int { return cmp.Compare(b.Load, a.Load) })
+	return ranges
 }
 
 // describeMembers marks the members of a range that are down or in unhealthyStores.

@@ -24,12 +24,15 @@ func TestDetailsNameWhatTheSummaryCounts(t *testing.T) {
 		Degraded: []degradedRanges{{Copyset: newCopyset(journal).id, UnhealthyStores: []protocol.StoreID{3}, RangeCount: 1, SampleKey: journal.StartKey}},
 	}})
 	m.executeRead(request{Action: actionReport, Node: &m.nodes[1].Node, Report: &report{
-		Locks: mvcc.LockStatus{Count: 9, OldestAge: time.Second}, Leaders: []leaderReport{{ID: 103, StartKey: accountKey, Load: 8}},
+		Locks:   mvcc.LockStatus{Count: 9, OldestAge: time.Second},
+		Leaders: []leaderReport{{ID: 103, StartKey: accountKey, Load: 8}, {ID: 102, StartKey: requestKey, Term: 1, Load: 7}},
 	}})
+	busiest, leastBusy := HotRange{ID: 103, StartKey: accountKey, Load: 8, Leader: "node-2"}, HotRange{ID: 101, StartKey: accountKey, Load: 5, Leader: "node-1"}
 	lagging, _ := journal.FindStore(3)
 	require.Equal(t, &Details{
 		UnderReplicatedRanges: []protocol.RangeStatus{{Route: protocol.Route{Descriptor: journal}, UnhealthyReplicas: []protocol.ReplicaID{lagging.ID}}},
-		HotAccountRanges:      []HotRange{{ID: 103, StartKey: accountKey, Load: 8}, {ID: 101, StartKey: accountKey, Load: 5}},
+		HotAccountRanges:      []HotRange{busiest, leastBusy},
+		BusiestRanges:         []HotRange{busiest, {ID: 102, StartKey: requestKey, Load: 7, Leader: "node-2"}, leastBusy},
 		Locks:                 oldest, OldestLockNode: "node-1",
 	}, getDetails())
 

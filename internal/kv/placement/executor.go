@@ -43,6 +43,7 @@ func (l *leader) planStep() []*move {
 	l.detectOverload()
 	state := l.getClusterState()
 	result := planMoves(state)
+	l.trackRepair(result.isRepairing)
 	l.newTails, l.meanLoad, l.weightLimits = nil, result.meanLoad, state.getWeightLimits()
 	l.loadHistory, l.dataHistory, l.leaderHistory, l.cacheHistory = state.loadHistory, state.dataHistory, state.leaderHistory, state.cacheHistory
 	l.loadTrend = state.loadTrend
@@ -77,6 +78,7 @@ func (l *leader) runMove(task *eventloop.Task, planned *move) {
 	}
 	if err == nil {
 		logger.Info("moved range")
+		l.countRepairMove(planned)
 	} else if l.isCurrent() && !errors.Is(err, errMoveObsolete) {
 		logger.Warn("abandoned range move", "error", err)
 		task.Sleep(l.timing.Apply(failedMoveDelay))

@@ -67,6 +67,8 @@ type leader struct {
 	addressChecks map[protocol.StoreID]*addressCheck
 	// failedCopies holds the time, on the scale of clock, at which each is forgotten.
 	failedCopies map[failedCopy]time.Duration
+	// repair is nil until the first repair of the term.
+	repair *repairProgress
 
 	checkCount      int
 	checkCountReset time.Duration
@@ -203,6 +205,7 @@ func (l *leader) getClusterState() *clusterState {
 		settings:          l.settings,
 		directory:         l.directory,
 		runningMoves:      l.runningMoves.Values(),
+		repair:            l.getRepairStatus(),
 		newTails:          l.newTails,
 		announcedTails:    l.announcedTails,
 		clock:             l.clock,

@@ -239,6 +239,8 @@ type Summary struct {
 	DegradedNodes   map[string]health.Cause       `json:"degraded_nodes,omitempty"`
 	DegradedLinks   []DegradedLink                `json:"degraded_links,omitempty"`
 	Differences     []Difference                  `json:"differences,omitempty"`
+	// Repair is nil if the leader's term has had none.
+	Repair *RepairStatus `json:"repair,omitempty"`
 }
 
 func decodeDescriptors(encoded []byte) ([]*protocol.Descriptor, error) {

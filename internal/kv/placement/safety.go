@@ -69,7 +69,7 @@ func (s *clusterState) visitDegraded(visit func(*copysetState, degradedRanges)) 
 }
 
 func (s *clusterState) buildSummary() *Summary {
-	summary := &Summary{NodeCount: s.nodeCount, MovingRangeCount: len(s.runningMoves), DegradedNodes: s.listDegradedNodes(), DegradedLinks: s.listDegradedLinks()}
+	summary := &Summary{NodeCount: s.nodeCount, MovingRangeCount: len(s.runningMoves), Repair: s.repair, DegradedNodes: s.listDegradedNodes(), DegradedLinks: s.listDegradedLinks()}
 	for _, store := range s.stores {
 		if store.isMember() && store.isLive {
 			summary.LiveNodeCount++

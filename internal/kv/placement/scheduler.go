@@ -99,6 +99,8 @@ type schedule struct {
 	// imbalancedStores have a leader whose move would improve the balance.
 	imbalancedStores []protocol.StoreID
 	meanLoad         float64
+	// isRepairing is set if a repair is running or waiting.
+	isRepairing bool
 }
 
 // scheduler holds the state of one run. Its replica counts and copysets are those that the cluster
@@ -136,6 +138,7 @@ func planMoves(state *clusterState) schedule {
 		s.planNewTail(tail)
 	}
 	isRepairing, isRepairingHotSet := s.planRepairs()
+	s.isRepairing = isRepairing
 	if isHotSetDecided && isRepairing && !isRepairingHotSet {
 		s.planHotRanges() // The repair of a cold node takes up to an hour, and uses no hot node.
 	}

@@ -37,7 +37,7 @@ func diagnoseCluster(surveyed *survey) *kaldenv1.Diagnosis {
 	}
 	for _, check := range []func(){
 		d.checkWaits, d.checkOracle, d.checkRanges, d.checkProbes, d.checkStoppedReplicas, d.checkPlacement, d.checkNodes, d.checkGateways,
-		d.checkDegradation, d.checkReplication, d.checkDisks, d.checkBackgroundWork, d.checkWitnesses, d.checkSetup,
+		d.checkDegradation, d.checkReplication, d.checkRepair, d.checkDisks, d.checkBackgroundWork, d.checkWitnesses, d.checkSetup,
 	} {
 		check()
 	}

@@ -256,10 +256,11 @@ func (d *diagnosis) checkDisks() {
 	}
 }
 
+func formatAge(ageMs uint32) string {
+	return (time.Duration(ageMs) * time.Millisecond).Round(time.Second).String()
+}
+
 func (d *diagnosis) checkBackgroundWork() {
-	formatAge := func(ageMs uint32) string {
-		return (time.Duration(ageMs) * time.Millisecond).Round(time.Second).String()
-	}
 	if ageMs := d.status.OldestLockAgeMs; ageMs > maxLockAgeMs {
 		d.addProblem("lock_stuck", warning, "A lock is "+formatAge(ageMs)+" old, and blocks reads of its row.", "Restore the range of its primary, which the console shows.")
 	}

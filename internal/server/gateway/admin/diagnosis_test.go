@@ -83,6 +83,17 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 		"empty or damaged disk": {func(s *survey) {
 			s.status.UnderReplicatedRangeCount, s.underReplicatedRanges = 3, []*kaldenv1.RangeInfo{{UnhealthyReplicas: []string{"node-5"}}}
 		}, moving, []string{"under_replicated"}, "node-5 are catching up or being rebuilt.*check its disk.*retired-"},
+		"running repair": {func(s *survey) {
+			s.status.Repair = &kaldenv1.RepairStatus{IsRunning: true, DurationMs: 3000, CompletedMoveCount: 1}
+		},
+			moving, []string{"repair_running"}, `A repair started 3s ago, and has completed 1 range move\.`},
+		"complete repair": {func(s *survey) {
+			s.status.Repair = &kaldenv1.RepairStatus{DurationMs: 3000, EndAgeMs: 5000, CompletedMoveCount: 7}
+		},
+			moving, []string{"repair_ended"}, "A repair ended 5s ago, after 3s and 7 range moves. Every range has all its replicas"},
+		"incomplete repair": {func(s *survey) { s.status.Repair, s.status.UnderReplicatedRangeCount = &kaldenv1.RepairStatus{}, 2 },
+			moving, []string{"under_replicated", "repair_ended"}, "Some ranges are under-replicated now"},
+		"old repair": {func(s *survey) { s.status.Repair = &kaldenv1.RepairStatus{EndAgeMs: 601_000} }, moving, nil, ""},
 		"run-time check": {func(s *survey) {
 			s.status.StoppedReplicas = []*kaldenv1.StoppedReplicas{{Node: "node-3", RangeIds: []uint64{12}}}
 		},

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	maxHotAccountCount = 10
+	maxHotAccountCount   = 10
+	maxBusiestRangeCount = 10
 	// minHotAccountRate, in operations per second, hides the old sample of a range that has gone idle.
 	minHotAccountRate = 10
 )
@@ -44,12 +45,20 @@ func (s *Service) GetOverview(ctx context.Context, _ *kaldenv1.GetOverviewReques
 			}
 			return overview, nil
 		}
+		overview.BusiestRanges = buildRangeLoads(surveyed.details.BusiestRanges)
 		overview.HotAccounts = s.listHotAccounts(client.WithTimeout(leaderProbeTimeout), surveyed.details.HotAccountRanges)
 		if surveyed.details.Locks.Count > 0 {
 			overview.OldestLock = s.describeOldestLock(client.WithTimeout(leaderProbeTimeout), surveyed.details)
 		}
 		return overview, nil
 	})
+}
+
+func buildRangeLoads(ranges []placement.HotRange) (loads []*kaldenv1.RangeLoad) {
+	for _, ranked := range ranges[:min(len(ranges), maxBusiestRangeCount)] {
+		loads = append(loads, &kaldenv1.RangeLoad{RangeId: uint64(ranked.ID), Table: getTableName(ranked.StartKey), Leader: ranked.Leader, OperationsPerSecond: uint32(ranked.Load)})
+	}
+	return loads
 }
 
 // listHotAccounts reads the load samples of ranges. It omits a range that does not answer.

@@ -85,18 +85,23 @@ func (s *Service) buildRangeInfos(client placement.Client, ranges ...protocol.Ra
 	return s.convertRanges(ranges)
 }
 
+// getTableName returns RangeInfo.table for the range that starts at startKey.
+func getTableName(startKey []byte) string {
+	if keyspace.IsArchiveKey(startKey) {
+		return "archive"
+	}
+	return keyspace.GetTable(startKey).String()
+}
+
 // convertRanges is buildRangeInfos with the names that are already known.
 func (s *Service) convertRanges(ranges []protocol.RangeStatus) []*kaldenv1.RangeInfo {
 	infos := make([]*kaldenv1.RangeInfo, len(ranges))
 	for index, described := range ranges {
 		descriptor := described.Descriptor
 		info := &kaldenv1.RangeInfo{
-			RangeId: uint64(descriptor.ID), Leader: s.getLeaderName(described), Table: keyspace.GetTable(descriptor.StartKey).String(),
+			RangeId: uint64(descriptor.ID), Leader: s.getLeaderName(described), Table: getTableName(descriptor.StartKey),
 			StartKey: hex.EncodeToString(descriptor.StartKey), EndKey: hex.EncodeToString(descriptor.EndKey),
 			SizeBytes: described.SizeBytes, Generation: descriptor.Generation,
-		}
-		if keyspace.IsArchiveKey(descriptor.StartKey) {
-			info.Table = "archive"
 		}
 		for _, replica := range descriptor.Replicas {
 			name := s.getNodeName(replica.Location)

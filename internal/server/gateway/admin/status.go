@@ -79,6 +79,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		UnderReplicatedRangeCount: uint32(underReplicatedCount),
 		RackDependentRangeCount:   uint32(underReplicatedCount - damagedCount),
 		MovingRangeCount:          uint32(summary.MovingRangeCount),
+		Repair:                    buildRepairStatus(summary.Repair),
 		StoppedReplicas:           listStoppedReplicas(summary.StoppedReplicas),
 		DegradedNodes:             listDegradedNodes(summary.DegradedNodes),
 		DegradedLinks:             listDegradedLinks(summary.DegradedLinks),
