@@ -105,7 +105,7 @@ race-cluster:
 
 race-backup:
 	$(report_result)
-	go test -count=1 -timeout 30m -race -skip '^TestKnownBug' ./internal/operations/backup ./internal/operations/objectstore
+	go test -count=1 -timeout 30m -race -skip '^TestKnownBug' ./internal/operations/backup ./internal/operations/objectstore ./internal/operations/restore
 
 alerts backup-s3 console evidence generated-code known-bugs load-balancers mutations packages witnesses:
 	$(report_result)

@@ -16,7 +16,9 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/textfile"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
+	"github.com/kalden/kalden/internal/operations/restore"
 )
 
 const backupLocationHelp = "LOCATION is a directory or s3://BUCKET/PREFIX. S3 needs --s3-endpoint, and AWS_ACCESS_KEY_ID and\n" +
@@ -80,11 +82,11 @@ func newBackupRunCommand() *cobra.Command {
 			return err
 		}
 		return runAsOnlyWriter(openStore, args[0], func(store objectstore.Store) error {
-			writer := &backup.Writer{
+			writer := backup.NewWriter(backup.Options{
 				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey, NeverAttaches: *isCopy, WorkerCount: backupWorkerCount,
 				Logger: slog.New(slog.NewJSONHandler(standardError, nil)), GetWallTime: time.Now, DrawRandom: rand.Uint64,
-				ReadGateways: func() (backup.Gateways, error) { return readBackupGateways(command) },
-			}
+				ReadGateways: func() (backupformat.Gateways, error) { return readBackupGateways(command) },
+			})
 			if !*isOnce {
 				return writer.Run(command.Context(), *interval, float64(*scanMiB)*(1<<20))
 			}
@@ -100,28 +102,28 @@ func newBackupRunCommand() *cobra.Command {
 	})
 }
 
-func readBackupGateways(command *cobra.Command) (backup.Gateways, error) {
+func readBackupGateways(command *cobra.Command) (backupformat.Gateways, error) {
 	path, err := getClusterPath(command)
 	if err != nil {
-		return backup.Gateways{}, err
+		return backupformat.Gateways{}, err
 	}
 	options, err := client.LoadOptions(path)
 	var authorities []byte
 	if err == nil && options.CAFile != "" {
 		authorities, err = textfile.ReadFile(options.CAFile)
 	}
-	return backup.NewGateways(options.URLs, authorities), err
+	return backupformat.NewGateways(options.URLs, authorities), err
 }
 
 // addVerifyFlags adds the flags that select and check a backup. The function that it returns sets
 // every option but RootKey.
-func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(location string) (backup.VerifyOptions, error) {
+func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(location string) (restore.VerifyOptions, error) {
 	openStore := addStoreFlags(command)
 	checkpointPath := command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint known to be released, which the backup must extend")
 	isSealedOnly := command.Flags().Bool("sealed-only", false, "omit the transfers that the backup stored while sealing was stopped")
 	omittedIDs := command.Flags().UintSlice("omit-transfers", nil, "comma-separated `IDS` of unsealed transfers to omit, because they depend on a lost one")
 	allowsUnattested := addUnattestedFlag(command)
-	return func(location string) (options backup.VerifyOptions, err error) {
+	return func(location string) (options restore.VerifyOptions, err error) {
 		for _, transferID := range *omittedIDs {
 			options.OmittedTransferIDs = append(options.OmittedTransferIDs, uint64(transferID))
 		}
@@ -157,7 +159,7 @@ func newBackupVerifyCommand() *cobra.Command {
 			return err
 		}
 		defer os.RemoveAll(workDirectory)
-		report, err := backup.Verify(command.Context(), options, workDirectory)
+		report, err := restore.Verify(command.Context(), options, workDirectory)
 		progress.finishStage()
 		if err != nil {
 			return err
@@ -167,7 +169,7 @@ func newBackupVerifyCommand() *cobra.Command {
 	return command
 }
 
-func printUnsealedOutcomes(output io.Writer, status backup.Status) {
+func printUnsealedOutcomes(output io.Writer, status backupformat.Status) {
 	if status.SealedTimestamp < status.Timestamp {
 		fmt.Fprintf(output, "Sealing had stopped at %s. Later outcomes are stored up to %s. Those of %d attempts were unknown, and are omitted.\n",
 			formatTimestamp(status.SealedTimestamp), formatTimestamp(status.Timestamp), status.UndecidedCount)
@@ -178,7 +180,7 @@ func printUnsealedOutcomes(output io.Writer, status backup.Status) {
 	}
 }
 
-func printBackupReport(output io.Writer, report *backup.Report) {
+func printBackupReport(output io.Writer, report *restore.Report) {
 	fmt.Fprintf(output, "VERIFIED: the backup is complete up to %s.\nIt has %d transfers, %d accounts, %d refusals and %d cancellations.\n",
 		formatTimestamp(report.CompleteTimestamp), report.TransferCount, report.AccountCount, report.RefusalCount, report.CancellationCount)
 	printUnsealedOutcomes(output, report.Status)

@@ -14,8 +14,8 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/operations/objectstore"
+	"github.com/kalden/kalden/internal/operations/restore"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
@@ -133,10 +133,10 @@ func (r rangeRecovery) openSources(steps *recovery.Command) error {
 	if *r.location == "" {
 		return nil
 	}
-	var supply *backup.Supply
+	var supply *restore.Supply
 	store, err := r.openStore(*r.location)
 	if err == nil {
-		supply, err = backup.OpenSupply(r.command.Context(), store, rootKey, *r.allowsUnattested)
+		supply, err = restore.OpenSupply(r.command.Context(), store, rootKey, *r.allowsUnattested)
 	}
 	if err != nil {
 		return fmt.Errorf("--backup=%s: %w", *r.location, err)

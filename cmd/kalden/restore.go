@@ -10,7 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/domain/logapply"
+	"github.com/kalden/kalden/internal/operations/restore"
 )
 
 // minRestoreMemoryMiB leaves room for the verifier.
@@ -26,7 +27,7 @@ func addRestoreMemoryFlag(command *cobra.Command) (applyLimit func() (memoryByte
 		if *memoryMiB < minRestoreMemoryMiB {
 			return 0, fmt.Errorf("--restore-memory-mib=%d must be at least %d", *memoryMiB, minRestoreMemoryMiB)
 		}
-		debug.SetMemoryLimit(backup.GetHeapLimit(*memoryMiB << 20))
+		debug.SetMemoryLimit(logapply.GetHeapLimit(*memoryMiB << 20))
 		return *memoryMiB << 20, nil
 	}
 }
@@ -41,7 +42,7 @@ func newRestoreNodeCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	openStore, applyMemoryLimit := addStoreFlags(command), addRestoreMemoryFlag(command)
-	options := backup.NodeOptions{Fail: exitWithError}
+	options := restore.NodeOptions{Fail: exitWithError}
 	command.Flags().StringVar(&options.Directory, "node-directory", "", "this node's `DIR` from \"kalden restore --parallel\"")
 	cobra.CheckErr(command.MarkFlagRequired("node-directory"))
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
@@ -52,7 +53,7 @@ func newRestoreNodeCommand() *cobra.Command {
 			return err
 		}
 		options.Logger = newRestoreLogger()
-		return backup.RestoreNode(command.Context(), options)
+		return restore.RunNode(command.Context(), options)
 	}
 	return command
 }
@@ -88,7 +89,7 @@ func newRestoreCommand() *cobra.Command {
 		if !startTime.IsZero() && !time.Unix(0, startTime.UnixNano()).Equal(*startTime) {
 			return fmt.Errorf("--start-time=%s is outside the range of timestamps", startTime.Format(time.RFC3339))
 		}
-		options := backup.RestoreOptions{
+		options := restore.Options{
 			AllowsFork: *allowsFork, IsMoved: *isMoved, AssumesStopped: *assumesStopped, AcceptedLossID: *acceptedLossID, StartTime: *startTime, MemoryBytes: memoryBytes,
 			IsParallel: *isParallel, KeepsPlan: *keepsPlan, Logger: newRestoreLogger(),
 			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
@@ -106,7 +107,7 @@ func newRestoreCommand() *cobra.Command {
 		if options.RootPrivateKey, err = evidence.ReadPrivateKey(*rootKeyPath); err != nil {
 			return err
 		}
-		report, err := backup.RestoreToDirectory(command.Context(), options, *layout, topology)
+		report, err := restore.CreateDirectory(command.Context(), options, *layout, topology)
 		progress.finishStage()
 		if err != nil {
 			return err
@@ -115,7 +116,7 @@ func newRestoreCommand() *cobra.Command {
 			topology.Nodes = nil // Their directories here have no data, and must not replace those on the servers.
 		}
 		summary := struct {
-			*backup.Report
+			*restore.Report
 			memberSummary
 		}{report, summarizeMembers(*layout, topology)}
 		return printResult(command, summary, func(output io.Writer) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
@@ -31,20 +32,20 @@ func (v *attachmentView) hasAttached(backupID uint64) bool {
 
 // isCopy reports whether the manifest was written at another location than locationID. Format 1 names none,
 // so the first location to continue it takes its backup ID, and raises the epoch of that format, 1.
-func (m *manifest) isCopy(locationID string, epoch uint64) bool {
-	return !m.isWrittenAt(locationID) && (m.LocationID != "" || epoch > 1)
+func isCopy(stored *backupformat.Manifest, locationID string, epoch uint64) bool {
+	return !stored.IsWrittenAt(locationID) && (stored.LocationID != "" || epoch > 1)
 }
 
-func newCopyError(store objectstore.Store, current *manifest, locationID string) error {
+func newCopyError(store objectstore.Store, current *backupformat.Manifest, locationID string) error {
 	return fmt.Errorf("backup %q has location_id=%q, but its manifest %q: %w; run it with --no-attach, or first detach the original. "+
 		"If that is gone, or a mount or chown has changed the ID of this one, run `kalden backup detach --lost`; the files here are then kept",
 		store, locationID, current.LocationID, ErrCopied)
 }
 
 // updateAttachment sets the fields of next that tie it to the cluster, after observeResponse.
-func (w *Writer) updateAttachment(next *manifest, locationID string) error {
+func (w *Writer) updateAttachment(next *backupformat.Manifest, locationID string) error {
 	switch isNamed := w.attachment.backupID == next.BackupID; {
-	case next.isCopy(locationID, w.attachment.epoch):
+	case isCopy(next, locationID, w.attachment.epoch):
 		if isNamed && !w.NeverAttaches {
 			return newCopyError(w.Store, next, locationID)
 		}
@@ -59,7 +60,7 @@ func (w *Writer) updateAttachment(next *manifest, locationID string) error {
 
 // checkNotStale follows updateAttachment. It recognizes a block-level clone or an old snapshot, which has the location ID of
 // the original, by a confirmed checkpoint that it lacks. Its manifest then stops saying that it is attached.
-func (w *Writer) checkNotStale(next *manifest, prepared *kaldenv1.PrepareBackupResponse) error {
+func (w *Writer) checkNotStale(next *backupformat.Manifest, prepared *kaldenv1.PrepareBackupResponse) error {
 	isCovered := prepared.ConfirmedTimestamp <= next.Timestamp || prepared.ConfirmedTimestamp <= next.ReleaseLimit && prepared.ConfirmedTreeSize <= next.TreeSize
 	if prepared.AttachedBackupId != next.BackupID || isCovered {
 		return nil
@@ -69,7 +70,7 @@ func (w *Writer) checkNotStale(next *manifest, prepared *kaldenv1.PrepareBackupR
 		return nil
 	}
 	return errors.Join(fmt.Errorf("backup %q ends at timestamp=%d, but another with its ID has confirmed %d: %w; run it with --no-attach or, "+
-		"if the other is gone, run `kalden backup detach --lost`", w.Store, next.Timestamp, prepared.ConfirmedTimestamp, ErrCopied), next.writeTo(w.Store))
+		"if the other is gone, run `kalden backup detach --lost`", w.Store, next.Timestamp, prepared.ConfirmedTimestamp, ErrCopied), next.WriteToStore(w.Store))
 }
 
 func (w *Writer) drawBackupID() uint64 { return w.DrawRandom() | 1 }
@@ -77,12 +78,12 @@ func (w *Writer) drawBackupID() uint64 { return w.DrawRandom() | 1 }
 // Detach ends the attachment of the backup in store, which must have no Writer. It first records
 // that in the backup, so that a restore does not rely on the attachment.
 func Detach(ctx context.Context, store objectstore.Store, service kaldenv1.BackupClient) error {
-	current, err := readManifest(store)
+	current, err := backupformat.ReadManifest(store)
 	if err != nil {
 		return err
 	}
 	// A restored backup fences its cluster, whose further checkpoints would conflict with the new one's.
-	if err := checkNotRestored(store); err != nil {
+	if err := backupformat.CheckNotRestored(store); err != nil {
 		return err
 	}
 	locationID, err := store.GetLocationID()
@@ -96,14 +97,14 @@ func Detach(ctx context.Context, store objectstore.Store, service kaldenv1.Backu
 	case attached.BackupId == 0:
 	case attached.BackupId != current.BackupID:
 		return fmt.Errorf("backup %q has backup_id=%d, but the attached backup has %d", store, current.BackupID, attached.BackupId)
-	case current.isCopy(locationID, attached.Epoch):
+	case isCopy(&current, locationID, attached.Epoch):
 		return newCopyError(store, &current, locationID)
 	}
 	current.IsAttached = false
-	if err := current.writeTo(store); err != nil {
+	if err := current.WriteToStore(store); err != nil {
 		return err
 	}
-	if err = checkNotRestored(store); err == nil {
+	if err = backupformat.CheckNotRestored(store); err == nil {
 		_, err = service.DetachBackup(ctx, &kaldenv1.DetachBackupRequest{Epoch: attached.Epoch})
 	}
 	return err
@@ -116,4 +117,17 @@ func DetachLost(ctx context.Context, service kaldenv1.BackupClient) error {
 		_, err = service.DetachBackup(ctx, &kaldenv1.DetachBackupRequest{Epoch: attached.Epoch})
 	}
 	return err
+}
+
+// sendRestoreNotice stops the old cluster from acknowledging transfers that the restored ledger lacks.
+func (w *Writer) sendRestoreNotice(ctx context.Context) error {
+	notice, err := w.Store.ReadFile(backupformat.RestoreNoticePath)
+	stored, manifestErr := backupformat.ReadManifest(w.Store)
+	if err = cmp.Or(err, manifestErr); err == nil {
+		_, err = w.Service.ConfirmBackup(ctx, &kaldenv1.ConfirmBackupRequest{BackupId: stored.BackupID, RestoreNotice: notice})
+	}
+	if err != nil {
+		return fmt.Errorf("the old cluster has not learned of the restore; if it still runs, stop it or repeat this command: %w", err)
+	}
+	return nil
 }

@@ -3,6 +3,8 @@ package backup
 import (
 	"errors"
 	"io/fs"
+
+	"github.com/kalden/kalden/internal/operations/backupformat"
 )
 
 // lossRecordPath holds a lossRecord while a lost file is not repaired. Otherwise it is absent or, since a
@@ -13,43 +15,43 @@ const lossRecordPath = "lost"
 type lossRecord struct {
 	Path string `json:"path"`
 	// Progress is that before the step which found the loss.
-	Progress scanProgress `json:"progress"`
+	Progress backupformat.ScanProgress `json:"progress"`
 }
 
 // loadLossRecord must precede the first step of the scan.
-func (w *Writer) loadLossRecord() error {
-	content, err := w.Store.ReadFile(lossRecordPath)
-	if err != nil && !isLost(err) {
+func (s *scan) loadLossRecord() error {
+	content, err := s.Store.ReadFile(lossRecordPath)
+	if err != nil && !backupformat.IsLost(err) {
 		return err
 	}
 	var stored lossRecord
-	w.hasLossRecord = len(content) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
-	if decodeHashedJSON(content, &stored) {
-		w.shared.setScanState(&scanResult{progress: stored.Progress}, stored.Path)
-	} else if w.hasLossRecord {
+	s.hasLossRecord = len(content) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
+	if backupformat.DecodeHashedJSON(content, &stored) {
+		s.shared.setScanState(&scanResult{progress: stored.Progress}, stored.Path)
+	} else if s.hasLossRecord {
 		// The scan resumes at its stored position, which is not after the loss.
-		w.shared.setLostPath(lossRecordPath)
+		s.shared.setLostPath(lossRecordPath)
 	}
 	return nil
 }
 
 // recordLoss withholds confirmations, also those of later writers. A repair follows even if the record cannot be stored.
-func (w *Writer) recordLoss(record lossRecord) {
-	w.shared.setLostPath(record.Path)
-	if w.hasLossRecord = true; record == w.storedLossRecord {
+func (s *scan) recordLoss(record lossRecord) {
+	s.shared.setLostPath(record.Path)
+	if s.hasLossRecord = true; record == s.storedLossRecord {
 		return
 	}
-	if err := w.Store.WriteFile(lossRecordPath, encodeHashedJSON(record)); err != nil {
-		w.Logger.Error("the loss of a file could not be recorded in the backup", "path", record.Path, "error", err)
+	if err := s.Store.WriteFile(lossRecordPath, backupformat.EncodeHashedJSON(record)); err != nil {
+		s.Logger.Error("the loss of a file could not be recorded in the backup", "path", record.Path, "error", err)
 		return
 	}
-	w.storedLossRecord = record
+	s.storedLossRecord = record
 }
 
-func (w *Writer) clearLossRecord() (err error) {
-	if w.hasLossRecord {
-		err = w.Store.WriteFile(lossRecordPath, nil)
-		w.hasLossRecord, w.storedLossRecord = err != nil, lossRecord{}
+func (s *scan) clearLossRecord() (err error) {
+	if s.hasLossRecord {
+		err = s.Store.WriteFile(lossRecordPath, nil)
+		s.hasLossRecord, s.storedLossRecord = err != nil, lossRecord{}
 	}
 	return err
 }

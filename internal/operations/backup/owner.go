@@ -7,38 +7,35 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 )
-
-// ownerPath holds the ID of the one cluster whose writers may use a location. The root key does not tell
-// clusters apart, since a restored one keeps it.
-const ownerPath = "cluster"
 
 // ErrOtherCluster reports a location that holds the backup of another cluster.
 var ErrOtherCluster = errors.New("the location belongs to another cluster")
 
 // checkOwner precedes the first write of a round. It claims an empty location at once, so that a paused writer
 // cannot overwrite the files of another ledger. One with an export is claimed only after a round has extended that.
-func (w *Writer) checkOwner(current *manifest, prepared *kaldenv1.PrepareBackupResponse, hasExtendedExport bool) error {
+func (w *Writer) checkOwner(current *backupformat.Manifest, prepared *kaldenv1.PrepareBackupResponse, hasExtendedExport bool) error {
 	clusterID := prepared.ClusterId
 	if clusterID == w.ownerID {
 		return nil
 	}
 	var ownerID string
-	content, err := w.Store.ReadFile(ownerPath)
-	if err != nil && !isLost(err) {
+	content, err := w.Store.ReadFile(backupformat.OwnerPath)
+	if err != nil && !backupformat.IsLost(err) {
 		return err
 	}
-	if isAbsent := errors.Is(err, fs.ErrNotExist); !decodeHashedJSON(content, &ownerID) {
+	if isAbsent := errors.Is(err, fs.ErrNotExist); !backupformat.DecodeHashedJSON(content, &ownerID) {
 		if !hasExtendedExport {
 			if isEmpty, err := w.checkClaim(current, prepared); err != nil || !isEmpty {
 				return err
 			}
 		}
 		if ownerID = clusterID; isAbsent {
-			err = w.Store.CreateFile(ownerPath, encodeHashedJSON(ownerID))
+			err = w.Store.CreateFile(backupformat.OwnerPath, backupformat.EncodeHashedJSON(ownerID))
 		} else {
-			err = w.Store.WriteFile(ownerPath, encodeHashedJSON(ownerID))
+			err = w.Store.WriteFile(backupformat.OwnerPath, backupformat.EncodeHashedJSON(ownerID))
 		}
 		if err != nil {
 			return err
@@ -51,11 +48,11 @@ func (w *Writer) checkOwner(current *manifest, prepared *kaldenv1.PrepareBackupR
 	return nil
 }
 
-// checkClaim decides whether a location without ownerPath may be the cluster's. The log of a restored cluster extends
+// checkClaim decides whether a location without OwnerPath may be the cluster's. The log of a restored cluster extends
 // that of its predecessor, but its own backups have its ID from their first round on or, from an earlier writer, its attachment.
-func (w *Writer) checkClaim(current *manifest, prepared *kaldenv1.PrepareBackupResponse) (isEmpty bool, _ error) {
+func (w *Writer) checkClaim(current *backupformat.Manifest, prepared *kaldenv1.PrepareBackupResponse) (isEmpty bool, _ error) {
 	_, err := w.Store.ReadFile(tiles.CheckpointPath)
-	switch isEmpty = isLost(err); {
+	switch isEmpty = backupformat.IsLost(err); {
 	case err != nil && !isEmpty:
 		return false, err
 	case current.ClusterID == prepared.ClusterId:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 )
 
 // The export is checked by comparing each tile with the files below it. Rounds compare the partial tiles with
@@ -18,7 +19,7 @@ import (
 // or, if the tiles between it and the file are lost too, the cluster.
 
 // repairBundles checks the full bundles in [startBundle, endBundle), and the full tiles that end with them.
-func (s *scanner) repairBundles(ctx context.Context, startBundle, endBundle uint64) error {
+func (s *stepReader) repairBundles(ctx context.Context, startBundle, endBundle uint64) error {
 	err := s.runForEach(ctx, startBundle, endBundle, func(index uint64) error {
 		_, err := s.repairBundle(ctx, tiles.Tile{Index: index, Width: evidence.BundleSize}, false)
 		return err
@@ -31,15 +32,15 @@ func (s *scanner) repairBundles(ctx context.Context, startBundle, endBundle uint
 }
 
 // readIfPresent returns no content for a lost file.
-func (s *scanner) readIfPresent(tile tiles.Tile) ([]byte, error) {
+func (s *stepReader) readIfPresent(tile tiles.Tile) ([]byte, error) {
 	content, err := s.ReadFile(tile.GetPath())
-	if isLost(err) {
+	if backupformat.IsLost(err) {
 		return nil, nil
 	}
 	return content, err
 }
 
-func (s *scanner) replaceIfDifferent(tile tiles.Tile, stored, expected []byte) error {
+func (s *stepReader) replaceIfDifferent(tile tiles.Tile, stored, expected []byte) error {
 	if bytes.Equal(stored, expected) {
 		return nil
 	}
@@ -49,13 +50,13 @@ func (s *scanner) replaceIfDifferent(tile tiles.Tile, stored, expected []byte) e
 		stored, err = s.ReadFile(tile.GetPath())
 	}
 	if err == nil && !bytes.Equal(stored, expected) {
-		err = fmt.Errorf("file %s %w after its repair", tile.GetPath(), errDamaged)
+		err = fmt.Errorf("file %s %w after its repair", tile.GetPath(), backupformat.ErrDamaged)
 	}
 	return err
 }
 
 // repairBundle returns the hashes of a tile of level 0. It fetches the records if they do not match them, or if shouldFetch is set.
-func (s *scanner) repairBundle(ctx context.Context, tile tiles.Tile, shouldFetch bool) ([]tlog.Hash, error) {
+func (s *stepReader) repairBundle(ctx context.Context, tile tiles.Tile, shouldFetch bool) ([]tlog.Hash, error) {
 	bundle := tiles.Tile{Level: tiles.EntriesLevel, Index: tile.Index, Width: tile.Width}
 	storedLeaves, leavesErr := s.readIfPresent(bundle)
 	storedHashes, hashesErr := s.readIfPresent(tile)
@@ -79,8 +80,8 @@ func (s *scanner) repairBundle(ctx context.Context, tile tiles.Tile, shouldFetch
 
 // selectLeaves returns storedLeaves if the checkpoint covers them, and otherwise the cluster's records, unless it contradicts those.
 // A cluster that has lost or changed a record thus cannot destroy the backup's copy.
-func (s *scanner) selectLeaves(ctx context.Context, bundle tiles.Tile, storedLeaves [][]byte) ([][]byte, error) {
-	export, err := tiles.OpenSnapshot(s.Store, s.writer.RootKey)
+func (s *stepReader) selectLeaves(ctx context.Context, bundle tiles.Tile, storedLeaves [][]byte) ([][]byte, error) {
+	export, err := tiles.OpenSnapshot(s.Store, s.options.RootKey)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +92,7 @@ func (s *scanner) selectLeaves(ctx context.Context, bundle tiles.Tile, storedLea
 	if checkLeaves(storedLeaves) == nil {
 		return storedLeaves, nil
 	}
-	leaves, err := s.writer.fetchLeaves(ctx, bundle.Index*evidence.BundleSize, bundle.Width)
+	leaves, err := s.options.fetchLeaves(ctx, bundle.Index*evidence.BundleSize, bundle.Width)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +103,7 @@ func (s *scanner) selectLeaves(ctx context.Context, bundle tiles.Tile, storedLea
 }
 
 // repairTile returns the correct hashes of tile, and stores them. It descends to each child that differs from its hash.
-func (s *scanner) repairTile(ctx context.Context, tile tiles.Tile) ([]tlog.Hash, error) {
+func (s *stepReader) repairTile(ctx context.Context, tile tiles.Tile) ([]tlog.Hash, error) {
 	if tile.Level == 0 {
 		return s.repairBundle(ctx, tile, true)
 	}
@@ -129,7 +130,7 @@ func (s *scanner) repairTile(ctx context.Context, tile tiles.Tile) ([]tlog.Hash,
 // repairCheckpoint returns the checkpoint of the export. It replaces a lost one by that of the manifest, unless that is empty.
 func (w *Writer) repairCheckpoint(manifestCheckpoint string) (evidence.Checkpoint, error) {
 	stored, err := w.Store.ReadFile(tiles.CheckpointPath)
-	if err != nil && !isLost(err) {
+	if err != nil && !backupformat.IsLost(err) {
 		return evidence.Checkpoint{}, err
 	}
 	// The manifest may be lost too. If the checkpoint is absent, so may be all files, and the export begins anew.
@@ -153,7 +154,7 @@ func (w *Writer) repairPartialTiles(ctx context.Context, checkpoint evidence.Che
 		return false, nil
 	}
 	// The loss itself fails every round until it is repaired.
-	s := &scanner{Store: w.Store, writer: w, markLost: func(string) {}}
+	s := &stepReader{Store: w.Store, options: &w.Options, markLost: func(string) {}}
 	for _, tile := range tiles.ListPartialTiles(checkpoint.TreeSize) {
 		if _, err := s.repairTile(ctx, tile); err != nil {
 			return false, err

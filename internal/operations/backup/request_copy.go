@@ -6,11 +6,12 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/attestation"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 )
 
 // requestCopy adds the refusals and cancellations of an interval to a list. It always writes the same objects.
 type requestCopy struct {
-	list segmentList
+	list backupformat.SegmentList
 	// scan asks for the next page. Its Checkpoint is empty if the copy is not attested.
 	scan *kaldenv1.ScanUncommittedRequestsRequest
 	// requests have been read, but not stored.
@@ -18,27 +19,27 @@ type requestCopy struct {
 	hasLastPage bool
 }
 
-func newRequestCopy(list segmentList, copied interval) *requestCopy {
+func newRequestCopy(list backupformat.SegmentList, copied backupformat.Interval) *requestCopy {
 	return &requestCopy{list: list, scan: &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: copied.Min, MaxTimestamp: copied.Max}}
 }
 
 // newWholeCopy returns the copy that replaces all segments of stored.
-func (w *Writer) newWholeCopy(stored *manifest) *requestCopy {
-	whole := newRequestCopy(segmentList{}, interval{1, stored.Timestamp})
-	if w.canAttest.Load() {
+func (s *scan) newWholeCopy(stored *backupformat.Manifest) *requestCopy {
+	whole := newRequestCopy(backupformat.SegmentList{}, backupformat.Interval{Min: 1, Max: stored.Timestamp})
+	if s.shared.canAttest.Load() {
 		whole.scan.Checkpoint = stored.SignedCheckpoint
 	}
 	return whole
 }
 
 // copyRequests completes c. After an error, another call continues it.
-func (w *Writer) copyRequests(ctx context.Context, c *requestCopy) error {
+func (o *Options) copyRequests(ctx context.Context, c *requestCopy) error {
 	for {
 		for len(c.requests) >= attestation.SegmentRequestCount || c.hasLastPage && len(c.requests) > 0 {
 			requestCount, extended := min(len(c.requests), attestation.SegmentRequestCount), c.list
 			content, err := attestation.EncodeRequestSegment(c.requests[:requestCount])
 			if err == nil {
-				err = extended.addSegment(w.Store, content, interval{c.scan.MinTimestamp, c.scan.MaxTimestamp})
+				err = extended.AddSegment(o.Store, content, backupformat.Interval{Min: c.scan.MinTimestamp, Max: c.scan.MaxTimestamp})
 			}
 			if err != nil {
 				return err
@@ -48,7 +49,7 @@ func (w *Writer) copyRequests(ctx context.Context, c *requestCopy) error {
 		if c.hasLastPage {
 			return nil
 		}
-		page, err := w.Service.ScanUncommittedRequests(ctx, c.scan)
+		page, err := o.Service.ScanUncommittedRequests(ctx, c.scan)
 		if err != nil {
 			return fmt.Errorf("read refusals and cancellations: %w", err)
 		}
@@ -61,26 +62,26 @@ func (w *Writer) copyRequests(ctx context.Context, c *requestCopy) error {
 
 // attestBackup copies all refusals and cancellations of an unattested backup again, and leaves them to the next round. It belongs
 // to the scan, so rounds and receipts go on meanwhile. That round also attests the unsealed outcomes.
-func (w *Writer) attestBackup(ctx context.Context) (needsRound bool, _ error) {
-	stored, previous := w.shared.getManifest(), w.shared.getScanResult()
+func (s *scan) attestBackup(ctx context.Context) (needsRound bool, _ error) {
+	stored, previous := s.shared.getManifest(), s.shared.getScanResult()
 	if stored == nil || len(stored.Attestation) > 0 {
-		w.attestedCopy = nil
+		s.attestedCopy = nil
 		return false, nil
 	}
-	if stored.Timestamp == 0 || !stored.canCopyUnsealedAgain() || !w.canAttest.Load() || previous.needsRound() || w.shared.getLostPath() != "" {
+	if stored.Timestamp == 0 || !canCopyUnsealedAgain(stored) || !s.shared.canAttest.Load() || previous.needsRound() || s.shared.getLostPath() != "" {
 		return false, nil
 	}
-	if w.attestedCopy == nil {
-		w.Logger.Info("the backup has no attestation, so its refusals and cancellations are copied again")
-		w.attestedCopy = w.newWholeCopy(stored)
+	if s.attestedCopy == nil {
+		s.Logger.Info("the backup has no attestation, so its refusals and cancellations are copied again")
+		s.attestedCopy = s.newWholeCopy(stored)
 	}
-	if err := w.copyRequests(ctx, w.attestedCopy); err != nil {
+	if err := s.copyRequests(ctx, s.attestedCopy); err != nil {
 		return false, fmt.Errorf("attest the backup: %w", err)
 	}
-	result := &scanResult{progress: previous.progress, newCopy: w.attestedCopy, isAttestationOnly: true}
-	if w.attestedCopy, result.progress.NextList = nil, ""; len(result.newCopy.scan.Attestation) == 0 {
+	result := &scanResult{progress: previous.progress, newCopy: s.attestedCopy, isAttestationOnly: true}
+	if s.attestedCopy, result.progress.NextList = nil, ""; len(result.newCopy.scan.Attestation) == 0 {
 		return false, nil
 	}
-	w.shared.setScanState(result, "")
+	s.shared.setScanState(result, "")
 	return true, nil
 }

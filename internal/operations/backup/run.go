@@ -3,11 +3,15 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
@@ -35,7 +39,7 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 		switch isSealing := status.Timestamp == status.SealedTimestamp; {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, ErrRestored), errors.Is(err, ErrCopied), errors.Is(err, ErrOtherCluster), errors.Is(err, objectstore.ErrLocked), errors.Is(err, objectstore.ErrRejected):
+		case errors.Is(err, backupformat.ErrRestored), errors.Is(err, ErrCopied), errors.Is(err, ErrOtherCluster), errors.Is(err, objectstore.ErrLocked), errors.Is(err, objectstore.ErrRejected):
 			return err
 		case err != nil:
 			w.Logger.Error("backup round failed", "error", err)
@@ -46,29 +50,29 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 			needsReport, wasAttached, wasSealing, options.ShouldAttach = false, status.IsAttached, isSealing, true
 		}
 		if err == nil {
-			attestationErr := w.shared.getManifest().checkHasAttestation(w.RootKey)
+			attestationErr := checkHasAttestation(w.shared.getManifest(), w.RootKey)
 			if attestationErr != nil && !wasAttestationMissing {
 				w.Logger.Error(attestationErr.Error())
 			}
 			wasAttestationMissing = attestationErr != nil
 		}
-		sleepUntil(ctx, startTime.Add(interval))
+		wait.Sleep(ctx, interval-time.Since(startTime))
 	}
 }
 
 // RunOnce starts a round every interval until the backup has what was acknowledged before the first. It does not wait
 // for the sealer, which an unavailable request range can stop. It scans only the files that an earlier writer may have found lost.
-func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (Status, error) {
+func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (backupformat.Status, error) {
 	for hasAttested := false; ; {
 		startTime := time.Now()
 		status, err := w.RunRound(ctx, RoundOptions{StoresIdleCheckpoint: true})
 		if errors.Is(err, errUnrepaired) || errors.Is(err, errScanIsBehind) {
-			_, err = w.advanceScan(ctx)
+			_, err = w.scan.advanceScan(ctx)
 		} else if errors.Is(err, errSegmentLost) {
 			continue
 		} else if err == nil && !hasAttested {
 			var attestErr error
-			if hasAttested, attestErr = w.attestBackup(ctx); hasAttested {
+			if hasAttested, attestErr = w.scan.attestBackup(ctx); hasAttested {
 				continue
 			} else if attestErr != nil {
 				w.Logger.Error("the backup stays without an attestation", "error", attestErr)
@@ -78,12 +82,12 @@ func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (Status, e
 		case err != nil:
 			return status, err
 		case status.CompleteTimestamp >= w.firstTimestamp:
-			return status, w.shared.getManifest().checkHasAttestation(w.RootKey)
+			return status, checkHasAttestation(w.shared.getManifest(), w.RootKey)
 		case status.Timestamp >= w.firstTimestamp+sealingStallSpan:
 			return status, fmt.Errorf("%w: it is valid and has the other outcomes, but only an unavailable range knows those of %d attempts since %s; repeat this command when the range is back",
-				ErrIncomplete, status.UndecidedCount, formatTime(convertTimestamp(status.CompleteTimestamp)))
+				ErrIncomplete, status.UndecidedCount, backupformat.FormatTime(backupformat.ConvertTimestamp(status.CompleteTimestamp)))
 		}
-		sleepUntil(ctx, startTime.Add(interval))
+		wait.Sleep(ctx, interval-time.Since(startTime))
 	}
 }
 
@@ -101,14 +105,21 @@ func (w *Writer) runScan(ctx context.Context, bytesPerSecond float64) {
 			w.Logger.Error("scan of the backup's files failed", "error", err)
 			delay += time.Second
 		}
-		sleepUntil(ctx, startTime.Add(delay))
+		wait.Sleep(ctx, delay-time.Since(startTime))
 	}
 }
 
-// sleepUntil returns at wakeTime, or when ctx ends.
-func sleepUntil(ctx context.Context, wakeTime time.Time) {
-	select {
-	case <-time.After(time.Until(wakeTime)):
-	case <-ctx.Done():
+// errAttestationMissing is reported by a writer, which stores its rounds nevertheless.
+var errAttestationMissing = errors.New("the backup lacks the attestation that its checkpoint key requires, so a restore needs --allow-unattested; " +
+	"a new one needs a running sealer, and a gateway in the cluster file whose checkpoint key is not revoked")
+
+func checkHasAttestation(current *backupformat.Manifest, rootKey ed25519.PublicKey) error {
+	if len(current.Attestation) > 0 || current.GetRecoveryPoint() == 0 {
+		return nil
 	}
+	checkpoint, err := evidence.OpenCheckpoint([]byte(current.SignedCheckpoint), rootKey)
+	if err == nil && checkpoint.Certificate.Name == evidence.AttestingKeyName {
+		return errAttestationMissing
+	}
+	return err
 }

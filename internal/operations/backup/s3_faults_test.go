@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/objectstore/objectstoretest"
 )
@@ -19,24 +20,24 @@ func TestWriterExitsOnlyOnAPermanentFaultOfS3(t *testing.T) {
 		nil: http.NotFound, objectstore.ErrRejected: objectstoretest.NewErrorHandler(http.StatusBadRequest, "ExpiredToken"),
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			cluster, bucket := newMockCluster(3), new(objectstoretest.Bucket)
+			cluster, bucket := backuptest.NewCluster(3), new(objectstoretest.Bucket)
 			ctx, cancel := context.WithTimeout(t.Context(), 31*time.Minute)
 			defer cancel()
 			require.ErrorIs(t, objectstore.RunAsOnlyWriter(bucket.OpenStore(t), func(locked objectstore.Store) error {
 				bucket.InjectFault(30*time.Minute, fault)
-				return cluster.newWriter(locked).Run(ctx, time.Second, 1<<20)
+				return cluster.NewWriter(locked).Run(ctx, time.Second, 1<<20)
 			}), expectedErr)
-			require.Equal(t, expectedErr == nil, cluster.releasedCheckpoint != "")
+			require.Equal(t, expectedErr == nil, cluster.ReleasedCheckpoint != "")
 		})
 	}
 }
 
 func TestManifestThatWasStoredSlowlyIsNoOldCopy(t *testing.T) {
 	t.Parallel()
-	cluster, bucket := newMockCluster(3), new(objectstoretest.Bucket)
+	cluster, bucket := backuptest.NewCluster(3), new(objectstoretest.Bucket)
 	synctest.Test(t, func(t *testing.T) {
 		store := bucket.OpenStore(t)
-		cluster.attachBackup(t, store)
+		cluster.AttachBackup(t, store)
 		bucket.SetProxy(func(response http.ResponseWriter, request *http.Request) {
 			if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "/manifest") {
 				time.Sleep(9 * time.Second)
@@ -45,11 +46,11 @@ func TestManifestThatWasStoredSlowlyIsNoOldCopy(t *testing.T) {
 			}
 			bucket.ServeHTTP(response, request)
 		})
-		cluster.addTransfers(1)
-		require.ErrorIs(t, cluster.runRound(t.Context(), store), objectstore.ErrRejected)
+		cluster.AddTransfers(1)
+		require.ErrorIs(t, cluster.RunRound(t.Context(), store), objectstore.ErrRejected)
 	})
 	bucket.SetProxy(bucket.ServeHTTP)
-	report, err := runRestore(t.Context(), cluster.newRestoreOptions(t, bucket.OpenStore(t)))
+	report, err := backuptest.RunRestore(t.Context(), cluster.NewRestoreOptions(t, bucket.OpenStore(t)))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, report.TransferCount)
 }

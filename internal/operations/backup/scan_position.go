@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/kalden/kalden/internal/operations/backupformat"
 )
 
 // A store that has lost a file may also refuse the record of that loss. The scan therefore runs at most
@@ -17,43 +19,43 @@ const (
 var errScanIsBehind = errors.New("the scan has not yet checked the files that the previous writer may have found lost, so no checkpoint is confirmed")
 
 type scanPosition struct {
-	BackupID uint64       `json:"backup_id,string"`
-	Progress scanProgress `json:"progress"`
+	BackupID uint64                    `json:"backup_id,string"`
+	Progress backupformat.ScanProgress `json:"progress"`
 }
 
 // loadScanState must precede the first step of the scan. stored is zero for a new backup.
-func (w *Writer) loadScanState(stored *manifest) error {
-	content, err := w.Store.ReadFile(scanPositionPath)
-	if err != nil && !isLost(err) {
+func (s *scan) loadScanState(stored *backupformat.Manifest) error {
+	content, err := s.Store.ReadFile(scanPositionPath)
+	if err != nil && !backupformat.IsLost(err) {
 		return err
 	}
 	var position scanPosition
-	if !decodeHashedJSON(content, &position) || position.BackupID != stored.BackupID || position.Progress.StepCount < stored.Scan.StepCount {
+	if !backupformat.DecodeHashedJSON(content, &position) || position.BackupID != stored.BackupID || position.Progress.StepCount < stored.Scan.StepCount {
 		position.Progress = stored.Scan
 	}
-	w.shared.setScanState(&scanResult{progress: position.Progress}, "")
-	if stored.getRecoveryPoint() != 0 && !w.NeverAttaches {
-		w.shared.setRequiredStepCount(position.Progress.StepCount + maxUnstoredStepCount)
+	s.shared.setScanState(&scanResult{progress: position.Progress}, "")
+	if stored.GetRecoveryPoint() != 0 && !s.NeverAttaches {
+		s.shared.setRequiredStepCount(position.Progress.StepCount + maxUnstoredStepCount)
 	}
-	return w.loadLossRecord()
+	return s.loadLossRecord()
 }
 
 // storeScanPosition precedes the step from progress.
-func (w *Writer) storeScanPosition(backupID uint64, progress scanProgress) error {
-	if progress.StepCount < max(w.positionStepCount, w.manifestStepCount.Load())+maxUnstoredStepCount {
+func (s *scan) storeScanPosition(backupID uint64, progress backupformat.ScanProgress) error {
+	if progress.StepCount < max(s.positionStepCount, s.shared.manifestStepCount.Load())+maxUnstoredStepCount {
 		return nil
 	}
-	if err := w.Store.WriteFile(scanPositionPath, encodeHashedJSON(scanPosition{backupID, progress})); err != nil {
+	if err := s.Store.WriteFile(scanPositionPath, backupformat.EncodeHashedJSON(scanPosition{backupID, progress})); err != nil {
 		return fmt.Errorf("store the position of the scan: %w", err)
 	}
-	w.positionStepCount = progress.StepCount
+	s.positionStepCount = progress.StepCount
 	return nil
 }
 
 // repeatScanSteps runs the required steps without a delay: within the first round, for which the scan waits, and after an error within the scan.
-func (w *Writer) repeatScanSteps(ctx context.Context, stored *manifest) (err error) {
-	for err == nil && w.shared.isScanBehind() && !w.shared.getScanResult().needsRound() {
-		_, err = w.checkNextFiles(ctx, stored)
+func (s *scan) repeatScanSteps(ctx context.Context, stored *backupformat.Manifest) (err error) {
+	for err == nil && s.shared.isScanBehind() && !s.shared.getScanResult().needsRound() {
+		_, err = s.checkNextFiles(ctx, stored)
 	}
 	return err
 }

@@ -2,9 +2,6 @@ package backup_test
 
 import (
 	"bytes"
-	"fmt"
-	"io/fs"
-	"os"
 	"path"
 	"strings"
 	"testing"
@@ -13,46 +10,37 @@ import (
 
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/operations/backup"
-	"github.com/kalden/kalden/internal/operations/objectstore"
+	"github.com/kalden/kalden/internal/operations/backup/backuptest"
+	"github.com/kalden/kalden/internal/operations/restore"
 )
 
-func listFiles(t *testing.T, store objectstore.Store) (paths []string) {
-	require.NoError(t, fs.WalkDir(os.DirFS(fmt.Sprint(store)), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			paths = append(paths, path)
-		}
-		return err
-	}))
-	return paths
-}
-
 // requireRepair alternates rounds and steps for one pass, and requires a valid backup of the whole ledger.
-func (c *mockCluster) requireRepair(t *testing.T, writer *backup.Writer, description string) {
+func requireRepair(t *testing.T, c *backuptest.Cluster, writer *backup.Writer, description string) {
 	for step := (backup.ScanStep{}); !step.IsPassComplete; {
-		c.issueTimestamp()
+		c.IssueTimestamp()
 		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
 		require.NoError(t, err, description)
 		step, err = writer.RunScanStep(t.Context())
 		require.NoError(t, err, description)
 	}
-	report, err := backup.Verify(t.Context(), c.newVerifyOptions(writer.Store), t.TempDir())
+	report, err := restore.Verify(t.Context(), c.NewVerifyOptions(writer.Store), t.TempDir())
 	require.NoError(t, err, description)
-	require.Equal(t, c.tree.Size, report.TreeSize, description)
-	require.Len(t, c.requests, int(report.CancellationCount), description)
+	require.Equal(t, c.Tree.Size, report.TreeSize, description)
+	require.Len(t, c.Requests, int(report.CancellationCount), description)
 	require.True(t, report.IsAttached, description)
 }
 
 func TestEveryLostFileIsRepaired(t *testing.T) {
-	cluster := newMockCluster(10)
-	cluster.addCancellation("in format 1")
-	store := cluster.writeBackup(t)
-	convertToFormat1(t, store)
-	cluster.epoch = 1
-	cluster.addTransfers(300)
-	cluster.addCancellation("in format 2")
-	require.NoError(t, cluster.runRound(t.Context(), store))
-	intact := copyBackup(t, store)
-	paths := listFiles(t, intact)
+	cluster := backuptest.NewCluster(10)
+	cluster.AddCancellation("in format 1")
+	store := cluster.WriteBackup(t)
+	backuptest.ConvertToFormat1(t, store)
+	cluster.Epoch = 1
+	cluster.AddTransfers(300)
+	cluster.AddCancellation("in format 2")
+	require.NoError(t, cluster.RunRound(t.Context(), store))
+	intact := backuptest.CopyBackup(t, store)
+	paths := backuptest.ListFiles(t, intact)
 	require.Len(t, paths, 10)
 	for index := range 2 * len(paths) {
 		for _, path := range paths {
@@ -60,22 +48,22 @@ func TestEveryLostFileIsRepaired(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, store.WriteFile(path, content))
 		}
-		writer, path := cluster.newWriter(store), paths[index/2]
-		cluster.requireRepair(t, writer, "no loss")
+		writer, path := cluster.NewWriter(store), paths[index/2]
+		requireRepair(t, cluster, writer, "no loss")
 		content, err := store.ReadFile(path)
 		require.NoError(t, err)
 		if require.NoError(t, store.RemoveAll(path)); index%2 == 1 {
 			content[len(content)/2] ^= 1
 			require.NoError(t, store.WriteFile(path, content))
 		}
-		cluster.requireRepair(t, writer, path)
+		requireRepair(t, cluster, writer, path)
 	}
 }
 
 func TestScanChecksBundlesAgainstTheirFullTile(t *testing.T) {
-	cluster := newMockCluster(10)
-	cluster.addTransfers(1 << 16)
-	store := cluster.writeBackup(t)
+	cluster := backuptest.NewCluster(10)
+	cluster.AddTransfers(1 << 16)
+	store := cluster.WriteBackup(t)
 	// Bundle 200 and its hashes are replaced together, so only the tile above them can tell.
 	for _, directory := range []string{"tile/entries", "tile/0"} {
 		content, err := store.ReadFile(path.Join(directory, "001"))
@@ -85,16 +73,16 @@ func TestScanChecksBundlesAgainstTheirFullTile(t *testing.T) {
 	content, err := store.ReadFile("tile/1/000")
 	require.NoError(t, err)
 	require.NoError(t, store.WriteFile("tile/1/000", append(bytes.Repeat([]byte{1}, 32), content[32:]...)))
-	cluster.requireRepair(t, cluster.newWriter(store), "bundle 200")
+	requireRepair(t, cluster, cluster.NewWriter(store), "bundle 200")
 }
 
 func TestNothingIsReleasedWhileALostFileIsNotRepaired(t *testing.T) {
-	cluster := newMockCluster(300)
-	store, lostPath, isWritable := cluster.writeBackup(t), tiles.GetBundle(0, 300).GetPath(), false
+	cluster := backuptest.NewCluster(300)
+	store, lostPath, isWritable := cluster.WriteBackup(t), tiles.GetBundle(0, 300).GetPath(), false
 	require.NoError(t, store.RemoveAll(lostPath))
-	writer := cluster.newWriter(hookedStore{store, func(path string) error {
+	writer := cluster.NewWriter(backuptest.HookedStore{Store: store, BeforeWrite: func(path string) error {
 		if strings.HasPrefix(path, lostPath) && !isWritable {
-			return errInjected
+			return backuptest.ErrInjected
 		}
 		return nil
 	}})
@@ -102,15 +90,15 @@ func TestNothingIsReleasedWhileALostFileIsNotRepaired(t *testing.T) {
 	for err == nil {
 		_, err = writer.RunScanStep(t.Context())
 	}
-	require.ErrorIs(t, err, errInjected)
-	released := cluster.releasedCheckpoint
-	cluster.addTransfers(1)
+	require.ErrorIs(t, err, backuptest.ErrInjected)
+	released := cluster.ReleasedCheckpoint
+	cluster.AddTransfers(1)
 	_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
 	require.ErrorContains(t, err, lostPath)
-	require.Equal(t, released, cluster.releasedCheckpoint)
+	require.Equal(t, released, cluster.ReleasedCheckpoint)
 	isWritable = true
 	_, err = writer.RunScanStep(t.Context())
 	require.NoError(t, err)
-	cluster.requireRepair(t, writer, lostPath)
-	require.Equal(t, string(cluster.signCheckpoint()), cluster.releasedCheckpoint)
+	requireRepair(t, cluster, writer, lostPath)
+	require.Equal(t, string(cluster.SignCheckpoint()), cluster.ReleasedCheckpoint)
 }

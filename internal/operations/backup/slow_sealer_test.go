@@ -10,11 +10,13 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/backup/backuptest"
+	"github.com/kalden/kalden/internal/operations/restore"
 )
 
 // slowlySealingCluster has one unsealed transfer, which started at startTimestamp.
 type slowlySealingCluster struct {
-	stalledCluster
+	backuptest.StalledCluster
 	startTimestamp uint64
 	isUndecided    bool
 }
@@ -26,18 +28,18 @@ func (c *slowlySealingCluster) ScanUnsealed(_ context.Context, scan *kaldenv1.Sc
 	case c.isUndecided:
 		return &kaldenv1.ScanUnsealedResponse{UndecidedTimestamps: []uint64{c.startTimestamp}}, nil
 	}
-	return &kaldenv1.ScanUnsealedResponse{Leaves: c.leaves[len(c.leaves)-1:]}, nil
+	return &kaldenv1.ScanUnsealedResponse{Leaves: c.Leaves[len(c.Leaves)-1:]}, nil
 }
 
 func TestBackupWithUnsealedOutcomesIsAttestedUnlessThatLosesOne(t *testing.T) {
 	for _, isUndecided := range []bool{false, true} {
-		c := newAttestingCluster(t)
-		slow := &slowlySealingCluster{stalledCluster: stalledCluster{mockCluster: c.mockCluster, signedCheckpoint: c.signCheckpoint()}, startTimestamp: c.timestamp + 1}
-		c.service, c.hasRevokedKey = slow, true
-		writer := c.startWriter(t)
-		c.hasRevokedKey = false
-		c.addTransfers(1)
-		c.timestamp += uint64(4 * time.Second)
+		c := backuptest.NewAttestingCluster(t)
+		slow := &slowlySealingCluster{StalledCluster: backuptest.StalledCluster{Cluster: c.Cluster, SignedCheckpoint: c.SignCheckpoint()}, startTimestamp: c.Timestamp + 1}
+		c.Service, c.HasRevokedKey = slow, true
+		writer := c.StartWriter(t)
+		c.HasRevokedKey = false
+		c.AddTransfers(1)
+		c.Timestamp += uint64(4 * time.Second)
 		expected, err := writer.RunRound(t.Context(), backup.RoundOptions{})
 		require.NoError(t, err)
 
@@ -46,9 +48,9 @@ func TestBackupWithUnsealedOutcomesIsAttestedUnlessThatLosesOne(t *testing.T) {
 		require.NoError(t, err)
 		_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
 		require.NoError(t, err)
-		options := c.newVerifyOptions(c.store)
+		options := c.NewVerifyOptions(c.Store)
 		options.AllowsUnattested = isUndecided
-		report, err := backup.Verify(t.Context(), options, t.TempDir())
+		report, err := restore.Verify(t.Context(), options, t.TempDir())
 		require.NoError(t, err, "isUndecided=%t", isUndecided)
 		require.EqualValues(t, 1, report.TransferCount, "isUndecided=%t", isUndecided)
 		require.Equal(t, expected.Timestamp, report.Timestamp, "isUndecided=%t", isUndecided)

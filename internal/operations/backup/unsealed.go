@@ -7,9 +7,9 @@ import (
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/attestation"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 )
 
 // Differences of timestamps. They affect only cost and lag.
@@ -22,26 +22,10 @@ const (
 	maxRecopySpan = uint64(5 * time.Minute)
 )
 
-// unsealedOutcomes continues a backup beyond its checkpoint while the sealer is stopped.
-//
-// The sealer stops at an attempt whose request range became unavailable in mid-commit, but transfers in
-// other ranges go on. If that range never returns, a restore must not lose them.
-//
-// Invariant: each attempt that started by Timestamp, and that the checkpoint does not cover, has been rolled
-// back, is in one segment, or is in UndecidedTimestamps.
-type unsealedOutcomes struct {
-	Timestamp           uint64   `json:"timestamp,string"`
-	UndecidedTimestamps []uint64 `json:"undecided_timestamps"`
-	// UndecidedImports has the request digests of the imported transfers among those attempts, by start timestamp.
-	UndecidedImports map[uint64][]byte `json:"undecided_imports,omitempty"`
-	// The segments each hold a kaldenv1.ScanUnsealedResponse.
-	segmentList
-}
-
-func (w *Writer) copyUnsealed(ctx context.Context, extended *manifest, prepared *kaldenv1.PrepareBackupResponse) error {
+func (w *Writer) copyUnsealed(ctx context.Context, extended *backupformat.Manifest, prepared *kaldenv1.PrepareBackupResponse) error {
 	next := &extended.Unsealed
 	if next.Timestamp < prepared.MinUnsealedTimestamp {
-		*next = unsealedOutcomes{}
+		*next = backupformat.UnsealedOutcomes{}
 		if state, err := attestation.Open(extended.Attestation, w.RootKey); err == nil && state.Unsealed.Timestamp != 0 {
 			if err := w.copyUnsealedPages(ctx, extended, &kaldenv1.ScanUnsealedRequest{DiscardsOutcomes: true}); err != nil {
 				return err
@@ -67,24 +51,24 @@ func (w *Writer) copyUnsealed(ctx context.Context, extended *manifest, prepared 
 	}
 	// The read of a lock may have failed in this round.
 	for _, startTimestamp := range next.UndecidedTimestamps {
-		next.addUndecidedImport(startTimestamp, earlierImports[startTimestamp])
+		next.AddUndecidedImport(startTimestamp, earlierImports[startTimestamp])
 	}
 	return nil
 }
 
 // canCopyUnsealedAgain is false while the sealer is stopped, and not merely slow.
-func (m *manifest) canCopyUnsealedAgain() bool {
-	return len(m.Unsealed.UndecidedTimestamps) == 0 && m.Unsealed.Timestamp <= m.Timestamp+maxRecopySpan
+func canCopyUnsealedAgain(stored *backupformat.Manifest) bool {
+	return len(stored.Unsealed.UndecidedTimestamps) == 0 && stored.Unsealed.Timestamp <= stored.Timestamp+maxRecopySpan
 }
 
 // attestUnsealed copies the unsealed outcomes again if the attestation is new, and so lacks them. After an error, extended is unchanged.
-func (w *Writer) attestUnsealed(ctx context.Context, extended *manifest) error {
+func (w *Writer) attestUnsealed(ctx context.Context, extended *backupformat.Manifest) error {
 	state, err := attestation.Open(extended.Attestation, w.RootKey)
-	if lacksOutcomes := err == nil && state.Unsealed.Timestamp == 0 && extended.Unsealed.Timestamp != 0; !lacksOutcomes || !extended.canCopyUnsealedAgain() {
+	if lacksOutcomes := err == nil && state.Unsealed.Timestamp == 0 && extended.Unsealed.Timestamp != 0; !lacksOutcomes || !canCopyUnsealedAgain(extended) {
 		return nil
 	}
 	attested := *extended
-	attested.Unsealed = unsealedOutcomes{Timestamp: extended.Unsealed.Timestamp}
+	attested.Unsealed = backupformat.UnsealedOutcomes{Timestamp: extended.Unsealed.Timestamp}
 	scan := &kaldenv1.ScanUnsealedRequest{MinTimestamp: extended.MinUnsealedTimestamp, MaxTimestamp: extended.Unsealed.Timestamp}
 	if err := w.copyUnsealedPages(ctx, &attested, scan); err != nil {
 		return err
@@ -96,17 +80,7 @@ func (w *Writer) attestUnsealed(ctx context.Context, extended *manifest) error {
 	return nil
 }
 
-func (u *unsealedOutcomes) addUndecidedImport(startTimestamp uint64, digest []byte) {
-	if len(digest) != evidence.DigestSize {
-		return
-	}
-	if u.UndecidedImports == nil {
-		u.UndecidedImports = map[uint64][]byte{}
-	}
-	u.UndecidedImports[startTimestamp] = digest
-}
-
-func (w *Writer) copyUnsealedPages(ctx context.Context, extended *manifest, scan *kaldenv1.ScanUnsealedRequest) error {
+func (w *Writer) copyUnsealedPages(ctx context.Context, extended *backupformat.Manifest, scan *kaldenv1.ScanUnsealedRequest) error {
 	for next := &extended.Unsealed; ; {
 		scan.Attestation = extended.Attestation
 		page, err := w.Service.ScanUnsealed(ctx, scan)
@@ -115,11 +89,11 @@ func (w *Writer) copyUnsealedPages(ctx context.Context, extended *manifest, scan
 		}
 		next.UndecidedTimestamps, extended.Attestation = append(next.UndecidedTimestamps, page.UndecidedTimestamps...), page.Attestation
 		for _, attempt := range page.UndecidedImports {
-			next.addUndecidedImport(attempt.StartTimestamp, attempt.RequestDigest)
+			next.AddUndecidedImport(attempt.StartTimestamp, attempt.RequestDigest)
 		}
 		content, err := attestation.EncodeUnsealedSegment(page)
 		if len(content) > 0 {
-			err = next.addSegment(w.Store, content, interval{})
+			err = next.AddSegment(w.Store, content, backupformat.Interval{})
 		}
 		if scan.PageToken = page.NextPageToken; err != nil || len(scan.PageToken) == 0 {
 			return err

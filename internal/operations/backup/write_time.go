@@ -1,34 +1,39 @@
 package backup
 
 import (
-	"fmt"
 	"time"
 
-	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
-const (
-	// maxManifestDelay is how long after its WriteTime, or its slowWrite.PendingTime, a writer's manifest can have been
-	// created. S3 counts whole seconds.
-	maxManifestDelay = 5 * time.Second
-	// slowWritePath holds the slowWrite of the last manifest whose write took longer than slowWriteInterval.
-	slowWritePath     = "slow-write"
-	slowWriteInterval = 2 * time.Second
-)
+// slowWriteInterval is the time between the records of a pending write of the manifest. A restore allows for 5 s after the last.
+const slowWriteInterval = 2 * time.Second
 
-// slowWrite explains why a manifest was created long after its WriteTime. Both times are of the store's clock.
-type slowWrite struct {
-	WriteTime time.Time `json:"write_time"`
-	// PendingTime is the latest time at which the write is known to have been in progress.
-	PendingTime time.Time `json:"pending_time"`
+// manifestWriter stores the manifests of the rounds.
+type manifestWriter struct {
+	*Options
+	// isManifestDurable is set if the last write of the manifest was this writer's, and succeeded. A manifest that
+	// is only readable may have been renamed without a sync, by a failed write or a killed process.
+	isManifestDurable bool
+	// storeClockOffset is the lead of the store's clock over GetWallTime at the last write of the manifest.
+	storeClockOffset time.Duration
 }
 
-// writeManifest dates next by the store's clock, whose offset the previous write has shown.
-func (w *Writer) writeManifest(next *manifest) error {
+func (w *manifestWriter) writeManifest(next *backupformat.Manifest) error {
+	err := w.writeDatedManifest(next)
+	if err == nil {
+		err = backupformat.MoveRoundMarker(w.Store, next.Timestamp)
+	}
+	w.isManifestDurable = err == nil
+	return err
+}
+
+// writeDatedManifest dates next by the store's clock, whose offset the previous write has shown.
+func (w *manifestWriter) writeDatedManifest(next *backupformat.Manifest) error {
 	store, hasClock := w.Store.(objectstore.Clock)
 	if next.WriteTime = (time.Time{}); !hasClock {
-		return next.writeTo(w.Store)
+		return next.WriteToStore(w.Store)
 	}
 	if !w.isManifestDurable {
 		if err := w.probeStoreClock(store); err != nil {
@@ -37,20 +42,21 @@ func (w *Writer) writeManifest(next *manifest) error {
 	}
 	wallTime := w.GetWallTime().UTC()
 	next.WriteTime = wallTime.Add(w.storeClockOffset)
-	isSlow, err := w.writeDatedManifest(next)
+	isSlow, err := w.writeAndRecordDelay(next)
 	if err == nil && !isSlow {
-		w.updateStoreClockOffset(store, manifestPath, wallTime)
+		w.updateStoreClockOffset(store, objectstore.ManifestPath, wallTime)
 	}
 	return err
 }
 
-// writeDatedManifest records a slow write already while it is pending, because the writer may not outlive it.
-func (w *Writer) writeDatedManifest(next *manifest) (isSlow bool, _ error) {
+// writeAndRecordDelay records a slow write already while it is pending, because the writer may not outlive it.
+func (w *manifestWriter) writeAndRecordDelay(next *backupformat.Manifest) (isSlow bool, _ error) {
 	writeTime, startTime, done := next.WriteTime, time.Now(), make(chan error, 1)
 	recordSlowWrite := func() error {
-		return w.Store.WriteFile(slowWritePath, encodeHashedJSON(slowWrite{writeTime, writeTime.Add(time.Since(startTime))}))
+		record := backupformat.SlowWrite{WriteTime: writeTime, PendingTime: writeTime.Add(time.Since(startTime))}
+		return w.Store.WriteFile(backupformat.SlowWritePath, backupformat.EncodeHashedJSON(record))
 	}
-	go func() { done <- next.writeTo(w.Store) }()
+	go func() { done <- next.WriteToStore(w.Store) }()
 	for ; ; isSlow = true {
 		select {
 		case err := <-done:
@@ -65,7 +71,7 @@ func (w *Writer) writeDatedManifest(next *manifest) (isSlow bool, _ error) {
 }
 
 // probeStoreClock measures the offset for a manifest that follows no successful write of this writer.
-func (w *Writer) probeStoreClock(store objectstore.Clock) error {
+func (w *manifestWriter) probeStoreClock(store objectstore.Clock) error {
 	wallTime := w.GetWallTime()
 	if err := w.Store.WriteFile(objectstore.LockProbePath, nil); err != nil {
 		return err
@@ -75,39 +81,8 @@ func (w *Writer) probeStoreClock(store objectstore.Clock) error {
 }
 
 // updateStoreClockOffset follows a write of path that began at wallTime. After an error, the previous offset serves as well.
-func (w *Writer) updateStoreClockOffset(store objectstore.Clock, path string, wallTime time.Time) {
+func (w *manifestWriter) updateStoreClockOffset(store objectstore.Clock, path string, wallTime time.Time) {
 	if creationTime, _ := store.ReadCreationTime(path); !creationTime.IsZero() {
 		w.storeClockOffset = creationTime.Sub(wallTime)
 	}
-}
-
-// readWriteEndTime returns the latest time at which the write of the manifest is known to have been in progress.
-func (m *manifest) readWriteEndTime(store tiles.Store) (time.Time, error) {
-	content, err := store.ReadFile(slowWritePath)
-	if err != nil && !isLost(err) {
-		return time.Time{}, err
-	}
-	var record slowWrite
-	if decodeHashedJSON(content, &record) && record.WriteTime.Equal(m.WriteTime) {
-		return record.PendingTime, nil
-	}
-	return m.WriteTime, nil
-}
-
-// checkWriteTime refuses a manifest that a mirror has put back. That also removes the round marker, and S3 has none.
-func (s *source) checkWriteTime() error {
-	store, hasClock := s.Store.(objectstore.Clock)
-	if !hasClock || s.manifest.WriteTime.IsZero() {
-		return nil
-	}
-	creationTime, err := store.ReadCreationTime(manifestPath)
-	if err != nil {
-		return err
-	}
-	writeEndTime, err := s.manifest.readWriteEndTime(s.Store)
-	if err == nil && creationTime.Sub(writeEndTime) > maxManifestDelay {
-		return fmt.Errorf("file %s of backup %q was created at %s, but its writer dated it %s, so an old copy that lacks released receipts may have been written over it; "+
-			"if it has the last round of `kalden backup run`, add --moved", manifestPath, s.Store, formatTime(creationTime), formatTime(s.manifest.WriteTime))
-	}
-	return err
 }

@@ -8,18 +8,17 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
-// Writer extends and repairs a backup. Store must have no other Writer; see objectstore.RunAsOnlyWriter. One call of
-// RunRound and one of RunScanStep may run at a time.
-type Writer struct {
+// Options configures a Writer.
+type Options struct {
 	Store   objectstore.Store
 	Service kaldenv1.BackupClient
 	// RootKey is the bank's public key.
@@ -33,10 +32,20 @@ type Writer struct {
 	GetWallTime func() time.Time
 	DrawRandom  func() uint64
 	// ReadGateways is called in each round, so the manifest follows a rotation of the CA.
-	ReadGateways func() (Gateways, error)
+	ReadGateways func() (backupformat.Gateways, error)
+}
 
+// Writer extends and repairs a backup. Store must have no other Writer; see objectstore.RunAsOnlyWriter. One call of
+// RunRound and one of RunScanStep may run at a time.
+type Writer struct {
+	Options
+	shared    sharedState
+	scan      scan
+	manifests manifestWriter
+
+	// The other fields belong to the rounds.
 	attachment attachmentView
-	// ownerID is the content of ownerPath, once that has matched the cluster.
+	// ownerID is the content of OwnerPath, once that has matched the cluster.
 	ownerID string
 	// sealTimestamp is the oracle's timestamp in the first round that saw the newest checkpoint, which has
 	// checkpointTimestamp and may not be stored.
@@ -45,21 +54,13 @@ type Writer struct {
 	firstTimestamp uint64
 	// changeTimestamp is that of the last round that had something to store, or of the first.
 	changeTimestamp uint64
-	// isManifestDurable is set if the last write of the manifest was this writer's, and succeeded. A manifest that
-	// is only readable may have been renamed without a sync, by a failed write or a killed process.
-	isManifestDurable bool
-	// storeClockOffset is the lead of the store's clock over GetWallTime at the last write of the manifest.
-	storeClockOffset time.Duration
-	shared           sharedState
-	// canAttest is that of the newest kaldenv1.PrepareBackupResponse.
-	canAttest atomic.Bool
-	// manifestStepCount is the scan's StepCount in the last manifest that this writer has stored.
-	manifestStepCount atomic.Uint64
-	// These belong to the scan. positionStepCount is that of the scanPosition which it has stored. hasLossRecord is set if the store may have one.
-	positionStepCount uint64
-	hasLossRecord     bool
-	storedLossRecord  lossRecord
-	attestedCopy      *requestCopy
+}
+
+// NewWriter does no I/O.
+func NewWriter(options Options) *Writer {
+	w := &Writer{Options: options}
+	w.scan, w.manifests = scan{Options: &w.Options, shared: &w.shared}, manifestWriter{Options: &w.Options}
+	return w
 }
 
 // RoundOptions configures RunRound.
@@ -71,56 +72,56 @@ type RoundOptions struct {
 }
 
 // RunRound extends the backup to the cluster's newest checkpoint. A failed round leaves the backup valid.
-func (w *Writer) RunRound(ctx context.Context, options RoundOptions) (Status, error) {
+func (w *Writer) RunRound(ctx context.Context, options RoundOptions) (backupformat.Status, error) {
 	status, err := w.extendBackup(ctx, options)
-	if errors.Is(err, ErrRestored) {
+	if errors.Is(err, backupformat.ErrRestored) {
 		err = errors.Join(err, w.sendRestoreNotice(ctx))
 	}
 	return status, err
 }
 
-func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status, error) {
-	if err := checkNotRestored(w.Store); err != nil {
-		return Status{}, err
+func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backupformat.Status, error) {
+	if err := backupformat.CheckNotRestored(w.Store); err != nil {
+		return backupformat.Status{}, err
 	}
 	locationID, err := w.Store.GetLocationID()
 	if err != nil {
-		return Status{}, err
+		return backupformat.Status{}, err
 	}
 	stored, next, err := w.loadManifest(locationID)
 	if err != nil {
-		return Status{}, err
+		return backupformat.Status{}, err
 	}
 	// The ID must be stored at this location before the cluster can be attached to it.
-	shouldAttach := options.ShouldAttach && !w.NeverAttaches && stored.isWrittenAt(locationID) && !w.attachment.hasAttached(next.BackupID)
+	shouldAttach := options.ShouldAttach && !w.NeverAttaches && stored.IsWrittenAt(locationID) && !w.attachment.hasAttached(next.BackupID)
 	wallTime := w.GetWallTime()
 	prepared, err := w.Service.PrepareBackup(ctx,
 		&kaldenv1.PrepareBackupRequest{BackupId: next.BackupID, Attach: shouldAttach, Epoch: w.attachment.epoch})
 	if err != nil {
-		return Status{}, fmt.Errorf("get checkpoint: %w", err)
+		return backupformat.Status{}, fmt.Errorf("get checkpoint: %w", err)
 	}
 	clock, err := w.replaceDelayedSample(ctx, next.BackupID, w.newClockSample(prepared, wallTime))
 	if err != nil {
-		return Status{}, fmt.Errorf("sample the cluster's clock: %w", err)
+		return backupformat.Status{}, fmt.Errorf("sample the cluster's clock: %w", err)
 	}
 	if err = w.checkOwner(&next, prepared, false); err == nil && w.shared.getManifest() == nil {
-		err = w.loadScanState(&stored)
+		err = w.scan.loadScanState(&stored)
 	}
 	if err != nil {
-		return Status{}, err
+		return backupformat.Status{}, err
 	}
 	w.firstTimestamp = cmp.Or(w.firstTimestamp, prepared.CurrentTimestamp)
 	w.attachment.observeResponse(prepared)
-	w.canAttest.Store(prepared.CanAttest)
+	w.shared.canAttest.Store(prepared.CanAttest)
 	if err := w.updateAttachment(&next, locationID); err != nil {
-		return Status{}, err
+		return backupformat.Status{}, err
 	}
 	if err := w.checkNotStale(&next, prepared); err != nil {
-		return Status{}, err
+		return backupformat.Status{}, err
 	}
 	scanned := w.shared.getScanResult()
 	if err := w.copySegments(ctx, &next, prepared, scanned); err != nil {
-		return Status{}, err
+		return backupformat.Status{}, err
 	}
 	if len(prepared.Identities) > 0 {
 		next.Identities = prepared.Identities
@@ -130,40 +131,36 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (Status
 	} else {
 		next.Gateways = gateways
 	}
-	if next.Format, next.Scan = manifestFormat, scanned.progress; w.planWrite(&stored, &next, options) || !w.isManifestDurable {
+	if next.Format, next.Scan = backupformat.CurrentFormat, scanned.progress; w.planWrite(&stored, &next, options) || !w.manifests.isManifestDurable {
 		next.Clock = clock
 		if err := w.exportLog(ctx, stored.SignedCheckpoint, next.SignedCheckpoint); err != nil {
-			return Status{}, err
+			return backupformat.Status{}, err
 		}
 		if err := w.checkOwner(&next, prepared, true); err != nil {
-			return Status{}, err
+			return backupformat.Status{}, err
 		}
-		err := w.writeManifest(&next)
-		if err == nil {
-			err = moveRoundMarker(w.Store, next.Timestamp)
+		if err := w.manifests.writeManifest(&next); err != nil {
+			return backupformat.Status{}, err
 		}
-		if w.isManifestDurable = err == nil; err != nil {
-			return Status{}, err
-		}
-		w.manifestStepCount.Store(next.Scan.StepCount)
+		w.shared.manifestStepCount.Store(next.Scan.StepCount)
 	}
 	if w.shared.getManifest() == nil {
-		err = w.repeatScanSteps(ctx, &next)
+		err = w.scan.repeatScanSteps(ctx, &next)
 	}
 	if err := errors.Join(w.shared.finishRound(&next, scanned), err); err != nil {
-		return Status{}, err
+		return backupformat.Status{}, err
 	}
-	return next.getStatus(), w.confirmRound(ctx, &next)
+	return next.GetStatus(), w.confirmRound(ctx, &next)
 }
 
 // newClockSample follows the call that began at wallTime and has returned prepared.
-func (w *Writer) newClockSample(prepared *kaldenv1.PrepareBackupResponse, wallTime time.Time) clockSample {
-	return clockSample{Timestamp: prepared.GetCurrentTimestamp(), WallTime: wallTime.UTC(), CallDuration: w.GetWallTime().Sub(wallTime).Round(time.Second)}
+func (w *Writer) newClockSample(prepared *kaldenv1.PrepareBackupResponse, wallTime time.Time) backupformat.ClockSample {
+	return backupformat.ClockSample{Timestamp: prepared.GetCurrentTimestamp(), WallTime: wallTime.UTC(), CallDuration: w.GetWallTime().Sub(wallTime).Round(time.Second)}
 }
 
 // replaceDelayedSample repeats a slow call once, so that a restore needs no start time.
-func (w *Writer) replaceDelayedSample(ctx context.Context, backupID uint64, sample clockSample) (clockSample, error) {
-	if !sample.isDelayed() {
+func (w *Writer) replaceDelayedSample(ctx context.Context, backupID uint64, sample backupformat.ClockSample) (backupformat.ClockSample, error) {
+	if !sample.IsDelayed() {
 		return sample, nil
 	}
 	wallTime := w.GetWallTime()
@@ -172,20 +169,20 @@ func (w *Writer) replaceDelayedSample(ctx context.Context, backupID uint64, samp
 }
 
 // loadManifest returns the stored manifest, which is zero if there is none, and the one to extend.
-func (w *Writer) loadManifest(locationID string) (stored, base manifest, err error) {
-	stored, err = readManifest(w.Store)
+func (w *Writer) loadManifest(locationID string) (stored, base backupformat.Manifest, err error) {
+	stored, err = backupformat.ReadManifest(w.Store)
 	switch previous := w.shared.getManifest(); {
-	case isLost(err) && previous != nil:
-		w.logLoss(manifestPath)
+	case backupformat.IsLost(err) && previous != nil:
+		w.logLoss(objectstore.ManifestPath)
 		return stored, *previous, nil
 	case errors.Is(err, fs.ErrNotExist):
-		return stored, manifest{BackupID: w.drawBackupID(), LocationID: locationID}, nil
+		return stored, backupformat.Manifest{BackupID: w.drawBackupID(), LocationID: locationID}, nil
 	}
 	return stored, stored, err
 }
 
 // copySegments advances next to the checkpoint of prepared, and stores the segments that this needs.
-func (w *Writer) copySegments(ctx context.Context, next *manifest, prepared *kaldenv1.PrepareBackupResponse, scanned *scanResult) error {
+func (w *Writer) copySegments(ctx context.Context, next *backupformat.Manifest, prepared *kaldenv1.PrepareBackupResponse, scanned *scanResult) error {
 	signed := prepared.GetCheckpoint().GetCheckpoint()
 	checkpoint, err := evidence.OpenCheckpoint([]byte(signed), w.RootKey)
 	if err != nil {
@@ -200,22 +197,22 @@ func (w *Writer) copySegments(ctx context.Context, next *manifest, prepared *kal
 	if scanned.replaceLists(next); !prepared.CanAttest {
 		next.Attestation = nil
 	}
-	if added := (interval{next.Timestamp + 1, checkpoint.Timestamp}); added.Min <= added.Max {
-		copied := newRequestCopy(next.segmentList, added)
+	if added := (backupformat.Interval{Min: next.Timestamp + 1, Max: checkpoint.Timestamp}); added.Min <= added.Max {
+		copied := newRequestCopy(next.SegmentList, added)
 		if len(next.Attestation) > 0 || next.Timestamp == 0 && prepared.CanAttest {
 			copied.scan.Checkpoint, copied.scan.Attestation = signed, next.Attestation
 		}
 		if err := w.copyRequests(ctx, copied); err != nil {
 			return err
 		}
-		next.segmentList, next.Attestation = copied.list, copied.scan.Attestation
+		next.SegmentList, next.Attestation = copied.list, copied.scan.Attestation
 	}
 	next.Timestamp, next.TreeSize, next.SignedCheckpoint = checkpoint.Timestamp, checkpoint.TreeSize, signed
 	next.MinUnsealedTimestamp, next.IsFork, next.ClusterID = prepared.MinUnsealedTimestamp, prepared.IsFork, prepared.ClusterId
 	if err := w.copyUnsealed(ctx, next, prepared); err != nil || len(next.Attestation) == 0 {
 		return err
 	}
-	if _, err := next.openAttestation(w.RootKey, false); err != nil {
+	if _, err := next.OpenAttestation(w.RootKey, false); err != nil {
 		w.Logger.Error("the manifest does not match its attestation, which is dropped", "error", err)
 		next.Attestation = nil
 	}
@@ -239,10 +236,10 @@ func (w *Writer) exportLog(ctx context.Context, previousCheckpoint, signedCheckp
 	return err
 }
 
-func (w *Writer) fetchLeaves(ctx context.Context, startIndex uint64, count int) (leaves [][]byte, _ error) {
+func (o *Options) fetchLeaves(ctx context.Context, startIndex uint64, count int) (leaves [][]byte, _ error) {
 	for len(leaves) < count {
 		request := &kaldenv1.ReadBackupLeavesRequest{StartIndex: startIndex + uint64(len(leaves)), Count: uint32(count - len(leaves))}
-		page, err := w.Service.ReadBackupLeaves(ctx, request)
+		page, err := o.Service.ReadBackupLeaves(ctx, request)
 		if err != nil {
 			return nil, err
 		}
@@ -255,8 +252,8 @@ func (w *Writer) fetchLeaves(ctx context.Context, startIndex uint64, count int) 
 }
 
 // confirmRound lets the cluster release the checkpoint of a stored manifest, which has no known loss.
-func (w *Writer) confirmRound(ctx context.Context, stored *manifest) error {
-	if err := checkNotRestored(w.Store); err != nil || !stored.IsAttached || w.NeverAttaches {
+func (w *Writer) confirmRound(ctx context.Context, stored *backupformat.Manifest) error {
+	if err := backupformat.CheckNotRestored(w.Store); err != nil || !stored.IsAttached || w.NeverAttaches {
 		return err
 	}
 	request := &kaldenv1.ConfirmBackupRequest{

@@ -1,12 +1,8 @@
 package backup_test
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"fmt"
-	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,29 +11,32 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/backup/backuptest"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
+	"github.com/kalden/kalden/internal/operations/restore"
 )
 
 func TestBackupCoversTheReleasedCheckpointAfterAFailureOfAnyWrite(t *testing.T) {
 	for successCount, isComplete := int64(0), false; !isComplete; successCount++ {
-		cluster := newMockCluster(10)
-		cluster.addCancellation("first")
-		store := cluster.writeBackup(t)
-		cluster.addTransfers(300)
-		cluster.addCancellation("second")
-		err := cluster.runRound(t.Context(), newFailingStore(store, successCount))
+		cluster := backuptest.NewCluster(10)
+		cluster.AddCancellation("first")
+		store := cluster.WriteBackup(t)
+		cluster.AddTransfers(300)
+		cluster.AddCancellation("second")
+		err := cluster.RunRound(t.Context(), backuptest.NewFailingStore(store, successCount))
 		if isComplete = err == nil; !isComplete {
-			require.ErrorIs(t, err, errInjected)
+			require.ErrorIs(t, err, backuptest.ErrInjected)
 		}
-		options := cluster.newVerifyOptions(store)
-		options.ReleasedCheckpoint = []byte(cluster.releasedCheckpoint)
-		report, err := backup.Verify(t.Context(), options, t.TempDir())
+		options := cluster.NewVerifyOptions(store)
+		options.ReleasedCheckpoint = []byte(cluster.ReleasedCheckpoint)
+		report, err := restore.Verify(t.Context(), options, t.TempDir())
 		require.NoError(t, err, "successCount=%d", successCount)
 		require.Contains(t, [][2]uint64{{0, 1}, {300, 2}}, [2]uint64{report.TransferCount, report.CancellationCount})
 
-		cluster.addCancellation("third")
-		require.NoError(t, cluster.runRound(t.Context(), store))
-		report, err = backup.Verify(t.Context(), options, t.TempDir())
+		cluster.AddCancellation("third")
+		require.NoError(t, cluster.RunRound(t.Context(), store))
+		report, err = restore.Verify(t.Context(), options, t.TempDir())
 		require.NoError(t, err)
 		require.EqualValues(t, 3, report.CancellationCount)
 		require.EqualValues(t, 300, report.TransferCount)
@@ -45,15 +44,15 @@ func TestBackupCoversTheReleasedCheckpointAfterAFailureOfAnyWrite(t *testing.T) 
 }
 
 func TestManifestStaysSmall(t *testing.T) {
-	cluster := newMockCluster(3)
-	store := cluster.writeBackup(t)
+	cluster := backuptest.NewCluster(3)
+	store := cluster.WriteBackup(t)
 	initialManifest, err := store.ReadFile("manifest")
 	require.NoError(t, err)
 	for index := range 260 {
-		cluster.addCancellation(fmt.Sprint("key-", index))
-		require.NoError(t, cluster.runRound(t.Context(), store))
+		cluster.AddCancellation(fmt.Sprint("key-", index))
+		require.NoError(t, cluster.RunRound(t.Context(), store))
 	}
-	report, err := backup.Verify(t.Context(), cluster.newVerifyOptions(store), t.TempDir())
+	report, err := restore.Verify(t.Context(), cluster.NewVerifyOptions(store), t.TempDir())
 	require.NoError(t, err)
 	require.EqualValues(t, 260, report.CancellationCount)
 	manifest, err := store.ReadFile("manifest")
@@ -62,48 +61,31 @@ func TestManifestStaysSmall(t *testing.T) {
 	require.Less(t, len(manifest)-len(initialManifest), 800)
 }
 
-func copyBackup(t *testing.T, original objectstore.Store) objectstore.Store {
-	copied := newStore(t)
-	require.NoError(t, os.CopyFS(fmt.Sprint(copied), os.DirFS(fmt.Sprint(original))))
-	return copied
-}
-
-// convertToFormat1 removes the newer fields from a manifest.
-func convertToFormat1(t *testing.T, store objectstore.Store) {
-	content, err := store.ReadFile("manifest")
-	require.NoError(t, err)
-	var fields map[string]any
-	require.NoError(t, json.Unmarshal(content[bytes.IndexByte(content, '\n'):], &fields))
-	content, err = json.Marshal(map[string]any{"format": 1, "backup_id": fields["backup_id"], "timestamp": fields["timestamp"], "is_attached": true, "segments": fields["segments"]})
-	require.NoError(t, err)
-	require.NoError(t, store.WriteFile("manifest", fmt.Appendf(nil, "%x\n%s", sha256.Sum256(content), content)))
-}
-
 func TestCopyOfTheAttachedBackupReleasesNothing(t *testing.T) {
 	for _, isFormat1 := range []bool{false, true} {
-		cluster := newMockCluster(3)
-		original := cluster.writeBackup(t)
+		cluster := backuptest.NewCluster(3)
+		original := cluster.WriteBackup(t)
 		if isFormat1 {
-			convertToFormat1(t, original)
-			cluster.epoch = 1
+			backuptest.ConvertToFormat1(t, original)
+			cluster.Epoch = 1
 		}
-		writer := cluster.newWriter(copyBackup(t, original))
-		cluster.addTransfers(1)
-		cluster.attachBackup(t, original)
-		released := string(cluster.signCheckpoint())
-		cluster.addTransfers(1)
-		require.ErrorIs(t, cluster.runRound(t.Context(), writer.Store), backup.ErrCopied)
+		writer := cluster.NewWriter(backuptest.CopyBackup(t, original))
+		cluster.AddTransfers(1)
+		cluster.AttachBackup(t, original)
+		released := string(cluster.SignCheckpoint())
+		cluster.AddTransfers(1)
+		require.ErrorIs(t, cluster.RunRound(t.Context(), writer.Store), backup.ErrCopied)
 		require.ErrorIs(t, backup.Detach(t.Context(), writer.Store, cluster), backup.ErrCopied)
 		writer.NeverAttaches = true
 		status, err := writer.RunRound(t.Context(), backup.RoundOptions{})
 		require.NoError(t, err)
-		require.Equal(t, backup.Status{TreeSize: cluster.tree.Size, Timestamp: cluster.timestamp, SealedTimestamp: cluster.timestamp, CompleteTimestamp: cluster.timestamp}, status)
-		require.Equal(t, released, cluster.releasedCheckpoint)
+		require.Equal(t, backupformat.Status{TreeSize: cluster.Tree.Size, Timestamp: cluster.Timestamp, SealedTimestamp: cluster.Timestamp, CompleteTimestamp: cluster.Timestamp}, status)
+		require.Equal(t, released, cluster.ReleasedCheckpoint)
 	}
 }
 
 func TestWriterOnAnotherHostIsRefused(t *testing.T) {
-	store := newStore(t)
+	store := backuptest.NewStore(t)
 	lock, err := vfs.Default.Lock(fmt.Sprint(store, "/lock"))
 	require.NoError(t, err)
 	defer lock.Close()
@@ -112,14 +94,14 @@ func TestWriterOnAnotherHostIsRefused(t *testing.T) {
 
 // A writer is paused after it has read the manifest, and another stores a later checkpoint of the same tree.
 func TestCheckpointIsNotReplacedByAnOlderOne(t *testing.T) {
-	cluster := newMockCluster(3)
-	store := cluster.writeBackup(t)
-	older := cluster.signCheckpoint()
-	cluster.addCancellation("later")
-	require.NoError(t, cluster.runRound(t.Context(), store))
+	cluster := backuptest.NewCluster(3)
+	store := cluster.WriteBackup(t)
+	older := cluster.SignCheckpoint()
+	cluster.AddCancellation("later")
+	require.NoError(t, cluster.RunRound(t.Context(), store))
 	_, err := tiles.Export(t.Context(), store, tiles.ExportOptions{
-		RootKey: evidence.GetPublicKey(cluster.rootKey), SignedCheckpoint: older,
-		FetchLeaves: func(context.Context, uint64, int) ([][]byte, error) { return cluster.leaves, nil },
+		RootKey: evidence.GetPublicKey(cluster.RootKey), SignedCheckpoint: older,
+		FetchLeaves: func(context.Context, uint64, int) ([][]byte, error) { return cluster.Leaves, nil },
 	})
 	require.ErrorContains(t, err, "but the new one only")
 }

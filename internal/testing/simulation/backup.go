@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
 
@@ -52,8 +53,8 @@ func (b *backupState) addOutcome(caller string, response proto.Message, precedin
 }
 
 // getStatus returns the zero value while there is no manifest.
-func (b *backupState) getStatus() backup.Status {
-	status, _ := backup.ReadStatus(b.primary)
+func (b *backupState) getStatus() backupformat.Status {
+	status, _ := backupformat.ReadStatus(b.primary)
 	return status
 }
 
@@ -86,7 +87,7 @@ func (t faultTarget) StartDetach(isLost bool) faults.Command {
 }
 
 // isReleaseCovered accepts a released checkpoint after the stored one only under its limit, and only of the same tree.
-func (b *backupState) isReleaseCovered(status backup.Status) bool {
+func (b *backupState) isReleaseCovered(status backupformat.Status) bool {
 	return b.releasedTimestamp <= status.SealedTimestamp || b.releasedTimestamp <= status.ReleaseLimit && b.releasedTreeSize <= status.TreeSize
 }
 
@@ -111,16 +112,16 @@ func (r *run) checkRelease() {
 func (r *run) startWriter(target *location, neverAttaches bool) *command {
 	isPrimary := target == r.backup.primary
 	return r.startCommand(target, func(c *command) {
-		writer := &backup.Writer{
+		writer := backup.NewWriter(backup.Options{
 			Store: c, Service: kaldenv1.NewBackupClient(c), RootKey: evidence.GetPublicKey(r.RootKey), NeverAttaches: neverAttaches, WorkerCount: 1,
 			Logger: r.logger.With("process", c.process.GetName()), GetWallTime: c.process.GetWallTime, DrawRandom: r.random.Uint64,
-			ReadGateways: func() (backup.Gateways, error) { return backup.Gateways{}, nil },
-		}
+			ReadGateways: func() (backupformat.Gateways, error) { return backupformat.Gateways{}, nil },
+		})
 		for ; ; c.task.Sleep(backupInterval) {
 			status, err := writer.RunRound(context.Background(), backup.RoundOptions{ShouldAttach: isPrimary})
 			if writer.Logger.Info("backup round", "location", target.name, "status", status, "error", err); err == nil {
 				r.counts["backup_round"]++
-			} else if errors.Is(err, backup.ErrRestored) || errors.Is(err, backup.ErrCopied) {
+			} else if errors.Is(err, backupformat.ErrRestored) || errors.Is(err, backup.ErrCopied) {
 				return
 			}
 			if step, _ := writer.RunScanStep(context.Background()); step.IsPassComplete && isPrimary {

@@ -18,7 +18,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/restore"
 	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -33,7 +33,7 @@ const (
 // restoredCluster is the result of a restore, in a world of its own whose clocks start at an earlier time.
 type restoredCluster struct {
 	*run
-	report *backup.Report
+	report *restore.Report
 }
 
 // checkBackup ends the life of a cluster that has a backup: it may lose a request range for good, its writer is
@@ -261,13 +261,13 @@ func (r *run) restoreCluster(c *command, restoreID string) (restored restoredClu
 	}()
 	scenario := Scenario{Cluster: ClusterOptions{NodeCount: 1, MemoryBytes: 4 << 20}, Latency: r.scenario.Latency, PreserveOrder: true}
 	scenario.Cluster.Bootstrap.TailCount = 1 + r.random.IntN(2)
-	restored.report, err = backup.Restore(context.Background(), backup.RestoreOptions{
-		VerifyOptions:  backup.VerifyOptions{Store: c, ReportProgress: func(string, int64, int64) {}},
+	restored.report, err = restore.CreateCluster(context.Background(), restore.Options{
+		VerifyOptions:  restore.VerifyOptions{Store: c, ReportProgress: func(string, int64, int64) {}},
 		RootPrivateKey: r.RootKey, CheckpointKey: evidence.DeriveKey(restoreID), MemoryBytes: 16 << 20, GetWallTime: c.process.GetWallTime,
 		RangeBytes: faults.DrawElement(r.random, 0, 8<<10), AcceptedLossID: r.backup.getStatus().LossID,
-	}, backup.Target{
+	}, restore.Target{
 		RestoreID: restoreID, WorkDirectory: workDirectory, RowsFS: vfs.NewMem(), TailCount: scenario.Cluster.Bootstrap.TailCount,
-		WriteCluster: func(content backup.Content) (err error) {
+		WriteCluster: func(content restore.Content) (err error) {
 			scenario.Cluster.Bootstrap.SplitKeys, scenario.Cluster.ReadInitialRange = content.SplitKeys, content.ReadRange
 			restored.run, err = newRun(simworld.New(r.random.Uint64()), scenario, nil)
 			return err

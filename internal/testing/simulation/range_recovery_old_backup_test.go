@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 )
 
 // A cancellation adds no record, so the checkpoints that the original backup confirms afterwards are under the copy's release limit.
@@ -18,9 +18,9 @@ func TestOldCopyOfIdleBackupCoversNoLaterCancellation(t *testing.T) {
 	original := c.newLocation(map[string][]byte{})
 	c.backup.primary = original
 	writer := c.startWriter(original, false)
-	for status := (backup.Status{}); status.ReleaseLimit < c.fetchTimestamp()+uint64(25*time.Second); {
+	for status := (backupformat.Status{}); status.ReleaseLimit < c.fetchTimestamp()+uint64(25*time.Second); {
 		c.World.RunFor(time.Second)
-		status, _ = backup.ReadStatus(storedLocation{location: original})
+		status, _ = backupformat.ReadStatus(storedLocation{location: original})
 	}
 	oldFiles := maps.Clone(original.files)
 	c.killNode(c.survivor, true)

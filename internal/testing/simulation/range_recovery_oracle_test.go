@@ -13,7 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
-	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/restore"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
@@ -118,7 +118,7 @@ func (c *rangeLossTest) takeAttestedBackup() {
 
 // openBackup makes target the backup of the command.
 func (c *rangeLossTest) openBackup(target *location) {
-	supply, err := backup.OpenSupply(c.t.Context(), storedLocation{location: target}, evidence.GetPublicKey(c.RootKey), false)
+	supply, err := restore.OpenSupply(c.t.Context(), storedLocation{location: target}, evidence.GetPublicKey(c.RootKey), false)
 	require.NoError(c.t, err)
 	c.command.Backup = supply.GetState()
 	c.command.Backup.ClusterID = ""

@@ -12,7 +12,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/base/wait"
-	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/testing/faults"
@@ -137,7 +137,7 @@ func (c *Cluster) RestoreBackup() error {
 // repaired every lost file.
 func (c *Cluster) verifyBackup(checkpointFile string) error {
 	directory := c.getPath(backupDirectory)
-	if status, err := backup.ReadStatus(tiles.Directory(directory)); !status.IsAttached {
+	if status, err := backupformat.ReadStatus(tiles.Directory(directory)); !status.IsAttached {
 		return errors.Join(fmt.Errorf("the backup with status=%+v is not attached", status), err)
 	}
 	settings, loadErr := config.LoadCluster(c.local.GetClusterFile())

@@ -1,6 +1,9 @@
 package main
 
-const backupDirectory = "internal/operations/backup"
+const (
+	backupDirectory  = "internal/operations/backup"
+	restoreDirectory = "internal/operations/restore"
+)
 
 func init() {
 	mutations = append(mutations, []mutation{
@@ -26,7 +29,7 @@ func init() {
 		},
 		{
 			"backup_copy_confirms", backupDirectory, "backup",
-			"case next.isCopy(locationID, w.attachment.epoch):",
+			"case isCopy(next, locationID, w.attachment.epoch):",
 			"case false:",
 		},
 		{
@@ -40,32 +43,32 @@ func init() {
 			"if current.BackupID == 0 { head, _ := s.ReadHead(task, deadline); current.Release = newRelease(cmp.Or(head, s.head)) }\ncurrent.BackupID, current.Epoch = request",
 		},
 		{
-			"backup_restores_killed_round", backupDirectory, "backup",
-			"if signed.Timestamp == s.manifest.Timestamp && signed.Timestamp == s.manifest.getRecoveryPoint() {",
-			"if signed.Timestamp >= s.manifest.getRecoveryPoint() {",
+			"backup_restores_killed_round", restoreDirectory, "backup",
+			"if signed.Timestamp == s.manifest.Timestamp && signed.Timestamp == s.manifest.GetRecoveryPoint() {",
+			"if signed.Timestamp >= s.manifest.GetRecoveryPoint() {",
 		},
 		{
-			"backup_overlapping_restores", backupDirectory, "backup",
-			"s.Store.CreateFile(restoredMarkerPath,",
-			"s.Store.WriteFile(restoredMarkerPath,",
+			"backup_overlapping_restores", restoreDirectory, "backup",
+			"s.Store.CreateFile(backupformat.RestoredMarkerPath,",
+			"s.Store.WriteFile(backupformat.RestoredMarkerPath,",
 		},
 		{
-			"backup_killed_restore_blocks_retry", backupDirectory, "backup",
+			"backup_killed_restore_blocks_retry", "internal/operations/backupformat", "backup",
 			`case restoreID != "" &&`,
 			"case false &&",
 		},
 		{
 			"backup_confirms_after_restore", backupDirectory, "backup",
-			"err := checkNotRestored(w.Store); err != nil || !stored",
+			"err := backupformat.CheckNotRestored(w.Store); err != nil || !stored",
 			"err := error(nil); !stored",
 		},
 		{
 			"backup_scan_ignores_lost_segment", backupDirectory, "backup",
-			"	if !isLost(err) {\n		return err\n",
+			"	if !backupformat.IsLost(err) {\n		return err\n",
 			"	if true {\n		return nil\n",
 		},
 		{
-			"backup_restore_repeats_timestamps", backupDirectory, "backup",
+			"backup_restore_repeats_timestamps", restoreDirectory, "backup",
 			"uint64(max(startTime.UnixNano(), 1))",
 			"1",
 		},
