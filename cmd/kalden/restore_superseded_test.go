@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -35,6 +36,26 @@ func TestRestoreIsRefusedUntilTheLastOldGatewayHasStopped(t *testing.T) {
 		gateway.Kill()
 	}
 	runKalden(t, arguments...)
+}
+
+func TestSecondCopyReleasesNothingBeforeOrAfterARestore(t *testing.T) {
+	t.Parallel()
+	old, location, secondCopy := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}), t.TempDir(), t.TempDir()
+	selectCluster(t, old.GetClusterFile())
+	runKalden(t, "account", "open", "funding", "--currency=EUR", "--allow-negative")
+	runKalden(t, "account", "open", "alice", "--currency=EUR")
+	startBackup(t, []string{location})()
+	require.NoError(t, os.CopyFS(secondCopy, os.DirFS(location)))
+	cluster := devclustertest.OpenClient(t, old)
+	requireCopiedButNotReleased := func(requestKey string) {
+		result := cluster.PostTransfer(t.Context(), newPostingRequest(requestKey, "funding", "alice", 1))
+		require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome)
+		runKalden(t, "backup", "run", secondCopy, "--no-attach", "--once")
+		requireNoRelease(t, cluster, result.TransferId)
+	}
+	requireCopiedButNotReleased("after-copy")
+	runKalden(t, append(buildRestoreArguments(t, old, location), "--assume-stopped")...)
+	requireCopiedButNotReleased("after-restore")
 }
 
 // restoreBesideOldCluster restores the backup of a cluster that keeps running, as if it were unreachable. canCommit posts a transfer to that cluster.
