@@ -52,13 +52,14 @@ func TestLocationIDsWithMissingFields(t *testing.T) {
 	}
 }
 
-func TestPreviousReleaseCanContinueAManifest(t *testing.T) {
-	store, written := tiles.Directory(t.TempDir()), Manifest{Format: CurrentFormat, LocationID: "inode 1 birth 2 change 3"}
-	require.NoError(t, written.WriteToStore(store))
-	content, err := store.ReadFile(objectstore.ManifestPath)
-	require.NoError(t, err)
-	require.Regexp(t, `"format":2,.*"location_id":"inode 1",`, string(content))
-	decoded, err := ReadManifest(store)
-	require.NoError(t, err)
-	require.Equal(t, written, decoded)
+func TestDividedLocationIDOfAnEarlierWriterIsJoined(t *testing.T) {
+	store := tiles.Directory(t.TempDir())
+	fields := map[string]any{"format": 2, "location_id": "inode 1", "location_times": " birth 2 change 3"}
+	require.NoError(t, store.WriteFile(objectstore.ManifestPath, EncodeHashedJSON(fields)))
+	for range 2 {
+		decoded, err := ReadManifest(store)
+		require.NoError(t, err)
+		require.Equal(t, "inode 1 birth 2 change 3", decoded.LocationID)
+		require.NoError(t, decoded.WriteToStore(store))
+	}
 }

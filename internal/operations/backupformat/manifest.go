@@ -42,7 +42,7 @@ type Manifest struct {
 
 	// LocationID is that of the store in which BackupID is valid.
 	LocationID string `json:"location_id"`
-	// LocationTimes is set only in the encoding. It is the end of LocationID that earlier writers do not compare.
+	// LocationTimes is the end of LocationID, which an earlier writer stored separately. ReadManifest moves it there.
 	LocationTimes    string `json:"location_times,omitempty"`
 	TreeSize         uint64 `json:"tree_size,string"`
 	SignedCheckpoint string `json:"checkpoint"`
@@ -168,9 +168,7 @@ func (m *Manifest) checkReleaseLimit() error {
 // WriteToStore raises the revision, and replaces the stored manifest.
 func (m *Manifest) WriteToStore(store tiles.Store) error {
 	m.Revision++
-	encoded := *m
-	encoded.LocationID, encoded.LocationTimes = objectstore.CutLocationTimes(m.LocationID)
-	return store.WriteFile(objectstore.ManifestPath, EncodeHashedJSON(encoded))
+	return store.WriteFile(objectstore.ManifestPath, EncodeHashedJSON(m))
 }
 
 // EncodeHashedJSON returns the hash of the JSON encoding of value, a newline, and that encoding.

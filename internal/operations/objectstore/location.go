@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,12 +32,6 @@ type directoryID struct {
 func parseDirectoryID(locationID string) (id directoryID, isValid bool) {
 	fieldCount, _ := fmt.Sscanf(locationID, directoryIDFormat, &id.inode, &id.birthTime, &id.changeTime)
 	return id, fieldCount > 0
-}
-
-// CutLocationTimes splits a location ID before the times of its directory, if it has any.
-func CutLocationTimes(locationID string) (prefix, times string) {
-	prefix, _, _ = strings.Cut(locationID, directoryTimesPrefix)
-	return prefix, locationID[len(prefix):]
 }
 
 func (s directoryStore) GetLocationID() (string, error) {
