@@ -120,7 +120,7 @@ func (a *applier) isOwnEntry(entry *raftpb.Entry) bool {
 func (a *applier) applyControlEntry(entry *raftpb.Entry) {
 	r := a.replica
 	previous := r.applied
-	r.applied = previous.advanceTo(entry)
+	r.applied = advancePosition(previous, entry)
 	r.log.termGaps = r.log.termGaps.recordEntry(previous, entry.GetTerm())
 	data, isOwn := entry.GetData(), a.isOwnEntry(entry)
 	switch {
@@ -145,10 +145,10 @@ func (a *applier) applyControlEntry(entry *raftpb.Entry) {
 	}
 }
 
-// advanceTo returns the position of entry, which must be the one after p: a replica applies each entry once.
-func (p position) advanceTo(entry *raftpb.Entry) position {
-	if entry.GetIndex() != p.index+1 || entry.GetTerm() < p.term {
-		invariant.Failf("entry with index=%d term=%d does not follow applied index=%d term=%d", entry.GetIndex(), entry.GetTerm(), p.index, p.term)
+// advancePosition returns the position of entry, which must be the one after p: a replica applies each entry once.
+func advancePosition(p position, entry *raftpb.Entry) position {
+	if entry.GetIndex() != p.Index+1 || entry.GetTerm() < p.Term {
+		invariant.Failf("entry with index=%d term=%d does not follow applied index=%d term=%d", entry.GetIndex(), entry.GetTerm(), p.Index, p.Term)
 	}
-	return position{entry.GetIndex(), entry.GetTerm()}
+	return position{Index: entry.GetIndex(), Term: entry.GetTerm()}
 }

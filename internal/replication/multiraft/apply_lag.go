@@ -21,7 +21,7 @@ type applyLagReport struct {
 }
 
 func (a *applier) hasApplyLag(commitIndex uint64) bool {
-	return commitIndex > a.replica.applied.index+maxApplyLag
+	return commitIndex > a.replica.applied.Index+maxApplyLag
 }
 
 // reportApplyLag runs before message is stepped, so the report precedes the acknowledgement.
@@ -29,7 +29,7 @@ func (a *applier) reportApplyLag(m *member, message *raftpb.Message) {
 	r := a.replica
 	if message.GetType() == raftpb.MsgApp && a.hasApplyLag(message.GetCommit()) && a.applyLagTick != r.store.tickCount {
 		a.applyLagTick = r.store.tickCount
-		r.sendMessage(m, messageApplyLag, codec.AppendUvarint(nil, r.applied.index))
+		r.sendMessage(m, messageApplyLag, codec.AppendUvarint(nil, r.applied.Index))
 	}
 }
 

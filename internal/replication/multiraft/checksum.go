@@ -84,8 +84,8 @@ func (c *checksummer) beginChecksum(snapshotWeight int) bool {
 func (c *checksummer) applyChecksum(isOwnEntry bool, arguments []byte) {
 	r := c.replica
 	// The entry of a round that has timed out can precede that of the current one, and its scans end here.
-	if c.entryIndex = r.applied.index; isOwnEntry && c.checksum != nil {
-		c.checksum.index = r.applied.index
+	if c.entryIndex = r.applied.Index; isOwnEntry && c.checksum != nil {
+		c.checksum.index = r.applied.Index
 		clear(c.checksum.digests)
 	}
 	metadata, isIntact := r.applier.saveMetadata()
@@ -98,7 +98,7 @@ func (c *checksummer) applyChecksum(isOwnEntry bool, arguments []byte) {
 	if len(arguments) > 0 && arguments[0] > 0 {
 		jobs = r.store.snapshotJobs.chooseQueue(int(arguments[0]))
 	}
-	c.hashRows(jobs, r.rows.NewSnapshot(), digest, r.applied.index, nil)
+	c.hashRows(jobs, r.rows.NewSnapshot(), digest, r.applied.Index, nil)
 }
 
 // hashRows adds the remaining chunks of rows to digest, and reports it for index. chunk is a buffer.

@@ -18,16 +18,16 @@ import (
 // contradictsCommitted reports whether a log that contains p cannot contain all committed entries of l.
 func (l *rangeLog) contradictsCommitted(p position) bool {
 	switch {
-	case p.term == 0:
+	case p.Term == 0:
 		return false
 	case l.termGaps.excludesPosition(p):
 		return true
-	case p.index > l.commit:
-		return p.term < l.findTerm(l.commit)
-	case p.index >= l.base.index:
+	case p.Index > l.commit:
+		return p.Term < l.findTerm(l.commit)
+	case p.Index >= l.base.Index:
 		return l.lacksPosition(p)
 	default:
-		return p.term > l.base.term
+		return p.Term > l.base.Term
 	}
 }
 
@@ -47,9 +47,9 @@ func (r *replica) revealsConflict(message *raftpb.Message) bool {
 		if message.GetIndex() > l.commit || message.GetTerm() < l.term {
 			return false
 		}
-		claimed := position{message.GetIndex(), message.GetLogTerm()}
-		if count := min(l.commit-claimed.index, uint64(len(message.GetEntries()))); count > 0 {
-			claimed = position{claimed.index + count, message.GetEntries()[count-1].GetTerm()}
+		claimed := position{Index: message.GetIndex(), Term: message.GetLogTerm()}
+		if count := min(l.commit-claimed.Index, uint64(len(message.GetEntries()))); count > 0 {
+			claimed = position{Index: claimed.Index + count, Term: message.GetEntries()[count-1].GetTerm()}
 		}
 		return l.contradictsCommitted(claimed)
 	case raftpb.MsgAppResp:
@@ -65,12 +65,12 @@ func (r *replica) ignoresMessage(m *member, message *raftpb.Message) bool {
 		r.runOnLoop(func() { r.reportConflict(m) })
 		return true
 	}
-	if r.isPassive && isFromLeader(message) {
-		r.recovery.leader = m
-	} else if !r.isPassive && r.log.pendingSkipCount > 0 {
+	if r.isPassive() && isFromLeader(message) {
+		r.rejoin.ObserveLeader(m.ID)
+	} else if !r.isPassive() && r.log.pendingSkipCount > 0 {
 		r.skipTerms(message)
 	}
-	return r.isPassive
+	return r.isPassive()
 }
 
 func (r *replica) reportConflict(m *member) {
@@ -84,20 +84,20 @@ func (r *replica) stopForConflict(m *member) {
 	}
 	r.store.options.Logger.Error("range is stopped: its replicas have committed different entries, so acknowledged writes were lost",
 		"range_id", r.rangeID, "peer", m.Address, "commit_index", r.log.commit)
-	r.beginRecovery()
-	r.recovery.conflict = m.Location
+	r.beginRejoin()
+	r.rejoin.RecordConflict(m.Location)
 	r.castOwnVote(r.raft.BasicStatus().GetTerm() + 1)
 	r.store.flusher.enqueueStorageJob(storageJob{metadata: []storage.MetadataWrite{storedConflict{r.id, m.Location}.newWrite(r.rangeID)}, done: func() {}})
 }
 
-// restoreConflict must follow beginRecovery.
+// restoreConflict must follow beginRejoin.
 func (r *replica) restoreConflict() {
 	if stored := r.store.conflicts[r.rangeID]; stored.replicaID == r.id && !r.store.monitor.IsAbandoned(stored.peer.Store) {
-		r.recovery.conflict = stored.peer
+		r.rejoin.RecordConflict(stored.peer)
 	}
 }
 
-func (r *replica) hasConflict() bool { return r.recovery != nil && r.recovery.conflict.Store != 0 }
+func (r *replica) hasConflict() bool { return r.rejoin != nil && r.rejoin.HasConflict() }
 
 // detectExclusion stops the replica if the history of m, which has gaps, lacks its committed entries.
 func (r *replica) detectExclusion(m *member, gaps termGaps) bool {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/rejoin"
 )
 
 // A damaged replica returns to its range in one of two ways: it is reopened from its own rows, or a snapshot
@@ -25,7 +26,7 @@ func (f *failedReplica) sendNotices() {
 	for _, m := range f.members {
 		if f.needsSnapshot() {
 			r.sendMessage(m, messageMissing, nil)
-			r.sendMessage(m, messagePositionQuery, positionQuery{generation: r.descriptor.Generation}.encodeBody())
+			r.sendMessage(m, messagePositionQuery, rejoin.Query{Generation: r.descriptor.Generation}.EncodeBody())
 		} else {
 			r.sendMessage(m, messageNotLeader, nil)
 		}
@@ -34,20 +35,20 @@ func (f *failedReplica) sendNotices() {
 
 // handlePositionAnswer ignores the answer of a replica that is not running, which has no committed position.
 func (f *failedReplica) handlePositionAnswer(senderID protocol.ReplicaID, body []byte) {
-	r, reader := f.replica, codec.NewReader(body)
-	answer := readPositionAnswer(&reader)
-	f.hasIntactLog[senderID] = answer.committed.index != 0 && answer.last.index != 0
-	if reader.Finish() != nil || answer.committed.index == 0 {
+	r := f.replica
+	answer, err := rejoin.DecodeAnswer(body)
+	f.hasIntactLog[senderID] = answer.Committed.Index != 0 && answer.Last.Index != 0
+	if err != nil || answer.Committed.Index == 0 {
 		return
 	}
 	// Such a quorum has each committed entry. It may be waiting for an uncommitted one that only this log has.
 	if r.descriptor.HasQuorum(func(voter protocol.Replica) bool { return f.hasIntactLog[voter.ID] }) {
 		f.canDiscardLog = true
 	}
-	if sender, isMember := r.descriptor.FindReplica(senderID); isMember && sender.Role.CanVote() && !answer.last.isBefore(r.log.getLastPosition()) {
+	if sender, isMember := r.descriptor.FindReplica(senderID); isMember && sender.Role.CanVote() && !answer.Last.IsBefore(r.log.getLastPosition()) {
 		f.canDiscardLog = true
 	}
-	if f.acceptsSnapshot(answer.committed) {
+	if f.acceptsSnapshot(answer.Committed) {
 		f.sourceTick = r.store.tickCount
 	}
 }
@@ -55,13 +56,13 @@ func (f *failedReplica) handlePositionAnswer(senderID protocol.ReplicaID, body [
 // acceptsSnapshot reports whether the range loses no entry if a snapshot at applied replaces the rows.
 func (f *failedReplica) acceptsSnapshot(applied position) bool {
 	r := f.replica
-	return applied.index >= r.log.base.index || f.canDiscardLog ||
+	return applied.Index >= r.log.base.Index || f.canDiscardLog ||
 		slices.ContainsFunc(r.descriptor.Replicas, func(listed protocol.Replica) bool { return r.store.monitor.IsAbandoned(listed.Store) })
 }
 
 // lacksSource reports whether no member that is up can replace the rows.
 func (f *failedReplica) lacksSource() bool {
-	return f.needsSnapshot() && f.replica.store.tickCount-f.sourceTick >= 2*waitTickCount
+	return f.needsSnapshot() && f.replica.store.tickCount-f.sourceTick >= 2*rejoin.WaitTickCount
 }
 
 // visitWaits is replica.visitWaits for a failed replica.
@@ -115,9 +116,9 @@ func (f *failedReplica) reopenReplica() {
 func (s *Store) reopenReplica(old *replica, metadata replicaMetadata) {
 	old.releaseRows()
 	r := s.openReplica(metadata, s.engine.OpenRange(metadata.descriptor.StartKey, metadata.descriptor.EndKey))
-	r.log.flushedIndex = r.applied.index
+	r.log.flushedIndex = r.applied.Index
 	r.election.scheduleFirstCampaign(startupStagger)
-	r.recoverAfterSnapshot(old)
+	r.rejoinAfterSnapshot(old)
 }
 
 // delaysInstallation takes a snapshot that has arrived whole. If it replaces damaged rows, it starts their deletion,
@@ -138,10 +139,10 @@ func (rp *repairer) delaysInstallation(in *incomingSnapshot) bool {
 // rebaseLog prepares the log for rows at applied, which can be older than the deleted ones.
 func (f *failedReplica) rebaseLog(applied position) {
 	switch s, log := f.replica.store, f.replica.log; {
-	case applied.index < log.base.index:
+	case applied.Index < log.base.Index:
 		s.discardLog(log)
-	case applied.index < log.flushedIndex: // The segments with these entries may have been truncated.
-		s.logWriter.addRecord(log, log.getEntries(applied.index+1, log.getLastIndex()+1, math.MaxUint64))
-		log.flushedIndex = applied.index
+	case applied.Index < log.flushedIndex: // The segments with these entries may have been truncated.
+		s.logWriter.addRecord(log, log.getEntries(applied.Index+1, log.getLastIndex()+1, math.MaxUint64))
+		log.flushedIndex = applied.Index
 	}
 }

@@ -66,7 +66,7 @@ func (e *election) setLeader(leaderID protocol.ReplicaID) {
 		e.announceLeader()
 	}
 	if r.isLeader() {
-		e.logBaseIndex, e.termStartIndex = r.log.base.index, r.log.getLastIndex()
+		e.logBaseIndex, e.termStartIndex = r.log.base.Index, r.log.getLastIndex()
 		r.store.statistics.ElectionCount++
 		r.store.options.Logger.Info("elected leader", "range_id", r.descriptor.ID, "term", r.log.term, "is_planned", r.store.tickCount < e.handoverEndTick || r.applied == initialPosition)
 		r.replicator.startTicking()
@@ -188,7 +188,7 @@ func (e *election) scheduleCampaign(delay time.Duration) {
 // no timer when another voter has raised the term, and that voter is likely to win first.
 func (e *election) ensureCampaignTimer() {
 	r := e.replica
-	if e.leaderID == 0 && !e.hasCampaignTimer && !r.isPassive && !r.isSuspended {
+	if e.leaderID == 0 && !e.hasCampaignTimer && !r.isPassive() && !r.isSuspended {
 		r.runOnLoop(e.postponeCampaign)
 	}
 }
@@ -199,7 +199,7 @@ func (e *election) startElection() {
 		e.failedTerm = 0
 	}
 	switch {
-	case r.isPassive:
+	case r.isPassive():
 		return
 	case r.membership.getRole() == quorum.RoleLearner || r.isBelowFloor():
 		// Such a replica cannot campaign, but must still find the leader or learn of its removal.

@@ -62,7 +62,7 @@ func (l *entryList) prefetchTail() {
 func (l *entryList) getEntry(itemIndex, logIndex uint64) *raftpb.Entry {
 	item := l.items[itemIndex]
 	data := l.chunks[item.chunk-l.firstChunk][item.offset:]
-	return newEntry(item.entryType, position{logIndex, item.term}, slices.Clip(data[:item.length]))
+	return newEntry(item.entryType, position{Index: logIndex, Term: item.term}, slices.Clip(data[:item.length]))
 }
 
 // dropFirst removes count entries from the start, in time proportional to count.
@@ -86,6 +86,6 @@ func newEntry(entryType raftpb.EntryType, at position, data []byte) *raftpb.Entr
 		entryType raftpb.EntryType
 		at        position
 	}{entryType: entryType, at: at}
-	e.Type, e.Term, e.Index, e.Data = &e.entryType, &e.at.term, &e.at.index, data
+	e.Type, e.Term, e.Index, e.Data = &e.entryType, &e.at.Term, &e.at.Index, data
 	return &e.Entry
 }

@@ -15,25 +15,25 @@ func TestRangeLogMatchesSliceOfEntries(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		log := &rangeLog{base: initialPosition}
 		var model, returned, expected []*raftpb.Entry
-		term := initialPosition.term
+		term := initialPosition.Term
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
 				term++
 				model = model[:len(model)-rapid.IntRange(0, min(len(model), 1)).Draw(t, "replaced_count")]
 				for _, size := range rapid.SliceOfN(rapid.IntRange(0, 2*maxCopiedBytes), 1, 8).Draw(t, "sizes") {
-					at := position{log.base.index + uint64(len(model)) + 1, term}
-					model = append(model, newEntry(raftpb.EntryType(size%3), at, bytes.Repeat([]byte{byte(at.index + term)}, size)))
+					at := position{Index: log.base.Index + uint64(len(model)) + 1, Term: term}
+					model = append(model, newEntry(raftpb.EntryType(size%3), at, bytes.Repeat([]byte{byte(at.Index + term)}, size)))
 					log.appendEntries(model[len(model)-1:])
 				}
 			},
 			"compact": func(t *rapid.T) {
 				count := rapid.IntRange(0, len(model)).Draw(t, "dropped_count")
-				log.compactTo(log.base.index + uint64(count))
+				log.compactTo(log.base.Index + uint64(count))
 				model = model[count:]
 			},
 			"": func(t *rapid.T) {
 				require.Equal(t, measureEntries(model), log.entryBytes)
-				returned = append(returned, log.getEntries(log.base.index+1, log.getLastIndex()+1, math.MaxUint64)...)
+				returned = append(returned, log.getEntries(log.base.Index+1, log.getLastIndex()+1, math.MaxUint64)...)
 				expected = append(expected, model...)
 			},
 		})

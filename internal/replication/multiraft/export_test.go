@@ -43,7 +43,7 @@ func (s *Store) FlushBeforeReopening(rangeID protocol.RangeID) {
 
 // GetAppliedIndex returns the applied index of the replica of rangeID.
 func (s *Store) GetAppliedIndex(rangeID protocol.RangeID) uint64 {
-	return s.replicas[rangeID].applied.index
+	return s.replicas[rangeID].applied.Index
 }
 
 // IsFlushAheadOfRaft reports whether storage holds entries of rangeID that the raft library has not been told are applied.
@@ -105,9 +105,8 @@ func (s *Store) CountRoundReads(rangeID protocol.RangeID) (count int) {
 
 // ForgetLostEntries makes the replicas act like those of an old copy that nothing reveals.
 func (s *Store) ForgetLostEntries() {
-	for _, rc := range s.recoveries {
-		s.clearFloor(rc.replica.log)
-		rc.target = rc.highest
+	for _, r := range s.rejoining {
+		s.clearFloor(r.log)
 	}
 }
 

@@ -77,9 +77,9 @@ func (e *election) competesWith(m *member, message *raftpb.Message) bool {
 	if message.GetType() != raftpb.MsgPreVote || !e.isFirstElection() || message.GetTerm() != e.failedTerm+1 {
 		return false
 	}
-	theirs, ours := position{message.GetIndex(), message.GetLogTerm()}, r.log.getLastPosition()
+	theirs, ours := position{Index: message.GetIndex(), Term: message.GetLogTerm()}, r.log.getLastPosition()
 	hasCampaigned := e.campaignCount > 1
-	if theirs.isBefore(ours) && !hasCampaigned && e.isPreferred {
+	if theirs.IsBefore(ours) && !hasCampaigned && e.isPreferred {
 		e.scheduleCampaign(0)
 	}
 	return theirs == ours && hasCampaigned && r.id < m.ID

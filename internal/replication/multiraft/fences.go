@@ -106,30 +106,22 @@ func (s *Store) listSilentStores() (stores []protocol.StoreID) {
 
 func (s *Store) isLatestObserverGeneration(generation uint64) bool {
 	r := s.byStartKey.findReplica(s.options.CounterObserverKey)
-	return r != nil && r.isRunning() && r.recovery == nil && r.descriptor.Generation == generation && !r.hasMembershipChangeUpTo(r.log.getLastIndex())
+	return r != nil && r.isRunning() && r.rejoin == nil && r.descriptor.Generation == generation && !r.hasMembershipChangeUpTo(r.log.getLastIndex())
 }
 
 func (s *Store) handleFenceProof(store protocol.StoreID) {
+	s.handshake.fencedStores = append(s.handshake.fencedStores, store)
 	isAwaited := false
-	for _, rc := range s.recoveries {
-		if listed, isMember := rc.descriptor.FindStore(store); isMember && rc.replica.isRunning() && !rc.isUp(listed) {
+	for _, r := range s.rejoining {
+		if r.isRunning() && r.rejoin.IsMemberDown(r.getRejoinView(), store) {
 			isAwaited = true
-			rc.restartRound()
+			r.restartRejoinRound()
 		}
 	}
 	if isAwaited && !s.handshake.isTrusted {
 		s.options.Logger.Info("the counter observers confirm a fence from before the restart, so no range waits for that store", "fenced_store", store)
 		s.ticker.markActive()
 	}
-}
-
-// canSkipFencedMembers reports whether the members that are up suffice for a round. That includes the learners,
-// because one of them may have been promoted, and have led, without the knowledge of any voter that is up.
-func (rc *recovery) canSkipFencedMembers() bool {
-	isUnproven := func(listed protocol.Replica) bool {
-		return !rc.isUp(listed) && !rc.replica.store.handshake.fencer.WasFenced(listed.Store)
-	}
-	return rc.descriptor.HasQuorum(rc.isUp) && !slices.ContainsFunc(rc.descriptor.Replicas, isUnproven)
 }
 
 // While a store has fences, its acknowledgements carry a condition in the field Commit, which the library leaves

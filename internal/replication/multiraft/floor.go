@@ -14,15 +14,10 @@ import (
 // itself included. The floor is cleared when the log reaches it in memory: the library then applies the
 // same bound, and no vote takes effect before the log is synced.
 
-// isBefore orders positions as an election does.
-func (p position) isBefore(other position) bool {
-	return p.term < other.term || p.term == other.term && p.index < other.index
-}
-
 func (l *rangeLog) isBelowFloor() bool { return l.durableFloor != position{} }
 
 func (l *rangeLog) clearReachedFloor() {
-	if l.isBelowFloor() && !l.getLastPosition().isBefore(l.durableFloor) {
+	if l.isBelowFloor() && !l.getLastPosition().IsBefore(l.durableFloor) {
 		l.durableFloor = position{}
 	}
 }
@@ -30,7 +25,7 @@ func (l *rangeLog) clearReachedFloor() {
 // recordLoss makes formerLast the durable floor of a replica that is not running. The new term deposes
 // the leader, whose match index for this replica could otherwise commit entries that it lacks.
 func (l *rangeLog) recordLoss(formerLast position) {
-	if l.durableFloor.isBefore(formerLast) {
+	if l.durableFloor.IsBefore(formerLast) {
 		l.durableFloor = formerLast
 	}
 	l.term, l.vote = l.term+1, raft.None
@@ -54,18 +49,18 @@ func (s *Store) clearFloor(log *rangeLog) {
 // refusesCandidate reports whether message asks for a vote or pre-vote for a log that is below a floor.
 func (r *replica) refusesCandidate(message *raftpb.Message) bool {
 	isRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	return isRequest && position{message.GetIndex(), message.GetLogTerm()}.isBefore(r.getFloor())
+	return isRequest && position{Index: message.GetIndex(), Term: message.GetLogTerm()}.IsBefore(r.getFloor())
 }
 
-// getFloor returns the higher of the durable floor and that of the replica's recovery.
+// getFloor returns the higher of the durable floor and that of the replica's rejoin.Machine.
 func (r *replica) getFloor() position {
-	if r.recovery != nil && r.log.durableFloor.isBefore(r.recovery.target) {
-		return r.recovery.target
+	if r.rejoin != nil {
+		return r.rejoin.GetFloor(r.log.durableFloor)
 	}
 	return r.log.durableFloor
 }
 
-func (r *replica) isBelowFloor() bool { return r.log.getLastPosition().isBefore(r.getFloor()) }
+func (r *replica) isBelowFloor() bool { return r.log.getLastPosition().IsBefore(r.getFloor()) }
 
 // IsBelowFloor reports whether the replica of rangeID has yet to regain lost entries.
 func (s *Store) IsBelowFloor(rangeID protocol.RangeID) bool {

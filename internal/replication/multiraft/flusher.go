@@ -68,9 +68,9 @@ func (a *applier) saveMetadata() (metadata replicaMetadata, isSaved bool) {
 // buildMetadata is saveMetadata within catchFailure. Except for a system range, it may run on any thread.
 func (a *applier) buildMetadata() replicaMetadata {
 	r := a.replica
-	if r.isRunning() && (r.applied.index < r.log.flushedIndex || r.applied.index > r.log.commit || r.log.commit > r.log.getLastIndex()) {
+	if r.isRunning() && (r.applied.Index < r.log.flushedIndex || r.applied.Index > r.log.commit || r.log.commit > r.log.getLastIndex()) {
 		invariant.Failf("flushed_index=%d applied_index=%d commit_index=%d last_index=%d are not ascending",
-			r.log.flushedIndex, r.applied.index, r.log.commit, r.log.getLastIndex())
+			r.log.flushedIndex, r.applied.Index, r.log.commit, r.log.getLastIndex())
 	}
 	return replicaMetadata{descriptor: r.descriptor, applied: r.applied, state: r.machine.Save(), termGaps: r.log.termGaps}
 }
@@ -106,7 +106,7 @@ func (f *flusher) isApplyBehind(r *replica) bool {
 		return false
 	}
 	limit := f.store.options.BufferBytes
-	return r.log.entryBytes >= limit && r.log.measureAfter(r.applied.index) >= limit ||
+	return r.log.entryBytes >= limit && r.log.measureAfter(r.applied.Index) >= limit ||
 		f.isBufferFull() && f.unflushedLogBytes >= 4*limit
 }
 
@@ -202,7 +202,7 @@ func (f *flusher) beginFlush(hasReplicas bool) (*storage.Flush, []flushedLog) {
 		if saved := r.applier.takeFlushState(metadata); saved != nil {
 			writes = append(writes, saved.metadata.newWrite())
 			ranges = append(ranges, saved.rows)
-			flushedLogs = append(flushedLogs, flushedLog{r.log, saved.metadata.applied.index})
+			flushedLogs = append(flushedLogs, flushedLog{r.log, saved.metadata.applied.Index})
 		}
 	}
 	f.bufferedBytes, f.unflushedLogBytes, f.lastTick, f.hasUnflushedSplit = 0, 0, s.tickCount, false

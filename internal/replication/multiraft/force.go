@@ -71,7 +71,7 @@ func (r *replica) isMachineIdle() bool { return r.applier.job == nil && r.applie
 
 func (r *replica) describeForSurvey() protocol.SurveyedReplica {
 	last := r.log.getLastPosition()
-	surveyed := protocol.SurveyedReplica{Descriptor: r.descriptor, Term: r.log.term, CommitIndex: r.log.commit, LastIndex: last.index, LastTerm: last.term}
+	surveyed := protocol.SurveyedReplica{Descriptor: r.descriptor, Term: r.log.term, CommitIndex: r.log.commit, LastIndex: last.Index, LastTerm: last.Term}
 	if r.election.leaderID == 0 {
 		surveyed.Waits = collectWaits(r.visitWaits)
 	}
@@ -128,7 +128,7 @@ func (s *Store) forceReplica(command protocol.ForceCommand) {
 func (r *replica) applyForce(data []byte) {
 	var command protocol.ForceCommand
 	if err := json.Unmarshal(data, &command); err != nil {
-		invariant.Failf("decode force command at index=%d: %v", r.applied.index, err)
+		invariant.Failf("decode force command at index=%d: %v", r.applied.Index, err)
 	}
 	if len(command.Operation) > 0 {
 		r.machine.Apply(command.Operation, nil)
@@ -147,14 +147,13 @@ func (r *replica) applyForce(data []byte) {
 	if bytes.Compare(command.EndKey, next.EndKey) < 0 {
 		// The dropped side keeps the old generation, so no directory takes it for the range that has its keys now.
 		dropped := *r.descriptor
-		dropped.ID, dropped.StartKey, next.EndKey = (dropped.ID^protocol.RangeID(r.applied.term))|trimmedRangeMask, command.EndKey, command.EndKey
+		dropped.ID, dropped.StartKey, next.EndKey = (dropped.ID^protocol.RangeID(r.applied.Term))|trimmedRangeMask, command.EndKey, command.EndKey
 		r.splitter.splitReplica(next, &dropped).destroyReplica()
 	} else {
 		r.membership.setDescriptor(next)
 	}
-	if rc := r.recovery; rc != nil {
-		rc.conflict, rc.target, rc.leader, rc.needsAbandonedStore = protocol.Location{}, position{}, nil, false
-		rc.adoptDescriptor(next)
+	if r.rejoin != nil {
+		r.performRejoinEffects(r.rejoin.HandleForce(next))
 	}
 	_ = r.raft.ForgetLeader() // Step fails only for a nil message or a dropped proposal.
 	r.store.pending.addReplica(r)

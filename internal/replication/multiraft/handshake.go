@@ -33,11 +33,13 @@ const (
 //  3. The anchor records that counter. Were it first, a crash would leave an intact store below its anchor.
 //
 // An anchor or an observer can only prove a store old. A store is trusted if nothing suggests a copy and its
-// volatile anchor proves it current. Only then may its replicas stop waiting for an absent voter: see recovery.
+// volatile anchor proves it current. Only then may its replicas stop waiting for an absent voter: see package rejoin.
 type handshake struct {
 	store         *Store
 	observerGroup *liveness.CounterObserverGroup
 	fencer        *liveness.Fencer
+	// fencedStores are proven to have been fenced by the previous process.
+	fencedStores []protocol.StoreID
 	// previousFenceOwner is the one that Open has read.
 	previousFenceOwner liveness.FenceOwner
 	// anchor belongs to a job while isWritingAnchor is set.
@@ -202,7 +204,7 @@ func (h *handshake) writeAnchor() {
 			h.hasJoined = true
 			h.observerGroup.ReportSoon()
 			s.options.Logger.Info("store joined", "store", s.id, "replica_count", len(s.replicas))
-			s.tickRecoveries()
+			s.tickRejoiningReplicas()
 		}
 		h.scheduleAnchorWrite()
 	})
@@ -212,13 +214,13 @@ func (h *handshake) writeAnchor() {
 func (s *Store) IsTrusted() bool { return s.handshake.isTrusted }
 
 // IsRecovering reports whether the store is untrusted, or has a replica that has not caught up since it was opened.
-func (s *Store) IsRecovering() bool { return !s.handshake.isTrusted || len(s.recoveries) > 0 }
+func (s *Store) IsRecovering() bool { return !s.handshake.isTrusted || len(s.rejoining) > 0 }
 
 // CountRecoveringReplicas returns the number of replicas that have not caught up since they were opened.
-func (s *Store) CountRecoveringReplicas() int { return len(s.recoveries) }
+func (s *Store) CountRecoveringReplicas() int { return len(s.rejoining) }
 
 // NeedsRangeList reports whether only a call of ConfirmRanges is missing for the store to be trusted.
-func (s *Store) NeedsRangeList() bool { return !s.handshake.isConfirmed && len(s.recoveries) == 0 }
+func (s *Store) NeedsRangeList() bool { return !s.handshake.isConfirmed && len(s.rejoining) == 0 }
 
 // ConfirmRanges takes all ranges that placement lists for the store, and makes the store trusted if
 // they have caught up. Its own replicas would not do: an old copy has forgotten the newer ones.

@@ -6,6 +6,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/rejoin"
 )
 
 func countMessages(frame []byte, matches func(header envelope, body []byte) bool) (messageCount int) {
@@ -29,7 +30,7 @@ func CountPositionAnswers(frame []byte) int {
 func (s *Store) QueryAsDamagedReplica(rangeID protocol.RangeID) {
 	r := s.replicas[rangeID]
 	for _, m := range r.membership.members {
-		r.sendMessage(m, messagePositionQuery, positionQuery{generation: r.descriptor.Generation}.encodeBody())
+		r.sendMessage(m, messagePositionQuery, rejoin.Query{Generation: r.descriptor.Generation}.EncodeBody())
 	}
 }
 

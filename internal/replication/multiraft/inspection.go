@@ -119,10 +119,10 @@ func (s *Store) ObserveDescriptor(descriptor *protocol.Descriptor) {
 	if failed := s.repairer.findFailed(descriptor.ID); failed != nil && isRemoved(descriptor, failed.replica.id) {
 		s.repairer.deleteRemoved(failed)
 	} else if r := s.replicas[descriptor.ID]; r != nil && r.isRunning() && isRemoved(descriptor, r.id) {
-		if !r.isPassive {
-			r.beginRecovery()
+		if !r.isPassive() {
+			r.beginRejoin()
 		}
-		r.recovery.adoptDescriptor(descriptor)
+		r.performRejoinEffects(r.rejoin.HandleDescriptor(descriptor))
 		s.scheduler.triggerStep()
 	}
 }

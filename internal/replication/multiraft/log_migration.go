@@ -36,7 +36,7 @@ func (c *format1Converter) ConvertBatch(payload []byte, target *raftlog.Log) err
 		}
 		entries := readEntries(&reader)
 		if count := len(entries); count > 0 {
-			summary.last = position{entries[count-1].GetIndex(), entries[count-1].GetTerm()}
+			summary.last = position{Index: entries[count-1].GetIndex(), Term: entries[count-1].GetTerm()}
 		} else if previous := c.latest[summary.rangeID]; previous.replicaID == summary.replicaID && !summary.isReset {
 			summary.last = previous.last
 		}

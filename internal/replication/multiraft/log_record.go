@@ -45,7 +45,7 @@ func readRecordSummary(reader *codec.Reader) recordSummary {
 	return recordSummary{
 		rangeID: protocol.RangeID(reader.ReadUvarint()), replicaID: protocol.ReplicaID(reader.ReadUvarint()),
 		term: reader.ReadUvarint(), vote: reader.ReadUvarint(), commit: reader.ReadUvarint(),
-		durableFloor: position{reader.ReadUvarint(), reader.ReadUvarint()}, last: position{reader.ReadUvarint(), reader.ReadUvarint()},
+		durableFloor: position{Index: reader.ReadUvarint(), Term: reader.ReadUvarint()}, last: position{Index: reader.ReadUvarint(), Term: reader.ReadUvarint()},
 		entryCount: reader.ReadUvarint(), bodyBytes: reader.ReadUvarint(), isReset: reader.ReadBool(),
 	}
 }
@@ -74,8 +74,8 @@ func (b *recordBuffer) appendRecord(s recordSummary, entries []*raftpb.Entry) {
 		b.body = appendEntries(b.body, entries)
 	}
 	for _, value := range [...]uint64{
-		uint64(s.rangeID), uint64(s.replicaID), s.term, s.vote, s.commit, s.durableFloor.index, s.durableFloor.term,
-		s.last.index, s.last.term, uint64(len(entries)), uint64(len(b.body) - bodyOffset),
+		uint64(s.rangeID), uint64(s.replicaID), s.term, s.vote, s.commit, s.durableFloor.Index, s.durableFloor.Term,
+		s.last.Index, s.last.Term, uint64(len(entries)), uint64(len(b.body) - bodyOffset),
 	} {
 		b.summaries = codec.AppendUvarint(b.summaries, value)
 	}

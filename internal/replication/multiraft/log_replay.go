@@ -40,7 +40,7 @@ func (p *logReplay) replayBatch(batch raftlog.Batch) error {
 	}
 	for offset := 0; reader.Len() > 0; {
 		summary := readRecordSummary(&reader)
-		if summary.bodyBytes > uint64(batch.GetBodyBytes()-offset) || summary.entryCount > summary.last.index {
+		if summary.bodyBytes > uint64(batch.GetBodyBytes()-offset) || summary.entryCount > summary.last.Index {
 			return fmt.Errorf("%w: log record %+v at offset=%d of a body of size=%d", errInconsistent, summary, offset, batch.GetBodyBytes())
 		}
 		body, _ := batch.ReadBody(offset, int(summary.bodyBytes))
@@ -62,11 +62,11 @@ func (p *logReplay) replayRecord(summary recordSummary, body []byte) error {
 	if p.lastPositions[log] = summary.last; summary.isReset {
 		log.resetTo(position{})
 	}
-	switch previousIndex := summary.last.index - summary.entryCount; {
-	case previousIndex >= log.base.index && previousIndex <= log.getLastIndex():
+	switch previousIndex := summary.last.Index - summary.entryCount; {
+	case previousIndex >= log.base.Index && previousIndex <= log.getLastIndex():
 		log.truncateAfter(previousIndex)
-	case previousIndex <= max(p.flushedIndexes[log.rangeID], initialPosition.index):
-		log.resetTo(position{index: previousIndex}) // The rows cover the gap.
+	case previousIndex <= max(p.flushedIndexes[log.rangeID], initialPosition.Index):
+		log.resetTo(position{Index: previousIndex}) // The rows cover the gap.
 	default:
 		return nil
 	}
@@ -75,7 +75,7 @@ func (p *logReplay) replayRecord(summary recordSummary, body []byte) error {
 	}
 	reader := codec.NewReader(body)
 	entries := readEntries(&reader)
-	if count := len(entries); reader.Finish() != nil || count == 0 || uint64(count) != summary.entryCount || entries[count-1].GetIndex() != summary.last.index {
+	if count := len(entries); reader.Finish() != nil || count == 0 || uint64(count) != summary.entryCount || entries[count-1].GetIndex() != summary.last.Index {
 		return fmt.Errorf("%w: the entries of log record %+v do not match it", errInconsistent, summary)
 	}
 	log.appendEntries(entries)
@@ -91,7 +91,7 @@ func (w *logWriter) replayLog(directory dataDirectory, stored storeMetadata) (er
 		logs: s.logs, lastPositions: map[*rangeLog]position{}, observedCounters: w.observedCounters,
 	}
 	for _, metadata := range s.recovered {
-		replay.flushedIndexes[metadata.descriptor.ID] = metadata.applied.index
+		replay.flushedIndexes[metadata.descriptor.ID] = metadata.applied.Index
 	}
 	options := raftlog.Options{FS: s.options.FS, Directory: directory.getPath(storeName, logName), SegmentBytes: int64(s.options.BufferBytes)}
 	if err := raftlog.MigrateFormat1(options, newFormat1Converter()); err != nil {
@@ -113,17 +113,17 @@ func (w *logWriter) replayLog(directory dataDirectory, stored storeMetadata) (er
 		if err := log.reconcileWithRows(metadata.applied); err != nil {
 			return fmt.Errorf("%w: %w", errInconsistent, err)
 		}
-		log.flushedIndex = metadata.applied.index
+		log.flushedIndex = metadata.applied.Index
 	}
 	w.segment = w.log.GetSegment()
 	w.markSegment = w.segment
 	for _, rangeID := range slices.Sorted(maps.Keys(s.logs)) {
 		log := s.logs[rangeID]
 		log.markIndex = log.getLastIndex()
-		if formerLast := replay.lastPositions[log]; log.getLastIndex() < formerLast.index && log.getLastPosition().isBefore(formerLast) {
+		if formerLast := replay.lastPositions[log]; log.getLastIndex() < formerLast.Index && log.getLastPosition().IsBefore(formerLast) {
 			log.recordLoss(formerLast)
 			s.options.Logger.Error("replica lost log entries; it will get them from its leader",
-				"range_id", rangeID, "first_index", log.getLastIndex()+1, "last_index", formerLast.index)
+				"range_id", rangeID, "first_index", log.getLastIndex()+1, "last_index", formerLast.Index)
 		}
 	}
 	return nil

@@ -31,20 +31,20 @@ func TestReplayKeepsPrefixOfLog(t *testing.T) {
 		records      []record
 		expectedLast position
 	}{
-		"entries after a gap are ignored":    {1, []record{{2, 4, 2, false}, {5, 6, 2, true}, {7, 9, 2, false}}, position{4, 2}},
-		"a later record fills the gap":       {1, []record{{2, 4, 2, false}, {5, 6, 2, true}, {7, 9, 2, false}, {5, 7, 3, false}}, position{7, 3}},
-		"the rows cover the gap":             {6, []record{{2, 4, 2, false}, {5, 6, 2, true}, {7, 9, 2, false}}, position{9, 2}},
-		"the rows cover a part of the gap":   {5, []record{{2, 4, 2, false}, {5, 6, 2, true}, {7, 9, 2, false}}, position{4, 2}},
-		"a lost record still removes a tail": {1, []record{{2, 8, 2, false}, {5, 6, 3, true}, {7, 9, 3, false}}, position{4, 2}},
+		"entries after a gap are ignored":    {1, []record{{2, 4, 2, false}, {5, 6, 2, true}, {7, 9, 2, false}}, position{Index: 4, Term: 2}},
+		"a later record fills the gap":       {1, []record{{2, 4, 2, false}, {5, 6, 2, true}, {7, 9, 2, false}, {5, 7, 3, false}}, position{Index: 7, Term: 3}},
+		"the rows cover the gap":             {6, []record{{2, 4, 2, false}, {5, 6, 2, true}, {7, 9, 2, false}}, position{Index: 9, Term: 2}},
+		"the rows cover a part of the gap":   {5, []record{{2, 4, 2, false}, {5, 6, 2, true}, {7, 9, 2, false}}, position{Index: 4, Term: 2}},
+		"a lost record still removes a tail": {1, []record{{2, 8, 2, false}, {5, 6, 3, true}, {7, 9, 3, false}}, position{Index: 4, Term: 2}},
 	} {
 		replay := newTestReplay(test.flushedIndex)
 		for _, written := range test.records {
 			var entries []*raftpb.Entry
 			for index := written.firstIndex; index <= written.lastIndex; index++ {
-				entries = append(entries, newEntry(raftpb.EntryNormal, position{index, written.term}, nil))
+				entries = append(entries, newEntry(raftpb.EntryNormal, position{Index: index, Term: written.term}, nil))
 			}
 			var records recordBuffer
-			records.appendRecord(recordSummary{rangeID: 7, term: written.term, vote: written.lastIndex, last: position{written.lastIndex, written.term}}, entries)
+			records.appendRecord(recordSummary{rangeID: 7, term: written.term, vote: written.lastIndex, last: position{Index: written.lastIndex, Term: written.term}}, entries)
 			if written.isLost {
 				records.body = nil
 			}
@@ -61,7 +61,7 @@ func TestReplayKeepsPrefixOfLog(t *testing.T) {
 func FuzzLogBatch(f *testing.F) {
 	var records recordBuffer
 	for _, firstIndex := range []uint64{5, 6} {
-		records.appendRecord(recordSummary{rangeID: 7, replicaID: 1, term: 3, last: position{firstIndex + 1, 3}}, newSampleEntries(firstIndex))
+		records.appendRecord(recordSummary{rangeID: 7, replicaID: 1, term: 3, last: position{Index: firstIndex + 1, Term: 3}}, newSampleEntries(firstIndex))
 	}
 	newHeader := func() []byte {
 		return batchHeader{storeID: 1, counter: 4}.encodeWithCounters(liveness.NewObservedCounters())
@@ -85,7 +85,7 @@ func FuzzLogBatch(f *testing.F) {
 			return
 		}
 		for _, replayed := range replay.logs {
-			entries := replayed.getEntries(replayed.base.index+1, replayed.getLastIndex()+1, math.MaxUint64)
+			entries := replayed.getEntries(replayed.base.Index+1, replayed.getLastIndex()+1, math.MaxUint64)
 			require.Len(t, entries, len(replayed.entries.items))
 			require.Equal(t, measureEntries(entries), replayed.entryBytes)
 		}

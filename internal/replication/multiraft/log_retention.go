@@ -40,7 +40,7 @@ func (f *flusher) compactLogs() {
 			continue // Its entries may have to follow the snapshot of a lagging member.
 		}
 		index := min(log.findBaseIndex(int(fraction*float64(log.getMemoryBytes()))+equalBytes/len(s.logs)), log.flushedIndex)
-		if r := s.replicas[log.rangeID]; r != nil && r.isRunning() && index > log.base.index {
+		if r := s.replicas[log.rangeID]; r != nil && r.isRunning() && index > log.base.Index {
 			// The library learns of applied entries only when none are queued, and reads all
 			// later ones before a campaign.
 			if index = min(index, r.raft.BasicStatus().Applied); r.isLeader() {
@@ -87,7 +87,7 @@ func (rp *replicator) appendDemands(demands []logDemand, baseIndex uint64) []log
 		if m.snapshot != nil && m.snapshot.rows != nil {
 			index = m.snapshot.index
 		}
-		if index >= r.log.base.index && index < baseIndex {
+		if index >= r.log.base.Index && index < baseIndex {
 			demands = append(demands, logDemand{r.log, index, r.log.measureMemory(index, baseIndex), m.isUp()})
 		}
 	})

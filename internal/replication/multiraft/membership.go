@@ -24,7 +24,7 @@ func (rp *replicator) isCaughtUp(replicaID protocol.ReplicaID) bool {
 	rp.visitProgress(func(m *member, progress tracker.Progress) {
 		if m.ID == replicaID {
 			isCaughtUp = m.isUp() && !m.peer.IsSuspected() && !m.needsSnapshot() && progress.State == tracker.StateReplicate &&
-				progress.Match >= rp.replica.election.termStartIndex && rp.getUsableIndex(m, progress.Match)+rp.getCaughtUpLag() >= rp.replica.applied.index
+				progress.Match >= rp.replica.election.termStartIndex && rp.getUsableIndex(m, progress.Match)+rp.getCaughtUpLag() >= rp.replica.applied.Index
 		}
 	})
 	return isCaughtUp
@@ -164,7 +164,7 @@ func (ms *membership) applyMembershipChange(data []byte, previous position) {
 	r := ms.replica
 	change, next, err := decodeMembershipChange(data)
 	if err != nil {
-		invariant.Failf("decode membership change at index=%d: %v", r.applied.index, err)
+		invariant.Failf("decode membership change at index=%d: %v", r.applied.Index, err)
 	}
 	if next.Generation != r.descriptor.Generation+1 {
 		return // Another change was applied after this one was proposed.

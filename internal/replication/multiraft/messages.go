@@ -110,7 +110,7 @@ func readEntries(reader *codec.Reader) []*raftpb.Entry {
 	}
 	firstIndex, entries := reader.ReadUvarint(), make([]*raftpb.Entry, count)
 	for offset := range entries {
-		entries[offset] = newEntry(raftpb.EntryType(reader.ReadUint8()), position{firstIndex + uint64(offset), reader.ReadUvarint()}, reader.ReadBytes())
+		entries[offset] = newEntry(raftpb.EntryType(reader.ReadUint8()), position{Index: firstIndex + uint64(offset), Term: reader.ReadUvarint()}, reader.ReadBytes())
 	}
 	return entries
 }

@@ -49,8 +49,8 @@ type replicaMetadata struct {
 }
 
 func (m replicaMetadata) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(m.descriptor.AppendTo(buffer), m.applied.index)
-	return m.termGaps.appendTo(codec.AppendBytes(codec.AppendUvarint(buffer, m.applied.term), m.state))
+	buffer = codec.AppendUvarint(m.descriptor.AppendTo(buffer), m.applied.Index)
+	return m.termGaps.appendTo(codec.AppendBytes(codec.AppendUvarint(buffer, m.applied.Term), m.state))
 }
 
 func (m replicaMetadata) newWrite() storage.MetadataWrite {
@@ -60,7 +60,7 @@ func (m replicaMetadata) newWrite() storage.MetadataWrite {
 func readReplicaMetadata(reader *codec.Reader) replicaMetadata {
 	return replicaMetadata{
 		descriptor: protocol.ReadDescriptor(reader),
-		applied:    position{reader.ReadUvarint(), reader.ReadUvarint()},
+		applied:    position{Index: reader.ReadUvarint(), Term: reader.ReadUvarint()},
 		state:      bytes.Clone(reader.ReadBytes()),
 		termGaps:   readTermGaps(reader),
 	}

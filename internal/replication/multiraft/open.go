@@ -167,7 +167,7 @@ func (s *Store) Start() {
 	})
 	for _, metadata := range s.recovered {
 		r := s.openReplica(metadata, s.engine.OpenRange(metadata.descriptor.StartKey, metadata.descriptor.EndKey))
-		r.beginRecovery()
+		r.beginRejoin()
 		r.restoreConflict()
 	}
 	s.recovered = nil

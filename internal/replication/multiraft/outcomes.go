@@ -44,7 +44,7 @@ type outcomeExchange struct {
 
 func (a *applier) sendOutcomes() {
 	for _, unsent := range a.unsentOutcomes {
-		body := append(codec.AppendUvarint(codec.AppendUvarint(nil, unsent.index), unsent.term), unsent.outcomes...)
+		body := append(codec.AppendUvarint(codec.AppendUvarint(nil, unsent.Index), unsent.Term), unsent.outcomes...)
 		for _, m := range a.replica.membership.members {
 			a.replica.sendMessage(m, messageOutcomes, body)
 		}
@@ -54,11 +54,11 @@ func (a *applier) sendOutcomes() {
 
 func (a *applier) handleOutcomes(body []byte) {
 	reader := codec.NewReader(body)
-	received := entryOutcomes{position{reader.ReadUvarint(), reader.ReadUvarint()}, reader.ReadRest()}
-	if received.index > a.latestOutcomeIndex {
-		a.latestOutcomeIndex, a.outcomeDeadline = received.index, a.replica.store.now+outcomeTimeout
+	received := entryOutcomes{position{Index: reader.ReadUvarint(), Term: reader.ReadUvarint()}, reader.ReadRest()}
+	if received.Index > a.latestOutcomeIndex {
+		a.latestOutcomeIndex, a.outcomeDeadline = received.Index, a.replica.store.now+outcomeTimeout
 	}
-	if received.index > a.replica.applied.index && a.heldOutcomeBytes < maxHeldOutcomeBytes {
+	if received.Index > a.replica.applied.Index && a.heldOutcomeBytes < maxHeldOutcomeBytes {
 		received.outcomes = bytes.Clone(received.outcomes) // The body would keep its whole frame in memory.
 		a.outcomes, a.heldOutcomeBytes = append(a.outcomes, received), a.heldOutcomeBytes+entryOutcomesBytes+len(received.outcomes)
 	}
@@ -70,7 +70,7 @@ func (a *applier) handleOutcomeRequest() {
 
 // takeOutcomes returns the outcomes of the entry at taken, or nil, and drops those of earlier entries.
 func (a *applier) takeOutcomes(taken position) (outcomes []byte) {
-	for len(a.outcomes) > 0 && a.outcomes[0].index <= taken.index {
+	for len(a.outcomes) > 0 && a.outcomes[0].Index <= taken.Index {
 		held := a.outcomes[0]
 		if held.position == taken {
 			outcomes = held.outcomes

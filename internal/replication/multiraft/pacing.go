@@ -129,7 +129,7 @@ func (h *shard) reportToPacer(pacer *background.Pacer) {
 func (rp *replicator) paceCatchUp(m *member, message *raftpb.Message) bool {
 	r, index, term := rp.replica, message.GetIndex(), message.GetTerm()
 	if !m.isLagging || message.GetType() != raftpb.MsgAppResp || message.GetReject() || !r.isLeader() || r.isSystem() ||
-		index <= r.log.base.index || index+maxHealthyLag >= r.applied.index {
+		index <= r.log.base.Index || index+maxHealthyLag >= r.applied.Index {
 		return false
 	}
 	if !r.descriptor.HasQuorum(func(voter protocol.Replica) bool {
@@ -138,7 +138,7 @@ func (rp *replicator) paceCatchUp(m *member, message *raftpb.Message) bool {
 	}) {
 		return false
 	}
-	costBytes := min(r.log.measureMemory(min(max(m.pacedIndex, r.log.base.index), index), index), maxAppendBytes)
+	costBytes := min(r.log.measureMemory(min(max(m.pacedIndex, r.log.base.Index), index), index), maxAppendBytes)
 	if m.pacedIndex == 0 {
 		// The answer to a probe releases all the appends that can be in flight.
 		costBytes = min(r.log.estimateBytesAfter(index), maxInflightAppendCount*maxAppendBytes)

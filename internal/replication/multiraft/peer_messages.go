@@ -161,7 +161,7 @@ func (pr *peerRouter) handleRaftMessage(peer *liveness.Peer, header envelope, me
 		return
 	}
 	if message.GetType() == raftpb.MsgTimeoutNow {
-		if r.isPassive || r.isBelowFloor() {
+		if r.isPassive() || r.isBelowFloor() {
 			return
 		}
 		r.election.acceptTransfer(message, pr.store.tickCount+quorumCheckTickCount)

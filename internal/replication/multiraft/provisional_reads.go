@@ -43,7 +43,7 @@ func (q *readQueue) startProvisionalRead(request *clientRequest) bool {
 // That requires the leader's store to be up, which shows that it does not know this disk to be old.
 func (q *readQueue) canConfirm(claim protocol.Claim) bool {
 	leader := q.replica.membership.findMember(claim.Leader)
-	return !q.replica.isPassive && leader != nil && leader.isUp() && q.replica.raft.BasicStatus().GetTerm() == claim.Term
+	return !q.replica.isPassive() && leader != nil && leader.isUp() && q.replica.raft.BasicStatus().GetTerm() == claim.Term
 }
 
 // countQuorumRounds returns the number of read batches that the replica confirms itself.

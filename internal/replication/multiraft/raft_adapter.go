@@ -28,7 +28,7 @@ func newRawNode(r *replica) *raft.RawNode {
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(r.id),
 		Storage:                   raftStorage{r},
-		Applied:                   r.applied.index,
+		Applied:                   r.applied.Index,
 		ElectionTick:              quorumCheckTickCount,
 		HeartbeatTick:             1,
 		AsyncStorageWrites:        true,
@@ -65,7 +65,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	l := s.replica.log
-	if low <= l.base.index {
+	if low <= l.base.Index {
 		return nil, raft.ErrCompacted
 	}
 	return l.getEntries(low, high, maxBytes), nil
@@ -73,10 +73,10 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 
 func (s raftStorage) Term(index uint64) (uint64, error) {
 	switch l := s.replica.log; {
-	case index < l.base.index:
+	case index < l.base.Index:
 		return 0, raft.ErrCompacted
-	case index == l.base.index:
-		return l.base.term, nil
+	case index == l.base.Index:
+		return l.base.Term, nil
 	case index > l.getLastIndex():
 		return 0, raft.ErrUnavailable
 	default:
@@ -85,12 +85,12 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 }
 
 func (s raftStorage) LastIndex() (uint64, error)  { return s.replica.log.getLastIndex(), nil }
-func (s raftStorage) FirstIndex() (uint64, error) { return s.replica.log.base.index + 1, nil }
+func (s raftStorage) FirstIndex() (uint64, error) { return s.replica.log.base.Index + 1, nil }
 
 // Snapshot returns a placeholder. Its MsgSnap is not sent, but starts a streamed snapshot.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	applied := s.replica.applied
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &applied.index, Term: &applied.term}}, nil
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &applied.Index, Term: &applied.Term}}, nil
 }
 
 func newConfState(descriptor *protocol.Descriptor) *raftpb.ConfState {

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/raftlog"
 )
 
 const (
@@ -16,11 +17,10 @@ const (
 	itemMemoryBytes = 40
 )
 
-// position identifies a log entry.
-type position struct{ index, term uint64 }
+type position = raftlog.Position
 
 // initialPosition is the applied position of a range created at bootstrap or by a split.
-var initialPosition = position{index: 1, term: 1}
+var initialPosition = position{Index: 1, Term: 1}
 
 // rangeLog is the Raft state of one replica: its hard state and retained entries, all in memory.
 //
@@ -55,29 +55,29 @@ type rangeLog struct {
 	markIndex uint64
 }
 
-func (l *rangeLog) getLastIndex() uint64 { return l.base.index + uint64(len(l.entries.items)) }
+func (l *rangeLog) getLastIndex() uint64 { return l.base.Index + uint64(len(l.entries.items)) }
 
 func (l *rangeLog) getLastPosition() position {
 	if len(l.entries.items) == 0 {
 		return l.base
 	}
-	return position{l.getLastIndex(), l.getTerm(l.getLastIndex())}
+	return position{Index: l.getLastIndex(), Term: l.getTerm(l.getLastIndex())}
 }
 
 // getDurableIndex returns the index up to which a restart needs no entries.
-func (l *rangeLog) getDurableIndex() uint64 { return max(l.flushedIndex, l.base.index) }
+func (l *rangeLog) getDurableIndex() uint64 { return max(l.flushedIndex, l.base.Index) }
 
 // getTerm takes the index of a retained entry.
-func (l *rangeLog) getTerm(index uint64) uint64 { return l.entries.items[index-l.base.index-1].term }
+func (l *rangeLog) getTerm(index uint64) uint64 { return l.entries.items[index-l.base.Index-1].term }
 
 // getEntries returns the entries from low up to but excluding high: one, and more up to maxBytes.
 func (l *rangeLog) getEntries(low, high, maxBytes uint64) []*raftpb.Entry {
 	entries, byteCount := make([]*raftpb.Entry, 0, min(high-low, 64)), uint64(0)
 	for index := low; index < high; index++ {
-		if byteCount += uint64(l.entries.items[index-l.base.index-1].length); byteCount > maxBytes && len(entries) > 0 {
+		if byteCount += uint64(l.entries.items[index-l.base.Index-1].length); byteCount > maxBytes && len(entries) > 0 {
 			break
 		}
-		entries = append(entries, l.entries.getEntry(index-l.base.index-1, index))
+		entries = append(entries, l.entries.getEntry(index-l.base.Index-1, index))
 	}
 	return entries
 }
@@ -89,7 +89,7 @@ func (l *rangeLog) getMemoryBytes() int {
 
 // measureMemory returns the memory of the retained entries after previousIndex, up to lastIndex.
 func (l *rangeLog) measureMemory(previousIndex, lastIndex uint64) int {
-	items := l.entries.items[previousIndex-l.base.index : lastIndex-l.base.index]
+	items := l.entries.items[previousIndex-l.base.Index : lastIndex-l.base.Index]
 	return measureItems(items) - len(items)*(entryOverheadBytes-itemMemoryBytes)
 }
 
@@ -99,12 +99,12 @@ func (l *rangeLog) findBaseIndex(maxBytes int) uint64 {
 	for byteCount := l.getMemoryBytes(); byteCount > maxBytes; count++ {
 		byteCount -= int(l.entries.items[count].length) + itemMemoryBytes
 	}
-	return l.base.index + uint64(count)
+	return l.base.Index + uint64(count)
 }
 
 // measureAfter is measureEntries for the retained entries that follow index.
 func (l *rangeLog) measureAfter(index uint64) int {
-	return measureItems(l.entries.items[index-l.base.index:])
+	return measureItems(l.entries.items[index-l.base.Index:])
 }
 
 // estimateBytesAfter is measureAfter in constant time, for any index.
@@ -142,19 +142,19 @@ func (l *rangeLog) appendEntries(entries []*raftpb.Entry) {
 // truncateAfter takes the base index or that of a retained entry.
 func (l *rangeLog) truncateAfter(index uint64) {
 	l.entryBytes -= l.measureAfter(index)
-	l.entries.items = l.entries.items[:index-l.base.index]
+	l.entries.items = l.entries.items[:index-l.base.Index]
 }
 
 func (l *rangeLog) resetTo(base position) { l.base, l.entries, l.entryBytes = base, entryList{}, 0 }
 
 // compactTo drops the entries up to index.
 func (l *rangeLog) compactTo(index uint64) {
-	if index <= l.base.index {
+	if index <= l.base.Index {
 		return
 	}
-	l.entryBytes -= measureItems(l.entries.items[:index-l.base.index])
-	base := position{index, l.getTerm(index)}
-	l.entries.dropFirst(index - l.base.index)
+	l.entryBytes -= measureItems(l.entries.items[:index-l.base.Index])
+	base := position{Index: index, Term: l.getTerm(index)}
+	l.entries.dropFirst(index - l.base.Index)
 	l.base = base
 }
 
@@ -162,19 +162,19 @@ func (l *rangeLog) compactTo(index uint64) {
 // that does not contain that position is behind it or conflicts with it, and is discarded.
 func (l *rangeLog) reconcileWithRows(applied position) error {
 	switch {
-	case l.base.index > applied.index:
-		return fmt.Errorf("range %d: log starts after index %d, but rows end at index %d", l.rangeID, l.base.index, applied.index)
-	case l.base.index == applied.index && (len(l.entries.items) == 0 || l.getTerm(applied.index+1) >= applied.term):
+	case l.base.Index > applied.Index:
+		return fmt.Errorf("range %d: log starts after index %d, but rows end at index %d", l.rangeID, l.base.Index, applied.Index)
+	case l.base.Index == applied.Index && (len(l.entries.items) == 0 || l.getTerm(applied.Index+1) >= applied.Term):
 		l.base = applied
-	case l.base.index == applied.index || l.getLastIndex() < applied.index || l.getTerm(applied.index) != applied.term:
+	case l.base.Index == applied.Index || l.getLastIndex() < applied.Index || l.getTerm(applied.Index) != applied.Term:
 		l.resetTo(applied)
 		l.needsReset = true
-	case l.base.term == 0:
-		l.compactTo(l.base.index + 1)
+	case l.base.Term == 0:
+		l.compactTo(l.base.Index + 1)
 	}
-	l.commit = min(max(l.commit, applied.index), l.getLastIndex())
-	if l.term < applied.term {
-		l.term, l.vote = applied.term, raft.None
+	l.commit = min(max(l.commit, applied.Index), l.getLastIndex())
+	if l.term < applied.Term {
+		l.term, l.vote = applied.Term, raft.None
 	}
 	l.clearReachedFloor()
 	return nil
@@ -188,4 +188,26 @@ func getRangeLog(logs map[protocol.RangeID]*rangeLog, rangeID protocol.RangeID, 
 		logs[rangeID] = log
 	}
 	return log
+}
+
+// findTerm returns the term of the entry at index, or zero if the log does not have it.
+func (l *rangeLog) findTerm(index uint64) uint64 {
+	switch {
+	case index < l.base.Index || index > l.getLastIndex():
+		return 0
+	case index == l.base.Index:
+		return l.base.Term
+	default:
+		return l.getTerm(index)
+	}
+}
+
+func (l *rangeLog) getCommittedPosition() position {
+	return position{Index: l.commit, Term: l.findTerm(l.commit)}
+}
+
+// lacksPosition reports whether the log certainly does not have p, whose term may be unknown.
+func (l *rangeLog) lacksPosition(p position) bool {
+	term := l.findTerm(p.Index)
+	return p.Index > l.getLastIndex() || term != 0 && p.Term != 0 && term != p.Term
 }

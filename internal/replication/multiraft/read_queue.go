@@ -72,7 +72,7 @@ func (q *readQueue) insertBatch(index int, batch readBatch) {
 // startReplicaRead puts request before the batches that wait for a quorum, which the range may lack.
 func (q *readQueue) startReplicaRead(request *clientRequest) {
 	r := q.replica
-	q.insertBatch(0, readBatch{requests: []*clientRequest{request}, index: r.applied.index})
+	q.insertBatch(0, readBatch{requests: []*clientRequest{request}, index: r.applied.Index})
 	r.store.executor.executable.addReplica(r)
 }
 

@@ -91,7 +91,7 @@ func (rp *repairer) stopReplica(r *replica, cause error) {
 		s.options.Logger.Error("replica is damaged and will be rebuilt, unless its rows can be read again", "range_id", r.rangeID, "error", cause)
 	} else {
 		s.options.Logger.Error("replica is stopped until a restart; its rows and log are kept",
-			"range_id", r.rangeID, "applied_index", r.applied.index, "error", cause)
+			"range_id", r.rangeID, "applied_index", r.applied.Index, "error", cause)
 	}
 	for _, m := range r.membership.members {
 		failed.members = append(failed.members, &member{Replica: m.Replica, peer: s.monitor.Watch(m.Address)})

@@ -7,6 +7,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/rejoin"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -35,9 +36,8 @@ type replica struct {
 	isOverwritten bool
 	// isSuspended is set while a callback of runOnLoop waits.
 	isSuspended bool
-	// isPassive keeps the replica out of Raft. It implies recovery, which is nil once the replica has caught up.
-	isPassive      bool
-	recovery       *recovery
+	// rejoin is nil once the replica has caught up.
+	rejoin         *rejoin.Machine
 	operationCount uint64
 
 	// Each part owns the state of one concern. They are values, so that one prefetch loads them all.

@@ -147,7 +147,7 @@ func (rp *replicator) handleTick() {
 	status := r.raft.BasicStatus()
 	lastIndex := r.log.getLastIndex()
 	isWaiting := status.LeadTransferee != 0 || len(r.readQueue.batches) > 0
-	isSettled := status.LeadTransferee == 0 && r.applied.index == lastIndex && len(r.proposer.proposals) == 0 && !r.hasAdminWork()
+	isSettled := status.LeadTransferee == 0 && r.applied.Index == lastIndex && len(r.proposer.proposals) == 0 && !r.hasAdminWork()
 	hasQuorum := r.descriptor.HasQuorum(r.membership.isUp)
 	isIdle, needsHeartbeat := rp.announcedIndex == lastIndex, isWaiting || !hasQuorum
 	rp.visitProgress(func(m *member, progress tracker.Progress) {
@@ -188,9 +188,9 @@ func (rp *replicator) handleTick() {
 func (rp *replicator) measureEntryRate() {
 	r := rp.replica
 	if rp.entriesPerTick = 0; r.election.isServing {
-		rp.entriesPerTick = r.applied.index - max(rp.appliedIndexAtTick, r.election.termStartIndex)
+		rp.entriesPerTick = r.applied.Index - max(rp.appliedIndexAtTick, r.election.termStartIndex)
 	}
-	rp.appliedIndexAtTick = r.applied.index
+	rp.appliedIndexAtTick = r.applied.Index
 }
 
 // getCaughtUpLag extends maxCaughtUpLag to the entries of half a tick. A busy range commits many
@@ -204,7 +204,7 @@ func (rp *replicator) updateLag(m *member, matchIndex uint64) {
 		limit = rp.getCaughtUpLag()
 	}
 	mayBeBelowFloor := r.election.isServing && matchIndex < r.election.termStartIndex
-	if isLagging := mayBeBelowFloor || matchIndex+limit < r.applied.index; isLagging != m.isLagging {
+	if isLagging := mayBeBelowFloor || matchIndex+limit < r.applied.Index; isLagging != m.isLagging {
 		m.isLagging = isLagging
 		r.store.changed.addReplica(r)
 	}

@@ -60,13 +60,13 @@ type answer struct {
 // beginRound moves entries up to the next control entry, and reads, into the round. It returns their cost.
 func (a *applier) beginRound() (costBytes int) {
 	r := a.replica
-	lastIndex, count := r.applied.index, 0
+	lastIndex, count := r.applied.Index, 0
 	for ; count < len(a.committed) && !isControl(a.committed[count]) && costBytes < maxRoundBytes; count++ {
 		write := committedWrite{entry: a.committed[count]}
 		if a.isAwaitingOutcomes(write.entry.GetIndex()) {
 			break
 		}
-		if write.outcomes = a.takeOutcomes(position{write.entry.GetIndex(), write.entry.GetTerm()}); a.isOwnEntry(write.entry) {
+		if write.outcomes = a.takeOutcomes(position{Index: write.entry.GetIndex(), Term: write.entry.GetTerm()}); a.isOwnEntry(write.entry) {
 			write.requests = r.proposer.takeProposal()
 			r.shard.sampleWrites(write.requests, r.store.now)
 		}
@@ -105,7 +105,7 @@ func (a *applier) executeOperations() {
 	}
 	applied := a.replica.applied
 	for _, write := range a.writes {
-		applied = applied.advanceTo(write.entry)
+		applied = advancePosition(applied, write.entry)
 		a.applyWrite(write)
 	}
 	a.deliverQueueUpdate()
@@ -172,7 +172,7 @@ func (a *applier) applyWrite(write committedWrite) {
 		a.answers = append(a.answers, a.refineAnswer(answer{request: request, results: results}))
 	}
 	if outcomeCount >= minOutcomeCount || a.areOutcomesRequested {
-		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{position{write.entry.GetIndex(), write.entry.GetTerm()}, outcomes})
+		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{position{Index: write.entry.GetIndex(), Term: write.entry.GetTerm()}, outcomes})
 	}
 }
 
@@ -241,7 +241,7 @@ func (a *applier) finishRound() {
 	a.detachedReads = nil
 	if len(a.writes) > 0 {
 		last := a.writes[len(a.writes)-1].entry
-		r.applied = position{last.GetIndex(), last.GetTerm()}
+		r.applied = position{Index: last.GetIndex(), Term: last.GetTerm()}
 		a.markDirty()
 	}
 	for _, response := range a.responses {
@@ -249,7 +249,7 @@ func (a *applier) finishRound() {
 	}
 	r.operationCount, a.executedCount = r.operationCount+uint64(a.executedCount), 0
 	a.writes, a.reads, a.responses = clearSlice(a.writes), clearSlice(a.reads), clearSlice(a.responses)
-	if len(a.committed)+len(a.applyResponses)+len(a.confirmedAdmin) > 0 || r.readQueue.hasReadsDueAt(r.applied.index) {
+	if len(a.committed)+len(a.applyResponses)+len(a.confirmedAdmin) > 0 || r.readQueue.hasReadsDueAt(r.applied.Index) {
 		s.executor.executable.addReplica(r)
 	}
 	a.updateBusyState()

@@ -231,7 +231,7 @@ func (b *backlog) tickBacklog() {
 	case !b.isNeeded():
 		b.endBacklog(nil)
 	case b.snapshot != nil:
-	case b.getProgress().Match+b.replica.replicator.getCaughtUpLag() >= b.replica.applied.index && b.getProgress().Match >= b.replica.log.base.index:
+	case b.getProgress().Match+b.replica.replicator.getCaughtUpLag() >= b.replica.applied.Index && b.getProgress().Match >= b.replica.log.base.Index:
 		b.endBacklog(nil)
 	case b.getProgress().State == tracker.StateSnapshot && len(b.appends)+b.unwrittenFileCount == 0:
 		b.endBacklog(nil) // The member has lost entries that it had acknowledged.

@@ -166,7 +166,7 @@ func (sr *snapshotReceiver) checkSnapshot(metadata replicaMetadata) snapshotStat
 			r.destroyReplica()
 		}
 		return snapshotRejected
-	case r.applied.index >= metadata.applied.index:
+	case r.applied.Index >= metadata.applied.Index:
 		return snapshotInstalled
 	default:
 		return snapshotContinue
@@ -201,7 +201,7 @@ func (sr *snapshotReceiver) installSnapshot(in *incomingSnapshot, reply func(sna
 	oldEndKey := old.descriptor.EndKey
 	reopen := func() {
 		s.reopenReplica(old, in.metadata)
-		s.options.Logger.Info("installed snapshot", "range_id", descriptor.ID, "index", in.metadata.applied.index)
+		s.options.Logger.Info("installed snapshot", "range_id", descriptor.ID, "index", in.metadata.applied.Index)
 		sr.forgetIncomingSnapshot(in)
 		reply(snapshotInstalled)
 	}

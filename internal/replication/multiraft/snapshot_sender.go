@@ -129,7 +129,7 @@ func (ss *snapshotSender) startSnapshots() {
 		if !isSaved {
 			return true
 		}
-		o.id, o.index, o.rows = s.options.Loop.GetRandom().Uint64(), metadata.applied.index, o.replica.rows.NewSnapshot()
+		o.id, o.index, o.rows = s.options.Loop.GetRandom().Uint64(), metadata.applied.Index, o.replica.rows.NewSnapshot()
 		o.jobs = s.snapshotJobs.chooseQueue(o.weight)
 		ss.outgoing, weight = append(ss.outgoing, o), weight+o.weight
 		ss.startBacklog(o)

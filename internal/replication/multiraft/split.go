@@ -114,14 +114,14 @@ func (sp *splitter) applySplit(data []byte) {
 		invariant.Failf("split into [%x, %x) and [%x, %x) does not cover the span", left.StartKey, left.EndKey, right.StartKey, right.EndKey)
 	}
 	child := sp.splitReplica(left, right)
-	if r.log.mayHaveForgotten(r.applied.term) {
+	if r.log.mayHaveForgotten(r.applied.Term) {
 		child.scheduleTermSkip()
 	}
 	switch {
 	case child.id <= s.tombstones[right.ID]:
 		child.destroyReplica() // A snapshot created this replica earlier, and it has been removed since.
-	case r.recovery != nil:
-		child.continueRecovery(r)
+	case r.rejoin != nil:
+		child.continueRejoin(r)
 	case r.isLeader():
 		s.options.Logger.Info("split range", "range_id", left.ID, "new_range_id", right.ID, "key", fmt.Sprintf("%x", right.StartKey))
 		child.election.startElection()

@@ -15,6 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/provenance"
+	"github.com/kalden/kalden/internal/replication/rejoin"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -99,8 +100,9 @@ type Store struct {
 	scrubber         scrubber
 	diskWatchdog     diskWatchdog
 
-	// recoveries belong to the replicas that have not caught up since they were opened.
-	recoveries []*recovery
+	// rejoining holds the replicas that have not caught up since they were opened. They share the buffer rejoinView.
+	rejoining  []*replica
+	rejoinView rejoin.View
 	// recovered holds the stored replicas between Open and Start.
 	recovered  []replicaMetadata
 	statistics Statistics
@@ -199,7 +201,7 @@ func (s *Store) handleTick() {
 	s.owners.Tick()
 	s.monitor.Tick(s.tickCount)
 	s.handshake.tickHandshake()
-	s.tickRecoveries()
+	s.tickRejoiningReplicas()
 	s.activeLeaderCount = s.ticking.countReplicas()
 	s.scheduler.runShards(func(h *shard) int { return s.ticking.countInShard(h) }, s.scheduler.tickShard)
 	s.repairer.handleTick()
@@ -228,9 +230,7 @@ func (s *Store) handlePeerChange(peer *liveness.Peer) {
 		if r.isRunning() {
 			r.membership.markUnpolledResponses(peer)
 			r.election.handlePeerChange(peer)
-			if r.recovery != nil {
-				r.recovery.handlePeerChange(peer)
-			}
+			r.restartRejoinRoundWith(peer)
 		}
 	}
 	s.scheduler.triggerStep()

@@ -33,7 +33,7 @@ type termGaps []termGap
 
 // recordEntry returns the gaps after the entry with term has been applied, which follows previous.
 func (gaps termGaps) recordEntry(previous position, term uint64) termGaps {
-	if term < previous.term+minSkippedTermCount {
+	if term < previous.Term+minSkippedTermCount {
 		return gaps
 	}
 	return slices.Concat(gaps[max(len(gaps)+1-maxTermGapCount, 0):], termGaps{{previous, term}})
@@ -41,17 +41,17 @@ func (gaps termGaps) recordEntry(previous position, term uint64) termGaps {
 
 // excludesPosition reports whether p cannot be in the history that has gaps.
 func (gaps termGaps) excludesPosition(p position) bool {
-	return p.term != 0 && slices.ContainsFunc(gaps, func(gap termGap) bool {
-		if p.index > gap.previous.index {
-			return p.term < gap.nextTerm
+	return p.Term != 0 && slices.ContainsFunc(gaps, func(gap termGap) bool {
+		if p.Index > gap.previous.Index {
+			return p.Term < gap.nextTerm
 		}
-		return p.term > gap.previous.term
+		return p.Term > gap.previous.Term
 	})
 }
 
 func (gaps termGaps) appendTo(buffer []byte) []byte {
 	for _, gap := range gaps {
-		buffer = appendUvarints(buffer, gap.previous.index, gap.previous.term, gap.nextTerm)
+		buffer = appendUvarints(buffer, gap.previous.Index, gap.previous.Term, gap.nextTerm)
 	}
 	return buffer
 }
@@ -59,7 +59,7 @@ func (gaps termGaps) appendTo(buffer []byte) []byte {
 // readTermGaps consumes the rest of reader.
 func readTermGaps(reader *codec.Reader) (gaps termGaps) {
 	for reader.Len() > 0 && reader.Err() == nil {
-		gaps = append(gaps, termGap{position{reader.ReadUvarint(), reader.ReadUvarint()}, reader.ReadUvarint()})
+		gaps = append(gaps, termGap{position{Index: reader.ReadUvarint(), Term: reader.ReadUvarint()}, reader.ReadUvarint()})
 	}
 	return gaps
 }
@@ -92,4 +92,11 @@ func (l *rangeLog) mayHaveForgotten(term uint64) bool {
 
 func isFromLeader(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat
+}
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = codec.AppendUvarint(buffer, value)
+	}
+	return buffer
 }

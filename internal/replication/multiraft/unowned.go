@@ -49,7 +49,7 @@ func openProbe(options Options, anchor *provenance.Anchor) (*Store, error) {
 // It includes those above the commit index, which is not synced.
 func (l *rangeLog) findNewestDescriptor(flushed *protocol.Descriptor) *protocol.Descriptor {
 	newest := flushed
-	for _, entry := range l.getEntries(l.base.index+1, l.getLastIndex()+1, math.MaxUint64) {
+	for _, entry := range l.getEntries(l.base.Index+1, l.getLastIndex()+1, math.MaxUint64) {
 		if entry.GetType() != raftpb.EntryConfChangeV2 {
 			continue
 		}

@@ -9,12 +9,12 @@ import (
 
 func TestReplicaRefusesCandidatesBelowItsLostEntries(t *testing.T) {
 	r := &replica{log: &rangeLog{}}
-	r.log.recordLoss(position{index: 10, term: 3})
+	r.log.recordLoss(position{Index: 10, Term: 3})
 	for last, isRefused := range map[position]bool{
-		{index: 9, term: 3}: true, {index: 11, term: 2}: true, {index: 10, term: 3}: false, {index: 9, term: 4}: false,
+		{Index: 9, Term: 3}: true, {Index: 11, Term: 2}: true, {Index: 10, Term: 3}: false, {Index: 9, Term: 4}: false,
 	} {
 		for _, messageType := range []raftpb.MessageType{raftpb.MsgVote, raftpb.MsgPreVote} {
-			request := &raftpb.Message{Type: &messageType, Index: &last.index, LogTerm: &last.term}
+			request := &raftpb.Message{Type: &messageType, Index: &last.Index, LogTerm: &last.Term}
 			require.Equal(t, isRefused, r.refusesCandidate(request), "type=%s, last=%+v", messageType, last)
 		}
 	}

@@ -4,14 +4,12 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/rejoin"
 )
-
-// waitTickCount is the time without a leader from which the wait of a replica is reported.
-const waitTickCount = 2 * answerTickCount
 
 // listWaits counts the replicas that wait, by store and cause.
 func (s *Store) listWaits() (waits []protocol.Wait) {
-	if s.tickCount < answerTickCount || len(s.recoveries)+len(s.repairer.failed) == 0 && s.monitor.AreAllPeersUp() && !s.mayHaveIncompleteRange {
+	if s.tickCount < rejoin.AnswerTickCount || len(s.rejoining)+len(s.repairer.failed) == 0 && s.monitor.AreAllPeersUp() && !s.mayHaveIncompleteRange {
 		return nil
 	}
 	addWait := func(awaited protocol.Location, cause protocol.WaitCause) {
@@ -39,48 +37,26 @@ func (s *Store) listWaits() (waits []protocol.Wait) {
 
 // visitWaits calls visit for each store that a replica without a leader waits for.
 func (r *replica) visitWaits(visit func(protocol.Location, protocol.WaitCause)) {
-	rc, s := r.recovery, r.store
 	switch {
-	case r.hasConflict():
-		visit(rc.conflict, protocol.CauseConflict)
-	case !r.descriptor.HasQuorum(r.membership.isUp):
+	case !r.hasConflict() && !r.descriptor.HasQuorum(r.membership.isUp):
 		for _, m := range r.membership.members {
 			// A voter whose node has another store by now will not return.
 			if m.Role.CanVote() && !m.peer.IsUp() {
 				visit(m.Location, protocol.CauseNoMajority)
 			}
 		}
-	case rc == nil || !rc.needsAnswers() || s.tickCount-rc.leaderlessSinceTick < waitTickCount:
-	case r.isPassive && rc.hasLeader(): // With five voters, the range works without this replica.
-	case rc.hasLostEntries():
-		self, _ := r.descriptor.FindReplica(r.id)
-		visit(self.Location, protocol.CauseLostEntries)
-	case !s.handshake.isTrusted || r.log.isBelowFloor():
-		for _, listed := range rc.descriptor.Replicas {
-			if rc.isAbsent(listed) {
-				visit(listed.Location, protocol.CauseAbsentVoter)
-			}
-		}
+	case r.rejoin != nil:
+		r.rejoin.VisitWaits(r.getRejoinView(), visit)
 	}
-}
-
-// hasLostEntries reports whether all remaining voters are up, and none is known to have every acknowledged entry. Only a force ends that.
-func (rc *recovery) hasLostEntries() bool {
-	r := rc.replica
-	isBlocked := r.isPassive && rc.needsAbandonedStore || !r.isPassive && rc.highest.isBefore(r.log.durableFloor)
-	return isBlocked && r.election.leaderID == 0 && !slices.ContainsFunc(rc.descriptor.Replicas, rc.isAbsent)
 }
 
 // handleAbandonedStore stops waiting for a store that an operator has given up.
 func (s *Store) handleAbandonedStore(store protocol.StoreID) {
 	s.options.Logger.Warn("an operator has accepted the loss of a store", "lost_store", store)
 	s.ticker.markActive()
-	for _, rc := range s.recoveries {
-		if rc.conflict.Store == store {
-			rc.conflict = protocol.Location{}
-		}
-		if rc.replica.isRunning() {
-			rc.restartRound()
+	for _, r := range s.rejoining {
+		if r.isRunning() {
+			r.performRejoinEffects(r.rejoin.HandleAbandonedStore(r.getRejoinView(), store))
 		}
 	}
 }

@@ -1,0 +1,82 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/replication/rejoin"
+)
+
+// The messages of package rejoin, and of conflicts.
+const (
+	// messagePositionQuery has a rejoin.Query, and messagePosition a rejoin.Answer.
+	messagePositionQuery messageKind = iota + 32
+	messagePosition
+	// messageConflict tells a replica that its committed entries differ from the sender's.
+	messageConflict
+)
+
+// answerPositionQuery also answers for a replica that the store has yet to create or to repair, but not
+// for one that it has deleted, whose acknowledgements are gone.
+func (pr *peerRouter) answerPositionQuery(peer *liveness.Peer, header envelope, body []byte) {
+	s := pr.store
+	query, err := rejoin.DecodeQuery(body)
+	if err != nil || header.to <= s.tombstones[header.rangeID] {
+		return
+	}
+	answer := rejoin.Answer{RoundID: query.RoundID}
+	if failed := s.repairer.findFailed(header.rangeID); s.replicas[header.rangeID] == nil || failed != nil && failed.needsSnapshot() {
+		if log := s.logs[header.rangeID]; log != nil && log.replicaID == header.to {
+			log.fillAnswer(&answer)
+		}
+		s.frameSender.sendMessage(peer, header.newReply(messagePosition), answer.EncodeBody())
+	} else if r, m := pr.findRecipient(peer, header); r != nil {
+		r.answerPositionQuery(m, query, answer)
+	}
+}
+
+func (l *rangeLog) fillAnswer(answer *rejoin.Answer) {
+	if answer.Term = l.term; !l.isBelowFloor() {
+		answer.Last = l.getLastPosition()
+	}
+}
+
+func (r *replica) answerPositionQuery(asker *member, query rejoin.Query, answer rejoin.Answer) {
+	// The log must include what the library has accepted, and the descriptor every committed change.
+	if r.pollReady(); r.detectConflict(asker, query.Committed) || r.hasUnappliedMembershipChange() {
+		return
+	}
+	r.log.fillAnswer(&answer)
+	answer.Committed = r.log.getCommittedPosition()
+	if r.descriptor.Generation > query.Generation {
+		answer.Descriptor = r.descriptor
+	}
+	if answer.IsLeader = r.raft.BasicStatus().RaftState == raft.StateLeader; answer.IsLeader {
+		r.replicator.visitProgress(func(m *member, progress tracker.Progress) {
+			if m == asker {
+				answer.Match = position{Index: progress.Match, Term: r.log.findTerm(progress.Match)}
+			}
+		})
+	}
+	send := func() { r.sendMessage(asker, messagePosition, answer.EncodeBody()) }
+	if query.RoundID == 0 {
+		r.store.logWriter.runAfterLogSync(r.log, send) // A damaged replica discards the entries that the answer reports.
+	} else {
+		send()
+	}
+	if r.rejoin != nil {
+		r.performRejoinEffects(r.rejoin.RepeatQuery(asker.ID)) // It dropped the earlier ones if it has only just joined.
+	}
+}
+
+func (r *replica) hasUnappliedMembershipChange() bool { return r.hasMembershipChangeUpTo(r.log.commit) }
+
+func (r *replica) hasMembershipChangeUpTo(index uint64) bool {
+	l := r.log
+	unapplied := l.entries.items[r.applied.Index-l.base.Index : index-l.base.Index]
+	return slices.ContainsFunc(unapplied, func(item entryItem) bool { return item.entryType != raftpb.EntryNormal })
+}

@@ -1,0 +1,113 @@
+package rejoin
+
+import (
+	"slices"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/raftlog"
+)
+
+// The interval between the queries of a replica doubles between these bounds.
+const (
+	minQueryTickCount = 2
+	maxQueryTickCount = 40
+)
+
+type round struct {
+	// id is zero until the first query.
+	id uint64
+	// rules applied at that time. A round without any only finds newer descriptors and conflicts.
+	rules    []rule
+	answered []protocol.ReplicaID
+	// term is the highest of all answers, and highest the highest last position of a voter.
+	term    uint64
+	highest raftlog.Position
+}
+
+func (r *round) hasAnswer(replicaID protocol.ReplicaID) bool {
+	return slices.Contains(r.answered, replicaID)
+}
+
+func (m *Machine) discardRound() { m.round, m.queryTick, m.queryTickCount = round{}, 0, 0 }
+
+// RestartRound discards the answers so far. It must be called whenever a member goes down or comes up
+// (invariant 2), or an absent one is added to View.FencedStores.
+func (m *Machine) RestartRound(view *View) Effects {
+	if m.discardRound(); !m.needsAnswers(view) {
+		return Effects{}
+	}
+	return m.sendQueries(view)
+}
+
+// sendQueries asks the members that are up and have not answered. If there are none, it starts a round.
+func (m *Machine) sendQueries(view *View) Effects {
+	isPending := func(replicaID protocol.ReplicaID) bool { return !m.round.hasAnswer(replicaID) }
+	if m.round.id == 0 || !slices.ContainsFunc(view.LiveMembers, isPending) || m.queryTickCount == maxQueryTickCount && len(m.round.rules) == 0 {
+		m.round = round{id: m.random.Uint64() | 1, rules: selectRules(m.getMembers(view))}
+	}
+	m.queryTickCount = min(max(2*m.queryTickCount, minQueryTickCount), maxQueryTickCount)
+	m.queryTick = view.Tick + m.queryTickCount
+	effects := m.RepeatQuery(view.LiveMembers...)
+	effects.Activation = m.finishRoundIfComplete(view)
+	return effects
+}
+
+// RepeatQuery asks those of replicaIDs that have not answered in the current round.
+func (m *Machine) RepeatQuery(replicaIDs ...protocol.ReplicaID) Effects {
+	if m.round.id == 0 {
+		return Effects{}
+	}
+	return Effects{
+		Query:      Query{RoundID: m.round.id, Generation: m.descriptor.Generation},
+		Recipients: slices.DeleteFunc(slices.Clone(replicaIDs), m.round.hasAnswer),
+	}
+}
+
+// HandleAnswer takes the answer of senderID. lacksMatch is set if the replica's log certainly lacks answer.Match.
+func (m *Machine) HandleAnswer(view *View, senderID protocol.ReplicaID, answer Answer, lacksMatch bool) Effects {
+	r := &m.round
+	isRefused := func(applied rule) bool { return !applied.acceptsAnswer(answer) }
+	if answer.RoundID == 0 || answer.RoundID != r.id || r.hasAnswer(senderID) || slices.ContainsFunc(r.rules, isRefused) {
+		return Effects{}
+	}
+	// The leader never sends again what it counts as acknowledged. A higher local term deposes it.
+	if answer.Term >= view.Term && lacksMatch {
+		return Effects{IsOldCopy: true}
+	}
+	r.answered, r.term = append(r.answered, senderID), max(r.term, answer.Term)
+	if answer.IsLeader {
+		m.leaderID = senderID
+	} else if m.leaderID == senderID {
+		m.leaderID = 0
+	}
+	// Only a voter's position is a floor that some candidate is sure to reach.
+	if listed, found := m.descriptor.FindReplica(senderID); found && m.getMembers(view).isAwaited(listed) && r.highest.IsBefore(answer.Last) {
+		r.highest = answer.Last
+	}
+	if hasApplied := m.adoptDescriptor(view.Descriptor); m.adoptDescriptor(answer.Descriptor) || hasApplied {
+		return Effects{NewDescriptor: m.descriptor}
+	}
+	return Effects{Activation: m.finishRoundIfComplete(view)}
+}
+
+// finishRoundIfComplete returns nil unless that makes the replica active.
+func (m *Machine) finishRoundIfComplete(view *View) *Activation {
+	members := m.getMembers(view)
+	if m.HasConflict() || !slices.ContainsFunc(m.round.rules, func(applied rule) bool { return applied.isSatisfied(members, &m.round) }) {
+		return nil
+	}
+	activation := Activation{VotedTerm: max(m.round.term, view.Term), SkipsTerms: members.lacksVoter(&m.round)}
+	m.highest, m.silentSinceTick = m.round.highest, view.Tick
+	m.discardRound()
+	m.queryTick = view.Tick + AnswerTickCount/2
+	if m.isPassive || m.highest.IsBefore(m.floor) {
+		m.floor = m.highest
+	}
+	m.needsAbandonedStore = m.isPassive && !view.IsTrusted && !m.hasLiveLeader(view) && members.hasMember(func(listed protocol.Replica) bool {
+		return listed.Role.CanVote() && view.isAbandoned(listed)
+	})
+	if !m.isPassive || m.needsAbandonedStore {
+		return nil
+	}
+	return m.activateReplica(view, activation)
+}
