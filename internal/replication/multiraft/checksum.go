@@ -6,8 +6,10 @@ import (
 	"hash"
 	"slices"
 
+	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/snapshot"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -94,25 +96,25 @@ func (c *checksummer) applyChecksum(isOwnEntry bool, arguments []byte) {
 	}
 	digest := sha256.New()
 	digest.Write(metadata.appendTo(nil))
-	jobs := &r.store.verificationJobs
+	jobs := r.store.verificationJobs
 	if len(arguments) > 0 && arguments[0] > 0 {
-		jobs = r.store.snapshotJobs.chooseQueue(int(arguments[0]))
+		jobs = r.store.snapshots.environment.ChooseQueue(int(arguments[0]))
 	}
 	c.hashRows(jobs, r.rows.NewSnapshot(), digest, r.applied.Index, nil)
 }
 
 // hashRows adds the remaining chunks of rows to digest, and reports it for index. chunk is a buffer.
-func (c *checksummer) hashRows(jobs *pacedJobQueue, rows *storage.Snapshot, digest hash.Hash, index uint64, chunk []byte) {
+func (c *checksummer) hashRows(jobs *background.JobQueue, rows *storage.Snapshot, digest hash.Hash, index uint64, chunk []byte) {
 	r := c.replica
 	var isLast, isIntact bool
-	isUrgent := jobs != &r.store.verificationJobs && r.isSnapshotUrgent(index)
-	jobs.enqueueJob(pacedJob{isUrgent: isUrgent, work: func() int {
+	isUrgent := jobs != r.store.verificationJobs && r.isSnapshotUrgent(index)
+	jobs.EnqueueJob(background.Job{IsUrgent: isUrgent, Work: func() int {
 		var err error
-		chunk, isLast, err = rows.AppendChunk(chunk[:0], maxSnapshotChunkBytes)
+		chunk, isLast, err = rows.AppendChunk(chunk[:0], snapshot.MaxChunkBytes)
 		isIntact = r.store.checkRead("hash rows", err)
 		digest.Write(chunk)
 		return len(chunk) / checksumCostDivisor
-	}, done: func() {
+	}, Done: func() {
 		if round := c.checksum; round != nil && round.index == index {
 			round.progressTick = r.store.tickCount
 		}
@@ -168,8 +170,8 @@ func (c *checksummer) finishChecksum() {
 	} else if isFinal && slices.ContainsFunc(r.membership.members, (*member).isWaitingForSnapshot) {
 		c.timeoutCount = min(c.timeoutCount+1, maxChecksumTimeoutCount)
 	}
-	if isConfirmed && len(r.store.snapshotSender.outgoing) == 0 { // Otherwise the next ones start together, and share their syncs.
-		defer r.store.snapshotSender.startSnapshots()
+	if isConfirmed && r.store.snapshots.sender.SumWeights() == 0 { // Otherwise the next ones start together, and share their syncs.
+		defer r.store.snapshots.startSnapshots()
 	}
 	if isFinal || isConfirmed && len(round.tickets) == 0 {
 		c.checksum = nil

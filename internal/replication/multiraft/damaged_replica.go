@@ -13,10 +13,6 @@ import (
 // A damaged replica returns to its range in one of two ways: it is reopened from its own rows, or a snapshot
 // replaces them. It keeps its log in both, unless the snapshot ends before that log begins.
 
-// maxReplacementTickCount bounds the time for which a staged snapshot waits for an excision. The other replicas
-// in the same damage may need its slot for their snapshots.
-const maxReplacementTickCount = snapshotTimeoutTickCount / 2
-
 func (f *failedReplica) needsSnapshot() bool {
 	return f.state == failureDamaged || f.state == failureMissing
 }
@@ -121,21 +117,6 @@ func (s *Store) reopenReplica(old *replica, metadata replicaMetadata) {
 	r.rejoinAfterSnapshot(old)
 }
 
-// delaysInstallation takes a snapshot that has arrived whole. If it replaces damaged rows, it starts their deletion,
-// and reports whether the installation must wait for that or for the excision.
-func (rp *repairer) delaysInstallation(in *incomingSnapshot) bool {
-	s, failed := rp.store, rp.findFailed(in.metadata.descriptor.ID)
-	if failed == nil {
-		return false
-	}
-	if failed.state == failureDamaged && s.snapshotReceiver.checkSnapshot(in.metadata) == snapshotContinue {
-		rp.discardReplica(failed)
-		in.progressTick = s.tickCount
-	}
-	isBlocked := failed.state == failureDeleting || failed.state == failureMissing && rp.isDamaged(in.metadata.descriptor)
-	return isBlocked && s.tickCount-in.progressTick < maxReplacementTickCount
-}
-
 // rebaseLog prepares the log for rows at applied, which can be older than the deleted ones.
 func (f *failedReplica) rebaseLog(applied position) {
 	switch s, log := f.replica.store, f.replica.log; {
@@ -145,4 +126,8 @@ func (f *failedReplica) rebaseLog(applied position) {
 		s.logWriter.addRecord(log, log.getEntries(applied.Index+1, log.getLastIndex()+1, math.MaxUint64))
 		log.flushedIndex = applied.Index
 	}
+}
+
+func (rp *repairer) blocksInstallation(failed *failedReplica, descriptor *protocol.Descriptor) bool {
+	return failed.state == failureDeleting || failed.state == failureMissing && rp.isDamaged(descriptor)
 }

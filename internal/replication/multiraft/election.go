@@ -208,7 +208,7 @@ func (e *election) startElection() {
 			// A voter that has not applied this replica's demotion still needs its vote, which a
 			// longer log refuses forever. A voter that has applied as much declines the snapshot.
 			if e.campaignCount >= missingCampaignCount && m.Role.CanVote() && m.isUp() {
-				r.store.snapshotSender.requestSnapshot(r, m)
+				r.requestSnapshot(m)
 			}
 		}
 	case e.isFirstElection() || r.store.logWriter.isLogSynced(r.log): // Otherwise a vote is still being written: let it finish.

@@ -18,7 +18,7 @@ func IsInJob(host Host) bool { return host.(machineHost).replica.applier.job != 
 // OfferSnapshot makes the leader of rangeID send a snapshot to replicaID, which may not need one.
 func (s *Store) OfferSnapshot(rangeID protocol.RangeID, replicaID protocol.ReplicaID) {
 	r := s.replicas[rangeID]
-	r.store.snapshotSender.requestSnapshot(r, r.membership.findMember(replicaID))
+	r.requestSnapshot(r.membership.findMember(replicaID))
 	s.scheduler.triggerStep()
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // equalShareDivisor gives the part of LogBytes that all logs share equally, so that a range with
@@ -58,9 +60,7 @@ func (f *flusher) compactLogs() {
 			baseIndexes[demand.log] = min(baseIndexes[demand.log], demand.index)
 		}
 	}
-	for _, b := range slices.Clone(s.snapshotSender.backlogs) {
-		b.saveEntries(baseIndexes[b.replica.log])
-	}
+	s.snapshots.backlogs.SaveEntries(func(rangeID protocol.RangeID) uint64 { return baseIndexes[s.logs[rangeID]] })
 	for log, index := range baseIndexes {
 		log.compactTo(index)
 	}
@@ -84,7 +84,7 @@ func (rp *replicator) appendDemands(demands []logDemand, baseIndex uint64) []log
 	r := rp.replica
 	rp.visitProgress(func(m *member, progress tracker.Progress) {
 		index := max(progress.Match, r.election.logBaseIndex)
-		if m.snapshot != nil && m.snapshot.rows != nil {
+		if m.snapshot != nil && m.snapshot.transfer != nil {
 			index = m.snapshot.index
 		}
 		if index >= r.log.base.Index && index < baseIndex {

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,68 +16,6 @@ const (
 	// minRequestCostBytes spaces the starts of scans, whose results are charged only when they are sent.
 	minRequestCostBytes = 16 << 10
 )
-
-// pacedJobQueue runs jobs on chunks of rows in order and one at a time, so that they use at most one core.
-type pacedJobQueue struct {
-	store    *Store
-	class    background.Class
-	jobs     []pacedJob
-	isActive bool
-}
-
-type pacedJob struct {
-	// work runs outside the loop.
-	work func() (costBytes int)
-	done func()
-	// While an urgent job is queued, the queue does not wait for the pacer.
-	isUrgent bool
-}
-
-func (q *pacedJobQueue) enqueueJob(job pacedJob) {
-	if q.jobs = append(q.jobs, job); !q.isActive {
-		q.scheduleJobs()
-	}
-}
-
-func (q *pacedJobQueue) scheduleJobs() {
-	if q.isActive = len(q.jobs) > 0; slices.ContainsFunc(q.jobs, func(job pacedJob) bool { return job.isUrgent }) {
-		q.startJobs()
-	} else if q.isActive {
-		q.store.pacer.Schedule(q.class, 0, q.startJobs)
-	}
-}
-
-// startJobs runs the queued jobs until they have cost one chunk.
-func (q *pacedJobQueue) startJobs() {
-	s := q.store
-	jobs, jobCount, costBytes := q.jobs, 0, 0
-	s.options.Loop.Go(func() {
-		for ; jobCount < len(jobs) && costBytes < s.getChunkBytes(); jobCount++ {
-			costBytes += jobs[jobCount].work()
-		}
-	}, func() {
-		s.pacer.Charge(q.class, costBytes)
-		for _, job := range jobs[:jobCount] {
-			job.done()
-		}
-		q.jobs = slices.Delete(q.jobs, 0, jobCount)
-		q.scheduleJobs()
-	})
-}
-
-// snapshotJobQueues lets as many large snapshots as a store sends at a time use a core each, if the pacer allows.
-type snapshotJobQueues struct {
-	queues    [maxOutgoingWeight / maxSnapshotWeight]pacedJobQueue
-	nextIndex int
-}
-
-// chooseQueue returns the queue for all jobs of a new snapshot. Small ones share a queue, and so their jobs.
-func (q *snapshotJobQueues) chooseQueue(weight int) *pacedJobQueue {
-	if weight >= maxSnapshotWeight {
-		q.nextIndex = (q.nextIndex + 1) % len(q.queues)
-	}
-	return &q.queues[q.nextIndex]
-}
 
 // paceRequest passes a background request to its shard when the pacer allows. To the protocols, that is a delay in the network.
 func (rr *requestRouter) paceRequest(request *clientRequest) {

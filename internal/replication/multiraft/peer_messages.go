@@ -189,8 +189,8 @@ func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
 		return
 	}
 	r.stepRaft(message)
-	if b := m.backlog; b != nil && len(b.appends) > 0 && message.GetType() == raftpb.MsgAppResp {
-		r.runOnLoop(b.sendAppends)
+	if b := m.backlog; b != nil && b.HasAppends() && message.GetType() == raftpb.MsgAppResp {
+		r.runOnLoop(b.SendAppends)
 	}
 }
 
@@ -207,7 +207,7 @@ func (pr *peerRouter) replayEarlyMessages(rangeID protocol.RangeID) {
 func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body []byte) {
 	switch header.kind {
 	case messageSnapshot:
-		pr.store.snapshotReceiver.handleSnapshotPart(peer, header, body)
+		pr.store.snapshots.receiver.HandlePart(&snapshotDestination{store: pr.store, peer: peer, header: header}, body)
 		return
 	case messagePositionQuery:
 		pr.answerPositionQuery(peer, header, body)
@@ -242,7 +242,7 @@ func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body [
 	case messageNotLeader:
 		r.election.forgetLeader(m)
 	case messageSnapshotReply:
-		pr.store.snapshotSender.handleSnapshotReply(m, body)
+		pr.store.snapshots.handleReply(m, body)
 	case messageOutcomes:
 		r.applier.handleOutcomes(body)
 	case messageOutcomeRequest:

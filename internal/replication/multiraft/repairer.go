@@ -176,7 +176,7 @@ func (rp *repairer) removeDamage() {
 		switch isDamaged := rp.isDamaged(failed.replica.descriptor); {
 		case failed.state == failureViolated && isDamaged:
 			failed.state = failureDamaged
-		case failed.state == failureDamaged && !isDamaged && !failed.isOutvoted && s.tickCount >= failed.reopenTick && !s.snapshotReceiver.isReceivingRange(failed.replica.rangeID):
+		case failed.state == failureDamaged && !isDamaged && !failed.isOutvoted && s.tickCount >= failed.reopenTick && !s.snapshots.receiver.IsReceivingRange(failed.replica.rangeID):
 			failed.reopenReplica()
 		}
 	}

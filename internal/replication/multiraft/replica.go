@@ -186,7 +186,7 @@ func (r *replica) routeRaftMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgSnap:
 		if m.backlog == nil {
-			r.runOnLoop(func() { r.store.snapshotSender.requestSnapshot(r, m) })
+			r.runOnLoop(func() { r.requestSnapshot(m) })
 		}
 		return
 	case raftpb.MsgApp:

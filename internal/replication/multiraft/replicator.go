@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
+	"github.com/kalden/kalden/internal/replication/snapshot"
 )
 
 // missingTickCount is how long a voter may lack its replica before it is sent a snapshot. It is
@@ -75,7 +76,7 @@ type followerState struct {
 	// snapshot is the queued or running transfer to the member.
 	snapshot *outgoingSnapshot
 	// backlog holds the entries after the member's latest snapshot that the log no longer has.
-	backlog *backlog
+	backlog *snapshot.Backlog
 	// snapshotEndTick limits transfers to one per tick while the member rejects them.
 	snapshotEndTick int
 	// isSourceVerified is set once a voter has confirmed the leader's rows for the member's next snapshot.
@@ -157,7 +158,7 @@ func (rp *replicator) handleTick() {
 			isIdle = isIdle && m.hasAnsweredHeartbeat && !m.isLagging
 			needsHeartbeat = needsHeartbeat || progress.Match == m.matchAtTick
 			if m.missingTick != 0 && r.store.tickCount >= m.missingTick+missingTickCount {
-				r.runOnLoop(func() { r.store.snapshotSender.requestSnapshot(r, m) })
+				r.runOnLoop(func() { r.requestSnapshot(m) })
 			}
 		}
 		m.matchAtTick, m.wasSentEntries, m.hasAnsweredHeartbeat = progress.Match, false, false
@@ -265,7 +266,7 @@ func (rp *replicator) handleMissing(m *member) {
 		r.election.forgetLeader(m)
 		// No leader can be elected to create a missing voter if the election needs that voter.
 		if r.election.leaderID == 0 && r.election.campaignCount >= missingCampaignCount && m.Role.CanVote() {
-			r.store.snapshotSender.requestSnapshot(r, m)
+			r.requestSnapshot(m)
 		}
 		return
 	}
@@ -274,7 +275,7 @@ func (rp *replicator) handleMissing(m *member) {
 		r.store.changed.addReplica(r)
 	}
 	if rp.startTicking(); m.Role == quorum.RoleLearner {
-		r.store.snapshotSender.requestSnapshot(r, m)
+		r.requestSnapshot(m)
 	}
 }
 

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"time"
 
+	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -48,10 +49,10 @@ func (sc *scrubber) scrubNextTable() {
 	table := sc.remaining[0]
 	sc.remaining = sc.remaining[1:]
 	nextTime := loop.Now() + time.Duration(max(table.SizeBytes, minScrubCostBytes))*time.Second/scrubBytesPerSecond
-	s.verificationJobs.enqueueJob(pacedJob{work: func() int {
+	s.verificationJobs.EnqueueJob(background.Job{Work: func() int {
 		s.engine.ScrubTable(table)
 		return int(table.SizeBytes / scrubCostDivisor)
-	}, done: func() {
+	}, Done: func() {
 		s.statistics.ScrubbedBytes += table.SizeBytes
 		loop.After(max(nextTime-loop.Now(), 0), sc.scrubNextTable)
 	}})

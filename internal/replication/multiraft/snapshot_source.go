@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/snapshot"
 )
 
 // A snapshot copies whatever its sender has lost without an error, and so could turn one incomplete replica into
@@ -21,13 +22,13 @@ var errOutvoted = errors.New("the other voters form a quorum and agree on a diff
 
 // verifySources starts the comparisons of the oldest queued snapshots, while earlier ones are sent. One that
 // waits for slow voters counts against a limit of theirs instead of the store's, and so delays no other voter's ranges.
-func (ss *snapshotSender) verifySources() {
+func (ss *snapshots) verifySources() {
 	weight, lateWeights := 0, map[protocol.StoreID]int{}
-	hasRoom := func(m *member) bool { return m.canConfirmSource() && lateWeights[m.Store] < maxOutgoingWeight }
+	hasRoom := func(m *member) bool { return m.canConfirmSource() && lateWeights[m.Store] < snapshot.MaxOutgoingWeight }
 	for _, o := range ss.queued {
 		c, members := &o.replica.checksummer, o.replica.membership.members
 		switch {
-		case weight >= maxOutgoingWeight:
+		case weight >= snapshot.MaxOutgoingWeight:
 			return
 		case o.weight == 0 || !o.isNeeded() || !o.member.isUp() || !o.replica.isLeader() || o.isExempt:
 		case o.member.isSourceVerified:
@@ -74,7 +75,7 @@ func (o *outgoingSnapshot) updateExemption() {
 
 func (m *member) canReportChecksum() bool { return m.isUp() && !m.needsSnapshot() }
 
-func (m *member) isWaitingForSnapshot() bool { return m.snapshot != nil && m.snapshot.rows == nil }
+func (m *member) isWaitingForSnapshot() bool { return m.snapshot != nil && m.snapshot.transfer == nil }
 
 func (c *checksummer) isDisputed() bool { return c.replica.store.tickCount < c.disputeEndTick }
 

@@ -92,10 +92,8 @@ type Store struct {
 	executor         executor
 	logWriter        logWriter
 	flusher          flusher
-	snapshotSender   snapshotSender
-	snapshotReceiver snapshotReceiver
-	verificationJobs pacedJobQueue
-	snapshotJobs     snapshotJobQueues
+	snapshots        snapshots
+	verificationJobs *background.JobQueue
 	repairer         repairer
 	scrubber         scrubber
 	diskWatchdog     diskWatchdog
@@ -138,11 +136,8 @@ func newStore(options Options) *Store {
 	s.frameSender = frameSender{store: s, frameIndexes: make(map[destination]int)}
 	s.ticker.store, s.handshake.store, s.requestRouter.store, s.peerRouter.store, s.executor.store = s, s, s, s, s
 	s.repairer.store, s.scrubber.store, s.diskWatchdog.FS = s, s, options.FS
-	s.flusher.store, s.snapshotSender.store, s.snapshotReceiver.store = s, s, s
-	s.verificationJobs = pacedJobQueue{store: s, class: background.ClassVerification}
-	for index := range s.snapshotJobs.queues {
-		s.snapshotJobs.queues[index] = pacedJobQueue{store: s, class: background.ClassReplication}
-	}
+	s.flusher.store, s.snapshots = s, s.newSnapshots()
+	s.verificationJobs = s.pacer.NewJobQueue(background.ClassVerification, s.snapshots.environment.ChunkBytes)
 	s.executor.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.executor.startDelayedRounds)
 	s.requestRouter.triggerWriteRelease = eventloop.NewDelayedTrigger(options.Loop, options.Timing.Apply(lazyReleaseInterval), s.requestRouter.releaseDueWrites)
 	for index, list := range []*replicaList{
@@ -190,6 +185,8 @@ func (s *Store) HandleDisconnect(peer string) {
 	s.handshake.observerGroup.HandleDisconnect(peer)
 }
 
+func (s *Store) getTick() int { return s.tickCount }
+
 func (s *Store) handleTick() {
 	s.tickCount++
 	s.now = s.options.Loop.Now()
@@ -206,9 +203,8 @@ func (s *Store) handleTick() {
 	s.scheduler.runShards(func(h *shard) int { return s.ticking.countInShard(h) }, s.scheduler.tickShard)
 	s.repairer.handleTick()
 	s.onTick()
-	s.snapshotSender.tickSnapshots()
-	s.snapshotReceiver.expireIncomingSnapshots(snapshotTimeoutTickCount)
-	if s.hasUnsettledLeader.Swap(false) || !s.handshake.hasJoined || s.snapshotSender.isSending() || s.snapshotReceiver.isReceiving() {
+	s.snapshots.handleTick()
+	if s.hasUnsettledLeader.Swap(false) || !s.handshake.hasJoined || s.snapshots.isSending() || s.snapshots.receiver.IsReceiving() {
 		s.ticker.markActive()
 	}
 	s.scheduler.triggerStep()

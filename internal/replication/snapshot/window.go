@@ -1,4 +1,4 @@
-package multiraft
+package snapshot
 
 import (
 	"slices"
@@ -30,6 +30,13 @@ func (w *congestionWindow) recordDelivery(byteCount, undeliveredBytes int, isLat
 	}
 }
 
+func (e *Environment) isLate(sendTime time.Duration) bool {
+	return e.Loop.Now()-sendTime > e.Timing.Apply(maxDeliveryTime)
+}
+
+// ResetWindow forgets the capacity of the network, which may differ for the next transfers.
+func (s *Sender) ResetWindow() { s.window = congestionWindow{} }
+
 // sentPart is a part without a reply.
 type sentPart struct {
 	body        []byte
@@ -37,9 +44,9 @@ type sentPart struct {
 	isDelivered bool
 }
 
-func (ss *snapshotSender) countUndeliveredBytes() (byteCount int) {
-	for _, o := range ss.outgoing {
-		for _, part := range o.unanswered {
+func (s *Sender) countUndeliveredBytes() (byteCount int) {
+	for _, t := range s.transfers {
+		for _, part := range t.unanswered {
 			if !part.isDelivered {
 				byteCount += len(part.body)
 			}
@@ -48,22 +55,22 @@ func (ss *snapshotSender) countUndeliveredBytes() (byteCount int) {
 	return byteCount
 }
 
-func (ss *snapshotSender) recordDelivery(part *sentPart) {
-	if options := &ss.store.options; !part.isDelivered {
-		ss.window.recordDelivery(len(part.body), ss.countUndeliveredBytes(), options.Loop.Now()-part.sendTime > options.Timing.Apply(maxDeliveryTime))
+func (s *Sender) recordDelivery(part *sentPart) {
+	if !part.isDelivered {
+		s.window.recordDelivery(len(part.body), s.countUndeliveredBytes(), s.environment.isLate(part.sendTime))
 		part.isDelivered = true
 	}
 }
 
-// fillWindow prefers the oldest snapshots, so that some finish however slow the link is.
-func (ss *snapshotSender) fillWindow() {
-	freeBytes := ss.window.getSize() - ss.countUndeliveredBytes()
-	for _, o := range ss.outgoing {
-		for freeBytes > 0 && len(o.unsent) > 0 {
-			freeBytes -= len(o.unsent[0])
-			o.sendPart(o.unsent[0])
-			o.unsent = slices.Delete(o.unsent, 0, 1)
-			ss.readNextPart(o)
+// FillWindow sends the parts that have been read. It prefers the oldest snapshots, so that some finish however slow the link is.
+func (s *Sender) FillWindow() {
+	freeBytes := s.window.getSize() - s.countUndeliveredBytes()
+	for _, t := range s.transfers {
+		for freeBytes > 0 && len(t.unsent) > 0 {
+			freeBytes -= len(t.unsent[0])
+			s.sendPart(t, t.unsent[0])
+			t.unsent = slices.Delete(t.unsent, 0, 1)
+			s.readNextPart(t)
 		}
 	}
 }
