@@ -102,7 +102,7 @@ func (a *applier) runLoopWork() bool {
 		}
 	}
 	if r.isRunning() && a.failure != nil && a.job == nil {
-		r.store.repairer.stopReplica(r, a.failure)
+		r.stopForFailure(a.failure)
 	}
 	return r.isRunning() && a.job == nil
 }

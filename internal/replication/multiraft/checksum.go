@@ -95,7 +95,7 @@ func (c *checksummer) applyChecksum(isOwnEntry bool, arguments []byte) {
 		return
 	}
 	digest := sha256.New()
-	digest.Write(metadata.appendTo(nil))
+	digest.Write(metadata.encodeValue())
 	jobs := r.store.verificationJobs
 	if len(arguments) > 0 && arguments[0] > 0 {
 		jobs = r.store.snapshots.environment.ChooseQueue(int(arguments[0]))

@@ -40,13 +40,13 @@ func FuzzRaftMessage(f *testing.F) {
 // FuzzReplicaMetadata covers the stored form, which is also the first part of a snapshot.
 func FuzzReplicaMetadata(f *testing.F) {
 	descriptor := &protocol.Descriptor{ID: 7, StartKey: []byte{3}, EndKey: []byte{4}, Replicas: []protocol.Replica{{ID: 1}}}
-	f.Add(replicaMetadata{descriptor: descriptor, applied: initialPosition, state: []byte{1}}.appendTo(nil))
+	f.Add(replicaMetadata{descriptor: descriptor, applied: initialPosition, state: []byte{1}}.encodeValue())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := codec.NewReader(data)
-		encoded := readReplicaMetadata(&reader).appendTo(nil)
+		encoded := readReplicaMetadata(&reader).encodeValue()
 		if reader.Finish() == nil {
 			reader = codec.NewReader(encoded)
-			require.True(t, bytes.Equal(encoded, readReplicaMetadata(&reader).appendTo(nil)))
+			require.True(t, bytes.Equal(encoded, readReplicaMetadata(&reader).encodeValue()))
 			require.NoError(t, reader.Finish())
 		}
 	})

@@ -65,7 +65,7 @@ func (w *diskWatchdog) detectStall(s *Store) {
 	case w.isStalled:
 		w.nextCheckTick = s.tickCount + flushHandoverTickCount
 		w.endSilenceIfNeeded(s)
-	case s.tickCount >= w.nextSilenceTick && s.repairer.isStoreRedundant((*member).isUp):
+	case s.tickCount >= w.nextSilenceTick && s.isRedundant((*member).isUp):
 		w.isStalled = true
 		s.options.Logger.Warn("disk is stalled; the store is silent until an operation on one of its files returns")
 	default:
@@ -77,7 +77,7 @@ func (w *diskWatchdog) detectStall(s *Store) {
 // endSilenceIfNeeded judges the peers by their heartbeats, because none counts as up while it receives nothing.
 func (w *diskWatchdog) endSilenceIfNeeded(s *Store) {
 	minFrameTime := s.now - s.options.Timing.Apply(maxHeartbeatGap)
-	if w.isStalled = s.repairer.isStoreRedundant(func(m *member) bool { return m.peer.Store == m.Store && m.peer.GetFrameTime() >= minFrameTime }); !w.isStalled {
+	if w.isStalled = s.isRedundant(func(m *member) bool { return m.peer.Store == m.Store && m.peer.GetFrameTime() >= minFrameTime }); !w.isStalled {
 		w.nextSilenceTick = s.tickCount + silenceBackoffTickCount + s.options.Loop.GetRandom().IntN(silenceBackoffTickCount)
 		s.options.Logger.Warn("disk is still stalled, but a range needs the store for its quorum")
 	}

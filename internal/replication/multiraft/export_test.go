@@ -4,6 +4,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/rejoin"
 )
 
 // MaxRoundBytes is the size of an entry that fills a round.
@@ -112,8 +113,9 @@ func (s *Store) ForgetLostEntries() {
 
 // GiveUpDamagedRows lets any snapshot replace the damaged replicas, as after the exclusion of a member.
 func (s *Store) GiveUpDamagedRows() {
-	for _, failed := range s.repairer.failed {
-		failed.canDiscardLog = true
+	for _, failed := range s.repairer.ListFailures() {
+		last := failed.Replica.log.getLastPosition()
+		failed.HandleAnswer(failed.Replica.members[0].ID, rejoin.Answer{Last: last, Committed: last})
 	}
 }
 

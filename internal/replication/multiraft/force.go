@@ -41,9 +41,9 @@ func (s *Store) surveyReplicas(survey *protocol.ReplicaSurvey) (replicas []proto
 }
 
 func (s *Store) surveyDamagedReplicas() (replicas []protocol.SurveyedReplica) {
-	for _, failed := range s.repairer.failed {
-		if waits := collectWaits(failed.visitWaits); len(waits) > 0 {
-			replicas = append(replicas, protocol.SurveyedReplica{Descriptor: failed.replica.descriptor, Waits: waits})
+	for _, failed := range s.repairer.ListFailures() {
+		if failed.LacksSource() {
+			replicas = append(replicas, protocol.SurveyedReplica{Descriptor: failed.Replica.descriptor, Waits: collectWaits(failed.Replica.visitSourceWaits)})
 		}
 	}
 	return replicas
@@ -108,7 +108,7 @@ func (s *Store) forceReplica(command protocol.ForceCommand) {
 		return
 	}
 	if command.Watermark = r.measureWatermark(); r.applier.failure != nil {
-		s.repairer.stopReplica(r, r.applier.failure)
+		r.stopForFailure(r.applier.failure)
 		return
 	}
 	l := r.log

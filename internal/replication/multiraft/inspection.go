@@ -1,6 +1,9 @@
 package multiraft
 
-import "github.com/kalden/kalden/internal/network/protocol"
+import (
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/repair"
+)
 
 // GetID returns the ID of the store.
 func (s *Store) GetID() protocol.StoreID { return s.id }
@@ -37,7 +40,7 @@ func (s *Store) IsOwnerAlive(owner protocol.OwnerID) bool { return s.owners.IsAl
 // VisitRanges calls visit for every replica, in key order. It includes the damaged ones, which may have missed their removal.
 func (s *Store) VisitRanges(visit func(protocol.RangeStatus)) {
 	for _, r := range s.byStartKey.Values() {
-		if failed := s.repairer.findFailed(r.rangeID); r.isRunning() || failed != nil && failed.state == failureDamaged {
+		if failed := s.repairer.FindFailure(r.rangeID); r.isRunning() || failed != nil && failed.GetState() == repair.StateDamaged {
 			visit(r.getStatus())
 		}
 	}
@@ -116,8 +119,8 @@ func (a *applier) updateBusyState() {
 // ObserveDescriptor deletes the local replica of a range if descriptor shows that it was removed. The
 // replica first asks the members in descriptor, whose messageRemoved shows whether they have its entries.
 func (s *Store) ObserveDescriptor(descriptor *protocol.Descriptor) {
-	if failed := s.repairer.findFailed(descriptor.ID); failed != nil && isRemoved(descriptor, failed.replica.id) {
-		s.repairer.deleteRemoved(failed)
+	if failed := s.repairer.FindFailure(descriptor.ID); failed != nil && isRemoved(descriptor, failed.Replica.id) {
+		s.deleteFailedReplica(failed)
 	} else if r := s.replicas[descriptor.ID]; r != nil && r.isRunning() && isRemoved(descriptor, r.id) {
 		if !r.isPassive() {
 			r.beginRejoin()
@@ -146,8 +149,9 @@ type Statistics struct {
 func (s *Store) GetStatistics() Statistics {
 	statistics := s.statistics
 	statistics.BufferedBytes, statistics.QueuedBytes = s.flusher.bufferedBytes, int(s.requestRouter.queuedBytes.Load())
+	statistics.ScrubPassCount, statistics.ScrubbedBytes = s.scrubber.GetProgress()
 	statistics.StoppedReplicaCount = len(s.ListStoppedRanges())
-	statistics.RebuildingReplicaCount = len(s.repairer.failed) - statistics.StoppedReplicaCount
+	statistics.RebuildingReplicaCount = len(s.repairer.ListFailures()) - statistics.StoppedReplicaCount
 	for index := range s.shards {
 		statistics.ProposedEntryCount += s.shards[index].proposedEntryCount
 	}

@@ -38,7 +38,7 @@ func (f *flusher) compactLogs() {
 	baseIndexes := make(map[*rangeLog]uint64, len(s.logs))
 	var demands []logDemand
 	for _, log := range s.logs {
-		if s.repairer.findFailed(log.rangeID) != nil {
+		if s.repairer.FindFailure(log.rangeID) != nil {
 			continue // Its entries may have to follow the snapshot of a lagging member.
 		}
 		index := min(log.findBaseIndex(int(fraction*float64(log.getMemoryBytes()))+equalBytes/len(s.logs)), log.flushedIndex)

@@ -48,13 +48,13 @@ type replicaMetadata struct {
 	termGaps termGaps
 }
 
-func (m replicaMetadata) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(m.descriptor.AppendTo(buffer), m.applied.Index)
+func (m replicaMetadata) encodeValue() []byte {
+	buffer := codec.AppendUvarint(m.descriptor.AppendTo(nil), m.applied.Index)
 	return m.termGaps.appendTo(codec.AppendBytes(codec.AppendUvarint(buffer, m.applied.Term), m.state))
 }
 
 func (m replicaMetadata) newWrite() storage.MetadataWrite {
-	return storage.MetadataWrite{Key: codec.AppendUint64([]byte{metadataReplica}, m.descriptor.ID), Value: m.appendTo(nil)}
+	return storage.MetadataWrite{Key: codec.AppendUint64([]byte{metadataReplica}, m.descriptor.ID), Value: m.encodeValue()}
 }
 
 func readReplicaMetadata(reader *codec.Reader) replicaMetadata {

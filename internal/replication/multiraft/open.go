@@ -80,6 +80,7 @@ func recoverStore(options Options, anchor *provenance.Anchor) (_ *Store, err err
 			err = errors.Join(err, s.Close())
 		}
 	}()
+	s.repairer = s.newRepairer()
 	stored, err := s.loadMetadata()
 	if err == nil && stored.id == 0 && len(s.engine.ListTables()) > 0 {
 		// The ID is lost with the end of a damaged MANIFEST.
@@ -173,7 +174,7 @@ func (s *Store) Start() {
 	s.recovered = nil
 	s.handshake.startHandshake()
 	s.engine.ReleaseFiles()
-	s.options.Loop.After(firstScrubDelay, s.scrubber.startPass)
+	s.scrubber.StartPasses(s.options.Loop, s.engine, s.verificationJobs)
 	s.ticker.markActive()
 	s.ticker.scheduleTick()
 	s.scheduler.triggerStep()

@@ -11,8 +11,8 @@ import (
 
 // Costs for the pacer, relative to a byte of a snapshot.
 const (
-	// Hashing rows needs no network and writes nothing. Scrubbing does not even decode them.
-	checksumCostDivisor, scrubCostDivisor = 4, 8
+	// Hashing rows needs no network and writes nothing.
+	checksumCostDivisor = 4
 	// minRequestCostBytes spaces the starts of scans, whose results are charged only when they are sent.
 	minRequestCostBytes = 16 << 10
 )

@@ -8,6 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/rejoin"
 )
 
 // maxEarlyMessageCount bounds peerRouter.earlyMessages.
@@ -112,7 +113,7 @@ func (pr *peerRouter) passToLoop(h *shard, r *replica, received peerMessage) {
 // there is none, it tells the sender why where that helps, and returns nil.
 func (pr *peerRouter) findRecipient(peer *liveness.Peer, header envelope) (*replica, *member) {
 	s := pr.store
-	s.repairer.handleRemoval(header)
+	s.detectFailedReplicaRemoval(header)
 	r := s.replicas[header.rangeID]
 	switch {
 	case r == nil:
@@ -213,8 +214,10 @@ func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body [
 		pr.answerPositionQuery(peer, header, body)
 		return
 	case messagePosition:
-		if failed := pr.store.repairer.findFailed(header.rangeID); failed != nil && failed.replica.id == header.to {
-			failed.handlePositionAnswer(header.from, body)
+		if failed := pr.store.repairer.FindFailure(header.rangeID); failed != nil && failed.Replica.id == header.to {
+			if answer, err := rejoin.DecodeAnswer(body); err == nil {
+				failed.HandleAnswer(header.from, answer)
+			}
 			return
 		}
 	}

@@ -29,7 +29,7 @@ func (pr *peerRouter) answerPositionQuery(peer *liveness.Peer, header envelope, 
 		return
 	}
 	answer := rejoin.Answer{RoundID: query.RoundID}
-	if failed := s.repairer.findFailed(header.rangeID); s.replicas[header.rangeID] == nil || failed != nil && failed.needsSnapshot() {
+	if failed := s.repairer.FindFailure(header.rangeID); s.replicas[header.rangeID] == nil || failed != nil && failed.NeedsSnapshot() {
 		if log := s.logs[header.rangeID]; log != nil && log.replicaID == header.to {
 			log.fillAnswer(&answer)
 		}

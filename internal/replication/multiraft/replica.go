@@ -68,7 +68,7 @@ func (s *Store) reserveReplica(descriptor *protocol.Descriptor) *replica {
 func (s *Store) openReplica(metadata replicaMetadata, rows *storage.Range) *replica {
 	r := s.reserveReplica(metadata.descriptor)
 	if former := s.logs[r.rangeID]; former != nil {
-		s.repairer.finishRepair(former)
+		s.finishRepair(former)
 	}
 	r.log, r.rows, r.applied = getRangeLog(s.logs, r.descriptor.ID, r.id), rows, metadata.applied
 	r.log.termGaps = metadata.termGaps

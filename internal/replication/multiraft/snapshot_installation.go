@@ -6,6 +6,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/liveness"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/repair"
 	"github.com/kalden/kalden/internal/replication/snapshot"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -62,14 +63,14 @@ func (s *Store) checkSnapshot(metadata replicaMetadata) snapshot.Status {
 		}
 		return snapshot.StatusRejected
 	}
-	failed := s.repairer.findFailed(descriptor.ID)
-	isReplacement := failed != nil && failed.replica.id == self.ID
+	failed := s.repairer.FindFailure(descriptor.ID)
+	isReplacement := failed != nil && failed.Replica.id == self.ID
 	switch r := s.replicas[descriptor.ID]; {
-	case isReplacement && !failed.acceptsSnapshot(metadata.applied):
+	case isReplacement && !failed.AcceptsSnapshot(metadata.applied.Index):
 		return snapshot.StatusRejected
-	case isReplacement && failed.state == failureDamaged:
+	case isReplacement && failed.GetState() == repair.StateDamaged:
 		return snapshot.StatusContinue
-	case self.ID <= s.tombstones[descriptor.ID] || s.repairer.isDamaged(descriptor):
+	case self.ID <= s.tombstones[descriptor.ID] || s.repairer.IsDamaged(descriptor):
 		return snapshot.StatusRejected
 	case s.logs[descriptor.ID] != nil && self.ID < s.logs[descriptor.ID].replicaID:
 		return snapshot.StatusRejected // It would replace the log of a later replica, with its vote and floor.
@@ -95,12 +96,12 @@ func (d *snapshotDestination) InstallSnapshot(staged *snapshot.Incoming, done fu
 			r.applier.runAfterRound(tryInstallation) // The round may take the replica past the snapshot.
 			return
 		}
-		if failed := s.repairer.findFailed(d.metadata.descriptor.ID); failed != nil {
-			if failed.state == failureDamaged && s.checkSnapshot(d.metadata) == snapshot.StatusContinue {
-				s.repairer.discardReplica(failed)
+		if failed := s.repairer.FindFailure(d.metadata.descriptor.ID); failed != nil {
+			if failed.GetState() == repair.StateDamaged && s.checkSnapshot(d.metadata) == snapshot.StatusContinue {
+				s.repairer.DiscardRows(failed)
 				waitStartTick = s.tickCount
 			}
-			if s.repairer.blocksInstallation(failed, d.metadata.descriptor) && s.tickCount-waitStartTick < maxReplacementTickCount {
+			if s.repairer.BlocksInstallation(failed, d.metadata.descriptor) && s.tickCount-waitStartTick < maxReplacementTickCount {
 				s.options.Loop.After(s.options.Timing.GetHeartbeatInterval(), tryInstallation)
 				return
 			}
@@ -122,8 +123,8 @@ func (s *Store) replaceRows(metadata replicaMetadata, staged *snapshot.Incoming,
 	} else {
 		old.stopRaft()
 	}
-	if failed := s.repairer.findFailed(descriptor.ID); failed != nil && failed.replica.id == old.id {
-		failed.rebaseLog(metadata.applied)
+	if failed := s.repairer.FindFailure(descriptor.ID); failed != nil && failed.Replica.id == old.id {
+		failed.Replica.rebaseLog(metadata.applied)
 	}
 	oldEndKey := old.descriptor.EndKey
 	reopen := func() {

@@ -1,10 +1,10 @@
 package multiraft
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/repair"
 	"github.com/kalden/kalden/internal/replication/snapshot"
 )
 
@@ -16,9 +16,6 @@ import (
 const maxCommitWaitTickCount = 40
 
 const lateConfirmationTickCount = 40
-
-// errOutvoted is the failure of a replica whose rows must be replaced although they can be read.
-var errOutvoted = errors.New("the other voters form a quorum and agree on a different checksum of the rows")
 
 // verifySources starts the comparisons of the oldest queued snapshots, while earlier ones are sent. One that
 // waits for slow voters counts against a limit of theirs instead of the store's, and so delays no other voter's ranges.
@@ -105,11 +102,7 @@ func (c *checksummer) judgeSource(round *checksumRound, isFinal bool) (isConfirm
 	case !isFinal || len(otherDigests) == 0:
 		return false
 	case slices.ContainsFunc(otherDigests, isQuorumDigest):
-		r.applier.runAfterRound(func() {
-			if r.isRunning() {
-				r.store.repairer.stopReplica(r, errOutvoted)
-			}
-		})
+		r.failAfterRound(repair.ErrOutvoted)
 	default:
 		r.store.options.Logger.Error("replicas have different rows and none has a quorum; the range sends no snapshot",
 			"range_id", r.rangeID, "index", round.index, "checksums", round.digests)

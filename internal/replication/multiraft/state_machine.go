@@ -1,5 +1,3 @@
-// Package multiraft runs the Raft groups of one store: elections, replication, reads, splits,
-// membership changes and snapshots. It knows nothing of what the operations mean.
 package multiraft
 
 import (

@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/rejoin"
+	"github.com/kalden/kalden/internal/replication/repair"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -94,8 +95,8 @@ type Store struct {
 	flusher          flusher
 	snapshots        snapshots
 	verificationJobs *background.JobQueue
-	repairer         repairer
-	scrubber         scrubber
+	repairer         *repair.Repairer[*failedReplica]
+	scrubber         repair.Scrubber
 	diskWatchdog     diskWatchdog
 
 	// rejoining holds the replicas that have not caught up since they were opened. They share the buffer rejoinView.
@@ -135,7 +136,7 @@ func newStore(options Options) *Store {
 	s.logWriter = logWriter{store: s, observedCounters: liveness.NewObservedCounters(), open: &logBatch{sequence: 1}, writing: &logBatch{}}
 	s.frameSender = frameSender{store: s, frameIndexes: make(map[destination]int)}
 	s.ticker.store, s.handshake.store, s.requestRouter.store, s.peerRouter.store, s.executor.store = s, s, s, s, s
-	s.repairer.store, s.scrubber.store, s.diskWatchdog.FS = s, s, options.FS
+	s.diskWatchdog.FS = options.FS
 	s.flusher.store, s.snapshots = s, s.newSnapshots()
 	s.verificationJobs = s.pacer.NewJobQueue(background.ClassVerification, s.snapshots.environment.ChunkBytes)
 	s.executor.triggerDelayedRounds = eventloop.NewDelayedTrigger(options.Loop, followerRoundDelay, s.executor.startDelayedRounds)
@@ -201,7 +202,7 @@ func (s *Store) handleTick() {
 	s.tickRejoiningReplicas()
 	s.activeLeaderCount = s.ticking.countReplicas()
 	s.scheduler.runShards(func(h *shard) int { return s.ticking.countInShard(h) }, s.scheduler.tickShard)
-	s.repairer.handleTick()
+	s.repairer.HandleTick()
 	s.onTick()
 	s.snapshots.handleTick()
 	if s.hasUnsettledLeader.Swap(false) || !s.handshake.hasJoined || s.snapshots.isSending() || s.snapshots.receiver.IsReceiving() {

@@ -42,6 +42,7 @@ func openProbe(options Options, anchor *provenance.Anchor) (*Store, error) {
 	}
 	s.options.Directory, s.recovered, s.logWriter.log = options.Directory, nil, nil
 	s.engine, err = storage.Open(storage.Options{FS: vfs.NewMem(), Directory: rowsName, IsDeterministic: true})
+	s.repairer = s.newRepairer()
 	return s, err
 }
 

@@ -9,7 +9,7 @@ import (
 
 // listWaits counts the replicas that wait, by store and cause.
 func (s *Store) listWaits() (waits []protocol.Wait) {
-	if s.tickCount < rejoin.AnswerTickCount || len(s.rejoining)+len(s.repairer.failed) == 0 && s.monitor.AreAllPeersUp() && !s.mayHaveIncompleteRange {
+	if s.tickCount < rejoin.AnswerTickCount || len(s.rejoining)+len(s.repairer.ListFailures()) == 0 && s.monitor.AreAllPeersUp() && !s.mayHaveIncompleteRange {
 		return nil
 	}
 	addWait := func(awaited protocol.Location, cause protocol.WaitCause) {
@@ -29,8 +29,10 @@ func (s *Store) listWaits() (waits []protocol.Wait) {
 		}
 		return true
 	})
-	for _, failed := range s.repairer.failed {
-		failed.visitWaits(addWait)
+	for _, failed := range s.repairer.ListFailures() {
+		if failed.LacksSource() {
+			failed.Replica.visitSourceWaits(addWait)
+		}
 	}
 	return waits
 }

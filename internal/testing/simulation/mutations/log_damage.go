@@ -51,7 +51,7 @@ func init() {
 		},
 		{
 			"replay_across_gap", multiraft, "damaged_log",
-			"case previousIndex <= max(p.flushedIndexes[log.rangeID], initialPosition.index):",
+			"case previousIndex <= max(p.flushedIndexes[log.rangeID], initialPosition.Index):",
 			"case true:",
 		},
 	}...)

@@ -34,12 +34,12 @@ var mutations = []mutation{
 	{
 		"no_oracle_quorum_check", "internal/replication/multiraft", "half_open_connections",
 		"r.raft.ReadIndex(binary",
-		"if r.descriptor.StartKey[0] == 2 { q.batches[len(q.batches)-1].index = r.applied.index; r.store.executor.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
+		"if r.descriptor.StartKey[0] == 2 { q.batches[len(q.batches)-1].index = r.applied.Index; r.store.executor.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
 	},
 	{
 		"no_read_quorum_check", "internal/replication/multiraft", "half_open_connections",
 		"r.raft.ReadIndex(binary",
-		"if !r.isSystem() { q.batches[len(q.batches)-1].index = r.applied.index; r.store.executor.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
+		"if !r.isSystem() { q.batches[len(q.batches)-1].index = r.applied.Index; r.store.executor.executable.addReplica(r); return }\nr.raft.ReadIndex(binary",
 	},
 	{
 		"provisional_timestamp_needs_no_quorum", "internal/kv/router", "half_open_connections",

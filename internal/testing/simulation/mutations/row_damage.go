@@ -16,12 +16,12 @@ func init() {
 		},
 		{
 			"damaged_rows_leave_tombstone", multiraft, "damaged_rows",
-			"failed.state, failed.noticeTick = failureMissing, 0",
-			"failed.state, s.tombstones[r.rangeID] = failureMissing, r.id",
+			"f.releaseRows()",
+			"f.releaseRows(); f.store.tombstones[f.rangeID] = f.id",
 		},
 		{
 			"damaged_rows_excised_while_in_use", multiraft, "damaged_rows",
-			"if rp.isDamaged(r.descriptor) {",
+			"if isDamaged(r.descriptor) {",
 			"if false {",
 		},
 		{
@@ -36,7 +36,7 @@ func init() {
 		},
 		{
 			"rebuilt_replica_discards_log", multiraft, "damaged_rows",
-			"case applied.index < log.base.index:",
+			"case applied.Index < log.base.Index:",
 			"case true:",
 		},
 	}...)

@@ -3,24 +3,51 @@ package multiraft
 import (
 	"bytes"
 	"math"
-	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/rejoin"
+	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // A damaged replica returns to its range in one of two ways: it is reopened from its own rows, or a snapshot
 // replaces them. It keeps its log in both, unless the snapshot ends before that log begins.
 
-func (f *failedReplica) needsSnapshot() bool {
-	return f.state == failureDamaged || f.state == failureMissing
+// failedReplica is the repair.Replica of a stopped replica. It keeps watching the members.
+type failedReplica struct {
+	*replica
+	members []*member
 }
 
-func (f *failedReplica) sendNotices() {
+// stopForFailure takes the replica out of Raft. No job may own it.
+func (r *replica) stopForFailure(cause error) {
+	s, failed := r.store, &failedReplica{replica: r}
+	for _, m := range r.membership.members {
+		failed.members = append(failed.members, &member{Replica: m.Replica, peer: s.monitor.Watch(m.Address)})
+	}
+	s.repairer.AddFailure(failed, r.applied.Index, cause)
+	r.stopRaft()
+	s.ticker.markActive()
+}
+
+func (r *replica) failAfterRound(cause error) {
+	r.applier.runAfterRound(func() {
+		if r.isRunning() {
+			r.stopForFailure(cause)
+		}
+	})
+}
+
+func (f *failedReplica) GetDescriptor() *protocol.Descriptor { return f.descriptor }
+
+func (f *failedReplica) GetLogBounds() (base, last position) {
+	return f.log.base, f.log.getLastPosition()
+}
+
+func (f *failedReplica) SendNotices(needsSnapshot bool) {
 	r := f.replica
 	for _, m := range f.members {
-		if f.needsSnapshot() {
+		if needsSnapshot {
 			r.sendMessage(m, messageMissing, nil)
 			r.sendMessage(m, messagePositionQuery, rejoin.Query{Generation: r.descriptor.Generation}.EncodeBody())
 		} else {
@@ -29,43 +56,8 @@ func (f *failedReplica) sendNotices() {
 	}
 }
 
-// handlePositionAnswer ignores the answer of a replica that is not running, which has no committed position.
-func (f *failedReplica) handlePositionAnswer(senderID protocol.ReplicaID, body []byte) {
-	r := f.replica
-	answer, err := rejoin.DecodeAnswer(body)
-	f.hasIntactLog[senderID] = answer.Committed.Index != 0 && answer.Last.Index != 0
-	if err != nil || answer.Committed.Index == 0 {
-		return
-	}
-	// Such a quorum has each committed entry. It may be waiting for an uncommitted one that only this log has.
-	if r.descriptor.HasQuorum(func(voter protocol.Replica) bool { return f.hasIntactLog[voter.ID] }) {
-		f.canDiscardLog = true
-	}
-	if sender, isMember := r.descriptor.FindReplica(senderID); isMember && sender.Role.CanVote() && !answer.Last.IsBefore(r.log.getLastPosition()) {
-		f.canDiscardLog = true
-	}
-	if f.acceptsSnapshot(answer.Committed) {
-		f.sourceTick = r.store.tickCount
-	}
-}
-
-// acceptsSnapshot reports whether the range loses no entry if a snapshot at applied replaces the rows.
-func (f *failedReplica) acceptsSnapshot(applied position) bool {
-	r := f.replica
-	return applied.Index >= r.log.base.Index || f.canDiscardLog ||
-		slices.ContainsFunc(r.descriptor.Replicas, func(listed protocol.Replica) bool { return r.store.monitor.IsAbandoned(listed.Store) })
-}
-
-// lacksSource reports whether no member that is up can replace the rows.
-func (f *failedReplica) lacksSource() bool {
-	return f.needsSnapshot() && f.replica.store.tickCount-f.sourceTick >= 2*rejoin.WaitTickCount
-}
-
-// visitWaits is replica.visitWaits for a failed replica.
-func (f *failedReplica) visitWaits(visit func(protocol.Location, protocol.WaitCause)) {
-	if !f.lacksSource() {
-		return
-	}
+// visitSourceWaits calls visit for each store that a replica without a source for its snapshot waits for.
+func (f *failedReplica) visitSourceWaits(visit func(protocol.Location, protocol.WaitCause)) {
 	hasAbsentVoter := false
 	for _, m := range f.members {
 		if m.Role.CanVote() && !m.peer.IsUp() {
@@ -73,23 +65,36 @@ func (f *failedReplica) visitWaits(visit func(protocol.Location, protocol.WaitCa
 			visit(m.Location, protocol.CauseAbsentVoter)
 		}
 	}
-	if self, _ := f.replica.descriptor.FindReplica(f.replica.id); !hasAbsentVoter {
+	if self, _ := f.descriptor.FindReplica(f.id); !hasAbsentVoter {
 		visit(self.Location, protocol.CauseLostEntries)
 	}
 }
 
 // enqueueAfterLogSync enqueues job once the entries and the last position of the replica's log are durable.
 func (f *failedReplica) enqueueAfterLogSync(job storageJob) {
-	s := f.replica.store
-	s.logWriter.addRecord(f.replica.log, nil)
+	s := f.store
+	s.logWriter.addRecord(f.log, nil)
 	s.handshake.syncBatch(func() { s.flusher.enqueueStorageJob(job) })
 }
 
-// reopenReplica restarts the replica from its flushed rows and its log, like a restart of the process.
-func (f *failedReplica) reopenReplica() {
-	s, old := f.replica.store, f.replica
+// DeleteRows first makes the last position of the log durable, because a replay takes it for the floor.
+func (f *failedReplica) DeleteRows(linkRows, done func()) {
+	f.store.statistics.DamagedReplicaCount++
+	f.enqueueAfterLogSync(storageJob{
+		prepare:  linkRows,
+		spans:    []storage.Span{{StartKey: f.descriptor.StartKey, EndKey: f.descriptor.EndKey}},
+		metadata: []storage.MetadataWrite{newReplicaDeletion(f.rangeID)},
+		done: func() {
+			f.releaseRows()
+			done()
+		},
+	})
+}
+
+// ReopenReplica restarts the replica from its flushed rows and its log, like a restart of the process.
+func (f *failedReplica) ReopenReplica(onError func()) {
+	s, old := f.store, f.replica
 	var stored replicaMetadata
-	f.state = failureReopening
 	f.enqueueAfterLogSync(storageJob{prepare: func() {
 		metadataKey := newReplicaDeletion(old.rangeID).Key
 		s.checkRead("reopen replica", s.engine.ScanMetadata(func(key, value []byte) error {
@@ -100,7 +105,7 @@ func (f *failedReplica) reopenReplica() {
 		}))
 	}, done: func() {
 		if stored.descriptor == nil {
-			f.state, f.reopenTick = failureDamaged, s.tickCount+minRecheckTickCount
+			onError()
 			return
 		}
 		s.reopenReplica(old, stored)
@@ -119,15 +124,11 @@ func (s *Store) reopenReplica(old *replica, metadata replicaMetadata) {
 
 // rebaseLog prepares the log for rows at applied, which can be older than the deleted ones.
 func (f *failedReplica) rebaseLog(applied position) {
-	switch s, log := f.replica.store, f.replica.log; {
+	switch s, log := f.store, f.log; {
 	case applied.Index < log.base.Index:
 		s.discardLog(log)
 	case applied.Index < log.flushedIndex: // The segments with these entries may have been truncated.
 		s.logWriter.addRecord(log, log.getEntries(applied.Index+1, log.getLastIndex()+1, math.MaxUint64))
 		log.flushedIndex = applied.Index
 	}
-}
-
-func (rp *repairer) blocksInstallation(failed *failedReplica, descriptor *protocol.Descriptor) bool {
-	return failed.state == failureDeleting || failed.state == failureMissing && rp.isDamaged(descriptor)
 }
