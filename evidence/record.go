@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strconv"
+
+	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 // The first byte of a record is its version.
@@ -18,6 +20,9 @@ const (
 	SaltedRecordVersion = 2
 	// ImmediateRevocationVersion has the fields of RecordVersion, and marks Record.IsImmediate.
 	ImmediateRevocationVersion = 3
+	// TaggedRecordVersion is SaltedRecordVersion for a body that starts with tagged fields, so that a request's fingerprint
+	// covers them. Each record type numbers its own tags.
+	TaggedRecordVersion = 4
 )
 
 // SaltSize is the length of a salt.
@@ -121,17 +126,29 @@ func computeDigest(recordType RecordType, scope, name string) [DigestSize]byte {
 
 // AppendTransfer appends a TypeTransfer record. It allocates only to grow buffer.
 func AppendTransfer(buffer []byte, header *Header, transfer *Transfer) []byte {
-	return transfer.AppendBody(header.appendTo(buffer, TypeTransfer))
+	prefix := header.appendTo(buffer, TypeTransfer)
+	return markTaggedRecord(transfer.AppendBody(prefix), len(buffer), len(prefix))
 }
 
 // AppendOpening appends a TypeOpening record. It allocates only to grow buffer.
 func AppendOpening(buffer []byte, header *Header, opening *Opening) []byte {
-	return opening.AppendBody(header.appendTo(buffer, TypeOpening))
+	prefix := header.appendTo(buffer, TypeOpening)
+	return markTaggedRecord(opening.AppendBody(prefix), len(buffer), len(prefix))
 }
 
 // AppendRecord appends a record of any type but TypeKeyChange.
 func AppendRecord(buffer []byte, record *Record) []byte {
-	return record.AppendBody(record.appendTo(buffer, record.Type))
+	prefix := record.appendTo(buffer, record.Type)
+	return markTaggedRecord(record.AppendBody(prefix), len(buffer), len(prefix))
+}
+
+// markTaggedRecord sets the version of a salted record whose body has tagged fields. An earlier verifier then names the
+// version, instead of reporting a malformed body.
+func markTaggedRecord(buffer []byte, recordOffset, bodyOffset int) []byte {
+	if tagged.HasBlock(buffer[bodyOffset:]) {
+		buffer[recordOffset] = TaggedRecordVersion
+	}
+	return buffer
 }
 
 // AppendBody appends the canonical encoding of the body that Type selects. It appends nothing for a key change.
@@ -170,19 +187,22 @@ func (h *Header) appendTo(buffer []byte, recordType RecordType) []byte {
 func ParseRecord(data []byte) (Record, error) {
 	input := decoder{rest: string(data)}
 	version := input.readByte("version")
-	if input.err == nil && (version < RecordVersion || version > ImmediateRevocationVersion) {
-		return Record{}, fmt.Errorf("record version=%d is not supported, expected %d to %d", version, RecordVersion, ImmediateRevocationVersion)
+	if input.err == nil && (version < RecordVersion || version > TaggedRecordVersion) {
+		return Record{}, fmt.Errorf("record version=%d is not supported, expected %d to %d", version, RecordVersion, TaggedRecordVersion)
 	}
 	record := Record{Type: RecordType(input.readByte("type")), IsImmediate: version == ImmediateRevocationVersion}
 	record.KeyID = KeyID(input.readUint64("key_id"))
 	record.TransferID = input.readUint64("transfer_id")
 	copy(record.RequestDigest[:], input.readFixed("request_digest", DigestSize))
-	if version == SaltedRecordVersion {
+	if version == SaltedRecordVersion || version == TaggedRecordVersion {
 		if copy(record.Salt[:], input.readFixed("salt", SaltSize)); record.Salt == [SaltSize]byte{} || record.Type == TypeKeyChange {
 			input.setError("salt=%x is not valid in a record of type=%d", record.Salt, record.Type)
 		}
 	}
 	record.Caller = input.readString("caller")
+	if version == TaggedRecordVersion {
+		input.readTaggedFields()
+	}
 	switch record.Type {
 	case TypeTransfer:
 		record.Transfer = readTransfer(&input)

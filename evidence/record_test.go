@@ -30,8 +30,13 @@ func TestRequestDigestsAreDomainSeparated(t *testing.T) {
 func TestParseRecordNamesTheMalformedField(t *testing.T) {
 	transfer := testlog.NewTransfer("a", "b", 5)
 	valid := evidence.AppendTransfer(nil, &evidence.Header{}, &transfer)
+	taggedHeader := slices.Concat([]byte{evidence.TaggedRecordVersion}, valid[1:34], bytes.Repeat([]byte{1}, evidence.SaltSize), valid[34:35])
+	unknownField := []byte{0x80, 0, 200, 1, 0}
 	for message, record := range map[string][]byte{
-		"version=4 is not supported":     append([]byte{4}, valid[1:]...),
+		"version=5 is not supported":     append([]byte{5}, valid[1:]...),
+		"version=4 requires tagged":      slices.Concat(taggedHeader, valid[35:]),
+		"tag=200 is not supported":       slices.Concat(taggedHeader, unknownField, valid[35:]),
+		"posting_count is not a minimal": slices.Concat(valid[:35], unknownField, valid[35:]),
 		"type=99 is not supported":       append([]byte{1, 99}, valid[2:]...),
 		"1 trailing bytes":               append(bytes.Clone(valid), 1, 0),
 		"options=0 is outside":           append(bytes.Clone(valid), 0),

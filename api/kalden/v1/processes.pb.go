@@ -274,9 +274,9 @@ func (x *ProcessDifference) GetProcesses() []string {
 type RemoveGatewayRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// From cluster version 4 on, nodes then refuse the gateway's server. `kalden init add` can use the name again.
+	// Nodes then refuse the gateway's server. `kalden init add` can use the name again.
 	IsPermanent bool `protobuf:"varint,2,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
-	// If not zero, nodes refuse each server of this name with a lower generation, even if none has ever started. It needs cluster version 4.
+	// If not zero, nodes refuse each server of this name with a lower generation, even if none has ever started.
 	MinServerGeneration uint64 `protobuf:"varint,3,opt,name=min_server_generation,json=minServerGeneration,proto3" json:"min_server_generation,omitempty"`
 	// The gateway stays listed, as down, until its replacement starts. It needs min_server_generation.
 	IsReplaced    bool `protobuf:"varint,4,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`

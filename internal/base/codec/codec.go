@@ -5,6 +5,8 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+
+	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 // ErrMalformed reports input that is truncated or has an invalid length or trailing bytes.
@@ -160,4 +162,15 @@ func (r *Reader) ReadBytes() []byte {
 		return data[1:end:end]
 	}
 	return r.ReadFixed(r.ReadCount())
+}
+
+// BeginFields returns the reader of the tagged fields that may follow. Pass it to EndFields.
+func (r *Reader) BeginFields() tagged.Reader[[]byte] { return tagged.NewReader(r.data) }
+
+// EndFields continues after the tagged fields. It fails if one is malformed or has not been read.
+func (r *Reader) EndFields(fields *tagged.Reader[[]byte]) {
+	var err error
+	if r.data, err = fields.FinishBlock(); err != nil {
+		r.Fail()
+	}
 }

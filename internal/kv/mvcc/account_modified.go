@@ -2,11 +2,13 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 
 	"github.com/tidwall/btree"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 // This file has the Adds with Modifiers. Their lock has the kind lockModified, the change of the available
@@ -32,6 +34,17 @@ type modifiedLocks struct {
 func AppendPrewriteModified(buffer, key []byte, attempt *Attempt, amount int64, guard string, priority uint64, modifiers *Modifiers) []byte {
 	buffer = binary.AppendVarint(attempt.appendTo(beginOperation(buffer, codePrewriteModified, key)), amount)
 	return append(modifiers.appendTo(codec.AppendUvarint(buffer, priority)), guard...)
+}
+
+// hasUnknownModifier reports whether the output of AppendPrewriteModified has a tag of a later release.
+func hasUnknownModifier(operation []byte) bool {
+	_, _, arguments := cutOperation(operation)
+	reader := codec.NewReader(arguments)
+	_, _, _, _ = readAttempt(&reader), reader.ReadVarint(), reader.ReadUvarint(), reader.ReadUint8()
+	fields := reader.BeginFields()
+	new(Modifiers).readFields(&fields)
+	_, err := fields.FinishBlock()
+	return errors.Is(err, tagged.ErrUnknownTag)
 }
 
 // readValidModifiers decodes the modifiers of an Add, and turns its amount into the change of the available amount.

@@ -95,11 +95,18 @@ func TestChainedImportLocksAreOrderedByIndex(t *testing.T) {
 }
 
 func TestImportWithMaxSequenceNumberFollowsNoOtherChain(t *testing.T) {
+	t.Run("tagged", func(t *testing.T) { checkMaxSequenceNumber(t, false) })
+	t.Run("format 3", func(t *testing.T) { checkMaxSequenceNumber(t, true) })
+}
+
+func checkMaxSequenceNumber(t *testing.T, isFormat3 bool) {
 	f := newFixture(t)
 	f.openAccount(accountKey, 0)
 	prewriteImport := func(expected mvcc.Status, start, chainID, sequenceNumber uint64) {
 		t.Helper()
-		f.prewriteModified(expected, start, 1, 0, mvcc.Modifiers{OriginalTime: 5, IsChained: true, ChainID: chainID, ChainIndex: sequenceNumber, MaxSequenceNumber: sequenceNumber})
+		f.prewriteModified(expected, start, 1, 0, mvcc.Modifiers{
+			OriginalTime: 5, IsChained: true, ChainID: chainID, ChainIndex: sequenceNumber, MaxSequenceNumber: sequenceNumber, IsFormat3: isFormat3,
+		})
 	}
 	prewriteImport(mvcc.StatusOK, 10, 1, 2)
 	prewriteImport(mvcc.StatusOK, 11, 1, 1)

@@ -146,7 +146,7 @@ func appendStatus(result []byte, status Status) []byte { return append(result, b
 // Apply implements multiraft.StateMachine.
 func (m *Machine) Apply(operation, result []byte) []byte {
 	if m.IsUnknownWrite(operation) {
-		invariant.Failf("committed operation has unknown code=%d", operation[0])
+		invariant.Failf("committed operation has unknown code=%d, or an unknown tag", operation[0])
 	}
 	operationCode, key, arguments, isAdmitted := m.admitOperation(operation)
 	switch {

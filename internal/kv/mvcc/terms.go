@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 // AccountStatus tells which Adds an account admits. The values are stored.
@@ -118,7 +119,7 @@ type Modifiers struct {
 	// ChainID and ChainIndex apply with IsChained. The sender commits the imports of one ChainID by ascending ChainIndex.
 	ChainID, ChainIndex uint64
 	// MaxSequenceNumber, unless zero, must exceed the number of committed entries, and the import then waits for the locks of
-	// other chains. It is encoded in place of Minimum, which an import lacks.
+	// other chains.
 	MaxSequenceNumber uint64
 	// Minimum applies with SetsMinimum, and is at most 0. Status applies with SetsStatus.
 	Minimum                 int64
@@ -129,7 +130,12 @@ type Modifiers struct {
 	IsChained bool
 	// IgnoresOrder admits an OriginalTime below a committed one, so that a restore repeats whatever a log has.
 	IgnoresOrder bool
+	// IsFormat3 encodes MaxSequenceNumber in place of Minimum, which an import lacks. It is required below versions.Extensions.
+	IsFormat3 bool
 }
+
+// The tags of the optional fields of Modifiers, which follow their flags in an operation and in a lock. They need versions.Extensions.
+const tagMaxSequenceNumber tagged.Tag = 1
 
 // IsUpdate reports whether the Add needs an exclusive lock.
 func (m *Modifiers) IsUpdate() bool { return m.SetsMinimum || m.SetsStatus }
@@ -150,17 +156,30 @@ func (m *Modifiers) appendTo(buffer []byte) []byte {
 			flags |= 4 << index
 		}
 	}
-	bound := m.Minimum - int64(m.MaxSequenceNumber)
-	buffer = binary.AppendVarint(codec.AppendUvarint(binary.AppendVarint(append(buffer, flags), m.HeldChange), m.OriginalTime), bound)
+	fields, bound := tagged.NewWriter(append(buffer, flags)), m.Minimum
+	if m.IsFormat3 {
+		bound -= int64(m.MaxSequenceNumber)
+	} else {
+		fields = fields.AddUint(tagMaxSequenceNumber, m.MaxSequenceNumber)
+	}
+	buffer = binary.AppendVarint(codec.AppendUvarint(binary.AppendVarint(fields.FinishBlock(), m.HeldChange), m.OriginalTime), bound)
 	if m.IsChained {
 		buffer = codec.AppendUvarint(codec.AppendUint64(buffer, m.ChainID), m.ChainIndex)
 	}
 	return buffer
 }
 
+func (m *Modifiers) readFields(fields *tagged.Reader[[]byte]) {
+	m.MaxSequenceNumber = fields.ReadUint(tagMaxSequenceNumber)
+}
+
 func readModifiers(reader *codec.Reader) Modifiers {
 	flags := reader.ReadUint8()
-	m := Modifiers{Status: AccountStatus(flags & termsStatusMask), HeldChange: reader.ReadVarint(), OriginalTime: reader.ReadUvarint(), Minimum: reader.ReadVarint()}
+	m := Modifiers{Status: AccountStatus(flags & termsStatusMask)}
+	fields := reader.BeginFields()
+	m.readFields(&fields)
+	reader.EndFields(&fields)
+	m.HeldChange, m.OriginalTime, m.Minimum = reader.ReadVarint(), reader.ReadUvarint(), reader.ReadVarint()
 	for index, isSet := range m.listFlags() {
 		*isSet = flags&(4<<index) != 0
 	}
@@ -168,7 +187,7 @@ func readModifiers(reader *codec.Reader) Modifiers {
 		m.ChainID, m.ChainIndex = reader.ReadUint64(), reader.ReadUvarint()
 	}
 	if m.OriginalTime != 0 && m.Minimum < 0 {
-		m.MaxSequenceNumber, m.Minimum = uint64(-m.Minimum), 0
+		m.MaxSequenceNumber, m.Minimum, m.IsFormat3 = uint64(-m.Minimum), 0, true
 	}
 	return m
 }

@@ -77,9 +77,6 @@ func (c *Client) ExecuteChain(start ChainStart, transactions []*Transaction) {
 
 // RequireVersion returns versions.ErrInactive while some node may lack the operations of version.
 func (c *Client) RequireVersion(version versions.Version) error {
-	if c.options.Version == nil {
-		return nil
-	}
 	return c.options.Version.Require(version)
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/tagged"
 	"github.com/kalden/kalden/internal/network/quorum"
 )
 
@@ -51,7 +52,14 @@ type Descriptor struct {
 	Recovery RangeRecovery `json:"recovery,omitzero"`
 }
 
-// recoveryFlag, in the encoded role of the last replica, means that Descriptor.Recovery follows.
+// The tags of a descriptor's optional fields, which need versions.Extensions. Replicas must write equal rows, so the
+// encoding depends only on the descriptor, and the process that proposes a field checks the cluster version.
+const (
+	tagRecoveryStage tagged.Tag = iota + 1
+	tagWatermark
+)
+
+// recoveryFlag, in the encoded role of the last replica, means that a Descriptor.Recovery without IsWatermark follows.
 const recoveryFlag = 0x80
 
 // ContainsKey reports whether key is in the range.
@@ -100,7 +108,11 @@ func (d *Descriptor) HasQuorum(isAvailable func(Replica) bool) bool {
 
 // AppendTo appends the binary encoding of the descriptor.
 func (d *Descriptor) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(buffer, d.ID)
+	fields := tagged.NewWriter(buffer)
+	if d.Recovery.IsWatermark {
+		fields = fields.AddUint(tagRecoveryStage, uint64(d.Recovery.Stage)).AddUint(tagWatermark, d.Recovery.Timestamp)
+	}
+	buffer = codec.AppendUvarint(fields.FinishBlock(), d.ID)
 	buffer = codec.AppendBytes(buffer, d.StartKey)
 	buffer = codec.AppendBytes(buffer, d.EndKey)
 	buffer = codec.AppendUvarint(buffer, d.Epoch)
@@ -113,7 +125,7 @@ func (d *Descriptor) AppendTo(buffer []byte) []byte {
 		buffer = codec.AppendBytes(buffer, replica.Address)
 		buffer = append(buffer, byte(replica.Role))
 	}
-	if d.IsIncomplete() {
+	if d.IsIncomplete() && !d.Recovery.IsWatermark {
 		buffer[len(buffer)-1] |= recoveryFlag
 		buffer = codec.AppendUvarint(append(buffer, byte(d.Recovery.Stage)), d.Recovery.Timestamp)
 	}
@@ -122,7 +134,12 @@ func (d *Descriptor) AppendTo(buffer []byte) []byte {
 
 // ReadDescriptor decodes the output of AppendTo. The result does not alias the input.
 func ReadDescriptor(reader *codec.Reader) *Descriptor {
+	fields := reader.BeginFields()
+	recovery := RangeRecovery{Stage: RecoveryStage(fields.ReadUint(tagRecoveryStage)), Timestamp: fields.ReadUint(tagWatermark)}
+	recovery.IsWatermark = recovery != RangeRecovery{}
+	reader.EndFields(&fields)
 	descriptor := &Descriptor{
+		Recovery:      recovery,
 		ID:            RangeID(reader.ReadUvarint()),
 		StartKey:      bytes.Clone(reader.ReadBytes()),
 		EndKey:        bytes.Clone(reader.ReadBytes()),
@@ -137,7 +154,7 @@ func ReadDescriptor(reader *codec.Reader) *Descriptor {
 		replica.Store = StoreID(reader.ReadUint64())
 		replica.Address = string(reader.ReadBytes())
 		if replica.Role = quorum.Role(reader.ReadUint8()); replica.Role&recoveryFlag != 0 && index == len(descriptor.Replicas)-1 {
-			replica.Role, descriptor.Recovery = replica.Role&^recoveryFlag, RangeRecovery{RecoveryStage(reader.ReadUint8()), reader.ReadUvarint()}
+			replica.Role, descriptor.Recovery = replica.Role&^recoveryFlag, RangeRecovery{Stage: RecoveryStage(reader.ReadUint8()), Timestamp: reader.ReadUvarint()}
 		}
 	}
 	if len(descriptor.StartKey) == 0 || len(descriptor.Replicas) == 0 {

@@ -20,14 +20,16 @@ type RangeRecovery struct {
 	// Timestamp is the watermark: a bound up to which the survivor's committed entries had every outcome. The force
 	// sets it, and from StageMeasured on it never changes. It bounds commit timestamps in an account range, and start timestamps elsewhere.
 	Timestamp uint64 `json:"timestamp"`
+	// IsWatermark states that Timestamp is no estimate of an earlier release. A force sets it from versions.Extensions on.
+	IsWatermark bool `json:"is_watermark,omitempty"`
 }
 
-// WatermarkUnit divides every watermark, unlike the estimates that an earlier release stored in RangeRecovery.Timestamp.
+// WatermarkUnit divides every watermark. Without RangeRecovery.IsWatermark, only that tells one from an estimate.
 const WatermarkUnit = 1 << 24
 
-// GetWatermark returns Timestamp, or 0 for such an estimate, which proves nothing.
+// GetWatermark returns Timestamp, or 0 for an estimate, which proves nothing.
 func (r RangeRecovery) GetWatermark() uint64 {
-	if r.Timestamp%WatermarkUnit != 0 {
+	if !r.IsWatermark && r.Timestamp%WatermarkUnit != 0 {
 		return 0
 	}
 	return r.Timestamp
@@ -71,8 +73,9 @@ type ForceCommand struct {
 	Newest *Descriptor `json:"newest"`
 	// BlockedStores have a replica that may have lost entries which no other has, and therefore elects no leader.
 	BlockedStores []StoreID `json:"blocked_stores,omitempty"`
-	// Watermark is set by the replica, and becomes RangeRecovery.Timestamp.
-	Watermark uint64 `json:"watermark,omitempty"`
+	// Watermark and IsWatermark are set by the replica, for its RangeRecovery.
+	Watermark   uint64 `json:"watermark,omitempty"`
+	IsWatermark bool   `json:"is_watermark,omitempty"`
 	// Operation, if not empty, is applied to the state machine before the range serves again.
 	Operation []byte `json:"operation,omitempty"`
 }

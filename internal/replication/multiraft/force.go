@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // A range whose majority is lost continues from one replica, at an operator's command (docs/range-recovery.md).
@@ -111,6 +112,7 @@ func (s *Store) forceReplica(command protocol.ForceCommand) {
 		r.stopForFailure(r.applier.failure)
 		return
 	}
+	command.IsWatermark = s.options.Version.IsActive(versions.Extensions)
 	l := r.log
 	keptIndex, term := min(max(command.KeptIndex, l.commit), l.getLastIndex()), l.term+forcedTermGap
 	s.options.Logger.Warn("an operator makes this replica the only voter", "range_id", r.rangeID, "commit_index", l.commit, "kept_index", keptIndex)
@@ -142,7 +144,7 @@ func (r *replica) applyForce(data []byte) {
 	if next.IsIncomplete() {
 		next.Recovery.Stage = min(next.Recovery.Stage, protocol.StageMeasured)
 	} else if !r.isSystem() {
-		next.Recovery = protocol.RangeRecovery{Stage: protocol.StageForced, Timestamp: command.Watermark}
+		next.Recovery = protocol.RangeRecovery{Stage: protocol.StageForced, Timestamp: command.Watermark, IsWatermark: command.IsWatermark}
 	}
 	if bytes.Compare(command.EndKey, next.EndKey) < 0 {
 		// The dropped side keeps the old generation, so no directory takes it for the range that has its keys now.
@@ -208,6 +210,7 @@ func (r *replica) setRecovery(request *protocol.AdminRequest) (isDone bool, err 
 	case r.membership.canChange() && !current.IsJoint():
 		next := r.membership.newNextDescriptor()
 		next.Recovery = request.Recovery
+		next.Recovery.IsWatermark = current.Recovery.IsWatermark && next.IsIncomplete() && request.Recovery.GetWatermark() == request.Recovery.Timestamp
 		r.membership.beginChange(r.raft.Propose(next.AppendTo([]byte{entryRecoveryStage})))
 	}
 	return false, nil
@@ -215,7 +218,7 @@ func (r *replica) setRecovery(request *protocol.AdminRequest) (isDone bool, err 
 
 func (r *replica) applyRecoveryStage(data []byte) {
 	reader := codec.NewReader(data)
-	if next := protocol.ReadDescriptor(&reader); next.Generation == r.descriptor.Generation+1 {
+	if next := r.readCommittedDescriptor(&reader); next.Generation == r.descriptor.Generation+1 {
 		r.membership.setDescriptor(next)
 	}
 }

@@ -205,5 +205,15 @@ func decodeMembershipChange(data []byte) (*raftpb.ConfChangeV2, *protocol.Descri
 	var change raftpb.ConfChangeV2
 	err := proto.Unmarshal(data, &change)
 	reader := codec.NewReader(change.GetContext())
-	return &change, protocol.ReadDescriptor(&reader), err
+	next := protocol.ReadDescriptor(&reader)
+	return &change, next, errors.Join(err, reader.Err())
+}
+
+// readCommittedDescriptor stops a replica that cannot decode a descriptor. Skipping the entry would make it differ from the others.
+func (r *replica) readCommittedDescriptor(reader *codec.Reader) *protocol.Descriptor {
+	descriptor := protocol.ReadDescriptor(reader)
+	if err := reader.Err(); err != nil {
+		invariant.Failf("decode descriptor at index=%d: %v", r.applied.index, err)
+	}
+	return descriptor
 }

@@ -106,7 +106,7 @@ func (sp *splitter) proposeSplit(key []byte) {
 func (sp *splitter) applySplit(data []byte) {
 	r := sp.replica
 	s, reader := r.store, codec.NewReader(data)
-	left, right := protocol.ReadDescriptor(&reader), protocol.ReadDescriptor(&reader)
+	left, right := r.readCommittedDescriptor(&reader), r.readCommittedDescriptor(&reader)
 	if left.Generation != r.descriptor.Generation+1 {
 		return // Another change was applied after this one was proposed.
 	}

@@ -20,7 +20,7 @@ const (
 // layers lists the components from the bottom up. A component is a directory with those of its
 // subdirectories that are not listed, and imports only components of lower layers.
 var layers = [][]string{
-	{"internal/base/durable", "internal/base/scratchdb", "internal/base/textfile"},
+	{"internal/base/durable", "internal/base/scratchdb", "internal/base/tagged", "internal/base/textfile"},
 	// The public packages come next, so they import nothing of the database.
 	{"api", "evidence"},
 	{"client"},
