@@ -1,7 +1,3 @@
-// Package mvcc is the state machine of one range of the request, account, evidence or journal
-// table: its locks, committed versions and waiting reads. It uses no network and no clock for
-// replicated state, and has no notion of money: an account is a bounded counter with an opaque
-// guard value. docs/transactions.md specifies the protocol and the row formats.
 package mvcc
 
 import "github.com/kalden/kalden/internal/base/keyspace"
