@@ -56,7 +56,7 @@ func (s *Sealer) HasRevokedCheckpointKey() bool {
 func (s *Sealer) maintainKeys(task *eventloop.Task) {
 	for _, signer := range []*evidence.Signer{s.options.CheckpointSigner, s.options.RecordSigner} {
 		certificate := signer.GetCertificate()
-		s.retryUntilSuccess(task, "record a key certificate", func() error {
+		s.completeStartupStep(task, "record a key certificate", func() error {
 			if s.head.hasActiveKey(signer) {
 				return nil
 			}

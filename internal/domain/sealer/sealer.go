@@ -159,7 +159,7 @@ func (s *Sealer) getInterval() time.Duration {
 }
 
 func (s *Sealer) runSealing(task *eventloop.Task) {
-	s.retryUntilSuccess(task, "open the sealed log", func() error { return s.openLog(task) })
+	s.completeStartupStep(task, "open the sealed log", func() error { return s.openLog(task) })
 	s.startSupersededPolls(task)
 	eventloop.Spawn(s.options.Loop, s.maintainKeys)
 	jitter := time.Duration(s.options.Loop.GetRandom().Int64N(int64(takeoverJitter)))
@@ -179,16 +179,16 @@ func (s *Sealer) logRoundFailure(err error) {
 	}
 }
 
-// retryUntilSuccess calls operation with an increasing delay until it returns nil.
-func (s *Sealer) retryUntilSuccess(task *eventloop.Task, description string, operation func() error) {
-	for delay := busyInterval / 8; ; delay = min(2*delay, idleInterval) {
+// completeStartupStep returns once operation has succeeded, and logs each failure.
+func (s *Sealer) completeStartupStep(task *eventloop.Task, description string, operation func() error) {
+	policy := eventloop.RetryPolicy{Delay: s.options.Timing.Apply(busyInterval / 8), MaxDelay: s.options.Timing.Apply(idleInterval)}
+	_ = task.RetryCall(policy, func() error { // policy has no limit, so the result is nil.
 		err := operation()
-		if err == nil {
-			return
+		if err != nil {
+			s.options.Logger.Warn("gateway cannot sign yet", "operation", description, "error", err)
 		}
-		s.options.Logger.Warn("gateway cannot sign yet", "operation", description, "error", err)
-		task.Sleep(s.options.Timing.Apply(delay))
-	}
+		return err
+	})
 }
 
 // openLog creates the log if it does not exist, and checks that the gateway's settings are its own.

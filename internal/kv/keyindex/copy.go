@@ -81,7 +81,7 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 	for _, address := range addresses {
 		source := c.newPeerSource(address, gap, request.periodID)
 		if _, err := source(task, span{gap.start, gap.start + 1}); err == nil {
-			sources = append(sources, retryPages(source))
+			sources = append(sources, source.readWithRetries)
 		}
 	}
 	if len(sources) >= SourceCount {
@@ -94,7 +94,7 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 	if replica.failedCopyCount++; replica.failedCopyCount < peerRoundCount {
 		return fmt.Errorf("range_id=%d: %w", replica.rangeID, errNoSource)
 	}
-	request.source = retryPages(c.newArchiveSource(request.periodID))
+	request.source = c.newArchiveSource(request.periodID).readWithRetries
 	if err := x.addRun(task, request); err != nil {
 		return fmt.Errorf("range_id=%d: build from the cold ranges: %w", replica.rangeID, err)
 	}
@@ -124,15 +124,13 @@ func uniteSources(sources []pageSource) pageSource {
 	}
 }
 
-func retryPages(source pageSource) pageSource {
-	return func(task *eventloop.Task, selected span) (result page, err error) {
-		for range maxPageAttemptCount {
-			if result, err = source(task, selected); err == nil {
-				break
-			}
-		}
-		return result, err
-	}
+// readWithRetries is itself a pageSource.
+func (source pageSource) readWithRetries(task *eventloop.Task, selected span) (result page, err error) {
+	err = task.RetryCall(eventloop.RetryPolicy{MaxAttemptCount: maxPageAttemptCount}, func() (err error) {
+		result, err = source(task, selected)
+		return err
+	})
+	return result, err
 }
 
 // UnitePage returns the keys of two pages with the same start, up to the lower ResumeKey.
