@@ -1,92 +1,93 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
-	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/domain/proofs"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/sealer"
-	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
-// chooseAttachment returns the attachment that must replace that of the journal's survivor, or nil.
-//
-// A gateway reads each attachment and release before anyone relies on it. The gateways therefore know the newest one,
-// if all have run since the survivor's head.
-func (r *replay) chooseAttachment() (*sealer.Attachment, error) {
-	target, backup, chosen := r.findRange(sealer.GetAttachmentKey()), r.sources.Backup, r.journal.newest.Attachment
-	if target == nil {
-		return nil, nil
-	}
-	var watermark uint64
-	if target.ContainsKey(sealer.GetJournalKey()) {
-		watermark = r.journal.stored.Head.Timestamp
-	}
-	isKnown := !slices.ContainsFunc(r.memoryGaps, func(gap *memoryGap) bool { return gap.processTimestamp > watermark })
-	switch {
-	case isKnown:
-	case backup != nil && backup.IsAttached && backup.Release.Timestamp > chosen.Release.Timestamp:
-		chosen.BackupID, chosen.Release, chosen.MinReleaseTimestamp = backup.ID, backup.Release, r.bound
-		return &chosen, nil
-	case chosen.BackupID != 0:
-		chosen.MinReleaseTimestamp = r.bound
-		return &chosen, nil
-	case !r.request.WithoutBackup && isUnfinished(target):
-		return nil, fmt.Errorf("%w: the survivor of the journal may have missed the attachment of a backup, and a gateway has restarted or does not answer; "+
-			"repeat the command with --backup and the attached backup, or add --without-backup if none is attached", ErrRefused)
-	}
-	if r.journal.newest.AttachmentVersion == r.journal.stored.AttachmentVersion {
-		return nil, nil
-	}
-	return &chosen, nil
+// journalView combines the stored journal, which may lag, with the gateways' memories of it.
+type journalView struct {
+	stored sealer.JournalState
+	// heads starts with the stored one.
+	heads []*sealer.Head
+	// newest has the newest attachment.
+	newest sealer.JournalState
+	// uncommittedFrom is sealer.Head.UncommittedFrom, or the highest timestamp if no head has it.
+	uncommittedFrom uint64
+	sealedTimestamp uint64
 }
 
-// restoreJournal stores the result of chooseAttachment.
-func (r *replay) restoreJournal(attachment *sealer.Attachment) error {
-	ranges := r.listRanges(keyspace.TableJournal)
-	if len(ranges) == 0 {
-		return nil
-	}
-	if err := r.retryCall(func(deadline time.Duration) error {
-		return r.Sealer.RestoreReleases(r.task, r.client, attachment, deadline)
-	}); err != nil {
+// readJournal also refuses a backup of another cluster. A rehearsal has the same root key, but its own checkpoint keys and backup ID.
+func (c *rangeClient) readJournal(from sources) (view journalView, _ error) {
+	if err := c.completeCall(func(deadline time.Duration) (err error) {
+		view.stored, err = c.gateway.Sealer.ReadJournalState(c.task, c.transactions, deadline)
 		return err
+	}); err != nil {
+		return view, err
 	}
-	for _, target := range ranges {
-		target.steps = mvcc.AppendResetStep(nil, target.StartKey)
+	states, backup := []sealer.JournalState{view.stored, c.gateway.Sealer.GetJournalState()}, from.Backup
+	for _, gateway := range from.Gateways {
+		states = append(states, gateway.Journal)
 	}
-	return r.flushSteps(0, ranges...)
-}
-
-// discardStateRows keeps the records of an accepted loss out of later state roots. Those under a known checkpoint are not lost.
-func (r *replay) discardStateRows() error {
-	if r.response.LossId == "" {
-		return nil
-	}
-	safeTimestamp := r.journal.sealedTimestamp
-	if r.findRange(proofs.GetHeadKey()) != nil {
-		safeTimestamp = 0 // Other ranges can have the rows of roots that this survivor has missed.
-	}
-	return r.retryCall(func(deadline time.Duration) error {
-		return r.Proofs.PrepareForLoss(r.task, r.client, safeTimestamp, deadline)
-	})
-}
-
-// completeJournal seals the log up to now, so that its head is not older than any that a gateway has seen.
-func (s *step) completeJournal(target *incompleteRange) error {
-	if target.ContainsKey(keyspace.AppendJournalKey(nil, 0)) {
-		bound, err := awaitCall(s, s.client.GetTimestamp)
-		if err != nil {
-			return err
-		}
-		s.sleep(time.Second) // Sealing restarts each attempt below its bound that has no evidence lock yet.
-		if err := s.retryCall(func(time.Duration) error { return s.Sealer.SealThrough(s.task, s.client, bound) }); err != nil {
-			return fmt.Errorf("seal the log up to timestamp=%d: %w", bound, err)
+	view.newest, view.uncommittedFrom = view.stored, math.MaxUint64
+	for _, state := range states {
+		view.heads, view.sealedTimestamp = append(view.heads, state.Head), max(view.sealedTimestamp, state.Head.Timestamp)
+		view.uncommittedFrom = min(view.uncommittedFrom, cmp.Or(state.Head.UncommittedFrom, math.MaxUint64))
+		if state.AttachmentVersion > view.newest.AttachmentVersion {
+			view.newest = state
 		}
 	}
-	// The survivor may have had no head before.
-	target.steps = mvcc.AppendResetStep(nil, target.StartKey)
-	return s.flushSteps(0, target)
+	if backup != nil && backup.ClusterID == "" && !from.isBackupKnown() && !backup.isKnownTo(view.stored) {
+		return view, fmt.Errorf("%w: the backup belongs to another cluster, such as a rehearsal: this one knows neither its backup_id=%d nor its checkpoint key %s",
+			ErrRefused, backup.ID, backup.CheckpointKeyID)
+	}
+	return view, backup.checkSigners(view.heads)
+}
+
+// computeBackupCoverage accepts a nil backup. The journal can show that nothing has happened since its last round.
+func (v *journalView) computeBackupCoverage(backup *BackupState) decision.BackupCoverage {
+	if backup == nil {
+		return decision.BackupCoverage{}
+	}
+	recoveryPoint := backup.RecoveryPoint
+	if attachment := v.newest.Attachment; attachment.BackupID == backup.ID && attachment.Release.TreeSize == backup.Release.TreeSize && attachment.AddsNothingAfter(backup.RecoveryPoint) {
+		recoveryPoint = max(recoveryPoint, attachment.Release.Timestamp)
+	}
+	// Later attempts can commit after its checkpoint.
+	coveredStart := recoveryPoint
+	if backup.MinUncoveredTimestamp != 0 {
+		coveredStart = backup.MinUncoveredTimestamp - 1
+		for _, head := range v.heads {
+			if head.Tree.Size <= backup.Release.TreeSize {
+				coveredStart = max(coveredStart, max(head.RescanTimestamp, 1)-1)
+			}
+		}
+	}
+	return decision.BackupCoverage{
+		CheckpointTimestamp: backup.Release.Timestamp, RecoveryPoint: recoveryPoint,
+		CoveredStart: min(coveredStart, recoveryPoint), UndecidedStarts: backup.UndecidedTimestamps,
+	}
+}
+
+// listCheckpoints returns those of all sources from minTimestamp on, in order.
+func (v *journalView) listCheckpoints(from sources, minTimestamp uint64) (checkpoints []evidence.Checkpoint) {
+	for _, head := range v.heads {
+		checkpoints = append(checkpoints, evidence.Checkpoint{TreeSize: head.Tree.Size, RootHash: head.Tree.ComputeRoot(nil), Timestamp: head.Timestamp})
+	}
+	if backup := from.Backup; backup != nil {
+		checkpoints = append(checkpoints, evidence.Checkpoint{TreeSize: backup.Release.TreeSize, RootHash: backup.RootHash, Timestamp: backup.Release.Timestamp})
+	}
+	if kept := from.KeptCheckpoint; kept != nil {
+		checkpoints = append(checkpoints, *kept)
+	}
+	checkpoints = slices.DeleteFunc(checkpoints, func(known evidence.Checkpoint) bool { return known.Timestamp < minTimestamp })
+	slices.SortFunc(checkpoints, func(first, second evidence.Checkpoint) int { return cmp.Compare(first.Timestamp, second.Timestamp) })
+	return checkpoints
 }

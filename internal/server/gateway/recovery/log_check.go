@@ -14,14 +14,28 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
 var errFork = errors.New("the log would fork")
 
-// logCheck tests the log that the decisions would yield, before any is stored. It uses none of the rules that made them.
+// planChecker tests a plan before it is stored. It only reads, and uses none of the rules that made the plan.
+type planChecker struct {
+	*rangeClient
+	scope replayScope
+	plan  *decision.Plan
+	// lacksEvidenceRow selects the attempts of plan, whose request rows confirm nothing.
+	lacksEvidenceRow func(startTimestamp uint64) bool
+}
+
+// missingRecords holds the commits without a record, by start timestamp or, if that is unknown, by commit timestamp.
+type missingRecords map[uint64]*kaldenv1.UnestablishedTransfer
+
+// logCheck tests the log that the plan would yield.
 type logCheck struct {
-	*replay
-	tree evidence.Tree
+	*planChecker
+	missing missingRecords
+	tree    evidence.Tree
 	// checkpoints holds those that the tree has not reached, in order.
 	checkpoints []evidence.Checkpoint
 	lastCommit  uint64
@@ -31,66 +45,42 @@ type logCheck struct {
 	// requiredIDs and requiredDigests map a record to one that depends on it.
 	requiredIDs     map[uint64]uint64
 	requiredDigests map[mvcc.Digest]uint64
-	// successorIDs maps the successionKey of each decided attempt to that attempt. No other record may have it.
-	successorIDs map[successionKey]uint64
+	// successorIDs maps the decision.SuccessionKey of each decided attempt to that attempt. No other record may have it.
+	successorIDs map[decision.SuccessionKey]uint64
 	// chainOffsets has the lowest and the highest offset of each chain among those commits.
-	chainOffsets    map[chainPrefix][2]int
+	chainOffsets    map[decision.ChainPrefix][2]int
 	isDigestMissing map[mvcc.Digest]bool
 	// violation is the first that was found.
 	violation error
 }
 
-// listCheckpoints returns those of all sources from the sealed prefix on, in order.
-func (r *replay) listCheckpoints() (checkpoints []evidence.Checkpoint) {
-	for _, head := range r.journal.heads {
-		checkpoints = append(checkpoints, evidence.Checkpoint{TreeSize: head.Tree.Size, RootHash: head.Tree.ComputeRoot(nil), Timestamp: head.Timestamp})
+// checkLog returns the missing records, or else fails unless the log has every known checkpoint, and each record the ones that it depends on.
+func (c *planChecker) checkLog() (missingRecords, error) {
+	check := &logCheck{
+		planChecker: c, missing: missingRecords{}, tree: c.scope.sealedPrefix.Clone(), checkpoints: c.scope.checkpoints, lastCommit: c.scope.prefixTimestamp, traceLow: c.scope.windowLow,
+		isDigestMissing: map[mvcc.Digest]bool{}, requiredIDs: map[uint64]uint64{}, requiredDigests: map[mvcc.Digest]uint64{},
+		chainOffsets: map[decision.ChainPrefix][2]int{}, successorIDs: map[decision.SuccessionKey]uint64{},
 	}
-	if backup := r.sources.Backup; backup != nil {
-		checkpoints = append(checkpoints, evidence.Checkpoint{TreeSize: backup.Release.TreeSize, RootHash: backup.RootHash, Timestamp: backup.Release.Timestamp})
-	}
-	if kept := r.sources.KeptCheckpoint; kept != nil {
-		checkpoints = append(checkpoints, *kept)
-	}
-	checkpoints = slices.DeleteFunc(checkpoints, func(known evidence.Checkpoint) bool { return known.Timestamp < r.prefixTimestamp })
-	slices.SortFunc(checkpoints, func(first, second evidence.Checkpoint) int { return cmp.Compare(first.Timestamp, second.Timestamp) })
-	return checkpoints
-}
-
-func (r *replay) listDecidedRecords() (records []mvcc.Evidence) {
-	for _, next := range r.listAttempts() {
-		if row := next.getOutcome().getAttemptRow(); row.Committed != nil && len(next.stored) > 0 {
-			records = append(records, *row.Committed)
+	for _, next := range c.plan.Verdicts {
+		if next.LacksRecord() {
+			check.missing[next.StartTimestamp], check.isDigestMissing[next.Digest] = describeAttempt(next), true
+		} else if next.Outcome.State == mvcc.RequestCommitted && next.Record != nil && decision.GetPredecessorID(next.Record) != 0 {
+			check.successorIDs[decision.GetSuccessionKey(next.Record)] = next.StartTimestamp
 		}
 	}
-	return records
-}
-
-// checkLog fills missing, or else fails unless the log has every known checkpoint, and each record the ones that it depends on.
-func (r *replay) checkLog() error {
-	c := &logCheck{
-		replay: r, tree: r.sealedPrefix.Clone(), checkpoints: r.listCheckpoints(), lastCommit: r.prefixTimestamp, traceLow: r.windowLow, isDigestMissing: map[mvcc.Digest]bool{},
-		requiredIDs: map[uint64]uint64{}, requiredDigests: map[mvcc.Digest]uint64{}, chainOffsets: map[chainPrefix][2]int{}, successorIDs: map[successionKey]uint64{},
+	if err := c.visitRecords(c.scope.interval, c.plan.ListCommittedRecords(), check.appendRecord, nil); err != nil {
+		return nil, err
 	}
-	for _, next := range r.listAttempts() {
-		if next.getOutcome().lacksRecord() {
-			r.missing[next.start], c.isDigestMissing[next.digest] = describeAttempt(next), true
-		} else if next.decision.State == mvcc.RequestCommitted && next.record != nil && getPredecessorID(next.record) != 0 {
-			c.successorIDs[getSuccessionKey(next.record)] = next.start
+	check.compareCheckpoints(math.MaxUint64)
+	if len(c.scope.windows) > 0 && (c.scope.mayLackRequests() || len(check.missing) > 0) {
+		if err := check.findUnrecordedTraces(); err != nil || len(check.missing) > 0 {
+			return check.missing, err
+		}
+		if err := check.checkDependencies(); err != nil {
+			return nil, err
 		}
 	}
-	if err := r.visitRecords(r.listDecidedRecords(), c.appendRecord, func() error { return nil }); err != nil {
-		return err
-	}
-	c.compareCheckpoints(math.MaxUint64)
-	if len(r.windows) > 0 && (r.mayLackRequests() || len(r.missing) > 0) {
-		if err := c.findUnrecordedTraces(); err != nil || len(r.missing) > 0 {
-			return err
-		}
-		if err := c.checkDependencies(); err != nil {
-			return err
-		}
-	}
-	return c.violation
+	return check.missing, check.violation
 }
 
 func (c *logCheck) addViolation(format string, arguments ...any) {
@@ -116,7 +106,7 @@ func (c *logCheck) compareCheckpoints(timestamp uint64) {
 
 // appendRecord runs outside the loop.
 func (c *logCheck) appendRecord(row *mvcc.Evidence) error {
-	if err := c.checkSuccessor(row); err != nil || row.CommitTimestamp <= c.prefixTimestamp {
+	if err := c.checkSuccessor(row); err != nil || row.CommitTimestamp <= c.scope.prefixTimestamp {
 		return err
 	}
 	if c.compareCheckpoints(row.CommitTimestamp); row.CommitTimestamp == c.lastCommit {
@@ -127,7 +117,7 @@ func (c *logCheck) appendRecord(row *mvcc.Evidence) error {
 		return nil
 	}
 	c.commits, c.transferIDs = append(c.commits, row.CommitTimestamp), append(c.transferIDs, row.StartTimestamp)
-	if len(c.checkpoints) > 0 || !c.mayLackRequests() {
+	if len(c.checkpoints) > 0 || !c.scope.mayLackRequests() {
 		return nil // A checkpoint or the request table shows any earlier record that is missing.
 	}
 	_, record, err := evidence.ParseStored(row.Value)
@@ -142,31 +132,10 @@ func (c *logCheck) checkSuccessor(row *mvcc.Evidence) error {
 		return nil
 	}
 	_, record, err := evidence.ParseStored(row.Value)
-	if otherID := c.successorIDs[getSuccessionKey(&record)]; otherID != 0 && otherID != row.StartTimestamp {
-		c.addViolation("transfer_id=%d and transfer_id=%d would both follow transfer_id=%d", otherID, row.StartTimestamp, getPredecessorID(&record))
+	if otherID := c.successorIDs[decision.GetSuccessionKey(&record)]; otherID != 0 && otherID != row.StartTimestamp {
+		c.addViolation("transfer_id=%d and transfer_id=%d would both follow transfer_id=%d", otherID, row.StartTimestamp, decision.GetPredecessorID(&record))
 	}
 	return err
-}
-
-// successionKey is unique in a valid log, unless it is zero. A capture can have both a reversal and a further change of its hold.
-type successionKey struct {
-	predecessorID uint64
-	isReversal    bool
-}
-
-func getSuccessionKey(record *evidence.Record) successionKey {
-	return successionKey{getPredecessorID(record), record.Transfer.Reverses != 0}
-}
-
-// getPredecessorID returns the transfer ID that a reversal, a capture or a release names, or 0.
-func getPredecessorID(record *evidence.Record) uint64 {
-	switch {
-	case record.Transfer.Capture != nil:
-		return record.Transfer.Capture.PreviousID
-	case record.Release != nil:
-		return record.Release.PreviousID
-	}
-	return record.Transfer.Reverses
 }
 
 // findSecretNumber inverts evidence.ComputeSecretDigest, or returns 0.
@@ -186,8 +155,8 @@ func (c *logCheck) addDependencies(record *evidence.Record) {
 		c.requiredDigests[evidence.ComputeKeyChangeDigest(evidence.ActionCertify, record.KeyID)] = record.TransferID
 	}
 	switch {
-	case getPredecessorID(record) != 0:
-		c.requiredIDs[getPredecessorID(record)] = record.TransferID
+	case decision.GetPredecessorID(record) != 0:
+		c.requiredIDs[decision.GetPredecessorID(record)] = record.TransferID
 	case record.Hold != nil:
 		c.requiredDigests[evidence.ComputeOpeningDigest(record.Hold.CreditAccountID)] = record.TransferID
 	case record.Type == evidence.TypeStateSecret:
@@ -196,11 +165,11 @@ func (c *logCheck) addDependencies(record *evidence.Record) {
 		}
 	case record.StateRoot != nil:
 		// Its secrets are among the records up to its cutoff.
-		if unverified := c.response.UnverifiedTimestamp; unverified != 0 && record.StateRoot.CutoffTimestamp > max(unverified, c.journal.sealedTimestamp, c.getBackupTimestamp()) {
+		if unverified := c.plan.UnverifiedTimestamp; unverified != 0 && record.StateRoot.CutoffTimestamp > max(unverified, c.scope.journal.sealedTimestamp, c.scope.backup.RecoveryPoint) {
 			c.addViolation("the state root with transfer_id=%d covers a time of which records may be lost, and no source has a checkpoint of it", record.TransferID)
 		}
-	case mayBeChained(record):
-		prefix, offset := cutChainDigest(record.RequestDigest)
+	case decision.MayBeChained(record):
+		prefix, offset := decision.CutChainDigest(record.RequestDigest)
 		offsets, isKnown := c.chainOffsets[prefix]
 		if !isKnown {
 			offsets[0] = offset
@@ -214,24 +183,24 @@ func (c *logCheck) addDependencies(record *evidence.Record) {
 func (c *logCheck) checkDependencies() error {
 	slices.Sort(c.transferIDs)
 	for _, transferID := range slices.Sorted(maps.Keys(c.requiredIDs)) {
-		if _, exists := slices.BinarySearch(c.transferIDs, transferID); !exists && transferID <= c.bound && c.lacksEvidence(transferID) {
+		if _, exists := slices.BinarySearch(c.transferIDs, transferID); !exists && transferID <= c.scope.bound && c.lacksEvidence(transferID) {
 			c.missing[transferID] = &kaldenv1.UnestablishedTransfer{TransferId: transferID}
 		}
 	}
-	for _, next := range c.attempts {
-		if next.decision.State == mvcc.RequestCommitted {
-			delete(c.requiredDigests, next.digest)
+	for _, next := range c.plan.Verdicts {
+		if next.Outcome.State == mvcc.RequestCommitted {
+			delete(c.requiredDigests, next.Digest)
 		}
 	}
 	for _, digest := range slices.SortedFunc(maps.Keys(c.requiredDigests), func(first, second mvcc.Digest) int { return bytes.Compare(first[:], second[:]) }) {
 		if result, err := c.lookUpRequest(digest); err != nil {
 			return err
-		} else if result.Outcome != txn.OutcomeCommitted || c.attempts[result.StartTimestamp] != nil {
+		} else if result.Outcome != txn.OutcomeCommitted || c.lacksEvidenceRow(result.StartTimestamp) {
 			c.addViolation("transfer_id=%d needs the certificate, the opening or the state secret with request_digest=%x, which no source has", c.requiredDigests[digest], digest)
 		}
 	}
-	for _, prefix := range slices.SortedFunc(maps.Keys(c.chainOffsets), func(first, second chainPrefix) int { return bytes.Compare(first[:], second[:]) }) {
-		commits, err := c.readConfirmedCommits(prefix)
+	for _, prefix := range slices.SortedFunc(maps.Keys(c.chainOffsets), func(first, second decision.ChainPrefix) int { return bytes.Compare(first[:], second[:]) }) {
+		commits, err := c.readConfirmedCommits(prefix, c.scope.bound, c.lacksEvidenceRow)
 		if err != nil {
 			return err
 		}
@@ -251,7 +220,7 @@ func (c *logCheck) findUnrecordedTraces() error {
 			var hot mvcc.Survey
 			// A survivor does not know what the lost replicas have archived.
 			hot, err = c.surveyRange(key, nil)
-			if err == nil && (hot.PurgedBound > max(c.traceLow, c.getBackupTimestamp()) || c.findRange(key) != nil && c.response.UnverifiedTimestamp != 0) {
+			if err == nil && (hot.PurgedBound > max(c.traceLow, c.scope.backup.RecoveryPoint) || c.ranges.findRange(key) != nil && c.plan.UnverifiedTimestamp != 0) {
 				err = c.visitTraces(keyspace.AppendArchiveKey(nil, key), keyspace.AppendArchiveKey(nil, hot.EndKey), c.traceLow+1, c.checkTrace)
 			}
 			key = hot.EndKey
@@ -261,7 +230,7 @@ func (c *logCheck) findUnrecordedTraces() error {
 }
 
 func (c *logCheck) checkTrace(trace mvcc.Trace) {
-	if _, isRecorded := slices.BinarySearch(c.commits, trace.Timestamp); isRecorded || trace.IsUncommitted || trace.Timestamp > c.bound {
+	if _, isRecorded := slices.BinarySearch(c.commits, trace.Timestamp); isRecorded || trace.IsUncommitted || trace.Timestamp > c.scope.bound {
 		return
 	}
 	id := cmp.Or(trace.StartTimestamp, trace.Timestamp)

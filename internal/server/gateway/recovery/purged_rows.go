@@ -13,29 +13,26 @@ import (
 // which commits those were, so the accounts can have a commit that the recovery gives up.
 
 // findUnprovenTimestamp returns a timestamp up to which no commit is given up.
-func (r *replay) findUnprovenTimestamp() uint64 {
-	timestamp := cmp.Or(r.response.UnverifiedTimestamp, math.MaxUint64)
-	for _, next := range r.attempts {
-		if next.isUndecided && (next.record != nil || !next.isLocked) {
-			timestamp = min(timestamp, max(next.start, next.getSentCommit())-1)
+func (c *planChecker) findUnprovenTimestamp() uint64 {
+	timestamp := cmp.Or(c.plan.UnverifiedTimestamp, math.MaxUint64)
+	for _, next := range c.plan.Verdicts {
+		if next.IsUndecided && (next.Record != nil || !next.IsLocked) {
+			timestamp = min(timestamp, max(next.StartTimestamp, next.GetSentCommit())-1)
 		}
 	}
-	for _, known := range r.listCheckpoints() {
+	for _, known := range c.scope.checkpoints {
 		timestamp = max(timestamp, known.Timestamp)
 	}
 	return timestamp
 }
 
 // checkPurgedRows must follow checkLog, which compares the checkpoints.
-func (r *replay) checkPurgedRows() (err error) {
-	if r.isDecided || len(r.missing) > 0 {
-		return nil
-	}
-	unproven := r.findUnprovenTimestamp()
-	for _, cold := range r.ranges {
+func (c *planChecker) checkPurgedRows() (err error) {
+	unproven := c.findUnprovenTimestamp()
+	for _, cold := range c.ranges {
 		for _, gap := range cold.gaps {
 			if startKey := keyspace.GetHotKey(gap.startKey); err == nil && gap.purgedBound > unproven && keyspace.GetTable(startKey) == keyspace.TableAccount {
-				err = r.requireNoArchivedCommit(startKey, keyspace.GetHotKey(gap.endKey), unproven)
+				err = c.requireNoArchivedCommit(startKey, keyspace.GetHotKey(gap.endKey), unproven)
 			}
 		}
 	}
@@ -43,9 +40,9 @@ func (r *replay) checkPurgedRows() (err error) {
 }
 
 // requireNoArchivedCommit fails if an account in [startKey, endKey) may have archived a commit after timestamp.
-func (r *replay) requireNoArchivedCommit(startKey, endKey []byte, timestamp uint64) (err error) {
+func (c *planChecker) requireNoArchivedCommit(startKey, endKey []byte, timestamp uint64) (err error) {
 	// The cell of a closed hold leaves nothing, so only its account can show that commit.
-	if len(r.listRanges(keyspace.TableAccount)) > 0 {
+	if len(c.ranges.listRanges(keyspace.TableAccount)) > 0 {
 		return newViolation("an account range has purged rows after timestamp=%d, which the archive has lost and no checkpoint covers, so a lost transfer may have closed a hold", timestamp)
 	}
 	var foundKey []byte
@@ -53,7 +50,7 @@ func (r *replay) requireNoArchivedCommit(startKey, endKey []byte, timestamp uint
 	if accountKey, _, _ := keyspace.CutAccountKey(startKey); isInsideHistory(startKey) && !keyspace.IsInCellShard(startKey) && bytes.Compare(startKey, keyspace.AppendDescending(bytes.Clone(accountKey), timestamp)) < 0 {
 		foundKey = accountKey
 	} else {
-		err = r.visitTracesOf(mvcc.TracesArchived, startKey, endKey, timestamp+1, func(row mvcc.Trace) { foundKey = row.Key })
+		err = c.visitTracesOf(mvcc.TracesArchived, startKey, endKey, timestamp+1, func(row mvcc.Trace) { foundKey = row.Key })
 	}
 	if foundKey != nil {
 		return newViolation("account_id=%q has archived a commit after timestamp=%d, which the archive has lost and no checkpoint covers, so its balance may include a lost transfer",

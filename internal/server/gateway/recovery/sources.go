@@ -1,12 +1,9 @@
 package recovery
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"math/bits"
 	"slices"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -15,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
 // sources describes what a recovery has besides the survivors. Command collects it, and each step receives it as JSON.
@@ -83,67 +81,26 @@ type BackupState struct {
 	TailChanges []keyspace.TailChange
 }
 
-func (s *step) describeGateway() *gatewayState {
-	records, checkpoints := s.Sealer.GetCertificates()
-	state := &gatewayState{Name: records.Name, RecordKeyID: records.GetKeyID(), CheckpointKeyID: checkpoints.GetKeyID(), Journal: s.Sealer.GetJournalState()}
-	state.TailChanges, state.KnownTimestamp = s.Oracle.GetTailChanges()
-	state.EstimatedTimestamp, state.InheritedTailChanges = s.Transactions.GetInheritedTimestamp(), s.Transactions.GetInheritedTailChanges()
-	if sample, arrivalTime := s.Sealer.GetNewestSample(); sample > 0 {
-		state.EstimatedTimestamp = max(state.EstimatedTimestamp, sample+uint64(s.Loop.Now()-arrivalTime))
+func describeGateway(gateway *core.Core) *gatewayState {
+	records, checkpoints := gateway.Sealer.GetCertificates()
+	state := &gatewayState{Name: records.Name, RecordKeyID: records.GetKeyID(), CheckpointKeyID: checkpoints.GetKeyID(), Journal: gateway.Sealer.GetJournalState()}
+	state.TailChanges, state.KnownTimestamp = gateway.Oracle.GetTailChanges()
+	state.EstimatedTimestamp, state.InheritedTailChanges = gateway.Transactions.GetInheritedTimestamp(), gateway.Transactions.GetInheritedTailChanges()
+	if sample, arrivalTime := gateway.Sealer.GetNewestSample(); sample > 0 {
+		state.EstimatedTimestamp = max(state.EstimatedTimestamp, sample+uint64(gateway.Loop.Now()-arrivalTime))
 	}
 	return state
 }
 
 // listSilentGateways adds the registered gateways, and those of expectedNames, that have not described their memory.
-func (s *step) listSilentGateways(expectedNames []string) []string {
-	names := slices.Concat(s.sources.SilentGateways, expectedNames)
-	for name := range s.gatewayURLs {
+func (s *sources) listSilentGateways(registry gatewayRegistry, expectedNames []string) []string {
+	names := slices.Concat(s.SilentGateways, expectedNames)
+	for name := range registry.urls {
 		names = append(names, name)
 	}
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool {
-		return slices.ContainsFunc(s.sources.Gateways, func(state *gatewayState) bool { return state.Name == name })
+		return slices.ContainsFunc(s.Gateways, func(state *gatewayState) bool { return state.Name == name })
 	})
-}
-
-// journalView combines the stored journal, which may lag, with the gateways' memories of it.
-type journalView struct {
-	stored sealer.JournalState
-	// heads starts with the stored one.
-	heads []*sealer.Head
-	// newest has the newest attachment.
-	newest sealer.JournalState
-	// uncommittedFrom is sealer.Head.UncommittedFrom, or the highest timestamp if no head has it.
-	uncommittedFrom uint64
-	sealedTimestamp uint64
-}
-
-// readJournal also refuses a backup of another cluster. A rehearsal has the same root key, but its own checkpoint keys and backup ID.
-func (s *step) readJournal() error {
-	s.journal = journalView{}
-	view := &s.journal
-	if err := s.retryCall(func(deadline time.Duration) (err error) {
-		view.stored, err = s.Sealer.ReadJournalState(s.task, s.client, deadline)
-		return err
-	}); err != nil {
-		return err
-	}
-	states, backup := []sealer.JournalState{view.stored, s.Sealer.GetJournalState()}, s.sources.Backup
-	for _, gateway := range s.sources.Gateways {
-		states = append(states, gateway.Journal)
-	}
-	view.newest, view.uncommittedFrom = view.stored, math.MaxUint64
-	for _, state := range states {
-		view.heads, view.sealedTimestamp = append(view.heads, state.Head), max(view.sealedTimestamp, state.Head.Timestamp)
-		view.uncommittedFrom = min(view.uncommittedFrom, cmp.Or(state.Head.UncommittedFrom, math.MaxUint64))
-		if state.AttachmentVersion > view.newest.AttachmentVersion {
-			view.newest = state
-		}
-	}
-	if backup != nil && backup.ClusterID == "" && !s.sources.isBackupKnown() && !backup.isKnownTo(view.stored) {
-		return fmt.Errorf("%w: the backup belongs to another cluster, such as a rehearsal: this one knows neither its backup_id=%d nor its checkpoint key %s",
-			ErrRefused, backup.ID, backup.CheckpointKeyID)
-	}
-	return backup.checkSigners(view.heads)
 }
 
 // checkSigners accepts a nil backup. Whoever has a revoked key can sign any content, with any timestamp.

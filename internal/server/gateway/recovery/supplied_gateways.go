@@ -35,12 +35,14 @@ type suppliedGateways struct {
 func (g *gatewayState) getID() string { return g.Name + " " + g.RecordKeyID.String() }
 
 // readSuppliedGateways omits the states of another recovery.
-func (s *step) readSuppliedGateways(deadline time.Duration) (supplied suppliedGateways, version uint64, err error) {
+func (c *rangeClient) readSuppliedGateways(deadline time.Duration) (supplied suppliedGateways, version uint64, err error) {
 	hash := sha256.New()
-	for _, target := range s.ranges {
+	for _, target := range c.ranges {
 		fmt.Fprintln(hash, target.ID, target.Epoch)
 	}
-	head, err := eventloop.Await(s.task, func(done func(txn.JournalHead, error)) { s.client.ReadJournalHead(suppliedJournalID, deadline, done) })
+	head, err := eventloop.Await(c.task, func(done func(txn.JournalHead, error)) {
+		c.transactions.ReadJournalHead(suppliedJournalID, deadline, done)
+	})
 	if rangesID := fmt.Sprintf("%x", hash.Sum(nil)); json.Unmarshal(head.Value, &supplied) != nil || supplied.RangesID != rangesID {
 		supplied = suppliedGateways{rangesID, map[string]*gatewayState{}}
 	}
@@ -48,14 +50,14 @@ func (s *step) readSuppliedGateways(deadline time.Duration) (supplied suppliedGa
 }
 
 // recordSuppliedGateway stores what state refutes. With isComplete, which must follow the writes of its outcomes, it also stores its coverage.
-func (s *step) recordSuppliedGateway(state gatewayState, isComplete bool) error {
+func (c *rangeClient) recordSuppliedGateway(state gatewayState, isComplete bool) error {
 	if state.EvictedTimestamps = slices.Clone(state.EvictedTimestamps); !isComplete {
 		state.EvictedTimestamps, state.LockCoverage = slices.Repeat([]uint64{math.MaxUint64}, keyspace.MaxTailCount), nil
 	}
 	head := state.Journal.Head
 	state.TailChanges, state.InheritedTailChanges, state.Journal.Head = nil, nil, &sealer.Head{Tree: head.Tree, Timestamp: head.Timestamp, UncommittedFrom: head.UncommittedFrom, LacksRevocations: head.LacksRevocations, AnnouncedFrom: head.AnnouncedFrom}
-	return s.retryCall(func(deadline time.Duration) error {
-		supplied, version, err := s.readSuppliedGateways(deadline)
+	return c.completeCall(func(deadline time.Duration) error {
+		supplied, version, err := c.readSuppliedGateways(deadline)
 		earlier := supplied.States[state.getID()]
 		if err != nil || earlier != nil && earlier.FirstTimestamp != state.FirstTimestamp {
 			return err
@@ -71,25 +73,25 @@ func (s *step) recordSuppliedGateway(state gatewayState, isComplete bool) error 
 			delete(supplied.States, state.getID())
 			encoded = protocol.EncodeJSON(supplied)
 		}
-		_, err = eventloop.Await(s.task, func(done func(txn.JournalHead, error)) {
-			s.client.AppendJournal(txn.JournalAppend{JournalID: suppliedJournalID, ExpectedVersion: version, HeadValue: encoded}, deadline, done)
+		_, err = eventloop.Await(c.task, func(done func(txn.JournalHead, error)) {
+			c.transactions.AppendJournal(txn.JournalAppend{JournalID: suppliedJournalID, ExpectedVersion: version, HeadValue: encoded}, deadline, done)
 		})
 		return err
 	})
 }
 
 // addSuppliedGateways extends the coverage of the sources by that of earlier runs.
-func (s *step) addSuppliedGateways() error {
-	return s.retryCall(func(deadline time.Duration) error {
-		supplied, _, err := s.readSuppliedGateways(deadline)
-		for _, current := range s.sources.Gateways {
+func (c *rangeClient) addSuppliedGateways(extended *sources) error {
+	return c.completeCall(func(deadline time.Duration) error {
+		supplied, _, err := c.readSuppliedGateways(deadline)
+		for _, current := range extended.Gateways {
 			if earlier := supplied.States[current.getID()]; earlier != nil {
 				current.FirstTimestamp, current.EvictedTimestamps, current.HasRecordedKey = earlier.FirstTimestamp, earlier.EvictedTimestamps, earlier.HasRecordedKey
 				current.LockCoverage = earlier.LockCoverage
 			}
 		}
 		for _, id := range slices.Sorted(maps.Keys(supplied.States)) {
-			s.sources.Gateways = append(s.sources.Gateways, supplied.States[id])
+			extended.Gateways = append(extended.Gateways, supplied.States[id])
 		}
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
 // A gateway that has had no answer to a primary commit has its record and its commit timestamp, but not its outcome.
@@ -17,7 +18,7 @@ import (
 // maxUnansweredBytes bounds those records in a gatewayState. Further ones count as evicted.
 const maxUnansweredBytes = 1 << 20
 
-func (s *step) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidence) error {
+func (s *outcomeSupplier) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidence, others []*gatewayState) error {
 	s.restrictLookupCoverage(state.LockCoverage)
 	byteCount := 0
 	for _, row := range unanswered {
@@ -31,14 +32,14 @@ func (s *step) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidenc
 		if byteCount += len(row.Value); byteCount <= maxUnansweredBytes {
 			state.Unanswered = append(state.Unanswered, row)
 		} else {
-			evicted := &state.EvictedTimestamps[s.client.GetEvidenceKey(row.StartTimestamp)[1]]
+			evicted := &state.EvictedTimestamps[s.transactions.GetEvidenceKey(row.StartTimestamp)[1]]
 			*evicted = max(*evicted, row.CommitTimestamp)
 			state.LockCoverage.EvictedTimestamp = max(state.LockCoverage.EvictedTimestamp, row.CommitTimestamp)
 		}
 	}
 	isUnanswered := map[uint64]bool{}
 	state.Observations = map[string]txn.Observation{}
-	for _, sender := range append(slices.Clip(s.sources.Gateways), state) {
+	for _, sender := range append(slices.Clip(others), state) {
 		for _, row := range sender.Unanswered {
 			if isUnanswered[row.StartTimestamp] = true; !s.mayHaveShown(row) {
 				state.UnreadTransferIDs = append(state.UnreadTransferIDs, row.StartTimestamp)
@@ -48,77 +49,42 @@ func (s *step) describeUnanswered(state *gatewayState, unanswered []mvcc.Evidenc
 		}
 	}
 	state.UnreadTransferIDs = slices.Compact(slices.Sorted(slices.Values(state.UnreadTransferIDs)))
-	state.SealedTransferIDs = slices.DeleteFunc(s.Sealer.ListRecentlySealed(), func(transferID uint64) bool { return !isUnanswered[transferID] })
+	state.SealedTransferIDs = slices.DeleteFunc(s.gateway.Sealer.ListRecentlySealed(), func(transferID uint64) bool { return !isUnanswered[transferID] })
 	return nil
 }
 
 // restrictLookupCoverage omits the lookups of rows that a complete request range has, or has moved to a complete archive.
-func (s *step) restrictLookupCoverage(coverage *txn.LockCoverage) {
+func (s *outcomeSupplier) restrictLookupCoverage(coverage *txn.LockCoverage) {
 	if slices.ContainsFunc(s.ranges, func(target *incompleteRange) bool { return keyspace.IsArchiveKey(target.StartKey) }) {
 		return
 	}
 	var descriptors []*protocol.Descriptor
-	for _, target := range s.listRanges(keyspace.TableRequest) {
+	for _, target := range s.ranges.listRanges(keyspace.TableRequest) {
 		descriptors = append(descriptors, target.Descriptor)
 	}
-	s.Transactions.RestrictLookupCoverage(coverage, descriptors)
+	s.gateway.Transactions.RestrictLookupCoverage(coverage, descriptors)
 }
 
-func (s *step) addObservations(state *gatewayState, row mvcc.Evidence) {
+func (s *outcomeSupplier) addObservations(state *gatewayState, row mvcc.Evidence) {
 	_, record, _ := evidence.ParseStored(row.Value) // collectUnanswered reports a malformed one.
-	for _, event := range listEvents(&record, nil) {
-		if observation := s.Transactions.GetObservation(keyspace.AppendAccountKey(nil, event.add.AccountID)); observation.Timestamp >= row.CommitTimestamp {
-			state.Observations[event.add.AccountID] = observation
+	for _, event := range decision.ListEvents(&record) {
+		if observation := s.gateway.Transactions.GetObservation(keyspace.AppendAccountKey(nil, event.Add.AccountID)); observation.Timestamp >= row.CommitTimestamp {
+			state.Observations[event.Add.AccountID] = observation
 		}
 	}
 }
 
 // mayHaveShown omits the complete ranges, which show such a commit themselves.
-func (s *step) mayHaveShown(row mvcc.Evidence) (mayHaveRead bool) {
+func (s *outcomeSupplier) mayHaveShown(row mvcc.Evidence) (mayHaveRead bool) {
 	_, record, err := evidence.ParseStored(row.Value)
-	mayHaveRead = err != nil || s.Transactions.MayHaveScanned(row.CommitTimestamp) || s.Transactions.MayHaveEvictedLookup(record.RequestDigest, row.CommitTimestamp) ||
-		s.lacksEvidence(row.StartTimestamp) && s.Transactions.MayHaveRead(s.client.GetEvidenceKey(row.StartTimestamp), row.CommitTimestamp)
+	mayHaveRead = err != nil || s.gateway.Transactions.MayHaveScanned(row.CommitTimestamp) || s.gateway.Transactions.MayHaveEvictedLookup(record.RequestDigest, row.CommitTimestamp) ||
+		s.lacksEvidence(row.StartTimestamp) && s.gateway.Transactions.MayHaveRead(s.transactions.GetEvidenceKey(row.StartTimestamp), row.CommitTimestamp)
 	if mayHaveRead || record.Type == evidence.TypeKeyChange {
 		return mayHaveRead
 	}
 	writes, err := ledger.PlanRecord(&record)
 	writes.VisitPrewrites(&mvcc.Attempt{StartTimestamp: row.StartTimestamp}, func(key, _ []byte) {
-		mayHaveRead = mayHaveRead || s.findRange(key) != nil && s.Transactions.MayHaveRead(key, row.CommitTimestamp)
+		mayHaveRead = mayHaveRead || s.ranges.findRange(key) != nil && s.gateway.Transactions.MayHaveRead(key, row.CommitTimestamp)
 	})
 	return mayHaveRead || err != nil
-}
-
-func (r *replay) collectUnanswered() error {
-	for _, state := range r.sources.Gateways {
-		for _, row := range state.Unanswered {
-			_, record, err := evidence.ParseStored(row.Value)
-			if err != nil {
-				return err
-			}
-			if row.StartTimestamp <= r.bound {
-				sent := r.getAttempt(row.StartTimestamp)
-				sent.digest, sent.stored, sent.record, sent.sentCommit = record.RequestDigest, row.Value, &record, row.CommitTimestamp
-			}
-		}
-	}
-	for _, state := range r.sources.Gateways {
-		for _, transferID := range state.SealedTransferIDs {
-			if sent := r.attempts[transferID]; sent != nil && sent.sentCommit != 0 {
-				sent.isSealed = true
-			}
-		}
-	}
-	return nil
-}
-
-// checkUnread reports whether no read has shown an attempt. It adds each gateway that may have served one to the report.
-func (r *replay) checkUnread(sent *attempt) (isUnread bool) {
-	isUnread = true
-	for _, state := range r.sources.Gateways {
-		if _, isListed := slices.BinarySearch(state.UnreadTransferIDs, sent.start); sent.sentCommit != 0 && !isListed {
-			r.addLossReason("a read through gateway %s may have shown a commit whose call ended UNKNOWN", state.Name)
-			isUnread = false
-		}
-	}
-	return isUnread
 }

@@ -14,34 +14,16 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
-// checkTails fails for a row that no read would find. Its writer had timestamps or changes of the tails that the oracle has lost.
-func (r *replay) checkTails() error {
-	var violation error
-	for _, target := range r.listRanges(keyspace.TableEvidence) {
-		if err := r.visitTraces(target.StartKey, target.EndKey, target.Recovery.GetWatermark()+1, func(row mvcc.Trace) {
-			if violation == nil && row.StartTimestamp > r.bound {
-				violation = fmt.Errorf("%w: a source has supplied transfer_id=%d, but the oracle is at timestamp=%d; correct the clocks, and repeat the command", ErrRefused, row.StartTimestamp, r.bound)
-			} else if violation == nil && !bytes.Equal(row.Key, r.client.GetEvidenceKey(row.StartTimestamp)) {
-				violation = fmt.Errorf("%w: transfer_id=%d has its evidence row in tail_index=%d, which the oracle's changes of the tails do not select; restore a backup",
-					ErrRefused, row.StartTimestamp, row.Key[1])
-			}
-		}); err != nil {
-			return err
-		}
-	}
-	return violation
-}
-
 // verifyRollbacks asks what a resolver will, about each attempt that is left without an outcome.
-func (r *replay) verifyRollbacks() error {
-	for _, next := range r.listAttempts() {
-		if next.digest == (mvcc.Digest{}) {
+func (a *planApplier) verifyRollbacks() error {
+	for _, next := range a.plan.Verdicts {
+		if next.Digest == (mvcc.Digest{}) || next.Outcome.State.IsFinal() {
 			continue
 		}
-		if row, err := r.checkAttempt(next.digest, next.start); err != nil {
+		if row, err := a.checkAttempt(next.Digest, next.StartTimestamp); err != nil {
 			return err
-		} else if row.State.IsFinal() && row.StartTimestamp == next.start {
-			return fmt.Errorf("%w: after the replay, transfer_id=%d has an outcome only in the request table; repeat the command, or else restore a backup", ErrRefused, next.start)
+		} else if row.State.IsFinal() && row.StartTimestamp == next.StartTimestamp {
+			return fmt.Errorf("%w: after the replay, transfer_id=%d has an outcome only in the request table; repeat the command, or else restore a backup", ErrRefused, next.StartTimestamp)
 		}
 	}
 	return nil
@@ -49,21 +31,21 @@ func (r *replay) verifyRollbacks() error {
 
 // verifyRanges reads the request rows and entries of ranges back, and compares them with the evidence table. It derives them
 // from the postings, without the ledger's plans or the steps of the replay, and includes the rows that the survivor had.
-func (r *replay) verifyRanges(ranges []*incompleteRange) error {
+func (a *planApplier) verifyRanges(ranges []*incompleteRange) error {
 	if len(ranges) == 0 {
 		return nil
 	}
 	// differences holds the sum of the hashes of the expected rows, less those of the stored ones.
 	differences := map[*incompleteRange]uint64{}
 	expectRow := func(row mvcc.Trace) {
-		for _, target := range []*incompleteRange{r.findRange(row.Key), r.findRange(keyspace.AppendArchiveKey(nil, row.Key))} {
+		for _, target := range []*incompleteRange{a.ranges.findRange(row.Key), a.ranges.findRange(keyspace.AppendArchiveKey(nil, row.Key))} {
 			if target != nil {
-				differences[target] += r.hashComparedRow(target, row)
+				differences[target] += a.hashComparedRow(target, row)
 			}
 		}
 	}
-	err := scanPages(r.step, r.client.ScanAttempts, txn.Scan{MinTimestamp: r.minTimestamp, Timestamp: r.bound}, func(rows []mvcc.AttemptRow) (err error) {
-		r.task.RunBlocking(func() {
+	err := scanPages(a.rangeClient, a.transactions.ScanAttempts, txn.Scan{MinTimestamp: a.scope.minTimestamp, Timestamp: a.scope.bound}, func(rows []mvcc.AttemptRow) (err error) {
+		a.task.RunBlocking(func() {
 			for index := 0; index < len(rows) && err == nil; index++ {
 				err = visitImpliedRows(rows[index], expectRow)
 			}
@@ -76,9 +58,9 @@ func (r *replay) verifyRanges(ranges []*incompleteRange) error {
 	for _, target := range ranges {
 		var newer mvcc.Trace
 		isContinuous := true
-		err := r.visitTraces(target.StartKey, target.EndKey, 0, func(row mvcc.Trace) {
+		err := a.visitTraces(target.StartKey, target.EndKey, 0, func(row mvcc.Trace) {
 			if row.IsEntry || keyspace.GetTable(row.Key) == keyspace.TableRequest {
-				differences[target] -= r.hashComparedRow(target, row)
+				differences[target] -= a.hashComparedRow(target, row)
 			}
 			if accountKey, _, _ := keyspace.CutAccountKey(row.Key); row.IsEntry {
 				follows := newer.SequenceNumber == row.SequenceNumber+1 && newer.Balance == row.Balance+newer.Amount
@@ -118,12 +100,12 @@ func visitImpliedRows(row mvcc.AttemptRow, visit func(mvcc.Trace)) error {
 }
 
 // hashComparedRow returns 0 for a row that target may have purged, or that the evidence table need not have.
-func (r *replay) hashComparedRow(target *incompleteRange, row mvcc.Trace) uint64 {
+func (a *planApplier) hashComparedRow(target *incompleteRange, row mvcc.Trace) uint64 {
 	switch {
-	case row.IsUncommitted && row.Timestamp < r.journal.uncommittedFrom,
+	case row.IsUncommitted && row.Timestamp < a.scope.journal.uncommittedFrom,
 		target.isInTable(keyspace.TableRequest) && row.StartTimestamp <= target.Recovery.GetWatermark(),
 		target.isInTable(keyspace.TableAccount) && row.Timestamp <= target.purgedBound,
-		keyspace.IsArchiveKey(target.StartKey) && row.Timestamp > r.bound:
+		keyspace.IsArchiveKey(target.StartKey) && row.Timestamp > a.scope.bound:
 		return 0
 	}
 	content := codec.AppendUint64(codec.AppendUint64(slices.Clone(row.Key), row.StartTimestamp), row.Timestamp)

@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -22,92 +23,77 @@ const (
 	maxUnrecordedCount = 1000
 )
 
-func findLowestTimestamp(ranges []*incompleteRange) uint64 {
-	lowest := uint64(math.MaxUint64)
-	for _, r := range ranges {
-		lowest = min(lowest, r.Recovery.GetWatermark())
+// outcomeSupplier copies the outcomes of a backup or of the gateway to the survivors.
+type outcomeSupplier struct {
+	*rangeClient
+	journal journalView
+}
+
+// prepareSupply also returns a fresh timestamp.
+func (r *recoveryRequest) prepareSupply() (*outcomeSupplier, uint64, error) {
+	journal, err := r.client.readJournal(r.sources)
+	if err != nil {
+		return nil, 0, err
 	}
-	return lowest
+	now, err := awaitCall(r.client, r.client.transactions.GetTimestamp)
+	return &outcomeSupplier{r.client, journal}, now, err
 }
 
-// outcome is the final request row of an attempt.
-type outcome struct {
-	mvcc.UncommittedRequest
-	// stored is the signed record of a commit, or nil.
-	stored []byte
-}
-
-func newCommit(row mvcc.Evidence, digest mvcc.Digest) outcome {
-	return outcome{mvcc.UncommittedRequest{Digest: digest, Request: mvcc.Request{State: mvcc.RequestCommitted, StartTimestamp: row.StartTimestamp, Timestamp: row.CommitTimestamp}}, row.Value}
-}
-
-func (o *outcome) lacksRecord() bool { return o.State == mvcc.RequestCommitted && len(o.stored) == 0 }
-
-func (o *outcome) getAttemptRow() mvcc.AttemptRow {
-	if o.State != mvcc.RequestCommitted {
-		return mvcc.AttemptRow{StartTimestamp: o.StartTimestamp, Uncommitted: &o.UncommittedRequest}
-	}
-	return mvcc.AttemptRow{StartTimestamp: o.StartTimestamp, Committed: &mvcc.Evidence{StartTimestamp: o.StartTimestamp, CommitTimestamp: o.Timestamp, Value: o.stored}}
-}
-
-// prepareSupply returns a fresh timestamp.
-func (s *step) prepareSupply() (uint64, error) {
-	if err := s.readJournal(); err != nil {
-		return 0, err
-	}
-	return awaitCall(s, s.client.GetTimestamp)
-}
-
-func (s *step) supplyBackup(request *kaldenv1.RecoverRangesRequest) error {
-	if s.sources.Backup == nil {
+func (r *recoveryRequest) supplyBackup(request *kaldenv1.RecoverRangesRequest) error {
+	if r.sources.Backup == nil {
 		return fmt.Errorf("%w: sources describes no backup; use the `kalden range recover` of this release", ErrRefused)
 	}
-	for _, key := range s.sources.RangeKeys {
-		if err := s.loadAdjacentRanges(key); err != nil {
-			return err
-		}
+	if err := r.client.loadRangesOfKeys(r.sources.RangeKeys); err != nil {
+		return err
 	}
-	now, err := s.prepareSupply()
+	supplier, now, err := r.prepareSupply()
 	if err != nil {
 		return err
 	}
 	var outcomes []outcome
-	if s.task.RunBlocking(func() { outcomes, err = decodeOutcomes(request, now) }); err != nil {
+	if r.client.task.RunBlocking(func() { outcomes, err = decodeOutcomes(request, now) }); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	_, err = s.supplyOutcomes(outcomes)
+	_, err = supplier.supplyOutcomes(outcomes)
 	return err
 }
 
 // supplyRecentOutcomes stores the gateway's own outcomes, after it has stopped accepting answers of the excluded stores.
-func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
-	if err := s.loadRanges(protocol.StageMeasured); err != nil {
+func (r *recoveryRequest) supplyRecentOutcomes() (*gatewayState, error) {
+	gateway := r.client.gateway
+	r.client.ignoresCoverage = true // The step concludes nothing from an absent row.
+	if err := r.loadRanges(protocol.StageMeasured); err != nil {
 		return nil, err
 	}
-	state := s.describeGateway()
-	if err := s.Recovery.SaveExclusions(s.task, s.Loop.Now()+s.Timing.Apply(operationTimeout)); err != nil {
+	state := describeGateway(gateway)
+	if err := gateway.Recovery.SaveExclusions(r.client.task, gateway.Loop.Now()+gateway.Timing.Apply(operationTimeout)); err != nil {
 		state.ExclusionError = err.Error()
 	}
-	if len(s.ranges) == 0 {
+	if len(r.client.ranges) == 0 {
 		return state, nil
 	}
-	s.Ledger.RescanHolds() // No scan of a lost range succeeds from here to its release.
-	recent := s.Transactions.ListRecentOutcomes()
-	now, err := s.prepareSupply() // Its timestamp follows those of recent, so their tails are known.
-	inheritedTimestamp := s.Transactions.GetInheritedTimestamp()
+	gateway.Ledger.RescanHolds() // No scan of a lost range succeeds from here to its release.
+	recent := gateway.Transactions.ListRecentOutcomes()
+	supplier, now, err := r.prepareSupply() // Its timestamp follows those of recent, so their tails are known.
 	if err != nil {
 		return nil, err
-	} else if inheritedTimestamp > now {
+	} else if inheritedTimestamp := gateway.Transactions.GetInheritedTimestamp(); inheritedTimestamp > now {
 		return nil, fmt.Errorf("%w: the gateway has an outcome with timestamp=%d from before its restart, but the oracle is at timestamp=%d; correct the clocks, and repeat the command",
 			ErrRefused, inheritedTimestamp, now)
 	}
 	state.FirstTimestamp, state.EvictedTimestamps, state.LockCoverage = recent.FirstTimestamp, recent.EvictedTimestamps[:], &recent.LockCoverage
-	if _, knownTimestamp := s.Oracle.GetTailChanges(); state.FirstTimestamp > knownTimestamp {
+	if _, knownTimestamp := gateway.Oracle.GetTailChanges(); state.FirstTimestamp > knownTimestamp {
 		state.FirstTimestamp = knownTimestamp // Only the step's own client has had a timestamp.
 	}
-	if err := s.describeUnanswered(state, recent.Unanswered); err != nil {
+	if err := supplier.describeUnanswered(state, recent.Unanswered, r.sources.Gateways); err != nil {
 		return nil, err
 	}
+	return state, supplier.supplyGatewayMemory(state, recent)
+}
+
+// supplyGatewayMemory stores the outcomes of recent, completes state, and stores that too.
+func (s *outcomeSupplier) supplyGatewayMemory(state *gatewayState, recent *txn.RecentOutcomes) (err error) {
+	inheritedTimestamp := s.gateway.Transactions.GetInheritedTimestamp()
 	var records, requests []outcome
 	s.task.RunBlocking(func() {
 		isListed := make(map[uint64]bool, len(recent.Committed))
@@ -115,7 +101,7 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 			var record evidence.Record
 			_, record, err = evidence.ParseStored(recent.Committed[index].Value)
 			records, isListed[record.TransferID] = append(records, newCommit(recent.Committed[index], record.RequestDigest)), true
-			state.HasRecordedKey = state.HasRecordedKey || !s.HasPredecessor && record.KeyChange != nil && record.KeyID == state.RecordKeyID && record.TransferID > inheritedTimestamp
+			state.HasRecordedKey = state.HasRecordedKey || !s.gateway.HasPredecessor && record.KeyChange != nil && record.KeyID == state.RecordKeyID && record.TransferID > inheritedTimestamp
 		}
 		for _, request := range recent.Requests {
 			if !isListed[request.StartTimestamp] {
@@ -123,29 +109,27 @@ func (s *step) supplyRecentOutcomes() (*gatewayState, error) {
 			}
 		}
 	})
-	return state, runPhases(
-		func() error { return err },
-		// Its records can depend on a commit that it has read and that is lost, so that finding must be stored first.
-		func() (err error) {
-			state.UnrecordedCommits, err = s.supplyOutcomes(requests)
-			return err
-		},
-		func() error { return s.recordSuppliedGateway(*state, false) },
-		func() error {
-			_, err := s.supplyOutcomes(records)
-			return err
-		},
-		func() error {
-			return s.recordSuppliedGateway(*state, len(state.UnrecordedCommits) < maxUnrecordedCount)
-		},
-	)
+	if err != nil {
+		return err
+	}
+	// Its records can depend on a commit that it has read and that is lost, so that finding must be stored first.
+	if state.UnrecordedCommits, err = s.supplyOutcomes(requests); err != nil {
+		return err
+	}
+	if err := s.recordSuppliedGateway(*state, false); err != nil {
+		return err
+	}
+	if _, err := s.supplyOutcomes(records); err != nil {
+		return err
+	}
+	return s.recordSuppliedGateway(*state, len(state.UnrecordedCommits) < maxUnrecordedCount)
 }
 
 // supplyOutcomes stores those of outcomes that a survivor may lack. It returns the commits for which there is no record.
-func (s *step) supplyOutcomes(outcomes []outcome) (unrecorded []mvcc.UncommittedRequest, err error) {
+func (s *outcomeSupplier) supplyOutcomes(outcomes []outcome) (unrecorded []mvcc.UncommittedRequest, err error) {
 	if len(outcomes) > 0 {
-		if _, err = awaitCall(s, func(deadline time.Duration, done func(struct{}, error)) {
-			s.client.VerifyTailCount(deadline, func(err error) { done(struct{}{}, err) })
+		if _, err = awaitCall(s.rangeClient, func(deadline time.Duration, done func(struct{}, error)) {
+			s.transactions.VerifyTailCount(deadline, func(err error) { done(struct{}{}, err) })
 		}); err != nil {
 			return nil, err
 		}
@@ -158,7 +142,7 @@ func (s *step) supplyOutcomes(outcomes []outcome) (unrecorded []mvcc.Uncommitted
 			// The evidence table has no copy of it, from which the replay could write these.
 			key := keyspace.AppendRequestKey(nil, next.Digest)
 			for _, key := range [][]byte{key, keyspace.AppendArchiveKey(nil, key)} {
-				if target := s.findRange(key); target != nil && err == nil && (keyspace.IsArchiveKey(key) || next.StartTimestamp > target.Recovery.GetWatermark()) {
+				if target := s.ranges.findRange(key); target != nil && err == nil && (keyspace.IsArchiveKey(key) || next.StartTimestamp > target.Recovery.GetWatermark()) {
 					target.steps = mvcc.AppendRequestStep(target.steps, key, &next.Request)
 					err = s.flushSteps(maxStepBytes, target)
 				}
@@ -185,26 +169,26 @@ func (s *step) supplyOutcomes(outcomes []outcome) (unrecorded []mvcc.Uncommitted
 }
 
 // findDecidingRange returns the incomplete range because of which the replay could miss an outcome, or nil.
-func (s *step) findDecidingRange(supplied *outcome) *incompleteRange {
+func (s *outcomeSupplier) findDecidingRange(supplied *outcome) *incompleteRange {
 	key := keyspace.AppendRequestKey(nil, supplied.Digest)
 	switch {
 	case s.lacksEvidence(supplied.StartTimestamp):
-		return s.findRange(s.client.GetEvidenceKey(supplied.StartTimestamp))
+		return s.ranges.findRange(s.transactions.GetEvidenceKey(supplied.StartTimestamp))
 	case supplied.StartTimestamp <= s.journal.sealedTimestamp:
 		return nil
 	default:
-		return cmp.Or(s.findRange(key), s.findRange(keyspace.AppendArchiveKey(nil, key)))
+		return cmp.Or(s.ranges.findRange(key), s.ranges.findRange(keyspace.AppendArchiveKey(nil, key)))
 	}
 }
 
 // resolveLocks applies outcomes to their evidence locks, and appends those that have neither a lock nor a row to unrecorded.
-func (s *step) resolveLocks(outcomes []*outcome, unrecorded []mvcc.UncommittedRequest) ([]mvcc.UncommittedRequest, error) {
+func (s *outcomeSupplier) resolveLocks(outcomes []*outcome, unrecorded []mvcc.UncommittedRequest) ([]mvcc.UncommittedRequest, error) {
 	var reads, writes [][]byte
 	for _, next := range outcomes {
-		key := s.client.GetEvidenceKey(next.StartTimestamp)
+		key := s.transactions.GetEvidenceKey(next.StartTimestamp)
 		reads = append(reads, mvcc.AppendSurvey(nil, key, nil), mvcc.AppendScanTraces(nil, key, getNextKey(key), mvcc.TracesInPeriods, 0))
 	}
-	payloads, err := s.executeAll(protocol.KindRead, reads)
+	payloads, err := s.executeOperations(protocol.KindRead, reads)
 	if err != nil {
 		return nil, err
 	}
@@ -227,54 +211,18 @@ func (s *step) resolveLocks(outcomes []*outcome, unrecorded []mvcc.UncommittedRe
 			writes = append(writes, s.encodeResolution(next))
 		}
 	}
-	_, err = s.executeAll(protocol.KindWrite, writes)
+	_, err = s.executeOperations(protocol.KindWrite, writes)
 	return unrecorded, err
 }
 
 // requireStoredOutcome refuses an outcome that contradicts the decisions of an earlier replay.
-func (s *step) requireStoredOutcome(supplied *outcome) error {
+func (s *outcomeSupplier) requireStoredOutcome(supplied *outcome) error {
 	row, err := s.checkAttempt(supplied.Digest, supplied.StartTimestamp)
 	if err != nil || row.State == supplied.State && row.StartTimestamp == supplied.StartTimestamp {
 		return err
 	}
 	return fmt.Errorf("%w: an earlier run has completed the ranges without the outcome of transfer_id=%d, which this source has; "+
 		"restore a backup, or give that outcome up: repeat the command without this backup, or after a restart of this gateway by SIGKILL", ErrRefused, supplied.StartTimestamp)
-}
-
-func (s *step) encodeResolution(resolved *outcome) []byte {
-	key := s.client.GetEvidenceKey(resolved.StartTimestamp)
-	if resolved.State == mvcc.RequestCommitted {
-		return mvcc.AppendResolveLock(nil, key, resolved.StartTimestamp, resolved.Timestamp)
-	}
-	return mvcc.AppendRecordUncommitted(nil, key, &resolved.UncommittedRequest)
-}
-
-// executeAll is execute for concurrent operations.
-func (s *step) executeAll(kind protocol.Kind, operations [][]byte) ([][]byte, error) {
-	return awaitCall(s, func(deadline time.Duration, done func([][]byte, error)) {
-		payloads, pendingCount := make([][]byte, len(operations)), len(operations)+1
-		var firstErr error
-		finishOperation := func(err error) {
-			firstErr = cmp.Or(firstErr, err)
-			if pendingCount--; pendingCount == 0 {
-				done(payloads, firstErr)
-			}
-		}
-		for index, operation := range operations {
-			s.startOperation(kind, operation, deadline, func(payload []byte, err error) {
-				payloads[index] = slices.Clone(payload)
-				finishOperation(err)
-			})
-		}
-		finishOperation(nil)
-	})
-}
-
-func (s *step) addEvidenceStep(row mvcc.AttemptRow) error {
-	key := s.client.GetEvidenceKey(row.StartTimestamp)
-	target := s.findRange(key)
-	target.steps = mvcc.AppendEvidenceStep(target.steps, key, row)
-	return s.flushSteps(maxStepBytes, target)
 }
 
 func decodeOutcomes(request *kaldenv1.RecoverRangesRequest, now uint64) (outcomes []outcome, err error) {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -21,16 +20,8 @@ func TestSupplyNeedsAVerifiedTailCount(t *testing.T) {
 	client := txn.NewClient(txn.Options{Loop: loop, VerifyTailCount: func(_ *txn.Client, _ time.Duration, done func(error)) { done(txn.ErrUnavailable) }})
 	var err error
 	eventloop.Spawn(loop, func(task *eventloop.Task) {
-		_, err = (&step{Core: &core.Core{Loop: loop}, task: task, client: client}).supplyOutcomes(make([]outcome, 1))
+		_, err = (&outcomeSupplier{rangeClient: &rangeClient{gateway: &core.Core{Loop: loop}, task: task, deadline: time.Second, transactions: client}}).supplyOutcomes(make([]outcome, 1))
 	})
+	world.RunFor(2 * time.Second)
 	require.ErrorIs(t, err, txn.ErrUnavailable)
-}
-
-func TestStoredTailChangesOfReplacedHistoryAreIgnored(t *testing.T) {
-	known, later := []keyspace.TailChange{{MinTimestamp: 5, TailCount: 2}}, keyspace.TailChange{MinTimestamp: 9, TailCount: 3}
-	continued := []keyspace.TailChange{known[0], later}
-	require.Equal(t, continued, extendTailChanges(known, 8, continued))
-	require.Equal(t, known, extendTailChanges(known, 9, continued))
-	require.Equal(t, known, extendTailChanges(known, 8, []keyspace.TailChange{{MinTimestamp: 6, TailCount: 2}, later}))
-	require.Equal(t, known, extendTailChanges(known, 8, nil))
 }

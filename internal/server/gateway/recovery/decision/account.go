@@ -1,0 +1,82 @@
+package decision
+
+import (
+	"cmp"
+	"math"
+	"strings"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
+)
+
+// Account is an account of a lost range, from its watermark on.
+type Account struct {
+	txn.Account
+	Watermark uint64
+}
+
+func (m *Account) admitsAdd(add txn.Add) bool {
+	modifiers := cmp.Or(add.Modifiers, &txn.Modifiers{})
+	change := add.Amount - modifiers.HeldChange
+	if isClosing(add) {
+		return m.Exists && m.Balance == 0 && m.Held == 0
+	} else if change >= 0 || modifiers.IsForced {
+		return m.Exists && (add.Amount == 0 || m.Status != mvcc.AccountFrozen)
+	}
+	return m.Exists && m.Status == mvcc.AccountOpen && (m.Minimum == math.MinInt64 || m.Balance-m.Held+change >= m.Minimum)
+}
+
+func (m *Account) applyAdd(add txn.Add) {
+	modifiers := cmp.Or(add.Modifiers, &txn.Modifiers{})
+	if m.Balance, m.Held = m.Balance+add.Amount, m.Held+modifiers.HeldChange; modifiers.SetsMinimum {
+		m.Minimum = modifiers.Minimum
+	}
+	if modifiers.SetsStatus {
+		m.Status = modifiers.Status
+	}
+}
+
+// ApplyEvent changes nothing unless the account admits event. It refuses only what an account range would.
+func (m *Account) ApplyEvent(event *Event) (isAdmitted bool) {
+	switch {
+	case event.observation != nil:
+		return m.HashState() == event.observation.StateHash
+	case event.opened == nil && !m.admitsAdd(event.Add):
+		return false
+	case event.opened == nil:
+		m.applyAdd(event.Add)
+	case !m.Exists:
+		m.Account = *event.opened
+	}
+	return true
+}
+
+func isClosing(add txn.Add) bool {
+	return add.Modifiers != nil && add.Modifiers.SetsStatus && add.Modifiers.Status == mvcc.AccountClosed
+}
+
+// Event is what a record, or its candidate, writes to one account. An opening has only Add.AccountID.
+// So has an observation, which the account refuses unless it has that state.
+type Event struct {
+	Add         txn.Add
+	opened      *txn.Account
+	observation *txn.Observation
+	// timestamp and candidate are set only in Dependents.
+	timestamp uint64
+	candidate *Verdict
+}
+
+// ListEvents returns events that do not alias record.
+func ListEvents(record *evidence.Record) (events []Event) {
+	writes, _ := ledger.PlanRecord(record) // A key change has none.
+	if put := writes.Put; put != nil {
+		events = append(events, Event{Add: txn.Add{AccountID: strings.Clone(put.AccountID)}, opened: &txn.Account{Exists: true, Minimum: put.Minimum}})
+	}
+	for _, add := range writes.Adds {
+		add.AccountID, add.Guard = strings.Clone(add.AccountID), ""
+		events = append(events, Event{Add: add})
+	}
+	return events
+}

@@ -1,0 +1,75 @@
+package recovery
+
+import (
+	"fmt"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+)
+
+// outcome is the final request row of an attempt.
+type outcome struct {
+	mvcc.UncommittedRequest
+	// stored is the signed record of a commit, or nil.
+	stored []byte
+}
+
+func newCommit(row mvcc.Evidence, digest mvcc.Digest) outcome {
+	return outcome{mvcc.UncommittedRequest{Digest: digest, Request: mvcc.Request{State: mvcc.RequestCommitted, StartTimestamp: row.StartTimestamp, Timestamp: row.CommitTimestamp}}, row.Value}
+}
+
+func (o *outcome) lacksRecord() bool { return o.State == mvcc.RequestCommitted && len(o.stored) == 0 }
+
+func (o *outcome) getAttemptRow() mvcc.AttemptRow {
+	if o.State != mvcc.RequestCommitted {
+		return mvcc.AttemptRow{StartTimestamp: o.StartTimestamp, Uncommitted: &o.UncommittedRequest}
+	}
+	return mvcc.AttemptRow{StartTimestamp: o.StartTimestamp, Committed: &mvcc.Evidence{StartTimestamp: o.StartTimestamp, CommitTimestamp: o.Timestamp, Value: o.stored}}
+}
+
+// deriveRequest returns the request row that an evidence row implies, or nil for a lock. record is set only for a commit.
+func deriveRequest(row mvcc.AttemptRow) (request *mvcc.UncommittedRequest, record evidence.Record, err error) {
+	if row.Committed == nil {
+		return row.Uncommitted, record, nil
+	}
+	if _, record, err = evidence.ParseStored(row.Committed.Value); err != nil {
+		return nil, record, fmt.Errorf("record with transfer_id=%d: %w", row.StartTimestamp, err)
+	}
+	request = new(newCommit(*row.Committed, record.RequestDigest).UncommittedRequest)
+	if record.Type == evidence.TypeKeyChange {
+		request.Fingerprint = sealer.ComputeKeyChangeFingerprint(record.KeyChange)
+		return request, record, nil
+	}
+	writes, err := ledger.PlanRecord(&record)
+	request.Fingerprint = writes.Fingerprint[:]
+	return request, record, err
+}
+
+func (c *rangeClient) addRequestSteps(request *mvcc.UncommittedRequest) {
+	key := keyspace.AppendRequestKey(nil, request.Digest)
+	if target := c.ranges.findRange(key); target != nil && request.StartTimestamp > target.Recovery.GetWatermark() {
+		target.steps = mvcc.AppendRequestStep(target.steps, key, &request.Request)
+	}
+	key = keyspace.AppendArchiveKey(nil, key)
+	if target := c.ranges.findRange(key); target != nil && len(target.gaps) > 0 && request.State.IsFinal() {
+		target.steps = mvcc.AppendRequestStep(target.steps, key, &request.Request)
+	}
+}
+
+func (c *rangeClient) addEvidenceStep(row mvcc.AttemptRow) error {
+	key := c.transactions.GetEvidenceKey(row.StartTimestamp)
+	target := c.ranges.findRange(key)
+	target.steps = mvcc.AppendEvidenceStep(target.steps, key, row)
+	return c.flushSteps(maxStepBytes, target)
+}
+
+func (c *rangeClient) encodeResolution(resolved *outcome) []byte {
+	key := c.transactions.GetEvidenceKey(resolved.StartTimestamp)
+	if resolved.State == mvcc.RequestCommitted {
+		return mvcc.AppendResolveLock(nil, key, resolved.StartTimestamp, resolved.Timestamp)
+	}
+	return mvcc.AppendRecordUncommitted(nil, key, &resolved.UncommittedRequest)
+}
