@@ -111,7 +111,10 @@ func (s *scheduler) chooseHotCopysets(count int) (copysets [][]*storeState) {
 		}
 	}
 	for _, hot := range s.hotCopysets {
-		addCopyset(hot.stores)
+		// A copyset above the voter count is formed again from the stores that keep its ranges.
+		if len(hot.stores) <= s.settings.policy.HotVoterCount {
+			addCopyset(hot.stores)
+		}
 	}
 	for _, set := range s.copysets {
 		if set.holdsRanges(classHashed) && len(set.stores) == s.settings.policy.HotVoterCount &&
