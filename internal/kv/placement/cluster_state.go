@@ -45,6 +45,8 @@ type storeState struct {
 	isLive           bool
 	isStable         bool
 	isHeld           bool
+	// inheritedOutage is what earlier leaders measured of an outage that lasts, and outage is the scheduler's sum of that and downtime.
+	inheritedOutage, outage outage
 	// isReplacedAndRunning is set for a store that is not live, because its reports are refused, but still votes.
 	isReplacedAndRunning bool
 	// isProvingFences is set for a live, untrusted store until its uptime reaches fenceProofTimeout.
@@ -186,7 +188,7 @@ func (s *clusterState) listNodes() (nodes []NodeStatus) {
 			continue
 		}
 		node := NodeStatus{
-			Node: store.Node, State: store.State, Role: store.role, Revision: store.Revision, IsLive: store.isLive, Downtime: store.downtime,
+			Node: store.Node, State: store.State, Role: store.role, Revision: store.Revision, IsLive: store.isLive, Downtime: store.inheritedOutage.Downtime + store.downtime,
 			CopysetCount: store.countPeerSets(), LeaderCount: store.report.LeaderCount, Load: store.report.Load,
 			AvailableBytes: store.report.AvailableBytes, TotalBytes: store.report.TotalBytes, StartTime: store.report.StartTime,
 		}

@@ -28,6 +28,8 @@ const (
 	rowRangeID byte = 'i'
 	// rowCopysetRange maps a copysetID and a hash of a range ID to a start key.
 	rowCopysetRange byte = 'm'
+	// rowOutages is the outageTable.
+	rowOutages byte = 'o'
 	// rowProcess maps a name to a processEntry.
 	rowProcess byte = 'p'
 	// rowStore maps a store ID to a registration.

@@ -44,6 +44,7 @@ func (l *leader) planStep() []*move {
 	state := l.getClusterState()
 	result := planMoves(state)
 	l.trackRepair(result.isRepairing)
+	l.recordOutages(state)
 	l.newTails, l.meanLoad, l.weightLimits = nil, result.meanLoad, state.getWeightLimits()
 	l.loadHistory, l.dataHistory, l.leaderHistory, l.cacheHistory = state.loadHistory, state.dataHistory, state.leaderHistory, state.cacheHistory
 	l.loadTrend = state.loadTrend

@@ -70,6 +70,8 @@ type leader struct {
 	// repair is nil until the first repair of the term.
 	repair *repairProgress
 
+	outageRecorder outageRecorder
+
 	checkCount      int
 	checkCountReset time.Duration
 }
@@ -78,7 +80,7 @@ func newLeader(machine *stateMachine) *leader {
 	return &leader{
 		stateMachine: machine, lastArrivalTime: machine.host.GetTime(), replacedDeadlines: make(map[protocol.StoreID]time.Duration),
 		observations: make(map[protocol.StoreID]*observation), failedCopies: make(map[failedCopy]time.Duration),
-		addressChecks: make(map[protocol.StoreID]*addressCheck),
+		addressChecks: make(map[protocol.StoreID]*addressCheck), outageRecorder: outageRecorder{inherited: machine.outages, proposed: machine.outages},
 	}
 }
 
@@ -253,6 +255,9 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 	store := &storeState{registration: entry, machine: entry.getMachine(), downtime: l.clock, isHeld: l.host.GetTime() < l.holdDeadlines[entry.Store]}
 	store.isReplacedAndRunning = l.clock < l.replacedDeadlines[entry.Store]
 	observed := l.observations[entry.Store]
+	if observed == nil {
+		store.inheritedOutage = l.outageRecorder.inherited[entry.Store]
+	}
 	switch {
 	case l.isLive(entry.Store) && !entry.IsSuperseded:
 		store.isLive, store.downtime, store.report = true, 0, *observed.report

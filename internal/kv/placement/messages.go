@@ -26,6 +26,8 @@ const (
 	actionDescribeProcess action = "describe_process"
 	actionRemoveGateway   action = "remove_gateway"
 	actionRaiseVersion    action = "raise_version"
+	// actionRecordOutages needs the cluster version versions.Extensions.
+	actionRecordOutages action = "record_outages"
 	// actionSetNodeState occurs only in the logs of storage format 1.
 	actionSetNodeState action = "set_node_state"
 )
@@ -66,6 +68,7 @@ type request struct {
 	Gateway  Gateway            `json:"gateway,omitzero"`
 	Process  processChange      `json:"process,omitzero"`
 	Tails    []announcedTail    `json:"tails,omitempty"`
+	Outages  outageTable        `json:"outages,omitempty"`
 	// ServerGeneration accompanies actionRegister.
 	ServerGeneration uint64 `json:"server_generation,omitempty"`
 	// Descriptors is a sequence of binary descriptors.

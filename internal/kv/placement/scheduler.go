@@ -177,12 +177,16 @@ func (s *scheduler) classifyStores() {
 	}
 	rackIndexes := make(map[string]int)
 	for _, store := range s.stores {
+		store.outage.Downtime = store.inheritedOutage.Downtime + store.downtime
+		if rackUptime, isRackUp := rackUptimes[store.Rack]; isRackUp {
+			store.outage.RackUptime = store.inheritedOutage.RackUptime + rackUptime
+		}
 		replaceAfter := s.settings.ReplaceAfter
 		// The nodes of a rack return one by one, so the others get ReplaceAfter from the first.
-		if memberCounts[store.Rack] > 1 && rackUptimes[store.Rack] < replaceAfter {
+		if memberCounts[store.Rack] > 1 && store.outage.RackUptime < replaceAfter {
 			replaceAfter = s.settings.ReplaceRackAfter
 		}
-		store.needsReplacement = store.IsSuperseded || store.State == StateDecommissioning || !store.isLive && store.downtime >= replaceAfter
+		store.needsReplacement = store.IsSuperseded || store.State == StateDecommissioning || !store.isLive && store.outage.Downtime >= replaceAfter
 		if store.needsReplacement {
 			continue
 		}

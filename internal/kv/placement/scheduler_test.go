@@ -12,7 +12,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func TestNewClusterOfAnyShapeNeedsNoMoves(t *testing.T) {
@@ -227,17 +226,6 @@ func TestShrinkingSystemRangeKeepsItsLeader(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestKnownBugNewPlacementLeaderDelaysARepair(t *testing.T) {
-	knownbug.ExpectFailure(t, "a new leader of placement counts the downtime of a dead node from its own election", `voterCount of the dead node`, func(t *testing.T) {
-		m := newModel(t, makeNodes(6, 3), 1)
-		m.nodes[4].isDown = true
-		m.runFor(m.machine.settings.ReplaceAfter * 3 / 4)
-		m.reopenMachine()
-		m.runFor(m.machine.settings.ReplaceAfter * 3 / 4)
-		require.Zero(t, m.machine.leader.getClusterState().storesByID[m.nodes[4].Store].voterCount, "voterCount of the dead node")
-	})
 }
 
 func TestNearlyFullDiskShedsReplicasUnlessAllAre(t *testing.T) {

@@ -53,6 +53,7 @@ type stateMachine struct {
 	processes *processTable
 	directory *directory
 	hotSet    hotSet
+	outages   outageTable
 	// initialVersion is the cluster version at the creation of the cluster, or zero before storage format 4.
 	initialVersion versions.Version
 	// holdDeadlines suspends leader balancing per store. It is a hint that is not saved.
@@ -92,6 +93,7 @@ func (m *stateMachine) loadRows(state []byte) {
 	}
 	m.registry, m.processes = openRegistry(rows), openProcessTable(rows, m.initialVersion)
 	m.directory, m.hotSet = openDirectory(rows, boundaryHash), readHotSet(rows)
+	m.outages = readOutages(rows)
 	m.isLoaded.Store(true)
 }
 
@@ -131,7 +133,7 @@ func (*stateMachine) IsUnknownWrite(operation []byte) bool {
 // writeActions are the cases of applyWrite.
 var writeActions = []action{
 	actionChangeNodes, actionRegister, actionSetNodeState, actionRecordRanges, actionHoldLeaders, actionSetHotSet,
-	actionDescribeProcess, actionRemoveGateway, actionRaiseVersion,
+	actionDescribeProcess, actionRemoveGateway, actionRaiseVersion, actionRecordOutages,
 }
 
 func (m *stateMachine) applyWrite(write request) (response, error) {
@@ -149,6 +151,9 @@ func (m *stateMachine) applyWrite(write request) (response, error) {
 		return response{}, nil
 	case write.Action == actionDescribeProcess || write.Action == actionRemoveGateway || write.Action == actionRaiseVersion:
 		return response{}, m.processes.applyChange(write.Action, write.Process, write.Revision)
+	case write.Action == actionRecordOutages:
+		m.writeOutages(write.Outages)
+		return response{}, nil
 	case write.Action == actionHoldLeaders:
 		for _, store := range write.Stores {
 			m.holdLeaders(store, m.host.GetTime()+operatorHoldDuration)
