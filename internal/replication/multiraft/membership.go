@@ -213,7 +213,7 @@ func decodeMembershipChange(data []byte) (*raftpb.ConfChangeV2, *protocol.Descri
 func (r *replica) readCommittedDescriptor(reader *codec.Reader) *protocol.Descriptor {
 	descriptor := protocol.ReadDescriptor(reader)
 	if err := reader.Err(); err != nil {
-		invariant.Failf("decode descriptor at index=%d: %v", r.applied.index, err)
+		invariant.Failf("decode descriptor at index=%d: %v", r.applied.Index, err)
 	}
 	return descriptor
 }
