@@ -144,6 +144,8 @@ func TestLookupsOfOtherRangesCountForNoUnlistedAttempt(t *testing.T) {
 				digest = evidence.ComputeRequestDigest(callers[0], requestKey)
 			}
 			c.killNode(c.survivor, true)
+			// Placement may have moved the archive to the victims, and after its loss every lookup counts.
+			c.moveTo(keyspace.GetArchiveStartKey(), c.listOtherNodes())
 			c.postTransfer(findRequestKey("first", true), 1)
 			if c.sendWrites(c.stageAttempt(newTransferRecord(digest, 7), true).encodeCommit()); test.isShown {
 				require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.GetRequestRequest{RequestKey: requestKey}).Outcome)
