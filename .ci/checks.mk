@@ -7,25 +7,19 @@ SHELL := bash
 golangci_lint_version := v2.15.0
 ruff_version := 0.16.9
 
-# No test is skipped on a small machine, so a package can exceed the default timeout there.
-export KALDEN_TEST_LONG := 1
-
 # Packages that run on one goroutine in the simulation gain little from the race detector, and
 # take ten times as long under it. Of those, only the tests that start goroutines run.
 race_packages := ./client/... ./evidence/... \
 	./internal/{base/eventloop,kv/keyindex,network/transport,replication/storage,server/config}/... \
-	./internal/{operations/{audit,cosigning,devcluster,importer,provision},testing/{chaos,workload}}/... \
+	./internal/{operations/{audit,backup,cosigning,devcluster,importer,objectstore,provision,restore},testing/{chaos,workload}}/... \
 	$$(go list ./internal/server/gateway/... | grep -v '/admission$$')
-
-# The packages whose tests start clusters of real processes.
-list_cluster_packages := go list -tags nodejs -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep /devclustertest | cut -d ' ' -f 1
 
 # .ci/run runs these four stages and then known-bugs in sequence, because a process that waits for a processor is
 # indistinguishable from a failed one.
 # These steps do not depend on elapsed time, so they may saturate the processors.
-build_steps := mutations generated-code lint lint-python build build-race build-static format modules debian-packages
-# These steps saturate the processors with simulations, and start no cluster.
-unit_steps := test race
+build_steps := mutations test-long generated-code lint lint-python build build-race build-static format modules debian-packages earlier-releases
+# These steps saturate the processors with simulations. Their only cluster is that of `kalden demo`.
+unit_steps := test race race-shards test-schema
 # These steps run real processes with real timeouts.
 cluster_steps := test-cluster race-backup evidence backup-s3 witnesses console load-balancers packages
 # These steps assert that no process is degraded, or that a transfer rate is reached.
@@ -39,8 +33,9 @@ unit-steps: $(unit_steps)
 cluster-steps: $(cluster_steps)
 timing-steps: $(timing_steps)
 build build-race build-static modules: download
-mutations: build
-alerts console known-bugs load-balancers packages test: debian-packages
+mutations test-long: build
+alerts console known-bugs load-balancers packages test-schema: debian-packages
+known-bugs: earlier-releases
 
 download:
 	$(report_result)
@@ -56,7 +51,7 @@ modules:
 
 build:
 	$(report_result)
-	go vet -tags litewitness,loadbalancers,nodejs,promtool,reproductions,s3,xmllint ./...
+	go vet -tags cluster,knownbugs,litewitness,loadbalancers,long,nodejs,promtool,reproductions,s3,xmllint ./...
 	go build ./...
 
 build-race:
@@ -85,27 +80,43 @@ debian-packages:
 		DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends chromium dpkg-dev libxml2-utils strace systemd >/dev/null
 	fi
 
+earlier-releases:
+	$(report_result)
+	KALDEN_SOURCE=$$PWD python3 internal/testing/reproductions/testdata/previous_release.py
+
+# This is the README's command. GOFLAGS only keeps it from reusing cached results.
 test:
 	$(report_result)
-	go test -count=1 -timeout 30m -skip '^TestKnownBug' -tags nodejs,xmllint $$(go list -tags nodejs ./... | grep -vxFf <($(list_cluster_packages)))
+	GOFLAGS=-count=1 go test ./...
+
+test-long:
+	$(report_result)
+	bash .ci/test-tags long .
+
+test-schema:
+	$(report_result)
+	bash .ci/test-tags xmllint .
 
 test-cluster:
 	$(report_result)
-	go test -count=1 -timeout 30m -skip '^TestKnownBug' -tags nodejs $$($(list_cluster_packages))
+	bash .ci/test-tags cluster,nodejs .
 
 race:
 	$(report_result)
-	go test -count=1 -timeout 30m -race -skip '^TestKnownBug' $(race_packages)
+	go test -count=1 -timeout 30m -race -tags long $(race_packages)
+
+race-shards:
+	$(report_result)
 	go test -count=1 -race -run 'TestConcurrentShards|TestCache|TestPrepareRunsBesideAppend|TestParallelRounds' ./internal/{replication/{multiraft,raftlog},kv/mvcc,domain/sealer}
 
 # GOFLAGS also reaches the build of the node and gateway binary; a race ends the process, which fails the test.
 race-cluster:
 	$(report_result)
-	GOFLAGS=-race GORACE=halt_on_error=1 go test -count=1 -run SIGKILL ./cmd/kalden
+	GOFLAGS=-race GORACE=halt_on_error=1 go test -count=1 -tags cluster -run SIGKILL ./cmd/kalden
 
 race-backup:
 	$(report_result)
-	go test -count=1 -timeout 30m -race -skip '^TestKnownBug' ./internal/operations/backup ./internal/operations/objectstore ./internal/operations/restore
+	bash .ci/test-tags cluster internal/operations -race
 
 alerts backup-s3 console evidence generated-code known-bugs load-balancers mutations packages witnesses:
 	$(report_result)

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // connectOverDegradedLink connects to two gateways, of which the first receives 50 KB/s. It returns that one too.
@@ -72,41 +71,4 @@ func TestUploadStaysWhileTheOtherGatewayHasABacklogToo(t *testing.T) {
 	}()
 	waitUntil(t, func() bool { return first.ctx.Err() != nil || degraded.receivedBytes.Load() > 120<<10 })
 	require.NoError(t, first.ctx.Err())
-}
-
-func TestKnownBugLongCallKeepsOthersOnADegradedLink(t *testing.T) {
-	knownbug.ExpectFailure(t, "a call with a long deadline keeps those with a shorter one on a degraded link", `code = DeadlineExceeded`, func(t *testing.T) {
-		c, _ := connectOverDegradedLink(t)
-		request := &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 1<<20)}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		go func() { _, _ = c.Ledger.OpenAccount(ctx, request) }()
-		_, err := c.Ledger.OpenAccount(t.Context(), request)
-		require.Equal(t, codes.AlreadyExists, status.Code(err), "err=%v", err)
-	})
-}
-
-func TestKnownBugLinkJustBelowItsLoadFailsTransfers(t *testing.T) {
-	knownbug.ExpectFailure(t, "transfers fail on a link to one gateway that is only a little too slow for them", `outcome beside the slow link`, func(t *testing.T) {
-		degraded := &mockGateway{answerTransfer: commitTransfer}
-		c := connectClient(t, Options{Timeout: 5 * time.Second}, startProxy(t, degraded, func(isRequest bool, byteCount int) bool {
-			for ; isRequest && byteCount > 0; byteCount -= 256 { // 8 KB/s
-				time.Sleep(time.Duration(min(byteCount, 256)) * 125 * time.Microsecond)
-				degraded.receivedBytes.Add(uint64(min(byteCount, 256)))
-			}
-			return true
-		}), (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
-		var callers sync.WaitGroup
-		ticks := time.Tick(4 * time.Millisecond)
-		for _, transfer := range buildTransfers(7500) {
-			transfer.Reference = strings.Repeat("x", 150)
-			callers.Go(func() {
-				assert.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostOperation(t.Context(), transfer).Outcome, "outcome beside the slow link")
-			})
-			if <-ticks; t.Failed() {
-				break
-			}
-		}
-		callers.Wait()
-	})
 }

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // connectToHungStream mocks a load balancer whose first transfer stream hangs, while the connection receives the bytes of other calls.
@@ -57,12 +56,6 @@ func TestExpiredCallDoesNotRestartOneWithALongerTimeout(t *testing.T) {
 	require.NoError(t, first.ctx.Err())
 }
 
-func TestKnownBugFirstCallsFailAtAHungGatewayBehindAProxy(t *testing.T) {
-	knownbug.ExpectFailure(t, "behind a proxy that ends TLS, a busy client takes Timeout to leave a hung or isolated gateway", `outcome of the first transfer`, func(t *testing.T) {
-		require.Equal(t, kaldenv1.Outcome_COMMITTED, connectToHungStream(t).PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome, "outcome of the first transfer")
-	})
-}
-
 func TestLongCallKeepsAnUnreadyStreamOnlyForTimeout(t *testing.T) {
 	gateway := &mockGateway{answerTransfer: func(*kaldenv1.TransferRequest) (*kaldenv1.TransferResult, error) { return nil, nil }}
 	c := connectClient(t, Options{Timeout: time.Second}, gateway.startServer(t))
@@ -72,24 +65,6 @@ func TestLongCallKeepsAnUnreadyStreamOnlyForTimeout(t *testing.T) {
 	waitUntil(t, func() bool { return gateway.itemCount.Load() > 0 })
 	gateway.isUnready.Store(true)
 	waitUntil(t, func() bool { return gateway.itemCount.Load() > 1 })
-}
-
-func TestKnownBugUnaryCallKeepsReadsAtAnUnreadyGateway(t *testing.T) {
-	knownbug.ExpectFailure(t, "behind a proxy that ends TLS, a unary call in flight keeps the read stream at an isolated gateway", `the read stream has kept its session`, func(t *testing.T) {
-		gateway := &mockGateway{failOpenAccount: func(ctx context.Context) error {
-			<-ctx.Done()
-			return ctx.Err()
-		}}
-		c := connectClient(t, Options{Timeout: time.Second}, gateway.startServer(t))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		go func() { _, _ = c.Ledger.OpenAccount(ctx, &kaldenv1.OpenAccountRequest{}) }()
-		s := c.reads.streams[0]
-		waitUntil(t, s.hasCallsInFlight)
-		first := s.session.Load()
-		gateway.isUnready.Store(true)
-		require.Eventually(t, func() bool { return s.session.Load() != first }, 4*time.Second, tickInterval, "the read stream has kept its session")
-	})
 }
 
 func TestFinishedUnaryCallNoLongerRaisesTheLongestTimeout(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // bufferedRequestBytes fit into HTTP/2's initial window and the socket buffers, so the probe waits behind all of them.
@@ -47,10 +46,4 @@ func requireSingleUpload(t *testing.T, requestBytes int, countsReceivedBytes boo
 func TestSlowUploadStaysWhileTheGatewayReceivesIt(t *testing.T) {
 	requireSingleUpload(t, bufferedRequestBytes, true)
 	requireSingleUpload(t, 2<<20, true)
-}
-
-func TestKnownBugSlowUploadToSeveralProxiesIsRepeated(t *testing.T) {
-	knownbug.ExpectFailure(t, "the first large call on a slow link to several proxies that end TLS is sent twice, and can miss its deadline", `both gateways have received the request`, func(t *testing.T) {
-		requireSingleUpload(t, bufferedRequestBytes, false)
-	})
 }

@@ -1,3 +1,5 @@
+//go:build cluster
+
 // Package examples tests the example programs against a cluster of real processes.
 package examples
 

@@ -1,4 +1,4 @@
-//go:build nodejs
+//go:build cluster && nodejs
 
 package examples
 

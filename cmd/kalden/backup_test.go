@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -21,11 +20,6 @@ import (
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
 	"github.com/kalden/kalden/internal/server/config"
 )
-
-func TestBackupAndRestoreWithADirectory(t *testing.T) {
-	t.Parallel()
-	checkBackupAndRestore(t, t.TempDir())
-}
 
 // backupLedger posts requests whose results it keeps, to compare them after a restore.
 type backupLedger struct {
@@ -185,36 +179,6 @@ func checkBackupAndRestore(t *testing.T, location ...string) {
 	exportDirectory := t.TempDir()
 	runKalden(t, "evidence", "export", "--no-wait", "--output", exportDirectory)
 	require.Contains(t, runKalden(t, "verify", exportDirectory, keyFlag, checkpointFlag), "604 transfers, 3 account openings")
-}
-
-func TestDetachedBackupDelaysNothingAndNeedsAllowFork(t *testing.T) {
-	t.Parallel()
-	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})
-	selectCluster(t, cluster.GetClusterFile())
-	settings, err := config.LoadCluster(cluster.GetClusterFile())
-	require.NoError(t, err)
-	attached, secondCopy := t.TempDir(), t.TempDir()
-	directory := filepath.Dir(cluster.GetClusterFile())
-	runKalden(t, "credential", "create", "backup", "--directory", directory, "--roles=backup")
-	killBackup := startBackup(t, []string{attached, "--cluster", filepath.Join(directory, "clients", "backup", "cluster.json")})
-	requireKaldenFailure(t, "another export may be writing", "backup", "run", attached)
-	waitUntil(t, "the status shows a scan", func() bool { return strings.Contains(runKalden(t, "status"), "the last complete pass") })
-	killBackup()
-	runKalden(t, "account", "open", "alice", "--currency=EUR")
-	require.Subset(t, runKaldenJSON(t, "backup", "run", "--once", secondCopy), map[string]any{"tree_size": "3", "is_attached": false})
-	require.NotEqual(t, "3", runKaldenJSON(t, "evidence", "checkpoint", "--no-wait")["tree_size"])
-	requireKaldenFailure(t, "but the attached backup has", "backup", "detach", secondCopy)
-	require.Contains(t, runKalden(t, "status"), "Backup")
-	runKalden(t, "backup", "detach", attached)
-	require.NotContains(t, runKalden(t, "status"), "Backup")
-	require.Equal(t, "3", runKaldenJSON(t, "evidence", "checkpoint", "--no-wait")["tree_size"])
-
-	restoreArgs := []string{
-		"restore", attached, "--root-key=" + settings.EvidenceRootKeyFile, "--directory", filepath.Join(t.TempDir(), "restored"),
-		"--node=node-1,a," + cluster.Nodes[0].Address, "--gateway=gateway-1," + cluster.Gateways[0].Address,
-	}
-	requireKaldenFailure(t, "was not attached", restoreArgs...)
-	runKalden(t, append(restoreArgs, "--allow-fork")...)
 }
 
 func readTextFile(t *testing.T, path string) string {

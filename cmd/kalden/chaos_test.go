@@ -1,3 +1,5 @@
+//go:build cluster
+
 package main
 
 import (
@@ -10,12 +12,10 @@ import (
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
 	"github.com/kalden/kalden/internal/testing/checker"
-	"github.com/kalden/kalden/internal/testing/longtest"
 )
 
 // The test is not parallel, because it requires a number of transfers within a fixed duration.
 func TestChaosPassesOnLocalCluster(t *testing.T) {
-	longtest.SkipOnSmallMachine(t)
 	report := runKaldenJSON(t, "chaos", "--seed=1", "--nodes=3", "--memory-mib=64", "--accounts=200", "--rate=200", "--read-rate=100",
 		"--duration=10s", "--fault-interval=300ms", "--recovery=6s")
 	require.Equal(t, true, report["passed"])

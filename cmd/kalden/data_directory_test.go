@@ -1,3 +1,5 @@
+//go:build cluster
+
 package main
 
 import (
@@ -9,11 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/operations/devcluster"
-	"github.com/kalden/kalden/internal/testing/longtest"
 )
 
 func TestForeignDirectoryIsRefusedAndOldCopyWaits(t *testing.T) {
-	longtest.SkipOnSmallMachine(t)
 	t.Parallel()
 	local := startAdminCluster(t, 3)
 	absent, restored, lagging := local.Nodes[0], local.Nodes[1], local.Nodes[2]

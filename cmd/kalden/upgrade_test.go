@@ -1,3 +1,5 @@
+//go:build cluster
+
 package main
 
 import (
@@ -13,7 +15,6 @@ import (
 
 	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/operations/devcluster"
-	"github.com/kalden/kalden/internal/testing/longtest"
 )
 
 const nextOperationLogLine = "applied the operation of the next version"
@@ -69,7 +70,6 @@ func waitForDifferences(t *testing.T, expected ...string) {
 }
 
 func TestRollingUpgradeFailsNoTransfer(t *testing.T) {
-	longtest.SkipOnSmallMachine(t)
 	t.Parallel()
 	nextBinary := buildNextRelease(t)
 	local := startAdminClusterWith(t, devcluster.Options{GatewayCount: 3})

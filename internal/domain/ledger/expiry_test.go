@@ -12,7 +12,6 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/ledger"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -130,11 +129,4 @@ func TestBacklogAloneRaisesNoLimitOfExpiries(t *testing.T) {
 	t.Parallel()
 	_, peakExpiryCount := runBacklog(t, 0)
 	require.Equal(t, 1024, peakExpiryCount)
-}
-
-func TestKnownBugBacklogOfHoldsExpiresLate(t *testing.T) {
-	knownbug.ExpectFailure(t, "holds expire over 4 s late if more are due than the expirer's limits release", `actual : \[\]int64\{12000, [1-9]`, func(t *testing.T) {
-		f, _ := runBacklog(t, 0)
-		f.requireFunds(0, backlogHoldCount, 0, backlogHoldCount)
-	})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -165,17 +164,6 @@ func TestStarvedNodeWaitsForTheHoldTimeOfARecoveredPeer(t *testing.T) {
 	require.False(t, c.nodes[0].wasDegraded)
 	c.pauseFirstNode(int(minHoldTime/(43*time.Millisecond)), 40*time.Millisecond, 3*time.Millisecond)
 	require.Equal(t, CauseCPU, c.nodes[0].GetStatus().Cause)
-}
-
-func TestKnownBugStarvedNodeKeepsItsLeadersAfterAPeerHasRecovered(t *testing.T) {
-	knownbug.ExpectFailure(t, "a node that is starved of CPU time keeps its leaders until the hold time of a recovered peer has ended", `the starved node was never degraded`, func(t *testing.T) {
-		c := startCluster()
-		c.sendDelays["b"] = 25 * time.Millisecond
-		c.RunFor(3 * time.Second)
-		clear(c.sendDelays)
-		c.pauseFirstNode(70, 40*time.Millisecond, 3*time.Millisecond)
-		require.True(t, c.nodes[0].wasDegraded, "the starved node was never degraded")
-	})
 }
 
 func TestNodeThatStaysUnreachableKeepsASlowPeerFromBeingDegraded(t *testing.T) {

@@ -1,3 +1,5 @@
+//go:build cluster
+
 package restore_test
 
 import (

@@ -1,3 +1,5 @@
+//go:build knownbugs
+
 package restore_test
 
 import (
@@ -60,5 +62,11 @@ func TestKnownBugLiveCopyOfFormat1IsRestored(t *testing.T) {
 	knownbug.ExpectFailure(t, "a copy of format 1 that was made beside its writer, without file times, is restored with an equally old --checkpoint", `the old copy was restored`, func(t *testing.T) {
 		_, err := backuptest.RunRestore(t.Context(), newRestoreOfOldCopy(t, 0))
 		require.Error(t, err, "the old copy was restored")
+	})
+}
+
+func TestKnownBugForgedWallTimeAddsToTheLeadOfALedger(t *testing.T) {
+	knownbug.ExpectFailure(t, "a forged clock sample adds up to a day to the lead of a ledger that really is ahead", `An error is expected but got nil`, func(t *testing.T) {
+		require.Error(t, restoreWithForgedSample(t, time.Minute, 0, -time.Hour))
 	})
 }

@@ -14,15 +14,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/domain/sealer"
-	"github.com/kalden/kalden/internal/operations/audit"
 	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 	"github.com/kalden/kalden/internal/operations/backupformat"
-	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/operations/restore"
@@ -35,81 +32,6 @@ var (
 )
 
 func TestMain(m *testing.M) { devclustertest.RunTests(m) }
-
-// The ranges are so small that they divide one account's archived entries, each tail and the journal.
-func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
-	t.Parallel()
-	for _, isParallel := range []bool{false, true} {
-		t.Run(fmt.Sprint("is_parallel=", isParallel), func(t *testing.T) {
-			t.Parallel()
-			testRestoredCluster(t, isParallel)
-		})
-	}
-}
-
-func testRestoredCluster(t *testing.T, isParallel bool) {
-	old := backuptest.NewCluster(50)
-	old.AddTransfers(3600)
-	old.AddCancellation("cancelled")
-	options := old.NewRestoreOptions(t, old.WriteBackup(t))
-	topology, releasePorts := reserveTopology(t)
-	options.Topology, options.RangeBytes, options.MemoryBytes = topology, 8<<10, 4<<20
-	var err error
-	if isParallel {
-		_, err = runParallelRestore(t, options)
-	} else {
-		_, err = backuptest.RunRestore(t.Context(), options)
-	}
-	require.NoError(t, err)
-
-	releasePorts()
-	restored := devclustertest.Start(t, devcluster.Options{Directory: string(options.Layout)})
-	require.NoError(t, restored.WaitUntilHealthy(t.Context()))
-	cluster := devclustertest.OpenClient(t, restored)
-	transfer := &kaldenv1.TransferRequest{RequestKey: "cancelled", Postings: []*kaldenv1.Posting{
-		{DebitAccountId: backuptest.GetAccountID(1), CreditAccountId: backuptest.GetAccountID(0), Amount: 5, Currency: "EUR"},
-	}}
-	require.Equal(t, kaldenv1.Outcome_CANCELLED, cluster.PostTransfer(t.Context(), transfer).Outcome)
-	transfer.RequestKey = "new"
-	result := cluster.PostTransfer(t.Context(), transfer)
-	require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome)
-	require.Greater(t, result.TransferId, old.Timestamp)
-	statement, err := cluster.Ledger.ListEntries(t.Context(), &kaldenv1.ListEntriesRequest{Id: backuptest.GetAccountID(0), PageSize: 1000})
-	require.NoError(t, err)
-	require.Len(t, statement.Entries, 901)
-	require.EqualValues(t, 905, statement.Entries[900].Balance)
-
-	rootKey := evidence.GetPublicKey(old.RootKey)
-	for index := 0; index < len(old.Leaves); index += 400 {
-		leaf, err := evidence.ParseLeaf(old.Leaves[index])
-		require.NoError(t, err)
-		response, err := cluster.Evidence.GetReceipt(t.Context(), &kaldenv1.GetReceiptRequest{TransferId: leaf.TransferID})
-		require.NoError(t, err)
-		receipt, err := evidence.OpenReceipt([]byte(response.Receipt), rootKey)
-		require.NoError(t, err)
-		require.EqualValues(t, index, receipt.Index)
-	}
-	checkpoint, err := cluster.Evidence.GetCheckpoint(t.Context(), &kaldenv1.GetCheckpointRequest{Wait: true})
-	require.NoError(t, err)
-	report, err := audit.Run(t.Context(), audit.Options{
-		Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 1_000_000, Concurrency: 7,
-	})
-	require.NoError(t, err)
-	require.Empty(t, report.Problems)
-	require.EqualValues(t, 7202, report.EntryCount)
-	status, err := cluster.Admin.GetStatus(t.Context(), &kaldenv1.GetStatusRequest{})
-	require.NoError(t, err)
-	require.Greater(t, status.RangeCount, uint32(100))
-	page, err := cluster.Admin.ListRanges(t.Context(), &kaldenv1.ListRangesRequest{PageSize: 1000})
-	require.NoError(t, err)
-	rangeCounts := map[string]int{}
-	for _, info := range page.Ranges {
-		rangeCounts[info.Table]++
-	}
-	require.Equal(t, 4, rangeCounts["request"], "history must not add hot ranges")
-	require.Equal(t, 4, rangeCounts["account"])
-	require.Greater(t, rangeCounts["archive"], 10)
-}
 
 func TestDamageToAnyFileIsRefused(t *testing.T) {
 	old := backuptest.NewCluster(10)

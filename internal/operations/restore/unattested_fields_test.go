@@ -10,7 +10,6 @@ import (
 
 	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 	"github.com/kalden/kalden/internal/operations/objectstore"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func TestForgedManifestCannotStartARestoreInTheFuture(t *testing.T) {
@@ -83,10 +82,4 @@ func TestForgedClockSampleCannotStartARestoreAMinuteAhead(t *testing.T) {
 	for _, ledgerLead := range []time.Duration{0, time.Minute} {
 		require.ErrorContains(t, restoreWithForgedSample(t, ledgerLead, 55*time.Second, 0), "clock.timestamp=")
 	}
-}
-
-func TestKnownBugForgedWallTimeAddsToTheLeadOfALedger(t *testing.T) {
-	knownbug.ExpectFailure(t, "a forged clock sample adds up to a day to the lead of a ledger that really is ahead", `An error is expected but got nil`, func(t *testing.T) {
-		require.Error(t, restoreWithForgedSample(t, time.Minute, 0, -time.Hour))
-	})
 }

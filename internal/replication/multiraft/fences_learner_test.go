@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // rebootAfterLearnerRemoval lets rebooted lead, remove a learner beside the fenced node dead, and lose power once the
@@ -40,11 +39,4 @@ func TestRebootDoesNotWaitForLearnerWhoseRemovalIsKnown(t *testing.T) {
 func TestWaitForDeletedLearnerEndsWhenTheFencedVoterReturns(t *testing.T) {
 	f, key := rebootAfterLearnerRemoval(t, false)
 	f.requireWaitUntilReturn(key, f.rebooted, f.dead)
-}
-
-func TestKnownBugRebootDuringLearnerRemovalNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "a round without a fenced voter needs every learner, and one that has deleted its replica never answers", `range did not answer before the deadline`, func(t *testing.T) {
-		f, key := rebootAfterLearnerRemoval(t, false)
-		f.requireKeys([][]byte{key})
-	})
 }

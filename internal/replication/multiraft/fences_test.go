@@ -16,7 +16,6 @@ import (
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // fenceDelay lets the peers of a silent node fence it.
@@ -247,34 +246,6 @@ func TestCleanStopOfImageRenewsNoEndedFence(t *testing.T) {
 	f.requireNoLoss(key)
 }
 
-// In each case rebooted and the observers without its fence are a quorum, which could have taken a release.
-func TestKnownBugRebootWithFewFenceHoldersNeedsNoOperator(t *testing.T) {
-	for name, injectFault := range map[string]func(f *fenceTest){
-		"one of three observers is dead": func(f *fenceTest) {
-			f.setObservers(f.observers[:3]...)
-			f.crashNodes(f.dead)
-		},
-		"two of five observers are dead": func(f *fenceTest) { f.crashNodes(f.dead, f.observers[3]) },
-		"one of five observers is dead and one restarts": func(f *fenceTest) {
-			f.crashNodes(f.dead)
-			f.world.RunFor(fenceDelay)
-			f.requestStop(f.rebooted)
-			f.restartNodes(f.observers[3])
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "a fence proves nothing unless its holders intersect every quorum of the observers", `range did not answer before the deadline`, func(t *testing.T) {
-				f := startFenceTest(t, 1, 0)
-				key := f.writeDataKey()
-				injectFault(f)
-				f.world.RunFor(fenceDelay)
-				f.rebootNodes(f.rebooted)
-				f.requireKeys([][]byte{key})
-			})
-		})
-	}
-}
-
 // requireRecoveryBesideFencedNode stops rebooted once observerCount observers hold its fence of dead, calls injectFault,
 // and reboots it. Neither node is an observer.
 func requireRecoveryBesideFencedNode(t *testing.T, observerCount int, injectFault func(f *fenceTest)) {
@@ -292,35 +263,6 @@ func requireRecoveryBesideFencedNode(t *testing.T, observerCount int, injectFaul
 func TestThreeOrFiveObserversHoldAFence(t *testing.T) {
 	for _, observerCount := range []int{3, 5} {
 		requireRecoveryBesideFencedNode(t, observerCount, func(*fenceTest) {})
-	}
-}
-
-func TestKnownBugRebootAfterALostFenceNeedsNoOperator(t *testing.T) {
-	for name, test := range map[string]struct {
-		observerCount int
-		injectFault   func(f *fenceTest)
-	}{
-		"a crash just after a start": {5, func(f *fenceTest) {
-			f.rebootNodes(f.rebooted)
-			require.True(f.t, f.world.RunUntil(time.Second, f.rebooted.store.IsHealthy))
-			f.crashNodes(f.rebooted)
-		}},
-		"a stop before the join": {5, func(f *fenceTest) {
-			// The observers answer this start, and their answers do not arrive.
-			f.isDropped = func(_, to *testNode, _ []byte) bool { return to == f.rebooted }
-			f.rebootNodes(f.rebooted)
-			require.False(f.t, f.world.RunUntil(100*time.Millisecond, f.rebooted.store.IsHealthy))
-			f.requestStop(f.rebooted)
-			f.healNetwork()
-		}},
-		"a change from five observers to three": {5, func(f *fenceTest) { f.setObservers(f.observers[:3]...) }},
-		"a change from three observers to five": {3, func(f *fenceTest) { f.setObservers(f.observers...) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, name+" loses a fence, so the ranges of a rebooted node wait for a dead one", `range did not answer before the deadline`, func(t *testing.T) {
-				requireRecoveryBesideFencedNode(t, test.observerCount, test.injectFault)
-			})
-		})
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance"
 	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // The image has the anchor and the file identities of its time.
@@ -71,31 +70,4 @@ func TestIdleStoreRecreatesDeletedVolatileAnchor(t *testing.T) {
 	c.crashNodes(c.nodes[:2]...)
 	c.restartNodes(c.nodes[1])
 	c.requireKeys(keys)
-}
-
-func TestKnownBugRebootBesideDeadNodeNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "a rebooted machine equals an old image of its disks, so its ranges wait for a dead voter that it has not fenced", `range did not answer before the deadline`, func(t *testing.T) {
-		c := startCluster(t, 1, 3)
-		keys := c.writeKeys(1)
-		c.waitUntilRecovered()
-		c.crashNodes(c.nodes[:2]...)
-		require.NoError(t, c.nodes[1].fs.Remove(provenancetest.VolatileFile))
-		c.restartNodes(c.nodes[1])
-		c.requireKeys(keys)
-	})
-}
-
-func TestKnownBugMemorySnapshotFormsNoMajorityWithLaggingVoter(t *testing.T) {
-	knownbug.ExpectFailure(t, "a restored snapshot of a machine's memory and disks equals a pause, and can lose acknowledged writes", `acknowledged key=.* is missing`, func(t *testing.T) {
-		c := startCluster(t, 1, 3)
-		restored, lagging := c.nodes[1], c.nodes[2]
-		c.writeKeys(1)
-		c.waitUntilRecovered()
-		c.crashNodes(lagging)
-		snapshot := restored.fs.CrashClone(vfs.CrashCloneCfg{})
-		keys := c.writeKeys(1)
-		c.crashNodes(c.nodes...)
-		c.restoreUnobservedCopy(restored, snapshot, lagging)
-		c.requireKeys(keys)
-	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/storage"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // lostRowCluster has one range with one acknowledged key on the first three of four nodes. The first node leads.
@@ -104,18 +103,6 @@ func TestFollowerThatHasLostRowCanBeReplaced(t *testing.T) {
 	c.requireRow(c.nodes[0], c.nodes[1], c.nodes[3])
 }
 
-func TestKnownBugOnlyCurrentReplicaSpreadsItsLostRow(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range that has no quorum until a voter gets a snapshot cannot compare the sender with any replica", `lacks an acknowledged row`, func(t *testing.T) {
-		c := startLostRowCluster(t)
-		c.outdateReplica(c.nodes[2])
-		c.dropRow(c.nodes[0])
-		c.crashNodes(c.nodes[1])
-		c.restartNodes(c.nodes[2])
-		c.world.RunFor(10 * time.Second)
-		c.requireRow(c.nodes[2])
-	})
-}
-
 // catchUpBesideSlowFollower requires the third node to get its snapshot within timeout, while each scan of the second waits 45 s.
 func catchUpBesideSlowFollower(t *testing.T, timeout time.Duration) {
 	c := startLostRowCluster(t)
@@ -132,12 +119,6 @@ func catchUpBesideSlowFollower(t *testing.T, timeout time.Duration) {
 
 func TestSnapshotIsConfirmedByAFollowerThatIsSlowerThanTheTimeout(t *testing.T) {
 	catchUpBesideSlowFollower(t, 10*time.Minute)
-}
-
-func TestKnownBugSlowFollowerDelaysASnapshot(t *testing.T) {
-	knownbug.ExpectFailure(t, "a snapshot waits until the other follower has read the whole range, however slow its disk is", `the replica has not caught up`, func(t *testing.T) {
-		catchUpBesideSlowFollower(t, 15*time.Second)
-	})
 }
 
 func TestSlowFollowerDelaysOnlyTheSnapshotsOfItsOwnRanges(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs as expected failures.
+// Package knownbug marks the tests of open bugs as expected failures. Their files have the build tag knownbugs.
 package knownbug
 
 import (
@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// namePrefix selects these tests in .ci/check-known-bugs.
+	// namePrefix precedes the names in the README's known issues.
 	namePrefix = "TestKnownBug"
 	// childVariable holds the name of the test whose body a child process runs.
 	childVariable = "KALDEN_KNOWN_BUG_TEST"

@@ -25,7 +25,6 @@ import (
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/node"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
@@ -130,16 +129,6 @@ func runCheckedNode(directory string) error {
 			holdOperation(loop)
 			return getDiskUsage()
 		}
-	})
-}
-
-// TestLoopNeverWaitsForFile covers cache misses, flushes, splits, changes of leader and a rebuild.
-func TestLoopNeverWaitsForFile(t *testing.T) { checkLoopUnderLoad(t, 1000, 200) }
-
-// TestKnownBugSlowRoundsStarveARepair passes while the machine has spare CPUs.
-func TestKnownBugSlowRoundsStarveARepair(t *testing.T) {
-	knownbug.ExpectFailure(t, "while the load far exceeds the processors of all nodes, they keep electing leaders and a repair takes minutes", `a repair, split or leader transfer has not ended`, func(t *testing.T) {
-		checkLoopUnderLoad(t, 5000, 500)
 	})
 }
 

@@ -1,3 +1,5 @@
+//go:build long
+
 package simbench
 
 import (
@@ -10,7 +12,6 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/health"
-	"github.com/kalden/kalden/internal/testing/longtest"
 	"github.com/kalden/kalden/internal/testing/simulation"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
@@ -34,7 +35,6 @@ func impairAllGatewayLinks(impairment Impairment) func(*Bench) {
 }
 
 func TestDegradedGatewayLosesItsClients(t *testing.T) {
-	longtest.SkipOnSmallMachine(t)
 	t.Parallel()
 	normalWithPauses := measureWithPauses(t, startStableBench(t, 9))
 	for name, test := range map[string]struct {

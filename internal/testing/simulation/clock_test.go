@@ -10,12 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
-	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/faults"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -288,14 +285,6 @@ func TestRunningGatewayCorrectsVotersThatFrozeTogether(t *testing.T) {
 	f.requireTrueDates()
 }
 
-func TestKnownBugClocksThatAllFreezeMisdateRecords(t *testing.T) {
-	knownbug.ExpectFailure(t, "records are misdated after the monotonic clocks of the oracle's voters and of all gateways stood still", `allowed is 10s, but difference was 1m`, func(t *testing.T) {
-		f := startClockFixture(t, 3)
-		f.freezeProcesses(f.Nodes[0].Process, f.Nodes[1].Process, f.Nodes[2].Process, f.Gateways[0].Process)
-		f.requireNoWrongDate()
-	})
-}
-
 func (f *clockFixture) requireNoWrongDate() {
 	if result := f.postTransfers(1); result.Outcome == kaldenv1.Outcome_COMMITTED {
 		require.WithinDuration(f.t, f.World.GetTrueTime(), time.Unix(0, int64(result.CommitTimestamp)), 10*time.Second)
@@ -382,26 +371,4 @@ func TestTimestampsThatAreAheadAdvanceSlowlyAndHaveTrueAges(t *testing.T) {
 	f.Gateways[0].Process.ClockOffset = -time.Hour
 	f.World.RunFor(15 * time.Second)
 	require.InDelta(t, 100, f.Gateways[0].Oracle.EstimateClock().GetAge(timestamp).Seconds(), 0.1)
-}
-
-func TestTailSplitsWhileTimestampsAreAhead(t *testing.T) {
-	f := startClockFixture(t, 3)
-	f.stepAheadAndBack(faults.MaxClockError)
-	for range 300 {
-		require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfers(20).Outcome)
-		f.World.RunFor(200 * time.Millisecond)
-	}
-	target, rangeCount := f.Gateways[0], 0
-	for key := keyspace.TableEvidence.GetStartKey(); keyspace.GetTable(key) == keyspace.TableEvidence; rangeCount++ {
-		require.NoError(t, f.waitForCallback("describe", func(done func(error)) {
-			request := protocol.AdminRequest{Action: protocol.ActionDescribe, Key: key}
-			protocol.SendAdmin(target.Router, target.Process.Now()+defaultCallTimeout, request, func(response protocol.AdminResponse, err error) {
-				require.NoError(t, err)
-				require.Less(t, int(response.Status.SizeBytes), 3*clockTestRangeBytes)
-				key = response.Status.Descriptor.EndKey
-				done(nil)
-			})
-		}))
-	}
-	require.Greater(t, rangeCount, 4)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/kv/oracle"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func (f *clockFixture) killAllProcesses() {
@@ -147,16 +146,4 @@ func TestReportOfAStoppedGatewayOutlastsTheOraclesLeader(t *testing.T) {
 	setClockOffsets(f.Nodes, 0)
 	f.World.RunFor(3 * time.Second)
 	f.requireTrueDates()
-}
-
-func TestKnownBugOneRightClockOnlyDelaysWrongVoters(t *testing.T) {
-	knownbug.ExpectFailure(t, "records are misdated if all processes restart, and all clocks but one keep one wrong time for a minute", `allowed is 10s, but difference was -(59m|1h)`, func(t *testing.T) {
-		f := startClockFixture(t, 3)
-		f.killAllProcesses()
-		setClockOffsets(f.Nodes, time.Hour)
-		f.startGateways(0)
-		f.startNodes(f.Nodes...)
-		f.World.RunFor(2 * maxSingleWitnessWait)
-		f.requireNoWrongDate()
-	})
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/admin"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/faults"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 const copyTestTransferCount = 3
@@ -241,14 +240,6 @@ func TestRebootBesideLostDiskWaitsAndLosesNothing(t *testing.T) {
 	c.World.RunFor(recoveryDuration)
 	c.postTransfers(true)
 	c.requireRepair()
-}
-
-func TestKnownBugRebootBesideLostDiskNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "a rebooted machine equals an old image of its disks, so its ranges wait for a voter whose disk is lost, and that it has not fenced", `a required range is unavailable`, func(t *testing.T) {
-		c := newRebootTest(t)
-		c.postTransfers(true)
-		c.requireRepair()
-	})
 }
 
 func TestLossIsNotAcceptedWithoutMajority(t *testing.T) {

@@ -24,7 +24,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -590,12 +589,6 @@ func TestInformedGatewayRetiresExcludedStores(t *testing.T) {
 	uninformed := c.AddGateway()
 	c.World.RunFor(10 * time.Second)
 	require.Error(t, uninformed.CheckReadiness())
-}
-
-func TestKnownBugGatewayThatMissedRecoveryServesExcludedStores(t *testing.T) {
-	knownbug.ExpectFailure(t, "a gateway that was down during a range recovery, and reaches only the excluded nodes, serves their old history", `the gateway is ready with the excluded stores`, func(t *testing.T) {
-		require.Error(t, startExcludedStores(t, false).Gateways[0].CheckReadiness(), "the gateway is ready with the excluded stores")
-	})
 }
 
 // The gateway that has the deposit is silent in the first run. That must not offer a loss whose acceptance would be refused.

@@ -14,7 +14,6 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/faults"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func TestRecoveryEndsNoConflict(t *testing.T) {
@@ -29,26 +28,6 @@ func TestRecoveryEndsNoConflict(t *testing.T) {
 	_, err := loss.runCommand()
 	require.ErrorContains(t, err, "on node-3 conflicts with its replica on node-1")
 	require.Empty(t, c.lagging.GetStore().ListAbandonedStores())
-}
-
-func TestKnownBugRecoveryFromThirdReplicaMissesConflict(t *testing.T) {
-	knownbug.ExpectFailure(t, "a replica that was down while the two others found their conflict does not store it, so a recovery from it is not refused", `the recovery has started`, func(t *testing.T) {
-		c := newOldCopyTest(t, faults.CopyOfMachine)
-		c.restartGateways()
-		c.startNodes(c.restored, c.lagging)
-		c.postTransfers(false)
-		c.stopNodes(c.restored)
-		c.startNodes(c.absent)
-		c.stopNodes(c.absent)
-		c.startNodes(c.restored)
-		require.Contains(t, c.listWaits(), "node-3 conflict node-1")
-		c.stopNodes(c.lagging)
-		c.World.RunFor(3 * time.Second)
-		loss := &rangeLossTest{run: c.run, t: t, isIdle: true, victims: []*Node{c.absent, c.lagging}, command: recovery.Command{IsWithoutBackup: true}}
-		_, err := loss.runCommand()
-		require.Empty(t, c.restored.GetStore().ListAbandonedStores(), "the recovery has started")
-		require.ErrorContains(t, err, "conflicts with its replica")
-	})
 }
 
 // The nodes of the right side answer the first survey, which asks only for the ranges without a quorum.

@@ -1,14 +1,12 @@
 package stallbench
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
 	"github.com/kalden/kalden/internal/testing/workload"
 )
@@ -47,15 +45,4 @@ func TestGoodputLossOfTransfersAndReads(t *testing.T) {
 	metrics := Metrics{}
 	addGoodputLoss(metrics, finalPrefix, Metrics{metricCommitRate: 900, metricReadRate: 940}, 1000)
 	require.Equal(t, Metrics{"final_capacity": 1000, "final_goodput_loss_percent": 10, "final_read_goodput_loss_percent": 53}, metrics)
-}
-
-func TestScenarioVerifiesLedger(t *testing.T) {
-	scenarios := ListScenarios()
-	scenario := scenarios[slices.IndexFunc(scenarios, func(scenario Scenario) bool { return scenario.Name == "empty-disk" })]
-	report, err := scenario.Run(t.Context(), Options{
-		Binary: devclustertest.GetBinary(t), Resources: devcluster.Resources{MemoryMiB: 64}, Rate: 100, AccountCount: 100, TrialCount: 1,
-	})
-	require.NoError(t, err)
-	require.Len(t, report.Trials, 1)
-	require.Positive(t, report.Trials[0][metricCommitRate])
 }

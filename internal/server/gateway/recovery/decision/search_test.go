@@ -9,7 +9,6 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func TestAssumedCommitOverdrawsNoPayer(t *testing.T) {
@@ -52,9 +51,3 @@ func requireSealedHalfFound(t *testing.T, candidateCount byte) {
 }
 
 func TestSearchFindsSealedHalfOfFewCommits(t *testing.T) { requireSealedHalfFound(t, 14) }
-
-func TestKnownBugRootHashAloneDoesNotTellWhichCommitsAreSealed(t *testing.T) {
-	knownbug.ExpectFailure(t, "without the journal, a backup and the sealer's memory, a range recovery is refused if a checkpoint has only some of many unanswered commits", `no subset of the leaves has the root hash`, func(t *testing.T) {
-		requireSealedHalfFound(t, 60)
-	})
-}

@@ -1,0 +1,137 @@
+//go:build long
+
+package simbench
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/archive"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/workload"
+)
+
+func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
+	t.Parallel()
+	const rate = 25_000
+	measureCluster := func(nodeCount int) (report *Report) {
+		// Only the report outlives the subtest.
+		require.True(t, t.Run(strconv.Itoa(nodeCount), func(t *testing.T) {
+			bench := startBench(t, Options{Hardware: VirtualMachines, NodeCount: nodeCount, MachineCount: 75, GatewayCount: 4})
+			bench.World.RunFor(6 * time.Second) // The scheduler moves nothing before the nodes are stable.
+			report = runLoad(t, bench, workload.Load{Rate: rate, Warmup: 200 * time.Millisecond, Duration: 600 * time.Millisecond})
+		}))
+		return report
+	}
+	// Nine nodes have two hot copysets. From 15 nodes on there is a third, and then nothing more.
+	smallest, base := measureCluster(9), measureCluster(15)
+	require.LessOrEqual(t, base.GatewayFrames, 1.5*smallest.GatewayFrames)
+	require.LessOrEqual(t, base.RaftFrames, 1.5*smallest.RaftFrames)
+	require.LessOrEqual(t, base.Entries, 1.5*smallest.Entries)
+	for _, nodeCount := range []int{75, 600} {
+		report := measureCluster(nodeCount)
+		require.LessOrEqual(t, report.GatewayFrames, 1.15*base.GatewayFrames)
+		require.LessOrEqual(t, report.RaftFrames, 1.15*base.RaftFrames)
+		require.LessOrEqual(t, report.Entries, 1.15*base.Entries)
+		require.LessOrEqual(t, report.Syncs, min(1.15*base.Syncs, 1.05*12/9*smallest.Syncs))
+		require.LessOrEqual(t, report.P50, 1.15*smallest.P50)
+	}
+}
+
+func TestHotSetConvergesGrowsAndSurvivesARackUnderLoad(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 36
+	bench := startBench(t, Options{
+		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 2, AccountCount: 1000,
+		Bootstrap: placement.BootstrapOptions{MinHotCopysets: nodeCount}, Placement: placement.Settings{NodeOperationRate: 60, MaxRangeBytes: 256 << 10},
+	})
+	require.Equal(t, nodeCount, bench.countHashedNodes())
+	runLoad(t, bench, workload.Load{Rate: 20, Duration: 15 * time.Second})
+	require.Equal(t, 9, bench.countHashedNodes())
+	runLoad(t, bench, workload.Load{Rate: 80, Duration: 20 * time.Second})
+	grownCount := bench.countHashedNodes()
+	require.Greater(t, grownCount, 9)
+
+	for _, node := range bench.Nodes {
+		if node.Rack == bench.Nodes[0].Rack {
+			node.Process.SetPaused(true)
+			bench.World.After(8*time.Second, func() { node.Process.SetPaused(false) })
+		}
+	}
+	runLoad(t, bench, workload.Load{Rate: 40, Duration: 14 * time.Second})
+	require.Equal(t, grownCount, bench.countHashedNodes())
+}
+
+// The rates are those of nodes with 8 CPUs, divided by 4,000.
+func TestRisingLoadSpreadsOverAllNodes(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 12
+	bench := startBench(t, Options{
+		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 1, AccountCount: 200, Workload: "uniform",
+		Placement: placement.Settings{NodeOperationRate: 50}, MaxTailRate: 30, Archive: archive.Settings{PeriodBytes: 16 << 10},
+	})
+	getTailCount := func() int { return bench.Gateways[0].Transactions.GetTailSchedule().GetLatestCount() }
+	runLoad(t, bench, workload.Load{Rate: 20, Duration: 10 * time.Second})
+	require.Equal(t, 6, bench.countHashedNodes())
+	require.Equal(t, 1, getTailCount())
+	runLoad(t, bench, workload.Load{Rate: 90, Duration: 30 * time.Second})
+	require.Equal(t, nodeCount, getTailCount())
+	for _, node := range bench.Nodes {
+		var hashedCount, tailCount, archiveCount int
+		node.GetStore().VisitRanges(func(status protocol.RangeStatus) {
+			switch key := status.Descriptor.StartKey; keyspace.GetTable(key) {
+			case keyspace.TableAccount, keyspace.TableRequest:
+				hashedCount++
+			case keyspace.TableEvidence:
+				tailCount++
+			case keyspace.TableJournal:
+				archiveCount++
+			}
+		})
+		require.InDelta(t, 9, hashedCount, 1, "node=%s", node.Name)
+		require.InDelta(t, 3, tailCount, 1, "node=%s", node.Name)
+		require.InDelta(t, 6, archiveCount, 3, "node=%s", node.Name)
+	}
+}
+
+// The nodes have capacity to spare, so only the tails spread the hot set.
+func TestTailsAndHotSetShrinkAfterAPeak(t *testing.T) {
+	t.Parallel()
+	const nodeCount, shrinkAfter = 9, 8 * time.Second
+	bench := startBench(t, Options{
+		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 2, AccountCount: 50, Workload: "uniform",
+		Placement: placement.Settings{ShrinkAfter: shrinkAfter}, MaxTailRate: 30, TailShrinkAfter: shrinkAfter,
+	})
+	gateway := bench.Gateways[0]
+	newClient := func(task *eventloop.Task) placement.Client {
+		return placement.Client{Loop: gateway.Process, Task: task, Sender: gateway.Router, Deadline: gateway.Process.Now() + time.Minute}
+	}
+	// Simulated gateways have no Admin service, which makes these announcements.
+	eventloop.Spawn(gateway.Process, func(task *eventloop.Task) {
+		for ; ; task.Sleep(placement.AnnouncementInterval) {
+			schedule := gateway.Transactions.GetTailSchedule()
+			tails := placement.TailCount{Count: schedule.GetLatestCount(), ChangeCount: len(schedule.Changes)}
+			assert.NoError(t, newClient(task).AnnounceGateway(placement.Gateway{Name: "gateway", Tails: tails}))
+		}
+	})
+	requireCounts := func(rate float64, duration time.Duration, tailCount, hashedNodeCount int) {
+		t.Helper()
+		runLoad(t, bench, workload.Load{Rate: rate, Duration: duration})
+		require.Equal(t, tailCount, gateway.Transactions.GetTailSchedule().GetLatestCount())
+		require.Equal(t, hashedNodeCount, bench.countHashedNodes())
+	}
+	requireCounts(95, 25*time.Second, nodeCount, nodeCount)
+	requireCounts(5, 6*shrinkAfter, 1, 6)
+
+	// The count returns to that of an operator, and never falls below it.
+	eventloop.Spawn(gateway.Process, func(task *eventloop.Task) { assert.NoError(t, gateway.SetTailCount(newClient(task), 2)) })
+	requireCounts(95, 25*time.Second, nodeCount, nodeCount)
+	requireCounts(5, 6*shrinkAfter, 2, 6)
+}

@@ -1,0 +1,68 @@
+//go:build knownbugs
+
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
+	"github.com/kalden/kalden/internal/testing/faults"
+	"github.com/kalden/kalden/internal/testing/knownbug"
+)
+
+func TestKnownBugClocksThatAllFreezeMisdateRecords(t *testing.T) {
+	knownbug.ExpectFailure(t, "records are misdated after the monotonic clocks of the oracle's voters and of all gateways stood still", `allowed is 10s, but difference was 1m`, func(t *testing.T) {
+		f := startClockFixture(t, 3)
+		f.freezeProcesses(f.Nodes[0].Process, f.Nodes[1].Process, f.Nodes[2].Process, f.Gateways[0].Process)
+		f.requireNoWrongDate()
+	})
+}
+
+func TestKnownBugOneRightClockOnlyDelaysWrongVoters(t *testing.T) {
+	knownbug.ExpectFailure(t, "records are misdated if all processes restart, and all clocks but one keep one wrong time for a minute", `allowed is 10s, but difference was -(59m|1h)`, func(t *testing.T) {
+		f := startClockFixture(t, 3)
+		f.killAllProcesses()
+		setClockOffsets(f.Nodes, time.Hour)
+		f.startGateways(0)
+		f.startNodes(f.Nodes...)
+		f.World.RunFor(2 * maxSingleWitnessWait)
+		f.requireNoWrongDate()
+	})
+}
+
+func TestKnownBugRebootBesideLostDiskNeedsNoOperator(t *testing.T) {
+	knownbug.ExpectFailure(t, "a rebooted machine equals an old image of its disks, so its ranges wait for a voter whose disk is lost, and that it has not fenced", `a required range is unavailable`, func(t *testing.T) {
+		c := newRebootTest(t)
+		c.postTransfers(true)
+		c.requireRepair()
+	})
+}
+
+func TestKnownBugGatewayThatMissedRecoveryServesExcludedStores(t *testing.T) {
+	knownbug.ExpectFailure(t, "a gateway that was down during a range recovery, and reaches only the excluded nodes, serves their old history", `the gateway is ready with the excluded stores`, func(t *testing.T) {
+		require.Error(t, startExcludedStores(t, false).Gateways[0].CheckReadiness(), "the gateway is ready with the excluded stores")
+	})
+}
+
+func TestKnownBugRecoveryFromThirdReplicaMissesConflict(t *testing.T) {
+	knownbug.ExpectFailure(t, "a replica that was down while the two others found their conflict does not store it, so a recovery from it is not refused", `the recovery has started`, func(t *testing.T) {
+		c := newOldCopyTest(t, faults.CopyOfMachine)
+		c.restartGateways()
+		c.startNodes(c.restored, c.lagging)
+		c.postTransfers(false)
+		c.stopNodes(c.restored)
+		c.startNodes(c.absent)
+		c.stopNodes(c.absent)
+		c.startNodes(c.restored)
+		require.Contains(t, c.listWaits(), "node-3 conflict node-1")
+		c.stopNodes(c.lagging)
+		c.World.RunFor(3 * time.Second)
+		loss := &rangeLossTest{run: c.run, t: t, isIdle: true, victims: []*Node{c.absent, c.lagging}, command: recovery.Command{IsWithoutBackup: true}}
+		_, err := loss.runCommand()
+		require.Empty(t, c.restored.GetStore().ListAbandonedStores(), "the recovery has started")
+		require.ErrorContains(t, err, "conflicts with its replica")
+	})
+}
