@@ -21,6 +21,16 @@ type Tree struct {
 	Subtrees []tlog.Hash
 }
 
+// ListSubtreeIndexes returns the tlog.StoredHashIndex of each of the Subtrees of a tree of treeSize leaves.
+func ListSubtreeIndexes(treeSize uint64) (storedIndexes []int64) {
+	for height := bits.Len64(treeSize) - 1; height >= 0; height-- {
+		if subtreeCount := treeSize >> height; subtreeCount&1 == 1 {
+			storedIndexes = append(storedIndexes, tlog.StoredHashIndex(height, int64(subtreeCount-1)))
+		}
+	}
+	return storedIndexes
+}
+
 // Clone returns a tree that can be extended independently.
 func (t *Tree) Clone() Tree { return Tree{Size: t.Size, Subtrees: slices.Clone(t.Subtrees)} }
 

@@ -121,10 +121,8 @@ func runExport(command *cobra.Command, _ []string, cluster *client.Client) error
 	result, err := tiles.Directory(outputDirectory).Export(command.Context(), tiles.ExportOptions{
 		RootKey:          rootKey,
 		SignedCheckpoint: []byte(checkpoint.Checkpoint),
-		FetchLeaves: func(ctx context.Context, startIndex uint64, count int) ([][]byte, error) {
-			return fetchLeaves(ctx, cluster.Evidence, startIndex, count)
-		},
-		ReportProgress: func(leafCount uint64) { _ = bar.Set64(int64(leafCount)) },
+		FetchLeaves:      client.LogSource{Evidence: cluster.Evidence}.ReadLeaves,
+		ReportProgress:   func(leafCount uint64) { _ = bar.Set64(int64(leafCount)) },
 	})
 	_ = bar.Finish()
 	if err != nil {
@@ -140,21 +138,4 @@ func runExport(command *cobra.Command, _ []string, cluster *client.Client) error
 		fmt.Fprintf(output, "Exported %d new records. %s now holds all %d records up to %s.\n",
 			summary.NewRecordCount, outputDirectory, summary.TreeSize, formatTimestamp(summary.Timestamp))
 	})
-}
-
-// fetchLeaves returns count leaves, or fewer if the log ends.
-func fetchLeaves(ctx context.Context, service kaldenv1.EvidenceClient, startIndex uint64, count int) ([][]byte, error) {
-	leaves := make([][]byte, 0, count)
-	for len(leaves) < count {
-		page, err := service.ListSealedRecords(ctx, &kaldenv1.ListSealedRecordsRequest{
-			StartIndex: startIndex + uint64(len(leaves)), PageSize: uint32(count - len(leaves)), LeavesOnly: true,
-		})
-		if len(page.GetRecords()) == 0 {
-			return leaves, err
-		}
-		for _, record := range page.Records {
-			leaves = append(leaves, record.Leaf)
-		}
-	}
-	return leaves, nil
 }

@@ -13,6 +13,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/logreader"
+	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
@@ -71,7 +75,9 @@ func TestEvidenceCommands(t *testing.T) {
 			map[string]any{"consistent": true, "record_count": 10.0, "account_count": 2.0, "entry_count": 4.0})
 	}
 
-	checkEvidenceService(t, devclustertest.OpenClient(t, cluster).Evidence)
+	service := devclustertest.OpenClient(t, cluster).Evidence
+	checkEvidenceService(t, service)
+	checkLogSource(t, client.LogSource{Evidence: service}, exportDirectory, settings.EvidenceKeyFile)
 
 	requireKaldenFailure(t, "endorsed_timestamp=0 is outside", "evidence", "revoke-key", previousKeyIDs[0], rootKeyFlag, "--endorse-until=0")
 	requireKaldenFailure(t, "needs purpose=records", "evidence", "revoke-key", previousKeyIDs[1], rootKeyFlag, "--endorse-until="+transferID)
@@ -79,6 +85,26 @@ func TestEvidenceCommands(t *testing.T) {
 	runKalden(t, "evidence", "export", "--output", exportDirectory)
 	require.Contains(t, runKalden(t, "verify", exportDirectory, keyFlag), "7 key changes")
 	require.Equal(t, true, runKaldenJSON(t, "audit", "--no-wait")["consistent"])
+}
+
+// checkLogSource continues in the cluster at a cursor from its export of 10 records.
+func checkLogSource(t *testing.T, source logreader.Source, exportDirectory, keyPath string) {
+	rootKey, err := evidence.ReadPublicKey(keyPath)
+	require.NoError(t, err)
+	snapshot, err := tiles.OpenSnapshot(tiles.Directory(exportDirectory), rootKey)
+	require.NoError(t, err)
+	reader, err := logreader.NewExport(snapshot).NewReader(3)
+	require.NoError(t, err)
+	reader.Source, reader.PageSize = source, 2
+	var records []evidence.Leaf
+	require.NoError(t, logreader.ReadPages(t.Context(), reader, 10, logreader.Page.ParseLeaves, func(page []evidence.Leaf, _ logreader.Cursor) error {
+		records = append(records, page...)
+		return nil
+	}))
+	require.Len(t, records, 7)
+	require.Equal(t, "Miete März", records[1].Transfer.Reference)
+	_, err = source.ReadLeaves(t.Context(), 9, 2)
+	require.ErrorContains(t, err, "no record at index 10")
 }
 
 func checkEvidenceService(t *testing.T, service kaldenv1.EvidenceClient) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/logreader"
 	"github.com/kalden/kalden/evidence/statetree"
 	"github.com/kalden/kalden/evidence/tiles"
 )
@@ -107,18 +108,19 @@ func (v *verification) checkRootGroup(ctx context.Context, pathPrefix string, gr
 // writeStateEvents writes the openings and entries of the bundles up to that of lastIndex. The key of an event is the account
 // ID. Its value is the commit timestamp, and then the currency or the amount and the hash of the details.
 func (v *verification) writeStateEvents(ctx context.Context, events *partitions, secrets statetree.Secrets, lastIndex uint64) error {
-	return tiles.RunPipeline(ctx, 0, lastIndex/evidence.BundleSize+1, runtime.GOMAXPROCS(0), func(bundleIndex uint64) func() (*eventGroups, error) {
-		return func() (*eventGroups, error) {
-			leaves, err := tiles.ReadLeaves(v.store, tiles.GetBundle(bundleIndex, v.checkpoint.TreeSize))
-			var buffer []byte
-			for index := 0; index < len(leaves) && err == nil; index++ {
-				buffer, err = appendStateEvents(buffer, leaves[index], secrets)
-			}
-			groups := v.emptyGroups.Get().(*eventGroups)
-			events.groupEvents(groups, buffer)
-			return groups, err
+	reader := &logreader.Reader{
+		Source: logreader.NewExport(v.store), Checkpoint: v.checkpoint, PageSize: evidence.BundleSize, WorkerCount: runtime.GOMAXPROCS(0), DefersVerification: true,
+	}
+	endIndex := min(tiles.CountBundles(lastIndex+1)*evidence.BundleSize, v.checkpoint.TreeSize)
+	return logreader.ReadPages(ctx, reader, endIndex, func(page logreader.Page) (_ *eventGroups, err error) {
+		var buffer []byte
+		for index := 0; index < len(page.Leaves) && err == nil; index++ {
+			buffer, err = appendStateEvents(buffer, page.Leaves[index], secrets)
 		}
-	}, func(groups *eventGroups) error {
+		groups := v.emptyGroups.Get().(*eventGroups)
+		events.groupEvents(groups, buffer)
+		return groups, err
+	}, func(groups *eventGroups, _ logreader.Cursor) error {
 		defer v.emptyGroups.Put(groups)
 		return events.writeGroups(groups)
 	})

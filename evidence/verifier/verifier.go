@@ -106,7 +106,7 @@ func VerifySnapshot(ctx context.Context, snapshot *tiles.Snapshot, options Optio
 
 type verification struct {
 	Options
-	store       tiles.Store
+	store       *tiles.Snapshot
 	checkpoint  evidence.Checkpoint
 	original    evidence.Checkpoint
 	earlier     *evidence.Checkpoint

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math/bits"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -117,13 +116,7 @@ func (s *Sealer) newReleaseReader(task *eventloop.Task, field string, treeSize u
 
 // readTree returns the tree of the first size leaves.
 func (r *logReader) readTree(size uint64) (evidence.Tree, error) {
-	var storedIndexes []int64
-	for height := bits.Len64(size) - 1; height >= 0; height-- {
-		if subtreeCount := size >> height; subtreeCount&1 == 1 {
-			storedIndexes = append(storedIndexes, tlog.StoredHashIndex(height, int64(subtreeCount-1)))
-		}
-	}
-	subtrees, err := r.ReadHashes(storedIndexes)
+	subtrees, err := r.ReadHashes(evidence.ListSubtreeIndexes(size))
 	if err != nil {
 		return evidence.Tree{}, err
 	}

@@ -31,7 +31,7 @@ func (o *Options) appendEndorsements(ctx context.Context, backup *source) error 
 	}
 	timestamp := o.computeStartTimestamp(backup)
 	appender := backup.newLogAppender(timestamp + 2*uint64(len(o.EndorsedTimestamps)))
-	if err := backup.appendSealedEnd(appender); err != nil {
+	if err := backup.appendSealedEnd(ctx, appender); err != nil {
 		return err
 	}
 	for _, keyID := range slices.Sorted(maps.Keys(o.EndorsedTimestamps)) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/logreader"
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -121,10 +122,8 @@ func (w *nodeWorker) verifyShard(ctx context.Context, shard int, keyChanges []ve
 			journal.SkipRecords(*tree, parseKeyChanges(keyChanges, tree.Size))
 		}
 		records := logapply.RecordBatch{Callers: callers}
-		for offset, leaf := range leaves {
-			if err := records.AddRecord(leaf, plan.getTailCount()); err != nil {
-				return fmt.Errorf("record %d: %w", tree.Size+uint64(offset), err)
-			}
+		if err := addPage(&records, logreader.Page{StartIndex: tree.Size, Leaves: leaves}, plan.getTailCount()); err != nil {
+			return err
 		}
 		records.AddJournalWrite(journal)
 		return items.addBatch(&records.Writes)

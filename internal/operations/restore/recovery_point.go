@@ -15,6 +15,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/logreader"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/scratchdb"
@@ -76,7 +77,7 @@ func (s *source) alignExport(ctx context.Context) error {
 		return nil
 	}
 	appender := s.newLogAppender(s.manifest.Timestamp)
-	if err := s.appendSealedEnd(appender); err != nil {
+	if err := s.appendSealedEnd(ctx, appender); err != nil {
 		return err
 	}
 	if err := checkAttestedRoot(&s.attested, appender.computeRoot()); err != nil {
@@ -125,7 +126,7 @@ func (s *source) countCoveredBundles() (uint64, error) {
 
 // appendSealedEnd starts appender after the covered bundles, and passes it the other records of the export.
 // It checks both against the signed root hash, which the new one thereby inherits.
-func (s *source) appendSealedEnd(appender *logAppender) error {
+func (s *source) appendSealedEnd(ctx context.Context, appender *logAppender) error {
 	signed := s.export.Checkpoint
 	bundleIndex, err := s.countCoveredBundles()
 	if err == nil {
@@ -134,21 +135,19 @@ func (s *source) appendSealedEnd(appender *logAppender) error {
 	if err != nil {
 		return err
 	}
-	signedTree := appender.builder.Tree.Clone()
-	for ; bundleIndex < tiles.CountBundles(signed.TreeSize); bundleIndex++ {
-		leaves, err := tiles.ReadLeaves(s.export, tiles.GetBundle(bundleIndex, signed.TreeSize))
+	reader := &logreader.Reader{
+		Source: logreader.NewExport(s.export), Checkpoint: signed, Cursor: logreader.Cursor{Tree: appender.builder.Tree.Clone()}, DefersVerification: true,
+	}
+	err = reader.VisitLeaves(ctx, signed.TreeSize, func(leaves [][]byte) (err error) {
 		for index := 0; err == nil && index < len(leaves); index++ {
-			signedTree.AppendSubtree(0, tlog.RecordHash(leaves[index]), nil)
 			err = appender.appendLeaf(leaves[index])
 		}
-		if err != nil {
-			return err
-		}
+		return err
+	})
+	if errors.Is(err, logreader.ErrMismatch) {
+		return fmt.Errorf("NOT VERIFIED: %w", err)
 	}
-	if signedTree.ComputeRoot(nil) != signed.RootHash {
-		return errors.New("NOT VERIFIED: the newest records and tiles do not have the root hash in the checkpoint")
-	}
-	return nil
+	return err
 }
 
 // appendUnsealed passes appender the records after the manifest's checkpoint, which a temporary database sorts.

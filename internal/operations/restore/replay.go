@@ -6,55 +6,40 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/evidence/logreader"
 	"github.com/kalden/kalden/internal/domain/logapply"
 	"github.com/kalden/kalden/internal/domain/sealer"
-)
-
-const (
-	bundlesPerBatch   = 4
-	decodeWorkerCount = 4
 )
 
 // replayLog applies the transactions of the log to target, in commit order, and rebuilds its journal.
 func (s *source) replayLog(ctx context.Context, target *logapply.Staging, tailCount int, isFork bool) error {
 	journal := sealer.NewRebuilder(s.export.Checkpoint, s.export.SignedCheckpoint, tailCount, isFork)
-	// The last batch may be empty, which gives even an empty log its head.
-	batchCount := tiles.CountBundles(s.export.Checkpoint.TreeSize)/bundlesPerBatch + 1
-	err := tiles.RunPipeline(ctx, 0, batchCount, decodeWorkerCount,
-		func(batchIndex uint64) func() (*logapply.RecordBatch, error) {
-			return func() (*logapply.RecordBatch, error) { return s.readBatch(batchIndex, tailCount) }
-		},
-		func(records *logapply.RecordBatch) error {
-			maps.Copy(s.callers, records.Callers)
-			records.AddJournalWrite(journal)
-			s.ReportProgress("verifying and replaying", int64(journal.GetTree().Size), int64(s.export.Checkpoint.TreeSize))
-			return target.ApplyBatch(&records.Writes)
-		})
-	if err != nil {
-		return err
+	applyBatch := func(records *logapply.RecordBatch, next logreader.Cursor) error {
+		maps.Copy(s.callers, records.Callers)
+		records.AddJournalWrite(journal)
+		s.ReportProgress("verifying and replaying", int64(next.Size), int64(s.export.Checkpoint.TreeSize))
+		return target.ApplyBatch(&records.Writes)
 	}
-	// This ties the records that were replayed to those that the verifier read.
-	if tree := journal.GetTree(); tree.ComputeRoot(nil) != s.export.Checkpoint.RootHash {
-		return errors.New("the replayed records do not have the root hash of the checkpoint")
+	if s.export.Checkpoint.TreeSize == 0 {
+		return applyBatch(&logapply.RecordBatch{}, logreader.Cursor{}) // Even an empty log has a head.
 	}
-	return nil
+	// The reader ties the records that are replayed to those that the verifier reads.
+	reader := &logreader.Reader{Source: logreader.NewExport(s.export), Checkpoint: s.export.Checkpoint, DefersVerification: true}
+	err := logreader.ReadPages(ctx, reader, reader.Checkpoint.TreeSize, func(page logreader.Page) (*logapply.RecordBatch, error) {
+		records := &logapply.RecordBatch{Callers: map[string]bool{}}
+		return records, addPage(records, page, tailCount)
+	}, applyBatch)
+	if tree := journal.GetTree(); err == nil && tree.ComputeRoot(nil) != reader.Checkpoint.RootHash {
+		return errors.New("the rebuilt journal does not have the root hash of the checkpoint")
+	}
+	return err
 }
 
-func (s *source) readBatch(batchIndex uint64, tailCount int) (*logapply.RecordBatch, error) {
-	records := &logapply.RecordBatch{Callers: map[string]bool{}}
-	endBundle := min((batchIndex+1)*bundlesPerBatch, tiles.CountBundles(s.export.Checkpoint.TreeSize))
-	for bundleIndex := batchIndex * bundlesPerBatch; bundleIndex < endBundle; bundleIndex++ {
-		leaves, err := tiles.ReadLeaves(s.export, tiles.GetBundle(bundleIndex, s.export.Checkpoint.TreeSize))
-		if err != nil {
-			return nil, err
-		}
-		for offset, leaf := range leaves {
-			if err := records.AddRecord(leaf, tailCount); err != nil {
-				return nil, fmt.Errorf("record %d: %w", bundleIndex*evidence.BundleSize+uint64(offset), err)
-			}
+func addPage(records *logapply.RecordBatch, page logreader.Page, tailCount int) error {
+	for offset, leaf := range page.Leaves {
+		if err := records.AddRecord(leaf, tailCount); err != nil {
+			return fmt.Errorf("record %d: %w", page.StartIndex+uint64(offset), err)
 		}
 	}
-	return records, nil
+	return nil
 }

@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
 
-	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/logreader"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/domain/attestation"
 	"github.com/kalden/kalden/internal/domain/sealer"
@@ -21,37 +22,31 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
-// tileReader implements tlog.TileReader.
-type tileReader struct{ store tiles.Store }
-
-func (tileReader) Height() int                     { return evidence.BundleHeight }
-func (tileReader) SaveTiles([]tlog.Tile, [][]byte) {}
-
-func (r tileReader) ReadTiles(requested []tlog.Tile) (contents [][]byte, err error) {
-	contents = make([][]byte, len(requested))
-	for index := 0; index < len(requested) && err == nil; index++ {
-		tile := requested[index]
-		contents[index], err = r.store.ReadFile(tiles.Tile{Level: tile.L, Index: uint64(tile.N), Width: tile.W}.GetPath())
+// visitSealed yields the verified records of export from minTimestamp on, and the earlier ones of their first bundle.
+func visitSealed(ctx context.Context, export *tiles.Snapshot, minTimestamp uint64, visit func(leaves [][]byte) error) error {
+	source, treeSize := logreader.NewExport(export), export.Checkpoint.TreeSize
+	visitBundles := func(startBundle, endBundle int, visit func(leaves [][]byte) error) error {
+		reader, err := source.NewReader(min(uint64(startBundle)*evidence.BundleSize, treeSize))
+		if err != nil {
+			return err
+		}
+		reader.PageSize = evidence.BundleSize
+		return reader.VisitLeaves(ctx, min(uint64(endBundle)*evidence.BundleSize, treeSize), visit)
 	}
-	return contents, err
-}
-
-// readVerifiedBundle returns the leaves of a bundle, if the signed checkpoint covers them.
-func readVerifiedBundle(export *tiles.Snapshot, bundleIndex uint64) ([][]byte, error) {
-	bundle := tiles.GetBundle(bundleIndex, export.Checkpoint.TreeSize)
-	leaves, err := tiles.ReadLeaves(export, bundle)
-	if err != nil {
-		return nil, err
+	bundleCount := int(tiles.CountBundles(treeSize))
+	firstBundle := sort.Search(bundleCount, func(index int) bool {
+		var commitTimestamp uint64
+		err := visitBundles(index, index+1, func(leaves [][]byte) (err error) {
+			commitTimestamp, _, err = evidence.CutLeaf(leaves[len(leaves)-1])
+			return err
+		})
+		return err != nil || commitTimestamp >= minTimestamp // After an error, the bundle is read again and reported.
+	})
+	err := visitBundles(firstBundle, bundleCount, visit)
+	if errors.Is(err, logreader.ErrMismatch) {
+		return fmt.Errorf("the log %w: %w", backupformat.ErrDamaged, err)
 	}
-	indexes := make([]int64, len(leaves))
-	for offset := range indexes {
-		indexes[offset] = tlog.StoredHashIndex(0, int64(bundleIndex)*evidence.BundleSize+int64(offset))
-	}
-	hashes, err := tlog.TileHashReader(tlog.Tree{N: int64(export.Checkpoint.TreeSize), Hash: export.Checkpoint.RootHash}, tileReader{export}).ReadHashes(indexes)
-	if err == nil && !slices.Equal(hashes, evidence.HashLeaves(leaves)) {
-		err = fmt.Errorf("file %s %w: its records are not those of the checkpoint", bundle.GetPath(), backupformat.ErrDamaged)
-	}
-	return leaves, err
+	return err
 }
 
 // Supply is one state of a backup, as a source of a range recovery.
@@ -121,19 +116,8 @@ func (s *Supply) GetState() *recovery.BackupState {
 
 // VisitOutcomes yields the records, refusals and cancellations from minTimestamp on, and some earlier ones. It reads no older file.
 func (s *Supply) VisitOutcomes(ctx context.Context, minTimestamp uint64, visit func(leaves [][]byte, requests []*kaldenv1.UncommittedRequest) error) (err error) {
-	store, current, export := s.store, s.manifest, s.export
-	bundleCount := tiles.CountBundles(export.Checkpoint.TreeSize)
-	firstIndex := sort.Search(int(bundleCount), func(index int) bool {
-		leaves, err := readVerifiedBundle(export, uint64(index))
-		if err != nil {
-			return true // It is read again, and reported.
-		}
-		commitTimestamp, _, err := evidence.CutLeaf(leaves[len(leaves)-1])
-		return err != nil || commitTimestamp >= minTimestamp
-	})
-	err = tiles.RunPipeline(ctx, uint64(firstIndex), bundleCount, decodeWorkerCount, func(index uint64) func() ([][]byte, error) {
-		return func() ([][]byte, error) { return readVerifiedBundle(export, index) }
-	}, func(leaves [][]byte) error { return visit(leaves, nil) })
+	store, current := s.store, s.manifest
+	err = visitSealed(ctx, s.export, minTimestamp, func(leaves [][]byte) error { return visit(leaves, nil) })
 	if err == nil {
 		_, err = current.VisitUnsealed(ctx, store, visit)
 	}
