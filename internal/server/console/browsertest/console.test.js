@@ -235,8 +235,8 @@ test("support staff look up a request key, a transfer and an account", async (co
   const misses = [
     ["Request key", MARKUP, `“${MARKUP}” is not a valid request key`, "admin"],
     ["Request key", "invoice-42/+=", "not a valid client identity", MARKUP],
-    ["Transfer ID", "1.79922E+18", "not a valid transfer ID"],
-    ["Transfer ID", "1799224100205000000", "No transfer that moved money has the ID 1799224100205000000, under any identity. Holds, voids and account updates"],
+    ["Transfer or hold ID", "1.79922E+18", "not a valid transfer or hold ID"],
+    ["Transfer or hold ID", "1799224100205000000", "No transfer or hold has the ID 1799224100205000000, under any identity. Voids, expiries and account updates"],
     ["Account", "..", "not a valid account ID"],
     ["Account", "Bank", "No account has the ID “Bank”"],
     ["Request key", "invoice-42/+=", 'identity="another-client" has no outcome for request_key="invoice-42/+="', "another-client"],
@@ -251,6 +251,7 @@ test("support staff look up a request key, a transfer and an account", async (co
   await lookUp(page, "Request key", " invoice-42/+= ", "admin");
   await waitForText(page, "#lookup-result", "COMMITTED The request has taken effect.");
   await page.getByRole("button", { name: transferID }).click();
+  await waitForText(page, "#lookup-result", /^Transfer ID/);
   await waitForText(page, "#lookup-result", `Reference${MARKUP}`);
   await waitForText(page, "#lookup-result tbody", `bank${account}9,007,199,254,740,993 EUR`);
   assert.equal(await page.locator("main img").count(), 0);
@@ -258,6 +259,62 @@ test("support staff look up a request key, a transfer and an account", async (co
   await page.getByRole("button", { name: account }).click();
   await waitForText(page, "#lookup-result", /Balance9,007,199,254,740,993 EUR.*May be negativeby up to 500.*The newest 1 of 1 entries/);
   await saveScreenshot(page, "account");
+});
+
+test("a hold, a refusal and a reversal are explained", async (context) => {
+  runKalden("account", "open", "card", "--currency", "EUR", "--overdraft-limit", "1000");
+  runKalden("account", "open", "hotel", "--currency", "EUR");
+  const { transfer_id: holdID } = runKalden("hold", "create", "card", "hotel", "900", "EUR", "--expires-in", "1h", "--request-key", "booking");
+  const { transfer_id: captureID } = runKalden("hold", "capture", holdID, "--amount", "200", "--final-capture=false", "--request-key", "first-night");
+  assert.throws(() => runKalden("transfer", "card", "hotel", "500", "EUR", "--request-key", "dinner"), /INSUFFICIENT_FUNDS/);
+  const { transfer_id: reversalID } = runKalden("transfer", "reverse", captureID);
+  runKalden("account", "update", "card", "--status", "debits_frozen", "--request-key", "freeze");
+  const page = await openConsole(context);
+  await signIn(page, cluster.token);
+  /** @type {(kind: string, value: string, expected: string) => Promise<void>} */
+  const checkLookup = async (kind, value, expected) => {
+    await lookUp(page, kind, value, kind === "Request key" ? "admin" : undefined);
+    await waitForText(page, "#lookup-result", new RegExp(expected));
+  };
+
+  await checkLookup("Request key", "dinner", "REFUSED.*ReasonINSUFFICIENT_FUNDS");
+  await checkLookup("Account", "card", `StatusDEBITS_FROZEN.*Balance0 EUR.*Held700 EUR.*Available300 EUR.*${reversalID}reversal.*${captureID}reversed capture`);
+  await saveScreenshot(page, "frozen-account");
+  await checkLookup("Request key", "booking", "COMMITTED.*HoldPENDING.*Captured200 EURStill held700 EUR.*cardhotel900 EUR");
+  await saveScreenshot(page, "hold");
+  await checkLookup("Request key", "first-night", `COMMITTED.*StateREVERSED.*Reversed by${reversalID}.*Capture of hold${holdID}`);
+  await saveScreenshot(page, "reversed-capture");
+  await page.getByRole("button", { name: reversalID }).click();
+  await waitForText(page, "#lookup-result", new RegExp(`^Transfer ID${reversalID}Reversal of${captureID}`));
+  await checkLookup("Request key", "freeze", "updated an account, so it moved no money");
+  runKalden("hold", "void", holdID);
+  await checkLookup("Transfer or hold ID", holdID, "^HoldVOIDED.*Captured200 EURStill held0 EUR");
+
+  await page.route("**/v1/transfers/*", (route) => route.fulfill({ status: 503 }));
+  await checkLookup("Request key", "first-night", "COMMITTED.*It is unknown whether this was later reversed");
+  await checkLookup("Transfer or hold ID", captureID, "^The cluster did not answer");
+});
+
+test("signing out needs no gateway, and leaves neither the token nor data", async (context) => {
+  const page = await openConsole(context);
+  const getDashboardText = () => page.locator("#dashboard").textContent();
+  const initialText = await getDashboardText();
+  await signIn(page, cluster.token);
+  await lookUp(page, "Account", "bank");
+  await waitForText(page, "#lookup-result", "Balance");
+  await page.route("**/*", () => {}); // No request gets a response.
+  await lookUp(page, "Account", "bank");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("Token").waitFor();
+
+  /** @type {string[]} */
+  const requestedURLs = [];
+  page.on("request", (request) => requestedURLs.push(request.url()));
+  await page.unrouteAll();
+  await sleep(2500); // Longer than the interval of each poll.
+  assert.deepEqual(requestedURLs, []);
+  assert.equal(await getDashboardText(), initialText);
+  assert.equal(await page.getByLabel("Key or ID").inputValue(), "");
 });
 
 test("every panel shows a cluster under load", async (context) => {
@@ -268,6 +325,9 @@ test("every panel shows a cluster under load", async (context) => {
   await signIn(page, await createToken("dashboard", "monitor"));
 
   await waitForText(page, "#hot-accounts tbody tr:nth-child(-n+3)", "merchant");
+  await waitForText(page, "#busiest-ranges tbody", /evidencenode-\d/);
+  const loads = (await page.locator("#busiest-ranges td:last-child").allTextContents()).map((text) => Number(text.replaceAll(",", "")));
+  assert.deepEqual(loads, loads.filter((load) => load > 0).sort((a, b) => b - a));
   await waitForText(page, "#throughput", /sealed [1-9].*committed [1-9]/);
   await waitForText(page, "#latency", /p50 \d.*p99 \d/);
   await waitForText(page, "#tiles", /9 \/ 9.*Oraclenode-\d.*Placementnode-\d.*Evidence tailnode-\d.*Sealing lag\d/);
@@ -292,7 +352,7 @@ test("1,000 nodes are usable, and markup stays text", async (context) => {
   await waitForText(page, "#under-replicated-ranges", "Showing 20 of 3,000");
   assert.equal(await page.locator(".rack .node").count(), 1000);
   assert.equal(await page.locator(".rack .node.down").count(), 10);
-  for (const selector of ["#problems b", "#problems code", "#gateways", "#nodes", "#hot-accounts", "#oldest-lock"]) await waitForText(page, selector, MARKUP);
+  for (const selector of ["#problems b", "#problems code", "#gateways", "#nodes", "#busiest-ranges", "#hot-accounts", "#oldest-lock"]) await waitForText(page, selector, MARKUP);
   assert.equal(await page.locator("main :is(img, a)").count(), 0);
   await saveScreenshot(page, "1000-nodes");
 
@@ -303,6 +363,10 @@ test("1,000 nodes are usable, and markup stays text", async (context) => {
   assert.deepEqual(await getListedNames(), ["node-10"]);
   await page.getByLabel("Filter nodes").fill("Draining");
   assert.deepEqual((await getListedNames()).sort(), ["node-211", "node-422", "node-633", "node-844"]);
+  await page.getByLabel("Filter nodes").fill("degraded (slow disk)");
+  assert.deepEqual(await getListedNames(), ["node-500"]);
+  assert.equal(await page.locator(".rack .node.degraded").getAttribute("data-name"), "node-500");
+  await waitForText(page, "#tiles", "10 down, 1 degraded");
   await page.emulateMedia({ colorScheme: "dark" });
   await saveScreenshot(page, "1000-nodes-dark");
 });
@@ -342,6 +406,18 @@ test("the first screen and kalden status explain each failure", async (context) 
   });
   await check({ title: "all nodes", names: cluster.nodes.map(({ name }) => name), expected: /^No money is moving through gateway-\d\..*No node answers/s });
   await waitUntilHealthy(page);
+});
+
+test("the end of a repair is announced", async (context) => {
+  const page = await openConsole(context);
+  await signIn(page, cluster.token);
+  // A new leader of placement does not know the repairs of its predecessor.
+  const placementLeader = runKalden("range", "show", "--placement").leader;
+  const name = runKalden("range", "show", "--account", "bank").replicas.find((/** @type {string} */ voter) => voter !== placementLeader);
+  await waitForText(page, "#money", /^Money/);
+  runKalden("node", "decommission", name);
+  await waitForText(page, "#problems", /A repair ended \d+s ago, after \S+ and [1-9]\d* range moves?\.Every range has all its replicas/);
+  await saveScreenshot(page, "repair");
 });
 
 test("a gateway that is not ready, and a killed one, are shown", async (context) => {

@@ -46,7 +46,7 @@ export function createOverview(step) {
     status: {
       oracle: { range_id: "2", leader: "node-14" }, placement: { range_id: "1", leader: "node-3" }, evidence_tail: { range_id: "99012", leader: "node-640" },
       node_count: 1000, live_node_count: 990, range_count: 100_000, unavailable_range_count: 12, under_replicated_range_count: 3012, moving_range_count: 40,
-      lock_count: 8211, oldest_lock_age_ms: 41_500, is_partial: false,
+      lock_count: 8211, oldest_lock_age_ms: 41_500, is_partial: false, degraded_nodes: [{ node: "node-500", cause: "slow_disk" }],
       diagnosis: {
         money_state: "PARTLY_MOVING", summary: "Only some money can move.",
         problems: [{ kind: "ranges_unavailable", severity: "CRITICAL", description: MARKUP, action: `Run \`${MARKUP}\`.` }],
@@ -58,6 +58,7 @@ export function createOverview(step) {
       { name: "gateway-8", url: "javascript:document.title=1", is_live: true, problem: MARKUP, committed_rate: 0, retry_rate: 0 },
     ],
     identities: [MARKUP],
+    busiest_ranges: [{ range_id: "99012", table: "evidence", leader: MARKUP, operations_per_second: 600_000 }],
     nodes, unavailable_ranges: createRanges(12, ["node-97", "node-194"]), under_replicated_ranges: createRanges(20, ["node-97"]),
     hot_accounts: ["merchant", MARKUP, "x".repeat(64)].map((id, index) => ({ account_id: id, range_id: String(70 + index), operations_per_second: 72_000 >> index })),
     oldest_lock: {

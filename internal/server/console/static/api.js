@@ -9,6 +9,7 @@
  *   oracle: RangeLeader, placement: RangeLeader, evidence_tail: RangeLeader, node_count: number, live_node_count: number,
  *   range_count: number, unavailable_range_count: number, under_replicated_range_count: number, moving_range_count: number,
  *   lock_count: number, oldest_lock_age_ms: number, is_partial: boolean,
+ *   degraded_nodes: {node: string, cause: string}[],
  *   sealed_record_count: string, sealed_timestamp: string, sealing_lag_ms: number, diagnosis: Diagnosis,
  * }} ClusterStatus
  * @typedef {{
@@ -16,6 +17,7 @@
  *   operations_per_second: number, available_bytes: string, total_bytes: string,
  * }} NodeInfo
  * @typedef {{range_id: string, table: string, replicas: string[], unhealthy_replicas: string[]}} RangeInfo
+ * @typedef {{range_id: string, table: string, leader: string, operations_per_second: number}} RangeLoad
  * @typedef {{account_id: string, range_id: string, operations_per_second: number}} HotAccount
  * @typedef {{
  *   node: string, age_ms: number, table: string, account_id: string, start_timestamp: string, primary: string, primary_range: RangeLeader,
@@ -25,13 +27,22 @@
  * @typedef {{
  *   gateway: string, gateway_time: string, transfer_statistics: OutcomeStatistics[], status: ClusterStatus, nodes: NodeInfo[],
  *   unavailable_ranges: RangeInfo[], under_replicated_ranges: RangeInfo[], hot_accounts: HotAccount[], oldest_lock: LockInfo | null,
- *   gateways: GatewayInfo[], identities: string[],
+ *   gateways: GatewayInfo[], identities: string[], busiest_ranges: RangeLoad[],
  * }} Overview
- * @typedef {{identity: string, request_key: string, outcome: string, transfer_id: string, commit_timestamp: string, message: string}} TransferResult
+ * @typedef {{identity: string, request_key: string, outcome: string, reason: string, transfer_id: string, commit_timestamp: string, message: string}} TransferResult
  * @typedef {{debit_account_id: string, credit_account_id: string, amount: string, currency: string}} Posting
- * @typedef {{transfer_id: string, postings: Posting[], reference: string, value_date: string, commit_timestamp: string, identity: string}} Transfer
- * @typedef {{id: string, currency: string, allow_negative: boolean, overdraft_limit: string, balance: string, timestamp: string}} Account
- * @typedef {{sequence_number: string, transfer_id: string, commit_timestamp: string, amount: string, balance: string}} Entry
+ * @typedef {{
+ *   transfer_id: string, postings: Posting[], reference: string, value_date: string, commit_timestamp: string, identity: string,
+ *   reverses: string, reversed_by: string, hold_id: string, force: boolean,
+ * }} Transfer
+ * @typedef {Posting & {
+ *   hold_id: string, state: "PENDING" | "CAPTURED" | "VOIDED" | "EXPIRED", reference: string, captured_amount: string, expire_time: string,
+ * }} Hold
+ * @typedef {{
+ *   id: string, currency: string, allow_negative: boolean, overdraft_limit: string, balance: string, timestamp: string,
+ *   status: "OPEN" | "DEBITS_FROZEN" | "FROZEN" | "CLOSED", held: string, available: string,
+ * }} Account
+ * @typedef {{sequence_number: string, transfer_id: string, commit_timestamp: string, amount: string, balance: string, reverses: string, hold_id: string}} Entry
  */
 
 /** The gateway ends a call after 5 s, and /healthz after 1 s. */
@@ -47,6 +58,19 @@ export class CallError extends Error {
   }
 }
 
+let callController = new AbortController();
+
+/** Aborts all calls in progress, also those that the browser has not yet sent. */
+export function abortCalls() {
+  callController.abort();
+  callController = new AbortController();
+}
+
+/** @param {number} timeoutMs */
+function createCallSignal(timeoutMs) {
+  return AbortSignal.any([callController.signal, AbortSignal.timeout(timeoutMs)]);
+}
+
 /**
  * @param {string} token Empty for a client certificate.
  * @param {string} path
@@ -54,7 +78,7 @@ export class CallError extends Error {
 async function fetchJSON(token, path) {
   const response = await fetch(`../v1/${path}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
+    signal: createCallSignal(CALL_TIMEOUT_MS),
   });
   if (!response.ok) throw new CallError(response);
   return response.json();
@@ -62,7 +86,7 @@ async function fetchJSON(token, path) {
 
 /** Fails unless the gateway's event loop responds. */
 export async function checkGateway() {
-  const response = await fetch("../healthz", { cache: "no-store", signal: AbortSignal.timeout(HEALTH_TIMEOUT_MS) });
+  const response = await fetch("../healthz", { cache: "no-store", signal: createCallSignal(HEALTH_TIMEOUT_MS) });
   await response.text();
   if (!response.ok) throw new CallError(response);
 }
@@ -100,6 +124,15 @@ export function lookUpRequest(token, identity, requestKey) {
  */
 export function getTransfer(token, transferID) {
   return fetchJSON(token, `transfers/${encodeURIComponent(transferID)}`);
+}
+
+/**
+ * @param {string} token
+ * @param {string} holdID
+ * @returns {Promise<Hold>}
+ */
+export function getHold(token, holdID) {
+  return fetchJSON(token, `holds/${encodeURIComponent(holdID)}`);
 }
 
 /**

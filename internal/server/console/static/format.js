@@ -1,9 +1,15 @@
 const countFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const estimateFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 
 /** @param {number | string} count */
 export function formatCount(count) {
   return countFormat.format(Number(count));
+}
+
+/** @param {number} value */
+export function formatEstimate(value) {
+  return `about ${estimateFormat.format(value)}`;
 }
 
 /** @param {number} value */
@@ -27,12 +33,17 @@ export function formatTimeOfDay(milliseconds) {
   return new Date(milliseconds).toISOString().slice(11, 19);
 }
 
-/** @param {string} timestamp Nanoseconds since the Unix epoch. */
-export function formatTimestamp(timestamp) {
-  return new Date(convertToMilliseconds(timestamp)).toISOString().replace("T", " ").replace("Z", " UTC");
+/** @param {number} milliseconds Since the Unix epoch. */
+export function formatTime(milliseconds) {
+  return new Date(milliseconds).toISOString().replace("T", " ").replace("Z", " UTC");
 }
 
-/** @param {string} amount A 64-bit integer, which a number would round. */
+/** @param {string} timestamp Nanoseconds since the Unix epoch. */
+export function formatTimestamp(timestamp) {
+  return formatTime(convertToMilliseconds(timestamp));
+}
+
+/** @param {string | bigint} amount A 64-bit integer, which a number would round. */
 export function formatAmount(amount) {
   return countFormat.format(BigInt(amount));
 }

@@ -1,6 +1,6 @@
 // Sign-in and polling. The token stays in this module's memory.
 
-import { CallError, checkGateway, getOverview, getStatus } from "./api.js";
+import { CallError, abortCalls, checkGateway, getOverview, getStatus } from "./api.js";
 import { renderChart } from "./chart.js";
 import { renderDiagnosis, renderSilentGateway } from "./diagnosis.js";
 import { getElement, getInput } from "./elements.js";
@@ -58,9 +58,20 @@ function showView(signInError) {
   getElement("sign-in-error").textContent = signInError;
   getElement("sign-in").hidden = Boolean(session);
   for (const id of ["dashboard", "source", "sign-out"]) getElement(id).hidden = !session;
-  clearLookup();
   renderStatus();
   renderOverview();
+}
+
+/**
+ * Discards the token and all that was read with it. It needs no answer from the gateway.
+ * @param {string} signInError
+ */
+function signOut(signInError) {
+  session = undefined;
+  abortCalls();
+  clearLookup();
+  for (const element of document.querySelectorAll("[data-output]")) element.replaceChildren();
+  showView(signInError);
 }
 
 /**
@@ -89,10 +100,7 @@ async function repeatPoll(polled, name, intervalMs, poll) {
       polled.failedPolls.delete(name);
     } catch (error) {
       polled.failedPolls.add(name);
-      if (session === polled && explainRejection(error)) {
-        session = undefined;
-        showView(explainRejection(error));
-      }
+      if (session === polled && explainRejection(error)) signOut(explainRejection(error));
     }
     renderStatus();
   }
@@ -134,7 +142,7 @@ getElement("sign-in").addEventListener("submit", async (event) => {
   }
 });
 
-getElement("sign-out").addEventListener("click", () => location.reload());
+getElement("sign-out").addEventListener("click", () => signOut(""));
 
 getElement("racks").addEventListener("click", (event) => {
   const { name } = /** @type {HTMLElement} */ (event.target).dataset;

@@ -1,9 +1,9 @@
 import { createGatewayLink } from "./diagnosis.js";
 import { createElement, createFieldList, createNote, createTable, setChildren } from "./elements.js";
-import { formatCount, formatDuration } from "./format.js";
+import { formatCount, formatDuration, formatEstimate } from "./format.js";
 import { renderNodes } from "./nodes.js";
 
-/** @import { ClusterStatus, HotAccount, LockInfo, Overview, RangeInfo, RangeLeader } from "./api.js" */
+/** @import { ClusterStatus, HotAccount, LockInfo, Overview, RangeInfo, RangeLeader, RangeLoad } from "./api.js" */
 
 /**
  * @param {string} title
@@ -29,13 +29,15 @@ export function renderTiles(status) {
   /** @type {(kind: string) => string} */
   const getClassName = (kind) => (status.diagnosis.problems.some((problem) => problem.kind === kind) ? "warning" : "");
   const downCount = status.node_count - status.live_node_count;
+  const degradedCount = status.degraded_nodes.length;
+  const nodeDetail = `${formatCount(downCount)} down${degradedCount ? `, ${formatCount(degradedCount)} degraded` : ""}`;
   const [rangeCount, lowerBoundSign] = [formatCount(status.range_count), status.is_partial ? "≥ " : ""];
   const rangeTile =
     status.unavailable_range_count ? createTile("Unavailable ranges", lowerBoundSign + formatCount(status.unavailable_range_count), `of ${rangeCount}`, "critical")
     : status.under_replicated_range_count ? createTile("Under-replicated", lowerBoundSign + formatCount(status.under_replicated_range_count), `of ${rangeCount} ranges`, "warning")
     : createTile("Ranges", rangeCount, `${formatCount(status.moving_range_count)} moving`, "");
   setChildren("tiles",
-    createTile("Live nodes", `${formatCount(status.live_node_count)} / ${formatCount(status.node_count)}`, `${formatCount(downCount)} down`, downCount ? "warning" : ""),
+    createTile("Live nodes", `${formatCount(status.live_node_count)} / ${formatCount(status.node_count)}`, nodeDetail, downCount || degradedCount ? "warning" : ""),
     rangeTile,
     createLeaderTile("Oracle", status.oracle),
     createLeaderTile("Placement", status.placement),
@@ -75,11 +77,18 @@ function createRangeList(ranges, totalCount, isPartial) {
   return [note, createTable(["Range", "Table", "Replicas"], 3, rows)];
 }
 
+/** @param {RangeLoad[]} ranges */
+function createRangeRanking(ranges) {
+  if (ranges.length === 0) return createNote("Placement lists no range with load.");
+  return createTable(["Range", "Table", "Leader", "Operations/s"], 3,
+    ranges.map((range) => [range.range_id, range.table, range.leader, formatCount(range.operations_per_second)]));
+}
+
 /** @param {HotAccount[]} accounts */
 function createHotAccountList(accounts) {
   if (accounts.length === 0) return createNote("No account stands out in its range.");
   return createTable(["Account", "Range", "Operations/s"], 1,
-    accounts.map((account) => [createElement("code", "", account.account_id), account.range_id, formatCount(account.operations_per_second)]));
+    accounts.map((account) => [createElement("code", "", account.account_id), account.range_id, formatEstimate(account.operations_per_second)]));
 }
 
 /** @param {LockInfo | null} lock */
@@ -105,8 +114,9 @@ function createLockDescription(lock) {
 export function renderPanels(overview, nodeFilter, showsAllNodes) {
   const { status } = overview;
   const createUnknownNote = () => createNote("Unknown: placement does not answer.");
-  renderNodes(overview.nodes, nodeFilter, showsAllNodes, !status.is_partial);
+  renderNodes(overview.nodes, status, nodeFilter, showsAllNodes);
   setChildren("gateways", createGatewayList(overview));
+  setChildren("busiest-ranges", status.is_partial ? createUnknownNote() : createRangeRanking(overview.busiest_ranges));
   setChildren("hot-accounts", status.is_partial ? createUnknownNote() : createHotAccountList(overview.hot_accounts));
   setChildren("oldest-lock", status.is_partial ? createUnknownNote() : createLockDescription(overview.oldest_lock));
   setChildren("unavailable-ranges", ...createRangeList(overview.unavailable_ranges, status.unavailable_range_count, status.is_partial));

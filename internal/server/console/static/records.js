@@ -1,0 +1,176 @@
+// Reads and describes a request, a transfer, a hold or an account.
+
+import { CallError, getAccount, getHold, getTransfer, listNewestEntries, lookUpRequest } from "./api.js";
+import { createElement, createFieldList, createNote, createTable } from "./elements.js";
+import { formatAmount, formatCount, formatTime, formatTimestamp } from "./format.js";
+
+/** @import { Entry, Hold, Posting, Transfer } from "./api.js" */
+/** @typedef {[className: string, meaning: string]} StateStyle */
+
+const ENTRY_COUNT = 10;
+/** The value of an ID field that refers to no record. */
+const NO_ID = "0";
+
+/** @type {Record<string, StateStyle>} */
+const OUTCOME_STYLES = {
+  COMMITTED: ["healthy", "The request has taken effect."],
+  REFUSED: ["critical", "No money has moved, and none will."],
+  CANCELLED: ["critical", "No money has moved, and none will."],
+};
+/** @type {Record<Hold["state"], StateStyle>} */
+const HOLD_STYLES = {
+  PENDING: ["warning", "The amount that is not yet captured is reserved, and cannot be spent."],
+  CAPTURED: ["healthy", "The captured amount has moved, and nothing is reserved. The debit account's entries show any reversal of a capture."],
+  VOIDED: ["notice", "The amount that was not captured has been released."],
+  EXPIRED: ["notice", "The amount that was not captured in time has been released."],
+};
+/** @type {Record<string, StateStyle>} */
+const ACCOUNT_STYLES = {
+  OPEN: ["healthy", ""],
+  DEBITS_FROZEN: ["critical", "Debits are refused, except for captures within a hold and forced postings."],
+  FROZEN: ["critical", "All debits and credits are refused."],
+  CLOSED: ["critical", "All debits and credits are refused, permanently."],
+};
+
+/**
+ * Returns a button that looks up value.
+ * @param {"record" | "account"} kind
+ * @param {string} value
+ */
+function createLookupButton(kind, value) {
+  const button = createElement("button", "link", createElement("code", "", value));
+  Object.assign(button.dataset, { kind, value });
+  return button;
+}
+
+/**
+ * @param {string} state
+ * @param {StateStyle} style
+ */
+function createState(state, [className, meaning]) {
+  return createElement("span", "", createElement("b", className, state), " ", meaning);
+}
+
+/** @param {Posting[]} postings */
+function createPostingTable(postings) {
+  return createTable(["Debit", "Credit", "Minor units"], 2, postings.map((posting) => [
+    createLookupButton("account", posting.debit_account_id), createLookupButton("account", posting.credit_account_id), `${formatAmount(posting.amount)} ${posting.currency}`,
+  ]));
+}
+
+/** @param {Transfer} transfer */
+function describeTransfer(transfer) {
+  return [
+    createFieldList({
+      ...(transfer.reversed_by !== NO_ID && {
+        "State": createState("REVERSED", ["critical", "A later transfer has moved the money back."]), "Reversed by": createLookupButton("record", transfer.reversed_by),
+      }),
+      "Transfer ID": createElement("code", "", transfer.transfer_id),
+      ...(transfer.reverses !== NO_ID && { "Reversal of": createLookupButton("record", transfer.reverses) }),
+      ...(transfer.hold_id !== NO_ID && { "Capture of hold": createLookupButton("record", transfer.hold_id) }),
+      ...(transfer.force && { Forced: "yes, without the check of funds" }),
+      "Committed at": formatTimestamp(transfer.commit_timestamp), "Posted by": transfer.identity,
+      "Value date": transfer.value_date || "none", "Reference": createElement("bdi", "", transfer.reference || "none"),
+    }),
+    createPostingTable(transfer.postings),
+  ];
+}
+
+/** @param {Hold} hold */
+function describeHold(hold) {
+  const remainder = hold.state === "PENDING" ? BigInt(hold.amount) - BigInt(hold.captured_amount) : 0n;
+  return [
+    createFieldList({
+      "Hold": createState(hold.state, HOLD_STYLES[hold.state]), "Hold ID": createElement("code", "", hold.hold_id),
+      "Captured": `${formatAmount(hold.captured_amount)} ${hold.currency}`, "Still held": `${formatAmount(remainder)} ${hold.currency}`,
+      "Capture deadline": formatTime(Date.parse(hold.expire_time)), "Reference": createElement("bdi", "", hold.reference || "none"),
+    }),
+    createPostingTable([hold]),
+  ];
+}
+
+/**
+ * Returns undefined if the gateway answers call with HTTP status 404.
+ * @template T
+ * @param {Promise<T>} call
+ */
+function allowNotFound(call) {
+  return call.catch((error) => {
+    if (error instanceof CallError && error.httpStatus === 404) return undefined;
+    throw error;
+  });
+}
+
+/**
+ * Returns undefined if neither a transfer nor a hold has id.
+ * @param {string} token
+ * @param {string} id
+ */
+export async function describeRecord(token, id) {
+  const transfer = await allowNotFound(getTransfer(token, id));
+  if (transfer) return describeTransfer(transfer);
+  const hold = await allowNotFound(getHold(token, id));
+  return hold && describeHold(hold);
+}
+
+/**
+ * Also describes the record of a committed request, which may since have been reversed or released.
+ * @param {string} token
+ * @param {string} identity
+ * @param {string} requestKey
+ */
+export async function describeRequest(token, identity, requestKey) {
+  const result = await lookUpRequest(token, identity, requestKey);
+  const isCommitted = result.outcome === "COMMITTED";
+  const fields = createFieldList({
+    "Outcome": createState(result.outcome, OUTCOME_STYLES[result.outcome] ?? ["warning", "This is not final: do not pay again under a new key."]),
+    "Identity": result.identity,
+    "Request key": createElement("code", "", result.request_key),
+    ...(isCommitted && { "Record ID": createLookupButton("record", result.transfer_id), "Committed at": formatTimestamp(result.commit_timestamp) }),
+    ...(result.outcome === "REFUSED" && { Reason: result.reason }),
+    ...(result.message && { Explanation: result.message }),
+  });
+  if (!isCommitted) return [fields];
+  const record = await describeRecord(token, result.transfer_id).catch((error) => {
+    const cause = error instanceof CallError && error.httpStatus === 403 ? "your credential lacks the role read" : "its record could not be read. Try again";
+    return [createElement("p", "warning", `It is unknown whether this was later reversed or released, because ${cause}.`)];
+  });
+  return [fields, createElement("h3", "", "Current state"), ...(record ?? [createNote("The request voided a hold or updated an account, so it moved no money.")])];
+}
+
+/**
+ * @param {Entry} entry
+ * @param {Entry[]} newestEntries Includes all that are newer than entry, and therefore any reversal of it.
+ */
+function getEntryKind(entry, newestEntries) {
+  if (entry.reverses !== NO_ID) return "reversal";
+  const kind = entry.hold_id === NO_ID ? "transfer" : "capture";
+  return newestEntries.some(({ reverses }) => reverses === entry.transfer_id) ? createElement("span", "critical", `reversed ${kind}`) : kind;
+}
+
+/**
+ * Returns undefined if no account has id.
+ * @param {string} token
+ * @param {string} id
+ */
+export async function describeAccount(token, id) {
+  const account = await allowNotFound(getAccount(token, id));
+  if (!account) return undefined;
+  const { entries } = await listNewestEntries(token, id, account.timestamp, ENTRY_COUNT);
+  const overdraft = account.overdraft_limit === "0" ? "no" : `by up to ${formatAmount(account.overdraft_limit)}`;
+  const fields = createFieldList({
+    "Account": createElement("code", "", account.id), "Status": createState(account.status, ACCOUNT_STYLES[account.status]),
+    "Balance": `${formatAmount(account.balance)} ${account.currency}, in minor units`,
+    "Held": `${formatAmount(account.held)} ${account.currency}, by pending holds`,
+    "May be negative": account.allow_negative ? "yes" : overdraft,
+    "Available": account.allow_negative ? "no limit" : `${formatAmount(account.available)} ${account.currency}: balance − held + overdraft limit`,
+    "As of": formatTimestamp(account.timestamp),
+  });
+  if (entries.length === 0) return [fields, createNote("The account has no entries.")];
+  return [
+    fields, createNote(`The newest ${entries.length} of ${formatCount(entries[0].sequence_number)} entries.`),
+    createTable(["Committed at", "Transfer ID", "Type", "Amount", "Balance"], 3, entries.map((entry) => [
+      formatTimestamp(entry.commit_timestamp), createLookupButton("record", entry.transfer_id), getEntryKind(entry, entries), formatAmount(entry.amount), formatAmount(entry.balance),
+    ])),
+  ];
+}
