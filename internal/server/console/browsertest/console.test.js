@@ -13,6 +13,7 @@ import { chromium } from "playwright-core";
 import { MARKUP, createOverview } from "./mock_overview.js";
 
 /** @import { Browser, Page } from "playwright-core" */
+/** @import { NodeInfo } from "../static/api.js" */
 /** @import { ChildProcess } from "node:child_process" */
 /** @import { TestContext } from "node:test" */
 
@@ -128,7 +129,7 @@ function sendSignal(signal, names) {
  */
 async function waitUntilHealthy(page) {
   await waitForText(page, "#money", /^Money/);
-  await page.waitForFunction(() => !/down|Unavailable|Under-replicated|not answer|Not ready/.test(document.getElementById("problems")?.textContent ?? ""));
+  await page.waitForFunction(() => !/down|Unavailable|Under-replicated|not answer|no answer|Not ready/.test(document.getElementById("problems")?.textContent ?? ""));
 }
 
 /**
@@ -411,10 +412,13 @@ test("the first screen and kalden status explain each failure", async (context) 
 test("the end of a repair is announced", async (context) => {
   const page = await openConsole(context);
   await signIn(page, cluster.token);
-  // A new leader of placement does not know the repairs of its predecessor.
+  await waitUntilHealthy(page);
+  // A new leader of placement does not know earlier repairs, so the node should take no leaders with it, and its replicas should stay away from that one.
+  /** @type {NodeInfo[]} */
+  const nodes = runKalden("node", "list").nodes;
   const placementLeader = runKalden("range", "show", "--placement").leader;
-  const name = runKalden("range", "show", "--account", "bank").replicas.find((/** @type {string} */ voter) => voter !== placementLeader);
-  await waitForText(page, "#money", /^Money/);
+  const placementRack = nodes.find((node) => node.name === placementLeader)?.rack;
+  const [{ name }] = nodes.filter((node) => node.rack !== placementRack && node.replica_count > 0).sort((a, b) => a.leader_count - b.leader_count);
   runKalden("node", "decommission", name);
   await waitForText(page, "#problems", /A repair ended \d+s ago, after \S+ and [1-9]\d* range moves?\.Every range has all its replicas/);
   await saveScreenshot(page, "repair");
