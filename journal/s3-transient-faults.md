@@ -19,5 +19,8 @@ to be permanent. The tests run outages of 8 and 30 minutes in virtual time.
 | Removal | One attempt | A repetition would hold receipts for the sake of garbage. |
 | Slow manifest | The writer records every 2 s in `slow-write` that it is still pending | A larger tolerance would accept older mirrors. Dating each attempt anew misses a single slow attempt, and loses the comparison that recognizes an applied write. |
 
+**Wrong guess.** At first `backup run` also repeated a denied request within its round. One denied `checkpoint` then kept it from storing any later bundle, which an older fault script
+noticed. It now repeats the whole round for those 15 s.
+
 **What remains.** If a write lands over 5 s after the writer's last record of it, and the writer is dead by then, the restore asks for `--moved`. A server that always needs over 5 s to
 answer a read lets no writer keep its lock.

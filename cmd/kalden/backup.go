@@ -36,15 +36,18 @@ func init() {
 
 // addStoreFlags adds the S3 flags, and returns the function that opens a backup's location.
 func addStoreFlags(command *cobra.Command) func(location string) (objectstore.Store, error) {
-	options := objectstore.S3Options{
-		AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
-	}
+	return bindStoreFlags(command, &objectstore.S3Options{})
+}
+
+// bindStoreFlags is addStoreFlags for a command that sets further options.
+func bindStoreFlags(command *cobra.Command, options *objectstore.S3Options) func(location string) (objectstore.Store, error) {
+	options.AccessKeyID, options.SecretAccessKey, options.SessionToken = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SESSION_TOKEN")
 	command.Flags().StringVar(&options.Endpoint, "s3-endpoint", "", "`URL` of the S3-compatible server")
 	command.Flags().StringVar(&options.Region, "s3-region", "", "region of the bucket (default: that of an AWS endpoint, or us-east-1)")
 	command.Long += "\n\n" + backupLocationHelp
 	return func(location string) (objectstore.Store, error) {
 		options.Logger = slog.New(slog.NewJSONHandler(standardError, nil))
-		return objectstore.Open(command.Context(), location, options)
+		return objectstore.Open(command.Context(), location, *options)
 	}
 }
 
@@ -65,7 +68,8 @@ func newBackupRunCommand() *cobra.Command {
 			"on releases a checkpoint or a receipt only after the backup has stored it.",
 		Args: cobra.ExactArgs(1),
 	})
-	openStore := addStoreFlags(command)
+	var storeOptions objectstore.S3Options
+	openStore := bindStoreFlags(command, &storeOptions)
 	interval := command.Flags().Duration("interval", defaultBackupInterval, "time between rounds")
 	isOnce := command.Flags().Bool("once", false, "store everything acknowledged so far and exit, without attaching")
 	isCopy := command.Flags().Bool("no-attach", false, "never attach or release anything, as for a second copy")
@@ -81,6 +85,7 @@ func newBackupRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		storeOptions.ReturnsRejections = !*isOnce
 		return runAsOnlyWriter(openStore, args[0], func(store objectstore.Store) error {
 			writer := backup.NewWriter(backup.Options{
 				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey, NeverAttaches: *isCopy, WorkerCount: backupWorkerCount,

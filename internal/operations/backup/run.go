@@ -33,13 +33,22 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 
 	var options RoundOptions
 	var wasAttached, wasSealing, wasAttestationMissing bool
+	// rejectionStartTime is the end of the first of the consecutive rounds that the store has rejected.
+	var rejectionStartTime time.Time
 	for needsReport := true; ; {
 		startTime := time.Now()
 		status, err := w.RunRound(ctx, options)
+		isRejected := errors.Is(err, objectstore.ErrRejected)
+		if !isRejected {
+			rejectionStartTime = time.Time{}
+		} else if rejectionStartTime.IsZero() {
+			rejectionStartTime = time.Now()
+		}
 		switch isSealing := status.Timestamp == status.SealedTimestamp; {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, backupformat.ErrRestored), errors.Is(err, ErrCopied), errors.Is(err, ErrOtherCluster), errors.Is(err, objectstore.ErrLocked), errors.Is(err, objectstore.ErrRejected):
+		case errors.Is(err, backupformat.ErrRestored), errors.Is(err, ErrCopied), errors.Is(err, ErrOtherCluster), errors.Is(err, objectstore.ErrLocked),
+			isRejected && objectstore.IsRejectionFinal(err, rejectionStartTime):
 			return err
 		case err != nil:
 			w.Logger.Error("backup round failed", "error", err)

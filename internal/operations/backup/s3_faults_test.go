@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +32,55 @@ func TestWriterExitsOnlyOnAPermanentFaultOfS3(t *testing.T) {
 			require.Equal(t, expectedErr == nil, cluster.ReleasedCheckpoint != "")
 		})
 	}
+}
+
+func TestRoundsContinueWhileARejectionMayBeTransient(t *testing.T) {
+	for denialDuration, expectedErr := range map[time.Duration]error{10 * time.Second: nil, time.Minute: objectstore.ErrRejected} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, bucket := backuptest.NewCluster(3), new(objectstoretest.Bucket)
+			var firstDenial sync.Once
+			var hasLaterBundle atomic.Bool
+			bucket.InjectFault(denialDuration, func(response http.ResponseWriter, request *http.Request) {
+				switch request.Method + " " + request.URL.Path {
+				case "PUT /bucket/checkpoint":
+					firstDenial.Do(func() { cluster.AddTransfers(300) })
+					objectstoretest.NewErrorHandler(http.StatusForbidden, "AccessDenied")(response, request)
+					return
+				case "PUT /bucket/tile/entries/000":
+					hasLaterBundle.Store(true)
+				}
+				bucket.ServeHTTP(response, request)
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			store := bucket.OpenStoreWithOptions(t, objectstore.S3Options{ReturnsRejections: true})
+			require.ErrorIs(t, objectstore.RunAsOnlyWriter(store, func(locked objectstore.Store) error {
+				return cluster.NewWriter(locked).Run(ctx, time.Second, 1<<20)
+			}), expectedErr)
+			require.True(t, hasLaterBundle.Load())
+			require.Equal(t, expectedErr == nil, cluster.ReleasedCheckpoint != "")
+		})
+	}
+}
+
+func TestWriterOutlastsARejectionThatFollowsAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, bucket, restartTime := backuptest.NewCluster(3), new(objectstoretest.Bucket), time.Now().Add(time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		store := bucket.OpenStoreWithOptions(t, objectstore.S3Options{ReturnsRejections: true})
+		require.NoError(t, objectstore.RunAsOnlyWriter(store, func(locked objectstore.Store) error {
+			bucket.InjectFault(70*time.Second, func(response http.ResponseWriter, request *http.Request) {
+				if time.Now().Before(restartTime) {
+					response.WriteHeader(http.StatusBadGateway)
+				} else {
+					objectstoretest.NewErrorHandler(http.StatusForbidden, "InvalidAccessKeyId")(response, request)
+				}
+			})
+			return cluster.NewWriter(locked).Run(ctx, time.Second, 1<<20)
+		}))
+		require.NotEmpty(t, cluster.ReleasedCheckpoint)
+	})
 }
 
 func TestManifestThatWasStoredSlowlyIsNoOldCopy(t *testing.T) {

@@ -34,6 +34,8 @@ type S3Options struct {
 	Region string
 	// SessionToken may be empty.
 	AccessKeyID, SecretAccessKey, SessionToken string
+	// ReturnsRejections makes a call fail at its first rejection, for a caller that repeats its work until IsRejectionFinal.
+	ReturnsRejections bool
 	// Logger, if not nil, receives the failures of requests that are repeated.
 	Logger *slog.Logger
 	// Transport, if not nil, replaces the network.
@@ -70,7 +72,7 @@ func openS3Store(ctx context.Context, bucket, prefix string, options S3Options) 
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
 	return &s3Store{ctx: ctx, retryTimeout: defaultRetryTimeout, checkWrite: func() error { return nil }, s3Connection: &s3Connection{
 		client: client, closeIdleConnections: network.CloseIdleConnections, bucket: bucket, prefix: strings.Trim(prefix, "/"),
-		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), logLimiter: rate.Sometimes{Interval: retryLogInterval},
+		returnsRejections: options.ReturnsRejections, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), logLimiter: rate.Sometimes{Interval: retryLogInterval},
 	}}, nil
 }
 
@@ -81,6 +83,7 @@ type s3Connection struct {
 	bucket, prefix       string
 	logger               *slog.Logger
 	logLimiter           rate.Sometimes
+	returnsRejections    bool
 	// acceptedOperations is the set of operations that the server has not always rejected.
 	acceptedOperations sync.Map
 	// isWriteOnce is set once the server has denied a removal.

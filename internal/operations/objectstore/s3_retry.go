@@ -29,8 +29,8 @@ const (
 	retryLogInterval      = 10 * time.Second
 )
 
-// ErrRejected reports a failure that no repetition with the same options cures, such as an expired token or a missing bucket.
-var ErrRejected = errors.New("rejected permanently")
+// ErrRejected reports a request that the server will not serve with these options, as with an expired token or a missing bucket.
+var ErrRejected = errors.New("rejected")
 
 var errChanged = errors.New("the file has changed since it was read")
 
@@ -109,7 +109,7 @@ func (s *s3Store) sendWithRetries(kind operation, filePath string, send requestF
 		case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, errChanged):
 			s.acceptedOperations.Store(kind, true)
 			return struct{}{}, nil
-		case errors.Is(err, ErrLocked), errors.Is(err, ErrRejected) && s.isRejectionFinal(kind, err, rejectionStartTime):
+		case errors.Is(err, ErrLocked), errors.Is(err, ErrRejected) && (!s.repeatsRejections(kind) || IsRejectionFinal(err, rejectionStartTime)):
 			return struct{}{}, nil
 		case errors.Is(err, ErrRejected):
 			return struct{}{}, err
@@ -129,10 +129,15 @@ func (s *s3Store) sendWithRetries(kind operation, filePath string, send requestF
 	return nil
 }
 
-func (s *s3Store) isRejectionFinal(kind operation, err error, startTime time.Time) bool {
-	response, _ := errors.AsType[minio.ErrorResponse](err)
+func (s *s3Store) repeatsRejections(kind operation) bool {
 	_, wasAccepted := s.acceptedOperations.Load(kind)
-	return !wasAccepted || slices.Contains(finalCodes, response.Code) || time.Since(startTime) > rejectionRetryTimeout
+	return wasAccepted && !s.returnsRejections
+}
+
+// IsRejectionFinal reports whether no restart of the server explains err, the last of the rejections since startTime.
+func IsRejectionFinal(err error, startTime time.Time) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return slices.Contains(finalCodes, response.Code) || time.Since(startTime) > rejectionRetryTimeout
 }
 
 func (s *s3Store) logFailure(message string, kind operation, filePath string, err error) {

@@ -35,7 +35,13 @@ func (o object) getETag() string { return fmt.Sprintf(`"%x"`, sha256.Sum256(o.co
 
 // OpenStore returns a new client of the bucket.
 func (b *Bucket) OpenStore(t testing.TB) objectstore.Store {
-	store, err := objectstore.Open(t.Context(), "s3://bucket", objectstore.S3Options{Endpoint: "http://s3.invalid", AccessKeyID: "id", SecretAccessKey: "secret", Transport: b})
+	return b.OpenStoreWithOptions(t, objectstore.S3Options{})
+}
+
+// OpenStoreWithOptions adds the endpoint and the credentials to options.
+func (b *Bucket) OpenStoreWithOptions(t testing.TB, options objectstore.S3Options) objectstore.Store {
+	options.Endpoint, options.AccessKeyID, options.SecretAccessKey, options.Transport = "http://s3.invalid", "id", "secret", b
+	store, err := objectstore.Open(t.Context(), "s3://bucket", options)
 	require.NoError(t, err)
 	return store
 }
