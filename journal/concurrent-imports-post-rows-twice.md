@@ -19,3 +19,15 @@ The command now repeats its checks after that wait (the script `version-wait-mak
 
 **Later.** Imports still raced below cluster version 4, where the command wrote without the condition, as it also did after any `InvalidArgument`. Both fallbacks, the wait and their scripts are deleted.
 Refusing every import until the upgrade ends would break programs that import during one.
+
+**Two ways past the limit.** Independent tests showed that the prewrite's comparison did not last until the commit. An import without `entry_counts` shared the account and committed first.
+And a call that overlapped its predecessor counted another writer's entry in place of the predecessor's; so did a later call while the predecessor's account locks were unresolved.
+
+| Option | Result |
+|---|---|
+| Give every import a limit that no account reaches | No change of the replicas, but parallel files of one time no longer share an account. Used below cluster version 5. |
+| **A reserved limit that waits only for locks with a real one** | Chosen, from cluster version 5. Replicas apply every operation of an older gateway as before. |
+| Count the chain's earlier locks in the account | Misses a predecessor that has not locked yet, and needs a rank query for each prewrite. |
+| **Lock after the predecessor's commit and a snapshot of the accounts** | Chosen. It costs a read of each account per call, and such calls no longer lock in parallel. |
+
+Two concurrent calls for one position with different counts remain outside the promise: one can commit the row that the other's later rows follow.

@@ -1,9 +1,21 @@
 package mvcc
 
-import "github.com/tidwall/btree"
+import (
+	"math"
+
+	"github.com/tidwall/btree"
+)
 
 // An account indexes the locks of chained imports. Either all have one original time, or all belong to one chain and their
 // original times do not fall as its indexes rise. A chain commits by ascending index, so any subset of them may commit.
+
+// UnlimitedSequenceNumber is the Modifiers.MaxSequenceNumber of an import that has no limit, and waits for the locks of other
+// chains only if they have one. It needs versions.Extensions: an older replica takes it for a limit.
+const UnlimitedSequenceNumber = math.MaxInt64
+
+func (m *Modifiers) hasSequenceLimit() bool {
+	return m.MaxSequenceNumber != 0 && m.MaxSequenceNumber != UnlimitedSequenceNumber
+}
 
 // chainedLocks counts the locks of one request of a chain, which several attempts can execute.
 type chainedLocks struct {
@@ -17,6 +29,9 @@ func (c chainedLocks) precedesLocks(other chainedLocks) bool {
 
 // changeChainedLocks adds or, with sign -1, subtracts the lock of a chained import.
 func (s *modifiedLocks) changeChainedLocks(m *Modifiers, sign int32) {
+	if m.hasSequenceLimit() {
+		s.limitedCount += sign
+	}
 	if s.chainedCount += sign; s.chainedCount == 0 {
 		s.chained = nil
 		return
@@ -38,7 +53,8 @@ func (s *modifiedLocks) admitsChainedImport(m *Modifiers) bool {
 	first, _ := s.chained.Min()
 	last, _ := s.chained.Max()
 	if first.chainID != m.ChainID || last.chainID != m.ChainID {
-		return m.MaxSequenceNumber == 0 && first.originalTime == m.OriginalTime && last.originalTime == m.OriginalTime
+		keepsLimits := m.MaxSequenceNumber == 0 || m.MaxSequenceNumber == UnlimitedSequenceNumber && s.limitedCount == 0
+		return keepsLimits && first.originalTime == m.OriginalTime && last.originalTime == m.OriginalTime
 	}
 	pivot, isOrdered := chainedLocks{chainID: m.ChainID, index: m.ChainIndex}, true
 	s.chained.Descend(pivot, func(previous chainedLocks) bool {

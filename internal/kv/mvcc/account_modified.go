@@ -25,6 +25,8 @@ type modifiedLocks struct {
 	importCount, chainedCount, updateCount  int32
 	// barrierCount counts the reservations of updates.
 	barrierCount int32
+	// limitedCount counts the chained imports that have a limit on their sequence number.
+	limitedCount int32
 	// chained is nil if chainedCount is zero.
 	chained *btree.BTreeG[chainedLocks]
 }

@@ -119,7 +119,7 @@ type Modifiers struct {
 	// ChainID and ChainIndex apply with IsChained. The sender commits the imports of one ChainID by ascending ChainIndex.
 	ChainID, ChainIndex uint64
 	// MaxSequenceNumber, unless zero, must exceed the number of committed entries, and the import then waits for the locks of
-	// other chains.
+	// other chains, except with UnlimitedSequenceNumber.
 	MaxSequenceNumber uint64
 	// Minimum applies with SetsMinimum, and is at most 0. Status applies with SetsStatus.
 	Minimum                 int64

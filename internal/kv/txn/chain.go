@@ -66,13 +66,21 @@ func (c *Client) ExecuteChain(start ChainStart, transactions []*Transaction) {
 		links[index].next, transaction.link, transaction.Handler = link, link, link
 		link.fingerprint = transaction.Fingerprint
 	}
-	if start.Index == 0 {
-		links[0].finishLink(true)
-	} else {
-		deadline := min(transactions[0].Deadline, c.options.Loop.Now()+c.options.Timing.Apply(predecessorTimeout))
-		c.awaitCommit(start.Predecessor, deadline, links[0].finishLink)
+	if limits := collectChainLimits(transactions); len(limits.accountIDs) > 0 {
+		c.executeLimitedChain(start, transactions, limits)
+		return
 	}
+	c.awaitChainStart(start, transactions[0].Deadline, links[0].finishLink)
 	c.executeInBatches(transactions)
+}
+
+// awaitChainStart reports whether the chain has committed up to start.Index.
+func (c *Client) awaitChainStart(start ChainStart, deadline time.Duration, done func(isCommitted bool)) {
+	if start.Index == 0 {
+		done(true)
+		return
+	}
+	c.awaitCommit(start.Predecessor, min(deadline, c.options.Loop.Now()+c.options.Timing.Apply(predecessorTimeout)), done)
 }
 
 // RequireVersion returns versions.ErrInactive while some node may lack the operations of version.

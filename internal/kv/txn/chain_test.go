@@ -116,11 +116,16 @@ func TestChainCommitsAPrefixUnderFaults(t *testing.T) {
 }
 
 // startImports starts one call of a chain. The amount of each transfer to "b" is its original time.
-func (g *gateway) startImports(chainID uint64, startIndex int, originalTimes ...uint64) (calls []*testCall) {
+func (g *gateway) startImports(chainID uint64, startIndex int, originalTimes ...uint64) []*testCall {
+	return g.startLimitedImports(chainID, startIndex, 0, originalTimes...)
+}
+
+// startLimitedImports is startImports with one maxSequenceNumber for all Adds.
+func (g *gateway) startLimitedImports(chainID uint64, startIndex int, maxSequenceNumber uint64, originalTimes ...uint64) (calls []*testCall) {
 	newImport := func(index int, originalTime uint64) *testCall {
 		call := newTransfer(fmt.Sprintf("%04d %03d", chainID, index), "mint", "b", int64(originalTime))
 		for index := range call.Adds {
-			call.Adds[index].Modifiers = &Modifiers{IsForced: true, OriginalTime: originalTime}
+			call.Adds[index].Modifiers = &Modifiers{IsForced: true, OriginalTime: originalTime, MaxSequenceNumber: maxSequenceNumber}
 		}
 		call.t, call.Handler, call.Deadline = g.cluster.t, call, g.getDeadline()
 		return call

@@ -41,6 +41,9 @@ func (a *Add) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
 		if link := holder.transaction.link; link != nil {
 			modifiers.IsChained, modifiers.ChainID, modifiers.ChainIndex = true, link.chainID, link.index
 		}
+		if client := holder.transaction.client; client != nil && modifiers.OriginalTime != 0 && modifiers.MaxSequenceNumber == 0 {
+			client.setDefaultImportLimit(&modifiers)
+		}
 		return mvcc.AppendPrewriteModified(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority, &modifiers)
 	}
 	return mvcc.AppendPrewriteAdd(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority)

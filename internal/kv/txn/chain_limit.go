@@ -1,0 +1,79 @@
+package txn
+
+import (
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+// An account compares Modifiers.MaxSequenceNumber with its committed entries at the prewrite. Two rules keep that limit until the commit:
+//
+//   - A call with limits locks only after its predecessor has committed, and after a snapshot has counted the entries of the earlier calls.
+//   - No import of another chain shares an account with a lock that has a limit.
+
+// chainLimits has the Modifiers with a MaxSequenceNumber by account. Each belongs to one Add.
+type chainLimits struct {
+	accountIDs []string
+	modifiers  map[string][]*Modifiers
+}
+
+func collectChainLimits(transactions []*Transaction) chainLimits {
+	limits := chainLimits{modifiers: map[string][]*Modifiers{}}
+	for _, transaction := range transactions {
+		for _, add := range transaction.Adds {
+			if add.Modifiers == nil || add.Modifiers.MaxSequenceNumber == 0 {
+				continue
+			}
+			earlier := limits.modifiers[add.AccountID]
+			if earlier == nil {
+				limits.accountIDs = append(limits.accountIDs, add.AccountID)
+			}
+			limits.modifiers[add.AccountID] = append(earlier, add.Modifiers)
+		}
+	}
+	return limits
+}
+
+// applySnapshot lowers each exceeded limit to 1, which the other writer's entry alone exceeds. After a change
+// of its leader, an account can again have a lock in place of an entry that snapshot includes.
+func (l chainLimits) applySnapshot(snapshot Snapshot) {
+	for _, account := range snapshot.Accounts {
+		for _, modifiers := range l.modifiers[account.ID] {
+			if account.EntryCount >= modifiers.MaxSequenceNumber {
+				modifiers.MaxSequenceNumber = 1
+			}
+		}
+	}
+}
+
+// executeLimitedChain continues ExecuteChain for linked transactions that have limits.
+func (c *Client) executeLimitedChain(start ChainStart, transactions []*Transaction, limits chainLimits) {
+	first := transactions[0]
+	handleSnapshot := func(snapshot Snapshot, err error) {
+		if first.link.previous.finishLink(err == nil); err == nil {
+			limits.applySnapshot(snapshot)
+			c.executeInBatches(transactions)
+			return
+		}
+		for _, transaction := range transactions {
+			transaction.client = c
+			transaction.finishUnattempted(err)
+		}
+	}
+	c.awaitChainStart(start, first.Deadline, func(isCommitted bool) {
+		if isCommitted {
+			c.readSnapshot(limits.accountIDs, 0, 0, first.Deadline, handleSnapshot)
+		} else {
+			handleSnapshot(Snapshot{}, ErrPredecessorUncommitted)
+		}
+	})
+}
+
+// setDefaultImportLimit sets the MaxSequenceNumber of an import that has none. Below versions.Extensions,
+// that is a limit which no account reaches, so the import waits for all locks of other chains.
+func (c *Client) setDefaultImportLimit(modifiers *Modifiers) {
+	if c.RequireVersion(versions.Extensions) == nil {
+		modifiers.MaxSequenceNumber = mvcc.UnlimitedSequenceNumber
+	} else {
+		modifiers.MaxSequenceNumber, modifiers.IsFormat3 = mvcc.UnlimitedSequenceNumber-1, true
+	}
+}

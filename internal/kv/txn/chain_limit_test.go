@@ -1,0 +1,89 @@
+package txn
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+func newImportCluster(t *testing.T) (*cluster, *gateway) {
+	c := newCluster(t, 1, 1)
+	g := c.newGateway()
+	g.runCall(OutcomeCommitted, newOpening("mint", math.MinInt64))
+	g.runCall(OutcomeCommitted, newOpening("b", 0))
+	return c, g
+}
+
+// The limit of index 1 allows for the entry of index 0, but not for that of the other chain too.
+func TestChainLimitCountsTheEntryOfItsPredecessor(t *testing.T) {
+	for _, isOverlapping := range []bool{true, false} {
+		c, g := newImportCluster(t)
+		c.requireOutcome(OutcomeCommitted, g.startLimitedImports(2, 0, 1, 5)[0])
+		var second *testCall
+		if isOverlapping {
+			second = g.startLimitedImports(1, 1, 2, 5)[0]
+		}
+		c.world.RunFor(50 * time.Millisecond)
+
+		// The account locks of index 0 outlast its commit.
+		other := c.newGateway()
+		first := other.startLimitedImports(1, 0, 2, 5)[0]
+		c.waitUntil(func() bool { return first.link != nil && first.link.released != nil })
+		release := c.holdMessages(func(sent message) bool {
+			return sent.sender == other.testSender && sent.isForTable(keyspace.TableAccount)
+		})
+		if c.requireOutcome(OutcomeCommitted, first); !isOverlapping {
+			second = g.startLimitedImports(1, 1, 2, 5)[0]
+		}
+		c.world.RunFor(50 * time.Millisecond)
+		release()
+		require.Equal(t, ReasonOutOfOrder, c.requireOutcome(OutcomeRefused, second).Reason, "isOverlapping=%t", isOverlapping)
+	}
+}
+
+func TestChainWithoutLimitWaitsOnlyForLimitedLocks(t *testing.T) {
+	for _, test := range []struct {
+		version           versions.Version
+		maxSequenceNumber uint64
+		shouldWait        bool
+	}{{versions.Oldest, 1, true}, {versions.Extensions, 1, true}, {versions.Extensions, 0, false}} {
+		c, g := newImportCluster(t)
+		slow := c.newGateway()
+		g.options.Version, slow.options.Version = versions.NewTracker(test.version), versions.NewTracker(test.version)
+		c.waitUntil(func() bool { return c.getLockCount() == 0 })
+		release := c.holdMessages(func(sent message) bool {
+			return sent.sender == slow.testSender && sent.isForTable(keyspace.TableRequest)
+		})
+		held := slow.startLimitedImports(1, 0, test.maxSequenceNumber, 5)[0]
+		c.world.RunFor(20 * time.Millisecond)
+		single := newTransfer("single", "mint", "b", 1)
+		single.Adds[0].Modifiers, single.Adds[1].Modifiers = &Modifiers{OriginalTime: 5}, &Modifiers{OriginalTime: 5}
+		g.startCall(single)
+		unlimited := append(g.startImports(2, 0, 5), single)
+		c.world.RunFor(50 * time.Millisecond)
+		for index, call := range unlimited {
+			require.Equal(t, test.shouldWait, !call.hasResult(), "test=%+v index=%d", test, index)
+		}
+		release()
+		for _, call := range append(unlimited, held) {
+			c.requireOutcome(OutcomeCommitted, call)
+		}
+	}
+}
+
+func TestDefaultImportLimitHasTheEncodingOfTheClusterVersion(t *testing.T) {
+	for version, expected := range map[versions.Version]Modifiers{
+		versions.Oldest:     {MaxSequenceNumber: math.MaxInt64 - 1, IsFormat3: true},
+		versions.Extensions: {MaxSequenceNumber: math.MaxInt64},
+	} {
+		var modifiers Modifiers
+		client := &Client{options: Options{Version: versions.NewTracker(version)}}
+		client.setDefaultImportLimit(&modifiers)
+		require.Equal(t, expected, modifiers)
+	}
+}
