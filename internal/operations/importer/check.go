@@ -297,6 +297,8 @@ func (i *importer) checkAccount(ctx context.Context, checked *account, openingLi
 	}
 	if fault != nil {
 		i.addFault(fault)
+	} else if !i.AllowEqualRows && isSameSecond(lastEntry.GetOriginalTime(), ledger.FormatTime(checked.firstTime)) {
+		checked.sameTimeEntry = lastEntry
 	}
 	return nil
 }

@@ -41,10 +41,7 @@ func (i *importer) checkIdentity(context.Context) error {
 // It leaves the comparison of the rows to checkLaterTransfers, also if lastEntry is of this import: another's may precede it.
 func (i *importer) allowsSameTime(ctx context.Context, checked *account, lastEntry *kaldenv1.Entry) (bool, error) {
 	switch {
-	case i.AllowEqualRows:
-		return true, nil
-	case i.ImportID != "":
-		checked.sameTimeEntry = lastEntry
+	case i.AllowEqualRows, i.ImportID != "":
 		return true, nil
 	case i.report.ExistingTransferCount == 0:
 		return false, nil
@@ -57,7 +54,6 @@ func (i *importer) allowsSameTime(ctx context.Context, checked *account, lastEnt
 	if err != nil || committed.RequestDigest != ledger.ComputeImportDigest(i.report.ImportID, uint64(checked.committedIndex)) {
 		return false, err
 	}
-	checked.sameTimeEntry = lastEntry
 	return true, nil
 }
 

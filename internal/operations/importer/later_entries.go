@@ -5,10 +5,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"strings"
 
 	"golang.org/x/sync/semaphore"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
 const entryPageSize = 1000
@@ -24,7 +26,14 @@ func hashEntry(accountID string, entry *kaldenv1.Entry) entryHash {
 	return entryHash(hash[:])
 }
 
-// collectLaterEntries adds an account's entries with the time of its sameTimeEntry to laterEntries, those of this import too.
+// isSameSecond compares two results of ledger.FormatTime. An empty text is in no second.
+func isSameSecond(originalTime, otherTime string) bool {
+	second, _, hasFraction := strings.Cut(originalTime, ".")
+	return hasFraction && strings.HasPrefix(otherTime, second)
+}
+
+// collectLaterEntries adds an account's entries with the time of its first new row to laterEntries, those of this import too.
+// It lists the whole second of sameTimeEntry, because an account does not order its entries by fractions of a second.
 func (i *importer) collectLaterEntries(ctx context.Context, checked *account, limit *semaphore.Weighted) error {
 	accountID, lastEntry := checked.id, checked.sameTimeEntry
 	if checked.sameTimeEntry = nil; lastEntry == nil || lastEntry.SequenceNumber == checked.committedEntryCount {
@@ -37,6 +46,7 @@ func (i *importer) collectLaterEntries(ctx context.Context, checked *account, li
 	defer limit.Release(weight)
 	request := &kaldenv1.ListEntriesRequest{Id: accountID, Descending: true, PageSize: entryPageSize, MaxTimestamp: lastEntry.CommitTimestamp}
 	collected := map[entryHash][]uint64{}
+	firstTime, latestEntry := ledger.FormatTime(checked.firstTime), lastEntry
 	for hasMore := true; hasMore; {
 		var page *kaldenv1.ListEntriesResponse
 		err := i.retryCall(ctx, func(ctx context.Context) (err error) {
@@ -48,18 +58,37 @@ func (i *importer) collectLaterEntries(ctx context.Context, checked *account, li
 		}
 		request.PageToken, hasMore = page.NextPageToken, page.NextPageToken != ""
 		for _, entry := range page.Entries {
-			if entry.OriginalTime != lastEntry.OriginalTime {
+			if !isSameSecond(entry.OriginalTime, firstTime) {
 				hasMore = false
 				break
 			}
-			hash := hashEntry(accountID, entry)
-			collected[hash] = append(collected[hash], entry.TransferId)
+			if entry.OriginalTime > latestEntry.OriginalTime {
+				latestEntry = entry
+			}
+			if entry.OriginalTime == firstTime {
+				hash := hashEntry(accountID, entry)
+				collected[hash] = append(collected[hash], entry.TransferId)
+			}
+		}
+	}
+	if latestEntry != lastEntry {
+		if err := i.retryCall(ctx, func(ctx context.Context) error { return i.checkLatestEntry(ctx, checked, latestEntry) }); err != nil {
+			return err
 		}
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	maps.Copy(i.laterEntries, collected)
 	return nil
+}
+
+// checkLatestEntry repeats the check of the last entry for an earlier one that has the highest original time.
+func (i *importer) checkLatestEntry(ctx context.Context, checked *account, latestEntry *kaldenv1.Entry) error {
+	allowsSameTime, err := i.allowsSameTime(ctx, checked, latestEntry)
+	if fault := checked.checkHistory(nil, latestEntry, allowsSameTime); err == nil && fault != nil {
+		i.addFault(fault)
+	}
+	return err
 }
 
 // checkLaterTransfers refuses each new row that equals one of laterEntries for which no committed row of the file accounts.
