@@ -160,14 +160,18 @@ func (r *reader) findLastEntryBefore(instant time.Time) (Entry, error) {
 	return r.readNearestEntry(low-1, true)
 }
 
+// After pageGrowthInterval consecutive pages, a reduced page size doubles. A link that stays slow thus has a timeout at most that often.
+const pageGrowthInterval = 16
+
 func (r *reader) iterateEntries(minTimestamp, maxTimestamp uint64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		request := &kaldenv1.ListEntriesRequest{Id: r.accountID, PageSize: ledger.MaxPageSize, MinTimestamp: minTimestamp, MaxTimestamp: maxTimestamp}
+		successCount := 0
 		for hasPage := minTimestamp <= maxTimestamp; hasPage; hasPage = request.PageToken != "" {
 			page, err := r.api.ListEntries(r.ctx, request)
 			// On a slow link, a full page can outlast its timeout. The client reports Unavailable if it has reopened its stream meanwhile.
 			for (status.Code(err) == codes.DeadlineExceeded || status.Code(err) == codes.Unavailable) && request.PageSize > 1 {
-				request.PageSize = max(request.PageSize/4, 1)
+				request.PageSize, successCount = max(request.PageSize/4, 1), 0
 				page, err = r.api.ListEntries(r.ctx, request)
 			}
 			if err != nil {
@@ -178,6 +182,9 @@ func (r *reader) iterateEntries(minTimestamp, maxTimestamp uint64) iter.Seq2[Ent
 				if !yield(r.convertEntry(entry), nil) {
 					return
 				}
+			}
+			if successCount++; successCount%pageGrowthInterval == 0 {
+				request.PageSize = min(2*request.PageSize, ledger.MaxPageSize)
 			}
 			request.PageToken = page.NextPageToken
 		}

@@ -287,3 +287,31 @@ func TestTimeoutShrinksThePageToOneEntry(t *testing.T) {
 		require.Equal(t, code, status.Code(s.WriteCSV(io.Discard)))
 	}
 }
+
+// interruptedLedger fails the first failureCount requests that have a page token, and records the page size of the last one.
+type interruptedLedger struct {
+	*mockLedger
+	failureCount int
+	pageSize     int32
+}
+
+func (l *interruptedLedger) ListEntries(ctx context.Context, request *kaldenv1.ListEntriesRequest, _ ...grpc.CallOption) (*kaldenv1.ListEntriesResponse, error) {
+	if request.PageToken != "" {
+		if l.pageSize, l.failureCount = request.PageSize, l.failureCount-1; l.failureCount >= 0 {
+			return nil, status.Error(codes.Unavailable, "injected")
+		}
+	}
+	return l.mockLedger.ListEntries(ctx, request)
+}
+
+func TestPageSizeRecoversAfterAnOutage(t *testing.T) {
+	api := &interruptedLedger{mockLedger: newMockLedger("EUR"), failureCount: 2}
+	for range 5 * pageGrowthInterval * ledger.MaxPageSize / 4 {
+		api.addEntry("2027-02-04T00:00:00Z", &kaldenv1.Entry{Amount: 1})
+	}
+	s, err := Read(t.Context(), api, "alice", ledger.Period{Location: time.UTC}, nil)
+	require.NoError(t, err)
+	require.NoError(t, s.WriteCSV(io.Discard))
+	require.Negative(t, api.failureCount)
+	require.EqualValues(t, ledger.MaxPageSize, api.pageSize)
+}
