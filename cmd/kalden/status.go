@@ -20,17 +20,19 @@ func init() {
 // maxStatusCallCount limits the calls that look for a gateway with a complete status.
 const maxStatusCallCount = 5
 
-// statusRetryTimeout suffices for a complete status. A partial one takes longer, because the gateway waits for placement.
-const statusRetryTimeout = 700 * time.Millisecond
+// minStatusRetryTimeout suffices for a complete status at timeout_scale=1. A partial one takes longer, because the gateway
+// waits for placement. That wait grows with timeout_scale, so half of it is the timeout at a larger scale.
+const minStatusRetryTimeout = 700 * time.Millisecond
 
 // fetchConnectedStatus asks again if the status is partial, because a load balancer may choose another.
 // The calls are concurrent, so that its rotation reaches different gateways, and an outage delays the answer only once.
 func fetchConnectedStatus(ctx context.Context, admin kaldenv1.AdminClient) (*kaldenv1.ClusterStatus, error) {
+	startTime := time.Now()
 	first, err := admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
 	if err != nil || !first.IsPartial {
 		return first, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusRetryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(minStatusRetryTimeout, time.Since(startTime)/2))
 	defer cancel()
 	statuses := make(chan *kaldenv1.ClusterStatus, maxStatusCallCount-1)
 	for range cap(statuses) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -72,4 +73,28 @@ func TestStatusDoesNotWaitForASecondPartialOne(t *testing.T) {
 	_, err := fetchConnectedStatus(ctx, &slowPartialAdmin{})
 	require.NoError(t, err)
 	require.NoError(t, ctx.Err())
+}
+
+// scaledAdmin has the latencies of a cluster with timeout_scale=5: 4 s for its first, partial status, and 1 s for a complete one.
+type scaledAdmin struct{ balancedAdmin }
+
+func (a *scaledAdmin) GetStatus(ctx context.Context, _ *kaldenv1.GetStatusRequest, _ ...grpc.CallOption) (*kaldenv1.ClusterStatus, error) {
+	if a.callCount.Add(1) == 1 {
+		time.Sleep(4 * time.Second)
+		return &kaldenv1.ClusterStatus{IsPartial: true}, nil
+	}
+	select {
+	case <-time.After(time.Second):
+		return &kaldenv1.ClusterStatus{}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestStatusWaitsLongerAtALargeTimeoutScale(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		status, err := fetchConnectedStatus(t.Context(), &scaledAdmin{})
+		require.NoError(t, err)
+		require.False(t, status.IsPartial)
+	})
 }
