@@ -28,6 +28,6 @@ And a call that overlapped its predecessor counted another writer's entry in pla
 | Give every import a limit that no account reaches | No change of the replicas, but parallel files of one time no longer share an account. Used below cluster version 5. |
 | **A reserved limit that waits only for locks with a real one** | Chosen, from cluster version 5. Replicas apply every operation of an older gateway as before. |
 | Count the chain's earlier locks in the account | Misses a predecessor that has not locked yet, and needs a rank query for each prewrite. |
-| **Lock after the predecessor's commit and a snapshot of the accounts** | Chosen. It costs a read of each account per call, and such calls no longer lock in parallel. |
+| **Lock after the predecessor's commit and a snapshot of the accounts** | Chosen. It costs a read of each account per call, and such calls no longer lock in parallel. 100,000 rows on 20,000 accounts took 4.5 to 4.7 s on three cores, against 4.3 to 4.8 s before. |
 
 Two concurrent calls for one position with different counts remain outside the promise: one can commit the row that the other's later rows follow.

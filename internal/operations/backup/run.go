@@ -70,7 +70,8 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 }
 
 // RunOnce starts a round every interval until the backup has what was acknowledged before the first. It does not wait
-// for the sealer, which an unavailable request range can stop. It scans only the files that an earlier writer may have found lost.
+// for the sealer, which an unavailable request range can stop. It scans only the files that an earlier writer may have found lost,
+// and stores the position from which the next run continues.
 func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (backupformat.Status, error) {
 	for hasAttested := false; ; {
 		startTime := time.Now()
@@ -91,7 +92,8 @@ func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (backupfor
 		case err != nil:
 			return status, err
 		case status.CompleteTimestamp >= w.firstTimestamp:
-			return status, checkHasAttestation(w.shared.getManifest(), w.RootKey)
+			stored := w.shared.getManifest()
+			return status, errors.Join(w.scan.storeScanPosition(stored.BackupID, w.shared.getScanResult().progress), checkHasAttestation(stored, w.RootKey))
 		case status.Timestamp >= w.firstTimestamp+sealingStallSpan:
 			return status, fmt.Errorf("%w: it is valid and has the other outcomes, but only an unavailable range knows those of %d attempts since %s; repeat this command when the range is back",
 				ErrIncomplete, status.UndecidedCount, backupformat.FormatTime(backupformat.ConvertTimestamp(status.CompleteTimestamp)))

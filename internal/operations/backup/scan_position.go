@@ -34,7 +34,7 @@ func (s *scan) loadScanState(stored *backupformat.Manifest) error {
 		position.Progress = stored.Scan
 	}
 	s.shared.setScanState(&scanResult{progress: position.Progress}, "")
-	if stored.GetRecoveryPoint() != 0 && !s.NeverAttaches {
+	if stored.GetRecoveryPoint() != 0 {
 		s.shared.setRequiredStepCount(position.Progress.StepCount + maxUnstoredStepCount)
 	}
 	return s.loadLossRecord()

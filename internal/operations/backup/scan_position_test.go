@@ -58,6 +58,23 @@ func TestLossThatCannotBeRecordedIsRememberedAcrossRestarts(t *testing.T) {
 	}
 }
 
+// One run checks about 1,024 bundles, so the last one needs a second run.
+func TestSingleRunsOfAnUnattachedCopyRepairLostBundles(t *testing.T) {
+	const lastIndex = 17 * 64
+	cluster := backuptest.NewCluster(10)
+	cluster.AddTransfers((lastIndex + 1) * evidence.BundleSize)
+	store := cluster.WriteBackup(t)
+	for _, lostIndex := range []uint64{0, lastIndex} {
+		lostPath := tiles.GetBundle(lostIndex, cluster.Tree.Size).GetPath()
+		require.NoError(t, store.RemoveAll(lostPath))
+		writer := cluster.NewWriter(store)
+		writer.NeverAttaches = true
+		_, err := writer.RunOnce(t.Context(), 0)
+		require.NoError(t, err)
+		require.FileExists(t, fmt.Sprint(store, "/", lostPath))
+	}
+}
+
 // readHookedStore calls beforeRead before each read.
 type readHookedStore struct {
 	objectstore.Store
