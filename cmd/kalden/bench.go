@@ -58,8 +58,8 @@ func newBenchCommand() *cobra.Command {
 	addClusterFlag(command)
 	settings := benchSettings{options: workload.Options{ShouldLimitThreads: true}}
 	flags, coreCount := command.Flags(), runtime.GOMAXPROCS(0)
-	flags.StringVar(&settings.options.Workload, "workload", "mixed", "mixed, peak, cards, uniform or hot")
-	flags.IntVar(&settings.options.AccountCount, "accounts", 1_000_000, "number of funded accounts")
+	flags.StringVar(&settings.options.Workload, "workload", "mixed", "app, mixed, peak, cards, uniform or hot")
+	flags.IntVar(&settings.options.AccountCount, "accounts", 1_000_000, fmt.Sprintf("number of funded accounts; app has %d unless this is set", workload.DefaultAppAccountCount))
 	flags.Float64Var(&settings.load.Rate, "rate", 0, "transfers per second; 0 searches for the highest rate with p99 <= 50 ms")
 	flags.DurationVar(&settings.load.Duration, "duration", 10*time.Second, "length of the measurement")
 	flags.DurationVar(&settings.load.Warmup, "warmup", time.Second, "load before the measurement")
@@ -68,7 +68,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&settings.timeout, "timeout", 5*time.Second, "deadline of each call, retries included")
 	flags.IntVar(&settings.options.EvidenceSampleSize, "evidence-sample", evidenceChecksPerCore*coreCount, "most transfers whose evidence is verified")
 	flags.IntVar(&settings.options.BalanceSampleSize, "balance-sample", workload.DefaultBalanceSampleSize, "most customers whose balances are verified")
-	flags.BoolVar(&settings.options.ShouldReadEntryDetails, "entry-details", false, "read statement pages with counterparties and references")
+	hasEntryDetails := flags.Bool("entry-details", true, "read statement pages with counterparties and references; false sets amounts_only")
 	flags.StringVar(&settings.options.Namespace, "namespace", "", "name of the set of accounts (default: the host name and a number not in use on this host)")
 	flags.StringVar(&settings.options.SharedMerchant, "shared-merchant", "", "`ID` of a merchant account that several benchmarks use at once")
 	local := devcluster.Options{NodeCount: devcluster.DefaultNodeCount, GatewayCount: max(coreCount/10, 1)}
@@ -77,6 +77,10 @@ func newBenchCommand() *cobra.Command {
 	flags.AddFlagSet(localFlags)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings.options.IsAmountsOnly = !*hasEntryDetails
+		if settings.options.Workload == "app" && !flags.Changed("accounts") {
+			settings.options.AccountCount = workload.DefaultAppAccountCount
+		}
 		if err := settings.options.Validate(); err != nil {
 			return err
 		}
@@ -191,6 +195,9 @@ func (r *benchResult) printText(output io.Writer) {
 	for _, kind := range slices.Sorted(maps.Keys(r.Calls)) {
 		fmt.Fprintf(output, "  %s\t%s\n", kind, formatLatency(r.Calls[kind]))
 	}
+	if r.EntriesPerPage > 0 {
+		fmt.Fprintf(output, "Statement pages\t%.1f entries per page, amounts only: %t\n", r.EntriesPerPage, r.IsAmountsOnly)
+	}
 	fmt.Fprintf(output, "Sustained\t%t\nErrors\t%d\n", r.IsSustained, r.ErrorCount)
 	if r.FirstError != "" {
 		fmt.Fprintf(output, "First error\t%s\n", r.FirstError)
@@ -210,7 +217,7 @@ func (r *benchResult) printText(output io.Writer) {
 	}
 	fmt.Fprintf(output, "Verified\t%t\n", r.IsVerified)
 	if v := r.Verification; v != nil {
-		fmt.Fprintf(output, "Checked\t%d balances, the evidence of %d of %d committed transfers, %d unknown outcomes\n",
-			v.BalanceCount, v.EvidenceCount, v.CommittedCount, v.SettledCount)
+		fmt.Fprintf(output, "Checked\t%d balances, %d statement entries, the evidence of %d of %d committed transfers, %d unknown outcomes\n",
+			v.BalanceCount, v.EntryCount, v.EvidenceCount, v.CommittedCount, v.SettledCount)
 	}
 }

@@ -93,12 +93,24 @@ func TestClientCommands(t *testing.T) {
 
 	t.Run("bench", func(t *testing.T) {
 		for _, workload := range []string{"mixed", "peak", "uniform", "hot"} {
-			result := runKaldenJSON(t, "bench", "--workload", workload, "--accounts", "200", "--rate", "500", "--duration", "500ms", "--warmup", "0", "--namespace", "reused")
+			result := runKaldenJSON(t, "bench", "--workload", workload, "--entry-details=false", "--accounts", "200", "--rate", "500", "--duration", "500ms", "--warmup", "0", "--namespace", "reused")
 			require.Equal(t, true, result["verified"], workload)
 			require.Positive(t, result["verification"].(map[string]any)["evidence_count"])
 			for _, field := range []string{"transfers_per_second", "p50_ms", "p99_ms", "max_ms", "error_count"} {
 				require.IsType(t, 0.0, result[field], field)
 			}
+		}
+	})
+
+	t.Run("bench checks statement pages", func(t *testing.T) {
+		// The second run of app reuses the accounts and the entries of the first.
+		for _, flag := range []string{"--workload=mixed", "--workload=app", "--workload=app", "--entry-details=false"} {
+			result := runKaldenJSON(t, "bench", flag, "--accounts", "200", "--rate", "200", "--duration", "500ms", "--warmup", "0", "--namespace", "reused")
+			isAmountsOnly := flag == "--entry-details=false"
+			require.Equal(t, true, result["verified"], flag)
+			require.Equal(t, isAmountsOnly, result["amounts_only"] == true, flag)
+			require.Equal(t, isAmountsOnly, result["verification"].(map[string]any)["entry_count"] == 0.0, flag)
+			require.Equal(t, flag == "--workload=app", result["entries_per_page"].(float64) >= 20, flag)
 		}
 	})
 

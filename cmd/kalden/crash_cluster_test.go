@@ -42,7 +42,7 @@ func runUntilCrash(t *testing.T, benchmark *workload.Benchmark, crash func() err
 // The test is not parallel, because it requires crashCommitCount transfers within crashDuration.
 func TestAcknowledgedTransfersSurviveSIGKILL(t *testing.T) {
 	local := devclustertest.Start(t, devcluster.Options{})
-	options := workload.Options{Workload: "mixed", AccountCount: 500, EvidenceSampleSize: 1_000_000}
+	options := workload.Options{Workload: "mixed", IsAmountsOnly: true, AccountCount: 500, EvidenceSampleSize: 1_000_000}
 	benchmark, err := prepareBenchmark(t.Context(), devclustertest.OpenClient(t, local), local.GetClusterFile(), options)
 	require.NoError(t, err)
 

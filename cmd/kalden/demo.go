@@ -48,7 +48,7 @@ func runDemo(ctx context.Context, output io.Writer, local *devcluster.Cluster) e
 	defer cluster.Close()
 	fmt.Fprintf(output, "2. Opening and funding %d accounts and a merchant.\n", demoAccountCount)
 	benchmark, err := prepareBenchmark(ctx, cluster, local.GetClusterFile(), workload.Options{
-		Workload: "mixed", AccountCount: demoAccountCount, EvidenceSampleSize: demoRate * int(demoDuration/time.Second),
+		Workload: "mixed", IsAmountsOnly: true, AccountCount: demoAccountCount, EvidenceSampleSize: demoRate * int(demoDuration/time.Second),
 	})
 	if err != nil {
 		return err

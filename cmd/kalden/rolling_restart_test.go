@@ -28,7 +28,7 @@ func startLoad(t *testing.T, clusterFile, namespace string) (finishLoad func()) 
 	cluster, err := client.Open(clusterFile)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
-	options := workload.Options{Workload: "mixed", Namespace: namespace, AccountCount: 500, EvidenceSampleSize: 1_000_000}
+	options := workload.Options{Workload: "mixed", IsAmountsOnly: true, Namespace: namespace, AccountCount: 500, EvidenceSampleSize: 1_000_000}
 	benchmark, err := prepareBenchmark(t.Context(), cluster, clusterFile, options)
 	require.NoError(t, err)
 

@@ -140,7 +140,7 @@ func checkLoopUnderLoad(t *testing.T, accountCount int, rate float64) {
 	admin := devclustertest.OpenClient(t, cluster)
 	evidenceKey, err := config.ReadEvidenceKey(cluster.GetClusterFile())
 	require.NoError(t, err)
-	benchmark, err := workload.Prepare(t.Context(), admin, workload.Options{Workload: "mixed", AccountCount: accountCount, Namespace: "loop", EvidenceKey: evidenceKey, EvidenceSampleSize: 1})
+	benchmark, err := workload.Prepare(t.Context(), admin, workload.Options{Workload: "mixed", IsAmountsOnly: true, AccountCount: accountCount, Namespace: "loop", EvidenceKey: evidenceKey, EvidenceSampleSize: 1})
 	require.NoError(t, err)
 	waitForRepair := func() {
 		waitUntil(t, func() error {

@@ -68,7 +68,7 @@ func Start(options Options) (*Bench, error) {
 	b := &Bench{network: newNetwork(world, options.Hardware)}
 	b.client = &client{network: b.network}
 	var err error
-	traffic := workload.Options{Workload: cmp.Or(options.Workload, "mixed"), AccountCount: cmp.Or(options.AccountCount, 10_000)}
+	traffic := workload.Options{Workload: cmp.Or(options.Workload, "mixed"), IsAmountsOnly: true, AccountCount: cmp.Or(options.AccountCount, 10_000)}
 	if b.driver, err = workload.NewDriver(b.client, traffic, world.GetRandom()); err != nil {
 		return nil, err
 	}

@@ -169,7 +169,7 @@ func (s *session) prepareBenchmark(isMerchantShared bool) (*workload.Benchmark, 
 	if err != nil {
 		return nil, err
 	}
-	options := workload.Options{Workload: "mixed", AccountCount: s.options.AccountCount, Namespace: "stalls", EvidenceSampleSize: evidenceSampleSize, EvidenceKey: evidenceKey}
+	options := workload.Options{Workload: "mixed", IsAmountsOnly: true, AccountCount: s.options.AccountCount, Namespace: "stalls", EvidenceSampleSize: evidenceSampleSize, EvidenceKey: evidenceKey}
 	if isMerchantShared {
 		options.SharedMerchant = sharedMerchantID
 	}

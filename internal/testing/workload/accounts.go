@@ -27,6 +27,9 @@ const (
 type accountSet struct {
 	customerCount                int
 	prefix, merchantID, sourceID string
+	// hasReferences means that each transfer but the fundings has the reference of formatReference.
+	hasReferences    bool
+	isMerchantShared bool
 	// The sample is the first leadingCount customers, which a Zipf workload uses most, every sampleStep-th
 	// of the others, the merchant and the source.
 	leadingCount, sampleStep int
@@ -40,13 +43,17 @@ func newAccountSet(options Options) *accountSet {
 		// Money leaves these accounts for good, so a benchmark that checks the sum of its balances must not reuse them.
 		name = fmt.Appendf(name, "\x00%s", options.SharedMerchant)
 	}
+	hasReferences := options.getMix().isApp
+	if hasReferences {
+		name = append(name, "\x01references"...)
+	}
 	digest := sha256.Sum256(name)
 	prefix := base32.StdEncoding.EncodeToString(digest[:])[:prefixLength]
 	sampleSize := min(cmp.Or(options.BalanceSampleSize, DefaultBalanceSampleSize), options.AccountCount)
 	leadingCount := sampleSize / 2
 	sampleStep := divideRoundingUp(options.AccountCount-leadingCount, sampleSize-leadingCount)
 	return &accountSet{
-		customerCount: options.AccountCount, prefix: prefix,
+		customerCount: options.AccountCount, prefix: prefix, hasReferences: hasReferences, isMerchantShared: options.SharedMerchant != "",
 		merchantID: cmp.Or(options.SharedMerchant, prefix+"-merchant"), sourceID: prefix + "-source",
 		leadingCount: leadingCount, sampleStep: sampleStep,
 		balances: make([]atomic.Int64, leadingCount+divideRoundingUp(options.AccountCount-leadingCount, sampleStep)+2),

@@ -25,7 +25,10 @@ func NewDriver(client AsyncClient, options Options, random *rand.Rand) (*Driver,
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	return &Driver{options: options, client: client, random: random, history: newHistory(newAccountSet(options), options.EvidenceSampleSize)}, nil
+	if options.getMix().isApp {
+		return nil, fmt.Errorf("workload=%q needs initial entries, which BuildPreparation does not have", options.Workload)
+	}
+	return &Driver{options: options, client: client, random: random, history: newHistory(options)}, nil
 }
 
 // BuildPreparation returns the requests that must succeed, openings first, before the first run.
@@ -38,7 +41,7 @@ func (d *Driver) BuildPreparation() ([]*kaldenv1.OpenAccountRequest, []*kaldenv1
 // BeginRun starts a measurement. getElapsedTime returns the time since this call.
 func (d *Driver) BeginRun(load Load, getElapsedTime func() time.Duration) {
 	d.generator = newGenerator(&run{
-		client: d.client, mix: mixes[d.options.Workload], accounts: d.history.accounts, history: d.history, load: load,
+		client: d.client, mix: d.options.getMix(), accounts: d.history.accounts, history: d.history, load: load,
 		getElapsedTime: getElapsedTime, anyCommits: newActivityMap(load.Duration), merchantCommits: newActivityMap(load.Duration),
 	}, d.random)
 }

@@ -41,6 +41,8 @@ type generator struct {
 	// not depend on the request, and drawing a new one would take CPU time from a local cluster.
 	refusedTransfer *transferCall
 	refusedRead     *readCall
+	// appReadCount counts the calls of drawAppRead.
+	appReadCount int
 
 	mutex      sync.Mutex
 	statistics statistics
@@ -114,12 +116,18 @@ func (g *generator) drawTransferCall() *transferCall {
 			call.kind, call.transfer = KindRetry, committed
 		}
 	}
-	posting := &call.posting
-	posting.DebitAccountId, posting.CreditAccountId = g.accounts.getID(int(call.debitIndex)), g.accounts.getID(int(call.creditIndex))
-	posting.Amount, posting.Currency = call.amount, currency
-	call.postings[0] = posting
-	call.request.RequestKey, call.request.Postings = call.getRequestKey(), call.postings[:]
+	call.buildRequest(g.accounts)
 	return call
+}
+
+// buildRequest fills c.request from c.transfer.
+func (c *transferCall) buildRequest(accounts *accountSet) {
+	posting := &c.posting
+	posting.DebitAccountId, posting.CreditAccountId = accounts.getID(int(c.debitIndex)), accounts.getID(int(c.creditIndex))
+	posting.Amount, posting.Currency = c.amount, currency
+	c.postings[0] = posting
+	c.request.RequestKey, c.request.Postings = c.getRequestKey(), c.postings[:]
+	c.request.Reference = accounts.formatReference(c.request.RequestKey, posting.DebitAccountId, posting.CreditAccountId, c.amount)
 }
 
 // sendCalls sends one transfer, and the reads that the workload adds to it.
@@ -192,6 +200,9 @@ func (g *generator) sendRead(scheduled time.Duration) {
 }
 
 func (g *generator) drawReadCall() *readCall {
+	if g.mix.isApp {
+		return g.drawAppRead()
+	}
 	choice := g.random.Float64()
 	if choice < lookupShare {
 		if committed, exists := g.drawCommitted(); exists {
@@ -199,17 +210,26 @@ func (g *generator) drawReadCall() *readCall {
 			return prepareRead(g, call, AsyncClient.GetRequestAsync, &kaldenv1.GetRequestRequest{RequestKey: call.subject}, committed.matchesResult)
 		}
 	}
-	call := &readCall{result: Result{Kind: KindBalance, IsMerchant: g.random.Float64() < g.mix.merchantShare}, subject: g.accounts.merchantID}
-	if !call.result.IsMerchant {
-		call.subject = g.accounts.getID(int(g.drawCustomer()))
-	}
+	accountIndex := g.drawReadAccount()
 	if choice >= 1-statementShare {
-		call.result.Kind = KindStatement
-		request := &kaldenv1.ListEntriesRequest{Id: call.subject, PageSize: statementPageSize, Descending: true, AmountsOnly: !g.mix.hasEntryDetails}
-		return prepareRead(g, call, AsyncClient.ListEntriesAsync, request, func(response *kaldenv1.ListEntriesResponse) bool {
-			return isStatementConsistent(response.Entries)
-		})
+		return g.preparePageRead(pageRead{kind: KindStatement, accountIndex: accountIndex, pageSize: statementPageSize})
 	}
+	return g.prepareBalanceRead(accountIndex)
+}
+
+func (g *generator) drawReadAccount() int32 {
+	if g.random.Float64() < g.mix.merchantShare {
+		return int32(g.accounts.getMerchantIndex())
+	}
+	return g.drawCustomer()
+}
+
+func (g *generator) newAccountRead(kind Kind, accountIndex int32) *readCall {
+	return &readCall{result: Result{Kind: kind, IsMerchant: int(accountIndex) == g.accounts.getMerchantIndex()}, subject: g.accounts.getID(int(accountIndex))}
+}
+
+func (g *generator) prepareBalanceRead(accountIndex int32) *readCall {
+	call := g.newAccountRead(KindBalance, accountIndex)
 	request := &kaldenv1.ReadBalancesRequest{AccountIds: []string{call.subject}}
 	return prepareRead(g, call, AsyncClient.ReadBalancesAsync, request, func(response *kaldenv1.ReadBalancesResponse) bool {
 		// Every account is funded far above what a run can spend.
@@ -226,17 +246,6 @@ func prepareRead[Request, Response any](g *generator, call *readCall,
 	}
 	call.submit = func() error { return method(g.client, request, callback) }
 	return call
-}
-
-// isStatementConsistent checks a descending statement page of a funded account.
-func isStatementConsistent(entries []*kaldenv1.Entry) bool {
-	for index := 1; index < len(entries); index++ {
-		newer, older := entries[index-1], entries[index]
-		if newer.SequenceNumber != older.SequenceNumber+1 || newer.Balance != older.Balance+newer.Amount || newer.CommitTimestamp <= older.CommitTimestamp {
-			return false
-		}
-	}
-	return len(entries) > 0
 }
 
 func (g *generator) finishRead(call *readCall, response any, isCorrect bool, err error) {

@@ -18,6 +18,8 @@ const (
 	refusedAmount = 1 << 60
 	// maxReportedViolations bounds the messages that are kept; all violations are counted.
 	maxReportedViolations = 20
+	// requestKeyLength is the length of transfer.key in base64.
+	requestKeyLength = 22
 )
 
 // transfer is a generated transfer, and its result once it has committed. It holds no pointer.
@@ -30,7 +32,7 @@ type transfer struct {
 }
 
 func (t *transfer) getRequestKey() string {
-	var text [22]byte
+	var text [requestKeyLength]byte
 	base64.RawURLEncoding.Encode(text[:], t.key[:])
 	return string(text[:])
 }
@@ -58,6 +60,10 @@ type history struct {
 	sampleSize int
 	// The sample is the sampleSize committed transfers of lowest rank. It holds those up to maxSampleRank.
 	maxSampleRank atomic.Uint64
+	// commits is nil unless the workload reads the details of entries.
+	commits commitTable
+	// checkedEntryCount counts the entries of pages that were compared with a sent transfer.
+	checkedEntryCount atomic.Int64
 
 	mutex  sync.Mutex
 	sample []transfer
@@ -69,8 +75,11 @@ type history struct {
 	violations                   []string
 }
 
-func newHistory(accounts *accountSet, sampleSize int) *history {
-	h := &history{accounts: accounts, sampleSize: sampleSize, violations: []string{}}
+func newHistory(options Options) *history {
+	h := &history{accounts: newAccountSet(options), sampleSize: options.EvidenceSampleSize, violations: []string{}}
+	if options.getMix().readsPerTransfer > 0 && !options.IsAmountsOnly {
+		h.commits = make(commitTable, 1<<commitTableBits)
+	}
 	h.maxSampleRank.Store(math.MaxUint64)
 	return h
 }
@@ -103,6 +112,9 @@ func (h *history) recordCommit(t *transfer, result *kaldenv1.TransferResult) {
 	}
 	h.accounts.addToBalance(int(t.debitIndex), -t.amount)
 	h.accounts.addToBalance(int(t.creditIndex), t.amount)
+	if h.commits != nil {
+		h.commits.storeTransfer(t)
+	}
 	if t.getSampleRank() > h.maxSampleRank.Load() {
 		return
 	}

@@ -42,6 +42,9 @@ func (b *Benchmark) prepareAccounts(ctx context.Context) error {
 	err := forEachIndex(ctx, divideRoundingUp(accounts.customerCount, stripeSize), workerCount, func(ctx context.Context, stripe int) error {
 		return b.prepareStripe(ctx, stripe*stripeSize, min((stripe+1)*stripeSize, accounts.customerCount), addProgress)
 	})
+	if err == nil && b.mix.isApp {
+		err = b.postInitialTransfers(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -67,7 +70,7 @@ func (b *Benchmark) prepareStripe(ctx context.Context, start, end int, addProgre
 			calls.Go(func() error {
 				defer addProgress(len(funded))
 				// The key makes a funding that an interrupted benchmark has left in flight apply once.
-				return b.postFundings(ctx, b.accounts.buildFundings(funded, func() string { return "fund-" + b.accounts.getID(funded[0]) }))
+				return b.commitTransfers(ctx, b.accounts.buildFundings(funded, func() string { return "fund-" + b.accounts.getID(funded[0]) }))
 			})
 		}
 		err = calls.Wait()
@@ -104,7 +107,7 @@ func (b *Benchmark) loadBalances(ctx context.Context) error {
 	depleted := slices.DeleteFunc(b.accounts.listSampledIndexes(0, len(b.accounts.balances)-1), func(index int) bool {
 		return b.accounts.findBalance(index).Load() >= fundingAmount/2
 	})
-	return b.postFundings(ctx, b.accounts.buildFundings(depleted, rand.Text))
+	return b.commitTransfers(ctx, b.accounts.buildFundings(depleted, rand.Text))
 }
 
 // readSample calls visit concurrently with the balance at timestamp of each account of the sample.
@@ -156,14 +159,14 @@ func (b *Benchmark) openAccounts(ctx context.Context, indexes []int) error {
 	})
 }
 
-func (b *Benchmark) postFundings(ctx context.Context, transfers []*kaldenv1.TransferRequest) error {
+func (b *Benchmark) commitTransfers(ctx context.Context, transfers []*kaldenv1.TransferRequest) error {
 	return retryUntilAvailable(ctx, func(ctx context.Context) error {
 		for _, result := range b.client.PostTransfers(ctx, transfers) {
 			if !isFinal(result) {
-				return status.Errorf(codes.Unavailable, "fund accounts: %v", result)
+				return status.Errorf(codes.Unavailable, "post transfer: %v", result)
 			}
 			if result.Outcome != kaldenv1.Outcome_COMMITTED {
-				return fmt.Errorf("fund accounts: %v", result)
+				return fmt.Errorf("post transfer: %v", result)
 			}
 		}
 		return nil

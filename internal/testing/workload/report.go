@@ -26,10 +26,13 @@ type Report struct {
 	// ErrorCount is the number of misses among transfers and reads, in the warm-up too.
 	ErrorCount int64  `json:"error_count"`
 	FirstError string `json:"first_error,omitempty"`
-	// IsSustained is set if p99 is within LatencyTarget, for transfers and for reads.
+	// IsSustained is set if p99 is within LatencyTarget, for transfers and for reads. The workload app also needs minAppEntriesPerPage.
 	IsSustained    bool     `json:"sustained"`
 	ReadsPerSecond float64  `json:"reads_per_second"`
 	Reads          *Latency `json:"reads,omitempty"`
+	// EntriesPerPage is the mean size of the statement pages. IsAmountsOnly is set if they had amounts_only.
+	EntriesPerPage float64 `json:"entries_per_page,omitempty"`
+	IsAmountsOnly  bool    `json:"amounts_only,omitempty"`
 	// Calls has the latencies by Kind. The keys of calls on the merchant have the prefix "merchant_".
 	Calls map[string]Latency `json:"calls"`
 	// The longest time in which no transfer, or none of the merchant, was acknowledged.
@@ -76,6 +79,12 @@ func (r *run) buildReport(total *statistics, startUsage, endUsage resourceUsage)
 	}
 	if total.reads.count > 0 {
 		report.Reads = new(total.reads.summarizeLatencies())
+	}
+	if total.pageCount > 0 {
+		report.EntriesPerPage, report.IsAmountsOnly = divideRounded(float64(total.entryCount), float64(total.pageCount)), r.mix.isAmountsOnly
+	}
+	if r.mix.isApp && report.EntriesPerPage < minAppEntriesPerPage {
+		report.IsSustained = false
 	}
 	if endUsage.cpu != nil && total.transfers.answeredCount > 0 {
 		report.CPUPerTransfer = map[string]float64{}

@@ -43,6 +43,8 @@ const (
 	KindBalance   Kind = "balance"
 	KindLookup    Kind = "lookup"
 	KindStatement Kind = "statement"
+	// KindNextPage continues a KindStatement, and is scheduled at its arrival.
+	KindNextPage Kind = "next_page"
 )
 
 // Result describes one finished call.
@@ -57,6 +59,8 @@ type Result struct {
 	Request  *kaldenv1.TransferRequest
 	Transfer *kaldenv1.TransferResult
 	Err      error
+	// EntryCount is the size of a statement page.
+	EntryCount int
 }
 
 // Load is the schedule of a run.

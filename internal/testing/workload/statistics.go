@@ -105,6 +105,8 @@ type statistics struct {
 	classes          map[callClass]*latencies
 	// timeline covers transfers.
 	timeline []window
+	// pageCount statement pages of the measurement had entryCount entries.
+	pageCount, entryCount int64
 	// These include the warm-up.
 	committedCount, errorCount int64
 	firstError                 string
@@ -149,6 +151,10 @@ func (s *statistics) addResult(load *Load, result *Result) {
 	if load.isMeasured(result.Scheduled) {
 		total.addResult(result)
 		s.getClass(callClass{result.Kind, result.IsMerchant}).addResult(result)
+		if result.EntryCount > 0 {
+			s.pageCount++
+			s.entryCount += int64(result.EntryCount)
+		}
 	}
 	if !result.IsMiss && load.isMeasured(result.Completed) {
 		total.answeredCount++
@@ -171,6 +177,8 @@ func (s *statistics) mergeStatistics(other *statistics) {
 	for class, latencies := range other.classes {
 		s.getClass(class).mergeLatencies(latencies)
 	}
+	s.pageCount += other.pageCount
+	s.entryCount += other.entryCount
 	s.committedCount += other.committedCount
 	s.errorCount += other.errorCount
 	s.firstError = cmp.Or(s.firstError, other.firstError)

@@ -26,7 +26,9 @@ type Verification struct {
 	// BalanceCount balances were compared at one snapshot.
 	BalanceCount int `json:"balance_count"`
 	// EvidenceCount of the committed transfers, a random sample, had their evidence checked.
-	EvidenceCount  int   `json:"evidence_count"`
+	EvidenceCount int `json:"evidence_count"`
+	// EntryCount entries of statement pages had their counterparty and reference compared with a sent transfer.
+	EntryCount     int64 `json:"entry_count"`
 	ViolationCount int64 `json:"violation_count"`
 	// Violations describes the first few.
 	Violations []string `json:"violations"`
@@ -58,7 +60,7 @@ func (b *Benchmark) Verify(ctx context.Context) (*Verification, error) {
 	}
 	return &Verification{
 		CommittedCount: b.history.committedCount, SettledCount: b.history.settledCount,
-		BalanceCount: balanceCount, EvidenceCount: len(sample),
+		BalanceCount: balanceCount, EvidenceCount: len(sample), EntryCount: b.history.checkedEntryCount.Load(),
 		ViolationCount: b.history.violationCount, Violations: slices.Clone(b.history.violations),
 	}, nil
 }

@@ -75,6 +75,9 @@ func checkEvidence(accounts *accountSet, t *transfer, response *kaldenv1.Transfe
 		!slices.Equal(record.Transfer.Postings, []evidence.Posting{expected}) {
 		return fmt.Errorf("record %+v does not match request_key=%q with the posting %+v", record, t.getRequestKey(), expected)
 	}
+	if reference := accounts.formatReference(t.getRequestKey(), expected.DebitAccountID, expected.CreditAccountID, t.amount); record.Transfer.Reference != reference {
+		return fmt.Errorf("reference=%q differs from the sent %q", record.Transfer.Reference, reference)
+	}
 	if response.CommitTimestamp != t.commitTimestamp {
 		return fmt.Errorf("commit_timestamp=%d differs from the acknowledged %d", response.CommitTimestamp, t.commitTimestamp)
 	}

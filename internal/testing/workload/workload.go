@@ -24,13 +24,16 @@ type mix struct {
 	merchantShare, merchantDebitShare float64
 	retryShare, refusalShare          float64
 	readsPerTransfer                  int
-	hasEntryDetails                   bool
+	isAmountsOnly                     bool
+	// isApp gives each transfer a reference and each customer initial entries, and selects the reads of app.go.
+	isApp bool
 }
 
 // MixedReadsPerTransfer is the number of reads that the workload mixed adds to each transfer.
 const MixedReadsPerTransfer = 2
 
 var mixes = map[string]mix{
+	"app":     {isZipf: true, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: appReadsPerTransfer, isApp: true},
 	"mixed":   {isZipf: true, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: MixedReadsPerTransfer},
 	"peak":    {merchantShare: 0.12},
 	"cards":   {merchantShare: 0.12, usesHolds: true},
@@ -46,11 +49,11 @@ const (
 
 // Options selects the traffic and the accounts.
 type Options struct {
-	// Workload is mixed, peak, cards, uniform or hot.
+	// Workload is app, mixed, peak, cards, uniform or hot.
 	Workload     string
 	AccountCount int
 	// Namespace, AccountCount and SharedMerchant determine the account IDs. Benchmarks that run at the same time
-	// need different namespaces; a later one with the same namespace reuses the accounts.
+	// need different namespaces; a later one with the same namespace reuses the accounts. Those of app are separate.
 	Namespace string
 	// SharedMerchant is the ID of a merchant account that other benchmarks use too. Empty gives
 	// this benchmark its own.
@@ -62,9 +65,9 @@ type Options struct {
 	EvidenceSampleSize int
 	// BalanceSampleSize is the most customers whose balances Verify checks. Zero selects DefaultBalanceSampleSize.
 	BalanceSampleSize int
-	// ShouldReadEntryDetails omits amounts_only from statement pages. It is off so that the figures of mixed stay
-	// comparable; turn it on to size a cluster for customers' statements (journal/statement-details.md).
-	ShouldReadEntryDetails bool
+	// IsAmountsOnly sets amounts_only on statement pages, which saves a read per entry. It is off because an app needs counterparties
+	// and references; turn it on to repeat a measurement or a fault test that has it (journal/app-workload.md).
+	IsAmountsOnly bool
 	// ShouldLimitThreads lowers GOMAXPROCS during each run to what its rate needs.
 	ShouldLimitThreads bool
 	// OnProgress, if set, is called from any goroutine with the state of the current stage.
@@ -88,6 +91,12 @@ func (o *Options) Validate() error {
 	return nil
 }
 
+func (o *Options) getMix() mix {
+	selected := mixes[o.Workload]
+	selected.isAmountsOnly = o.IsAmountsOnly
+	return selected
+}
+
 // Benchmark is a set of funded accounts and the record of what the cluster acknowledged on them.
 // Its methods must not be called concurrently.
 type Benchmark struct {
@@ -106,12 +115,8 @@ func Prepare(ctx context.Context, cluster *client.Client, options Options) (*Ben
 	if options.OnProgress == nil {
 		options.OnProgress = func(string, int64, int64) {}
 	}
-	accounts := newAccountSet(options)
-	b := &Benchmark{
-		client: cluster, options: options, mix: mixes[options.Workload],
-		accounts: accounts, history: newHistory(accounts, options.EvidenceSampleSize),
-	}
-	b.mix.hasEntryDetails = options.ShouldReadEntryDetails
+	acknowledged := newHistory(options)
+	b := &Benchmark{client: cluster, options: options, mix: options.getMix(), accounts: acknowledged.accounts, history: acknowledged}
 	if err := b.prepareAccounts(ctx); err != nil {
 		return nil, fmt.Errorf("prepare accounts: %w", err)
 	}

@@ -59,8 +59,13 @@ func (*fakeLedger) ListEntriesAsync(_ *kaldenv1.ListEntriesRequest, callback fun
 }
 
 func newRun(cluster AsyncClient, workload string, accountCount int, load Load) *run {
-	accounts := newAccountSet(Options{AccountCount: accountCount})
-	return &run{client: cluster, mix: mixes[workload], accounts: accounts, history: newHistory(accounts, 100), load: load}
+	return newRunWithOptions(cluster, Options{Workload: workload, AccountCount: accountCount, IsAmountsOnly: true}, load)
+}
+
+func newRunWithOptions(cluster AsyncClient, options Options, load Load) *run {
+	options.EvidenceSampleSize = 100
+	acknowledged := newHistory(options)
+	return &run{client: cluster, mix: options.getMix(), accounts: acknowledged.accounts, history: acknowledged, load: load}
 }
 
 // runFakeLoad runs load on a simulated clock. hook gets the time since the start.
@@ -245,6 +250,8 @@ func TestCheckEvidenceRejectsEveryMismatch(t *testing.T) {
 		change(&changed)
 		require.Error(t, checkEvidence(accounts, &changed, response, publicKey), "change %d", index)
 	}
+	accounts.hasReferences = true
+	require.ErrorContains(t, checkEvidence(accounts, &acknowledged, response, publicKey), `reference=""`)
 }
 
 func TestSearchFindsTheSustainedRate(t *testing.T) {
