@@ -2,6 +2,7 @@ package checker_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -17,15 +18,22 @@ import (
 	"github.com/kalden/kalden/internal/testing/simulation"
 )
 
-// encodeHistory returns a correct history, which the simulation records.
+// encodeHistory returns a correct history, which the simulation records. Any change of the code changes the
+// calls of a seed, and imports are the rarest that the forgeries need, so it takes the first seed with enough of them.
 var encodeHistory = sync.OnceValues(func() ([]byte, error) {
-	result, err := simulation.Run(0, simulation.Options{Faults: []string{"gateway_crash"}})
-	if err != nil {
-		return nil, err
+	const seedCount, minImportedCount = 20, 50
+	for seed := range uint64(seedCount) {
+		result, err := simulation.Run(seed, simulation.Options{Faults: []string{"gateway_crash"}})
+		if err != nil {
+			return nil, fmt.Errorf("seed=%d: %w", seed, err)
+		}
+		if result.Counts["record_imported"] >= minImportedCount {
+			var encoded bytes.Buffer
+			err = result.History.Write(&encoded)
+			return encoded.Bytes(), err
+		}
 	}
-	var encoded bytes.Buffer
-	err = result.History.Write(&encoded)
-	return encoded.Bytes(), err
+	return nil, fmt.Errorf("none of seedCount=%d histories has minImportedCount=%d imported records", seedCount, minImportedCount)
 })
 
 // forger alters a copy of the correct history.
