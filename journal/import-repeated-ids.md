@@ -28,4 +28,20 @@ The first version read a whole partition at once. That is unbounded if every row
 | 10 million, one run | 13.7 s, 42 MiB | 14.7 s, 97 MiB |
 | 10 million copies of one row, one run | not measured | 14.4 s, 43 MiB |
 
-**Limit.** IDs are not stored, so a transfer that another file repeats with a later time is still a new one.
+## Copies with another ID
+
+The first version hashed a whole transfer together with its ID, on the wrong guess that two exports agree on both. A salary was posted twice if one export
+lacked the ID, if `001007` became `1007` and the reference changed its case, or if an export began within a joined transfer.
+
+| Option | Verdict |
+|---|---|
+| Compare the content alone only if one ID is empty | Rejected. It misses `NULL`, an ID rounded to 15 digits, a prefix, and row numbers that restart in each export. |
+| Ignore IDs between exports, and compare single postings | Chosen. It wrongly refuses equal transfers of one time on two pages of a paged export, which then need `--allow-equal-rows`. |
+| Also ignore the reference | Rejected. With dates for times, two invoices of one amount would be refused. |
+| Join rows by their normalized IDs | Rejected. It shifts the positions of an interrupted import. |
+
+IDs that differ only in letter case now need `--allow-repeated-ids`, even if the old ledger distinguishes them.
+The third key has a cost: in three alternating runs on 4 vCPUs, `--dry-run` of 1 million transfers with IDs took 2.7 to 3.0 s instead of 1.9 to 2.0 s.
+
+**Limits.** IDs are not stored, so a transfer that another file repeats with a later time is still a new one. Another file's transfers are compared by
+their entries, so under a new `--import-id`, a part of a joined transfer can pass for a new one.

@@ -26,7 +26,7 @@ import (
 const readBufferBytes = 64 << 10
 
 // ambiguousIDPattern matches an id that distinct transfers can share: a number that a spreadsheet has rounded, or a placeholder for no value.
-// It cannot be complete, so it only guards Format.JoinRows against the usual cases.
+// It cannot be complete, so it only adds refusals for the usual cases.
 var ambiguousIDPattern = regexp.MustCompile(`(?i)^(\d([.,]\d+)?e\+\d+|\d[.,]\d+e\d+|#+|#\pL+(/0)?[!?]|#n/?[dv]|<na>|[(<\[]null[)>\]]|undefined|null|none|nan|#?n/?a|\\n|false|-)$`)
 
 // record is an opening, a transfer or a fault, and the line at which it starts.
@@ -98,6 +98,7 @@ func (s *source) readRecords(onRead func(byteCount int64), visit func(record) bo
 		} else {
 			next = s.format.convertRow(current)
 		}
+		// Only identical IDs join: normalizeText would shift the positions of an interrupted import.
 		if pending.transfer != nil && next.transfer != nil && (current.continuesTransfer || s.format.JoinRows && next.id != "" && next.id == pending.id) {
 			pending.addPosting(next)
 			return true

@@ -22,7 +22,7 @@ const maxPendingEntryCount = 8 * entryPageSize
 type entryHash [16]byte
 
 func hashEntry(accountID string, entry *kaldenv1.Entry) entryHash {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q %d %q %q %q %q", accountID, entry.Amount, entry.CounterpartyAccountIds, entry.Reference, entry.ValueDate, entry.OriginalTime))
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q %d %q %q %q %q", accountID, entry.Amount, entry.CounterpartyAccountIds, normalizeText(entry.Reference), entry.ValueDate, entry.OriginalTime))
 	return entryHash(hash[:])
 }
 

@@ -79,6 +79,8 @@ func spansRows(fields []string, separator rune, fieldCount int) bool {
 
 func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
 
+func isSameName(name, otherName string) bool { return normalizeName(name) == normalizeName(otherName) }
+
 // readCSV calls visit for each row, or with the fault of its line, until visit returns false.
 func readCSV(input *bufio.Reader, table columnTable, visit func(*row, *LineError) bool) error {
 	names, separator, titles, err := findHeader(input, table)
@@ -126,7 +128,7 @@ func readCSV(input *bufio.Reader, table columnTable, visit func(*row, *LineError
 		switch {
 		case valueCount == 0:
 			continue
-		case valueCount == len(names) && slices.Equal(fields[1:valueCount], names[1:]) && normalizeName(fields[0]) == normalizeName(names[0]):
+		case slices.EqualFunc(fields[:valueCount], names, isSameName):
 			headerFieldCount, rowFieldCount, current.partLine = len(fields), 0, current.line
 			continue // Files that were concatenated repeat the header.
 		case len(fields) < len(names) || valueCount > len(names) || len(fields) > headerFieldCount:

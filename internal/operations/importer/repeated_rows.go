@@ -4,16 +4,20 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
 // keyKind is what two transfers with an equal rowKey have in common. It is the key's last byte, and a line reports its lowest.
 type keyKind byte
 
 const (
-	// keyContent covers the content of a transfer, and its normalized id, which may be empty.
-	keyContent keyKind = iota
+	keyIDAndContent keyKind = iota
+	// keyContent covers one posting, because an export may start or end within a transfer.
+	keyContent
 	keyID
 )
 
@@ -25,30 +29,60 @@ func computeRowKey(kind keyKind, data []byte) rowKey {
 
 func (k rowKey) getKind() keyKind { return keyKind(k[rowKeyBytes-1]) }
 
-// normalizeID removes what differs between two exports of one id: letter case, leading zeros, and the fraction of a whole number.
-func normalizeID(id string) string {
-	if id == "" {
+// normalizeText removes what differs between two exports of one id or reference: letter case, leading zeros,
+// the fraction of a whole number, and the marks around a spreadsheet's text or a GUID. Only an empty text gives an empty result.
+func normalizeText(text string) string {
+	if text == "" {
 		return ""
 	}
-	return "0" + strings.TrimLeft(strings.TrimSuffix(strings.ToLower(id), ".0"), "0")
+	text = strings.ToLower(strings.Trim(text, `'="{}`))
+	// Three zeros may be a group of thousands.
+	if index := strings.LastIndexAny(text, ".,"); index >= 0 && (text[index+1:] == "0" || text[index+1:] == "00") {
+		text = text[:index]
+	}
+	return "0" + strings.TrimLeft(text, "0")
+}
+
+// encodeContent returns all that the row of posting says, except its id.
+func (r *record) encodeContent(posting *kaldenv1.Posting) []byte {
+	return convertTransfer(&kaldenv1.ImportedTransfer{
+		Postings: []*kaldenv1.Posting{posting}, OriginalTime: r.transfer.OriginalTime, ValueDate: r.transfer.ValueDate, Reference: normalizeText(r.transfer.Reference),
+	}).AppendBody(make([]byte, 0, 256))
+}
+
+// computeExportGroup returns a number that the transfers of one export share, unless only some of them have an id.
+// Those count as two exports, because JSON Lines, or CSV without its header, concatenate without a visible boundary.
+func (r *record) computeExportGroup() int {
+	if r.id == "" || ambiguousIDPattern.MatchString(r.id) {
+		return 2 * r.partLine
+	}
+	return 2*r.partLine + 1
 }
 
 // indexTransfer adds the keys that no other transfer of the file may have.
 func (i *importer) indexTransfer(index *duplicateIndex, next record) error {
-	if next.id != "" && !i.AllowRepeatedIDs {
-		if err := index.addKey(computeRowKey(keyID, []byte(next.id)), next.line, next.line); err != nil {
+	id := normalizeText(next.id)
+	if id != "" && !i.AllowRepeatedIDs {
+		if err := index.addKey(computeRowKey(keyID, []byte(id)), next.line, next.line); err != nil {
 			return err
 		}
 	}
 	if i.AllowEqualRows {
 		return nil
 	}
-	group := next.line
-	if next.id == "" {
-		group = next.partLine // One export can have equal transfers, but in two they may be an overlap.
+	exportGroup := next.computeExportGroup()
+	for _, posting := range next.transfer.Postings {
+		// One export can have equal transfers. In two, different IDs do not exclude an overlap: each may number or format them in its own way.
+		content := next.encodeContent(posting)
+		err := index.addKey(computeRowKey(keyContent, content), next.line, exportGroup)
+		if err == nil && id != "" {
+			err = index.addKey(computeRowKey(keyIDAndContent, append(content, id...)), next.line, next.line)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	content := append(convertTransfer(next.transfer).AppendBody(make([]byte, 0, 256)), normalizeID(next.id)...)
-	return index.addKey(computeRowKey(keyContent, content), next.line, group)
+	return nil
 }
 
 // checkRepeatedRows adds a fault for each of the first lines that repeat a key of index.
@@ -77,14 +111,32 @@ func (i *importer) checkRepeatedRows(ctx context.Context, index *duplicateIndex)
 	})
 }
 
-func newDuplicateError(found duplicate, repeated record) *LineError {
-	switch {
-	case found.key.getKind() == keyID:
-		return newLineError(found.line, "line %d also has id=%.60q; set --join-rows if consecutive rows with one id are the postings of one transfer, "+
-			"or --allow-repeated-ids if separate transfers share an id", found.firstLine, repeated.id)
-	case repeated.id == "":
-		return newLineError(found.line, "it equals line %d, so the export that starts at line %d may overlap an earlier one; remove it or, if it is not a copy, set --allow-equal-rows",
-			found.firstLine, repeated.partLine)
+// describeRepeatedPart names the posting that has key, or the whole transfer if it has no other.
+func (r *record) describeRepeatedPart(key rowKey) string {
+	for _, posting := range r.transfer.Postings {
+		content := r.encodeContent(posting)
+		if key.getKind() == keyIDAndContent {
+			content = append(content, normalizeText(r.id)...)
+		}
+		if len(r.transfer.Postings) > 1 && computeRowKey(key.getKind(), content) == key {
+			return fmt.Sprintf("its posting of amount=%d from %q to %q", posting.Amount, posting.DebitAccountId, posting.CreditAccountId)
+		}
 	}
-	return newLineError(found.line, "it repeats the transfer id=%.60q of line %d; remove it or, if it is not a copy, set --allow-repeated-ids and --allow-equal-rows", repeated.id, found.firstLine)
+	return "it"
+}
+
+func newDuplicateError(found duplicate, repeated record) *LineError {
+	subject := repeated.describeRepeatedPart(found.key)
+	switch kind := found.key.getKind(); {
+	case kind == keyID:
+		return newLineError(found.line, "line %d also has id=%.60q, in this or another spelling; set --join-rows if consecutive rows with an identical id are the postings of one transfer, "+
+			"or --allow-repeated-ids if separate transfers share an id", found.firstLine, repeated.id)
+	case kind == keyIDAndContent:
+		return newLineError(found.line, "%s repeats the transfer id=%.60q of line %d; remove it or, if it is not a copy, set --allow-repeated-ids and --allow-equal-rows",
+			subject, repeated.id, found.firstLine)
+	case found.firstLine < repeated.partLine:
+		return newLineError(found.line, "%s also occurs in the transfer at line %d, so the export that starts at line %d may overlap an earlier one; remove it or, if it is not a copy, set --allow-equal-rows",
+			subject, found.firstLine, repeated.partLine)
+	}
+	return newLineError(found.line, "%s also occurs in the transfer at line %d, and one of the two has no id, a rounded one or a placeholder; remove it or, if it is not a copy, set --allow-equal-rows", subject, found.firstLine)
 }

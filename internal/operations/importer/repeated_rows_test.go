@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
 const transferHeader = "id,debit_account_id,credit_account_id,amount,currency,original_time"
@@ -43,22 +45,45 @@ func TestIDNamesOneTransfer(t *testing.T) {
 		{rows: "007:1 | 7.0:1", expectedFault: `line 4: it repeats the transfer id="7.0" of line 2`},
 		{rows: "0:1 0:2", expectedFault: `line 3: line 2 also has id="0"`},
 		{rows: "a:1 b:2 a:3", expectedFault: `line 4: line 2 also has id="a"`},
-		{rows: ":1 :2 | :2", expectedFault: `line 5: it equals line 3, so the export that starts at line 4`},
+		{rows: ":1 :2 | :2", expectedFault: `line 5: it also occurs in the transfer at line 3, so the export that starts at line 4`},
 		{rows: ":1 :1 | :2 :2", expectedTransferCount: 4},
-		{rows: "a:1 b:1 | c:1 A:2", expectedTransferCount: 4},
+		{rows: "a:1 b:1 | c:2 d:2", expectedTransferCount: 4},
+		{rows: "1:1 1.000:1 1.1:1 1.10:1 1-23:1 12-3:1", expectedTransferCount: 6},
+		{rows: "'007:1 7.00:1", expectedFault: `line 3: it repeats the transfer id="7.00" of line 2`},
+		{rows: "007:1 | 7:2", expectedFault: `line 4: line 2 also has id="7"`},
+		{rows: "{AB}:1 ab:2", expectedFault: `line 3: line 2 also has id="ab"`},
+		{rows: "7:1 | :1", expectedFault: `line 4: it also occurs in the transfer at line 2, so the export`},
+		{rows: ":1 | 7:1", expectedFault: `line 4: it also occurs in the transfer at line 2, so the export`},
+		{rows: "TX-7:1 | 7:1", expectedFault: `line 4: it also occurs in the transfer at line 2, so the export`},
+		{rows: "1234567890123456:1 | 1234567890123450:1", expectedFault: `line 4: it also occurs in the transfer at line 2, so the export`},
+		{rows: "7:1 :1", expectedFault: `line 3: it also occurs in the transfer at line 2, and one of the two has no id`},
+		{rows: "NULL:1 7:1", expectedFault: `line 3: it also occurs in the transfer at line 2, and one of the two has no id`},
+		{rows: "a:1 b:1 | c:1 :1", options: Options{AllowEqualRows: true}, expectedTransferCount: 4},
 		{rows: ":1 | :1", options: Options{AllowEqualRows: true}, expectedTransferCount: 2},
 		{rows: "a:1 a:1", options: Options{AllowEqualRows: true}, expectedFault: `line 3: line 2 also has id="a"`},
 
 		{rows: "a:1 a:2 b:1", options: Options{Format: joined}, expectedTransferCount: 2},
 		{rows: "a:1 b:2 a:3", options: Options{Format: joined}, expectedFault: `line 4: line 2 also has id="a"`},
 		{rows: "a:1 a:2 | a:2", options: Options{Format: joined}, expectedFault: `line 5: it repeats a posting of the transfer id="a"`},
-		{rows: "a:1 a:2 b:1 | a:1 a:2", options: Options{Format: joined}, expectedFault: `line 6: it repeats the transfer id="a" of line 2`},
+		{rows: "a:1 a:2 b:1 | a:1 a:2", options: Options{Format: joined}, expectedFault: `line 6: its posting of amount=1 from "bank" to "alice" repeats the transfer id="a" of line 2`},
 		{rows: "a:1 a:1", options: Options{Format: joined, AllowEqualRows: true}, expectedTransferCount: 1},
 
 		{rows: "0:1 0:2 0:3", options: Options{AllowRepeatedIDs: true}, expectedTransferCount: 3},
 		{rows: "0:1 0:2 0:1", options: Options{AllowRepeatedIDs: true}, expectedFault: `line 4: it repeats the transfer id="0" of line 2`},
 		{rows: "0:1 0:2 0:1", options: Options{AllowRepeatedIDs: true, AllowEqualRows: true}, expectedTransferCount: 3},
 		{rows: "a:1 a:2 b:1 a:3", options: Options{Format: joined, AllowRepeatedIDs: true}, expectedTransferCount: 3},
+		{rows: "a:1 A:2", options: Options{AllowRepeatedIDs: true}, expectedTransferCount: 2},
+		{rows: "1:1 2:2 | 1:2", options: Options{AllowRepeatedIDs: true}, expectedFault: `line 5: it also occurs in the transfer at line 3`},
+
+		{rows: "007:1 007:2 | 7:2", options: Options{Format: joined}, expectedFault: `line 5: it repeats the transfer id="7" of line 2`},
+		{rows: "a:1 a:2 | :2", options: Options{Format: joined}, expectedFault: `line 5: it also occurs in the transfer at line 2`},
+		{rows: "a:1 a:2 b:3 | a:2", options: Options{Format: joined, AllowRepeatedIDs: true}, expectedFault: `line 6: it repeats the transfer id="a" of line 2`},
+		{
+			rows: "a:1 a:2 b:3 a:2 b:4 b:3", options: Options{Format: joined, AllowRepeatedIDs: true},
+			expectedFault: `line 6: its posting of amount=3 from "bank" to "alice" repeats the transfer id="b" of line 4`,
+		},
+		// With all flags, the positions are those of an import that an earlier release began.
+		{rows: "07:1 07:2 7:2 | :2 07:1", options: Options{Format: joined, AllowRepeatedIDs: true, AllowEqualRows: true}, expectedTransferCount: 4},
 	} {
 		for name, format := range rowFormats {
 			lines := []string{format.header}
@@ -77,6 +102,27 @@ func TestIDNamesOneTransfer(t *testing.T) {
 				require.Equal(t, test.expectedTransferCount, transferCount, "%s: %s", name, test.rows)
 			}
 		}
+	}
+}
+
+func TestSpellingOfAReferenceHidesNoOverlap(t *testing.T) {
+	const export = transferHeader + ",reference\n,bank,alice,1,EUR,2019-03-01T00:00:00Z,%s\n"
+	for _, test := range []struct {
+		reference, otherReference string
+		isCopy                    bool
+	}{{"Salary", "SALARY", true}, {"000123", "123", true}, {"Invoice 1", "Invoice 2", false}} {
+		_, faults := checkContent(t, fmt.Sprintf(export+export, test.reference, test.otherReference), Options{})
+		require.Equal(t, test.isCopy, faults != nil, "%+v: %v", test, faults)
+		isEqualEntry := hashEntry("alice", &kaldenv1.Entry{Reference: test.reference}) == hashEntry("alice", &kaldenv1.Entry{Reference: test.otherReference})
+		require.Equal(t, test.isCopy, isEqualEntry, "%+v", test)
+	}
+}
+
+func TestHeaderInAnotherSpellingStartsAnExport(t *testing.T) {
+	const transferRow = "\n,bank,alice,1,EUR,2019-03-01T00:00:00Z\n"
+	for _, header := range []string{strings.ToUpper(transferHeader), strings.ReplaceAll(transferHeader, "_", " "), strings.ReplaceAll(transferHeader, ",", ", ")} {
+		_, faults := checkContent(t, header+transferRow+transferHeader+transferRow, Options{})
+		require.ErrorContains(t, faults, "line 4: it also occurs in the transfer at line 2, so the export that starts at line 3", header)
 	}
 }
 
