@@ -71,7 +71,7 @@ func TestRotationUnderLoadFailsNoTransfer(t *testing.T) {
 	local := startAdminClusterWith(t, devcluster.Options{})
 	directory := filepath.Dir(local.GetClusterFile())
 	createCredential := func(name string, flags ...string) string {
-		runKalden(t, append([]string{"credential", "create", name, "--directory", directory, "--identity", "payments", "--roles", "post,read"}, flags...)...)
+		runKalden(t, append([]string{"credential", "create", name, "--directory", directory, "--identity", "payments", "--roles", "manage,post,read"}, flags...)...)
 		clusterFile := provision.Layout(directory).GetClusterFile(name)
 		waitForCredential(t, clusterFile, true)
 		return clusterFile
@@ -108,7 +108,7 @@ func TestCARotationUnderLoadFailsNoTransfer(t *testing.T) {
 		}
 	}
 	createCredential := func(name string) string {
-		runKalden(t, "credential", "create", name, "--directory", directory, "--identity", "payments", "--roles", "post,read", "--certificate")
+		runKalden(t, "credential", "create", name, "--directory", directory, "--identity", "payments", "--roles", "manage,post,read", "--certificate")
 		clusterFile := provision.Layout(directory).GetClusterFile(name)
 		waitForCredential(t, clusterFile, true)
 		return clusterFile
