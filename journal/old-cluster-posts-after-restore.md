@@ -30,4 +30,7 @@ gateways' URLs and CA, and a restore is refused while one completes a TLS handsh
 - Sending the notice instead of refusing would let one mistyped command stop the bank, and would still lose the transfers since the last round.
 - Placement's list of gateways would be more complete than the writer's cluster file, but needs the role `admin`, and a round must not depend on that range.
 
+**Wrong guess: the CA identifies the cluster.** After a rotation of the CA that followed the last round, a running gateway counted as another server. Any TLS answer now refuses the restore,
+and the manifest has only the URLs. An unrelated TLS server at a reused address costs `--assume-stopped`. A cluster ID in the certificate would miss certificates that a bank issues itself.
+
 What remains is `TestKnownBugUnreachableOldClusterPostsAfterARestore`.

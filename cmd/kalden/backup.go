@@ -14,7 +14,6 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/internal/base/textfile"
 	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
@@ -90,7 +89,7 @@ func newBackupRunCommand() *cobra.Command {
 			writer := backup.NewWriter(backup.Options{
 				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey, NeverAttaches: *isCopy, WorkerCount: backupWorkerCount,
 				Logger: slog.New(slog.NewJSONHandler(standardError, nil)), GetWallTime: time.Now, DrawRandom: rand.Uint64,
-				ReadGateways: func() (backupformat.Gateways, error) { return readBackupGateways(command) },
+				ReadGatewayURLs: func() ([]string, error) { return readGatewayURLs(command) },
 			})
 			if !*isOnce {
 				return writer.Run(command.Context(), *interval, float64(*scanMiB)*(1<<20))
@@ -107,17 +106,13 @@ func newBackupRunCommand() *cobra.Command {
 	})
 }
 
-func readBackupGateways(command *cobra.Command) (backupformat.Gateways, error) {
+func readGatewayURLs(command *cobra.Command) ([]string, error) {
 	path, err := getClusterPath(command)
 	if err != nil {
-		return backupformat.Gateways{}, err
+		return nil, err
 	}
 	options, err := client.LoadOptions(path)
-	var authorities []byte
-	if err == nil && options.CAFile != "" {
-		authorities, err = textfile.ReadFile(options.CAFile)
-	}
-	return backupformat.NewGateways(options.URLs, authorities), err
+	return options.URLs, err
 }
 
 // addVerifyFlags adds the flags that select and check a backup. The function that it returns sets

@@ -31,8 +31,8 @@ type Options struct {
 	Logger      *slog.Logger
 	GetWallTime func() time.Time
 	DrawRandom  func() uint64
-	// ReadGateways is called in each round, so the manifest follows a rotation of the CA.
-	ReadGateways func() (backupformat.Gateways, error)
+	// ReadGatewayURLs is called in each round, so the manifest follows changes of the cluster file.
+	ReadGatewayURLs func() ([]string, error)
 }
 
 // Writer extends and repairs a backup. Store must have no other Writer; see objectstore.RunAsOnlyWriter. One call of
@@ -126,10 +126,10 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	if len(prepared.Identities) > 0 {
 		next.Identities = prepared.Identities
 	}
-	if gateways, err := w.ReadGateways(); err != nil {
+	if gatewayURLs, err := w.ReadGatewayURLs(); err != nil {
 		w.Logger.Error("the manifest keeps its previous list of gateways", "error", err)
 	} else {
-		next.Gateways = gateways
+		next.GatewayURLs = gatewayURLs
 	}
 	if next.Format, next.Scan = backupformat.CurrentFormat, scanned.progress; w.planWrite(&stored, &next, options) || !w.manifests.isManifestDurable {
 		next.Clock = clock

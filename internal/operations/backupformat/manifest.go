@@ -62,8 +62,8 @@ type Manifest struct {
 	Attestation []byte `json:"attestation,omitempty"`
 	// ClusterID repeats the content of OwnerPath, which may be lost.
 	ClusterID string `json:"cluster_id,omitempty"`
-	// Gateways is empty in the manifest of an earlier writer.
-	Gateways Gateways `json:"gateways,omitzero"`
+	// GatewayURLs is empty in the manifest of an earlier writer.
+	GatewayURLs []string `json:"gateway_urls,omitempty"`
 	// WriteTime is the time of the last round's write, by the store's clock.
 	WriteTime time.Time `json:"write_time,omitzero"`
 	// Revision rises with every write, so no content repeats, and a delayed conditional write finds another ETag.

@@ -66,7 +66,7 @@ func (s *source) checkOldClusterStopped(ctx context.Context, options *Options) e
 	if options.AssumesStopped {
 		return nil
 	}
-	return checkGatewaysStopped(ctx, s.manifest.Gateways)
+	return checkGatewaysStopped(ctx, s.manifest.GatewayURLs)
 }
 
 // checkNoWriter finds a writer whose next round would begin only after the restore.

@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/kalden/kalden/internal/operations/backupformat"
 )
 
 const (
@@ -23,26 +22,22 @@ const (
 )
 
 // checkGatewaysStopped fails if one of the gateways may be running. It sends no request and no credential.
-func checkGatewaysStopped(ctx context.Context, gateways backupformat.Gateways) error {
-	var authorities *x509.CertPool
-	if gateways.Authorities != "" {
-		authorities = x509.NewCertPool()
-		authorities.AppendCertsFromPEM([]byte(gateways.Authorities))
-	}
+func checkGatewaysStopped(ctx context.Context, gatewayURLs []string) error {
 	var probes errgroup.Group
 	probes.SetLimit(gatewayProbeWorkerCount)
-	for _, gatewayURL := range gateways.URLs {
-		probes.Go(func() error { return probeGateway(ctx, gatewayURL, authorities) })
+	for _, gatewayURL := range gatewayURLs {
+		probes.Go(func() error { return probeGateway(ctx, gatewayURL) })
 	}
 	if err := probes.Wait(); err != nil {
 		return fmt.Errorf("the old cluster may still post transfers that the restored ledger would lack: %w; "+
-			"stop that cluster or, if it is stopped and a proxy has answered, add --assume-stopped", err)
+			"stop that cluster or, if it is stopped and another server has answered, add --assume-stopped", err)
 	}
 	return ctx.Err()
 }
 
-// probeGateway succeeds if gatewayURL is unreachable, as after the loss of its data centre, or belongs to another server.
-func probeGateway(ctx context.Context, gatewayURL string, authorities *x509.CertPool) error {
+// probeGateway succeeds if gatewayURL is unreachable, as after the loss of its data centre, or has no TLS server.
+// Any certificate may be that of a gateway, because it may have expired or its CA may have been rotated since the last round.
+func probeGateway(ctx context.Context, gatewayURL string) error {
 	parsed, err := url.Parse(gatewayURL)
 	if err != nil {
 		return err
@@ -55,13 +50,12 @@ func probeGateway(ctx context.Context, gatewayURL string, authorities *x509.Cert
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(ctx, gatewayProbeTimeout)
 	defer cancel()
-	err = tls.Client(connection, &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: authorities, ServerName: parsed.Hostname()}).HandshakeContext(ctx)
-	// A gateway with an expired certificate still serves its open connections.
-	switch invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err); {
-	case err == nil, isInvalid && invalid.Reason == x509.Expired:
-		return fmt.Errorf("its gateway at url=%q answers", gatewayURL)
+	err = tls.Client(connection, &tls.Config{MinVersion: tls.VersionTLS12, ServerName: parsed.Hostname()}).HandshakeContext(ctx)
+	switch _, isOtherProtocol := errors.AsType[tls.RecordHeaderError](err); {
+	case isOtherProtocol, errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET), errors.Is(err, syscall.EPIPE):
+		return nil
 	case errors.Is(err, context.DeadlineExceeded):
 		return fmt.Errorf("its gateway at url=%q accepts connections, but may be paused: no handshake within timeout=%s", gatewayURL, gatewayProbeTimeout)
 	}
-	return nil
+	return fmt.Errorf("its gateway at url=%q answers", gatewayURL)
 }

@@ -115,7 +115,7 @@ func (r *run) startWriter(target *location, neverAttaches bool) *command {
 		writer := backup.NewWriter(backup.Options{
 			Store: c, Service: kaldenv1.NewBackupClient(c), RootKey: evidence.GetPublicKey(r.RootKey), NeverAttaches: neverAttaches, WorkerCount: 1,
 			Logger: r.logger.With("process", c.process.GetName()), GetWallTime: c.process.GetWallTime, DrawRandom: r.random.Uint64,
-			ReadGateways: func() (backupformat.Gateways, error) { return backupformat.Gateways{}, nil },
+			ReadGatewayURLs: func() ([]string, error) { return nil, nil },
 		})
 		for ; ; c.task.Sleep(backupInterval) {
 			status, err := writer.RunRound(context.Background(), backup.RoundOptions{ShouldAttach: isPrimary})

@@ -16,7 +16,6 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/operations/backup"
-	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/provision"
 )
@@ -174,7 +173,7 @@ func (c *Cluster) NewWriter(store objectstore.Store) *backup.Writer {
 	return backup.NewWriter(backup.Options{
 		Store: store, Service: c, RootKey: evidence.GetPublicKey(c.RootKey), WorkerCount: 4,
 		Logger: slog.New(slog.DiscardHandler), GetWallTime: time.Now, DrawRandom: rand.Uint64,
-		ReadGateways: func() (backupformat.Gateways, error) { return backupformat.Gateways{}, nil },
+		ReadGatewayURLs: func() ([]string, error) { return nil, nil },
 	})
 }
 
