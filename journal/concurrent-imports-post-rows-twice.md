@@ -30,4 +30,11 @@ And a call that overlapped its predecessor counted another writer's entry in pla
 | Count the chain's earlier locks in the account | Misses a predecessor that has not locked yet, and needs a rank query for each prewrite. |
 | **Lock after the predecessor's commit and a snapshot of the accounts** | Chosen. It costs a read of each account per call, and such calls no longer lock in parallel. 100,000 rows on 20,000 accounts took 4.5 to 4.7 s on three cores, against 4.3 to 4.8 s before. |
 
-Two concurrent calls for one position with different counts remain outside the promise: one can commit the row that the other's later rows follow.
+**Calls for one position with different counts.** Only the first row of an account in a call has an exact limit. A call with higher counts, or none, could commit that row.
+The other call took it for a replay, and committed its later rows, which were locked already, beyond their limits. `TestChainKeepsItsLimitsBesideACallWithOtherLimits` showed it with seed 4.
+
+| Option | Result |
+|---|---|
+| Count the entries again after a replayed row | Not built. It misses a row whose conditional commit has been sent. |
+| Derive the chain ID of the locks from the start index and the counts | The limits hold without a change of the replicas. But the calls deadlocked until a timeout, and took 2.1 s: a rejected row kept its primary lock while it waited for the other call's later rows, whose predecessor waited for that primary. |
+| **That, and a rejected row of a chain releases its primary before it waits** | Chosen. A chain stores no refusal, so it does not need that lock. It costs one more write per rejected attempt. |

@@ -104,7 +104,7 @@ type ImportTransfersRequest struct {
 	CompareOnly bool `protobuf:"varint,4,opt,name=compare_only,json=compareOnly,proto3" json:"compare_only,omitempty"`
 	// Optional: how many entries each account has before the first of transfers, in the order in which the postings first name
 	// the accounts, debit before credit. A transfer is refused with IMPORT_OUT_OF_ORDER if another writer has added to those
-	// of its account. Calls that send the same position at the same time must agree on the counts.
+	// of its account.
 	EntryCounts   []uint64 `protobuf:"varint,5,rep,packed,name=entry_counts,json=entryCounts,proto3" json:"entry_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,8 +13,8 @@ import (
 	"github.com/kalden/kalden/internal/network/versions"
 )
 
-func newImportCluster(t *testing.T) (*cluster, *gateway) {
-	c := newCluster(t, 1, 1)
+func newImportCluster(t *testing.T, seed uint64) (*cluster, *gateway) {
+	c := newCluster(t, seed, 1)
 	g := c.newGateway()
 	g.runCall(OutcomeCommitted, newOpening("mint", math.MinInt64))
 	g.runCall(OutcomeCommitted, newOpening("b", 0))
@@ -22,7 +24,7 @@ func newImportCluster(t *testing.T) (*cluster, *gateway) {
 // The limit of index 1 allows for the entry of index 0, but not for that of the other chain too.
 func TestChainLimitCountsTheEntryOfItsPredecessor(t *testing.T) {
 	for _, isOverlapping := range []bool{true, false} {
-		c, g := newImportCluster(t)
+		c, g := newImportCluster(t, 1)
 		c.requireOutcome(OutcomeCommitted, g.startLimitedImports(2, 0, 1, 5)[0])
 		var second *testCall
 		if isOverlapping {
@@ -52,7 +54,7 @@ func TestChainWithoutLimitWaitsOnlyForLimitedLocks(t *testing.T) {
 		maxSequenceNumber uint64
 		shouldWait        bool
 	}{{versions.Oldest, 1, true}, {versions.Extensions, 1, true}, {versions.Extensions, 0, false}} {
-		c, g := newImportCluster(t)
+		c, g := newImportCluster(t, 1)
 		slow := c.newGateway()
 		g.options.Version, slow.options.Version = versions.NewTracker(test.version), versions.NewTracker(test.version)
 		c.waitUntil(func() bool { return c.getLockCount() == 0 })
@@ -85,5 +87,43 @@ func TestDefaultImportLimitHasTheEncodingOfTheClusterVersion(t *testing.T) {
 		client := &Client{options: Options{Version: versions.NewTracker(version)}}
 		client.setDefaultImportLimit(&modifiers)
 		require.Equal(t, expected, modifiers)
+	}
+}
+
+// startCountedImports starts 8 imports of chain 1 with consecutive limits from firstLimit, or without limits if that is zero.
+func (g *gateway) startCountedImports(firstLimit uint64) []*testCall {
+	calls := g.startLimitedImports(1, 0, firstLimit, slices.Repeat([]uint64{5}, 8)...)
+	for index, call := range calls {
+		for _, add := range call.Adds {
+			if firstLimit != 0 {
+				add.Modifiers.MaxSequenceNumber += uint64(index)
+			}
+		}
+	}
+	return calls
+}
+
+// Two calls send the same positions to accounts with one entry, which exceeds firstLimit=1.
+func TestChainKeepsItsLimitsBesideACallWithOtherLimits(t *testing.T) {
+	for _, firstLimits := range [][2]uint64{{1, 2}, {1, 0}, {2, 0}, {2, 2}, {2, 3}} {
+		for seed := range uint64(40) {
+			description := fmt.Sprintf("firstLimits=%v seed=%d", firstLimits, seed)
+			c, g := newImportCluster(t, seed)
+			c.requireOutcome(OutcomeCommitted, g.startImports(2, 0, 5)[0])
+			c.route = func(message) []time.Duration {
+				return []time.Duration{c.world.DrawDuration(100*time.Microsecond, 5*time.Millisecond)}
+			}
+			other, startTime := c.newGateway(), c.world.Now()
+			for callIndex, calls := range [][]*testCall{g.startCountedImports(firstLimits[0]), other.startCountedImports(firstLimits[1])} {
+				for _, call := range calls {
+					if c.waitUntil(call.hasResult); firstLimits[callIndex] != 1 {
+						require.Equal(t, OutcomeCommitted, call.result.Outcome, description)
+					} else if call.result.Outcome == OutcomeCommitted {
+						require.True(t, call.result.IsReplayed, "%s: a transfer has committed beyond its limit", description)
+					}
+				}
+			}
+			require.Less(t, c.world.Now()-startTime, attemptTimeout, "%s: the calls must not deadlock", description)
+		}
 	}
 }

@@ -40,6 +40,7 @@ func (a *attempt) evaluateRejection() {
 	}
 	if a.enterState(stateEvaluating); a.transaction.link != nil {
 		a.transaction.link.deferSuccessors()
+		a.releasePrimary() // Another call may wait for it while its later transactions lock the rejecting accounts.
 	}
 	e := &evaluation{attempt: a, needsSnapshot: needsSnapshot, mayBeOutOfOrder: mayBeOutOfOrder}
 	e.waitCount++ // An answer can arrive before its call returns.
