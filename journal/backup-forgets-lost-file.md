@@ -36,3 +36,6 @@ The second also took over the check that a pass resumes, which a backup of five 
 
 **Cost.** A start of `backup run`, also with `--once`, reads up to 1,024 bundles (about 80 MB) or 4,096 segments before it releases a receipt. An idle backup gets one small write per 16 steps:
 every 2.5 s for a large one at the default rate, and once a minute for a small one. The Backup service and the attachment lose the four fields of the first fix, which no release had.
+
+**The output of `--once`** said that the backup "holds all" records, although the run had checked at most 16 steps. It now reports what it stored and what the manifest covers, and names `backup verify`
+(`TestSingleBackupRunClaimsOnlyWhatItChecked`). A complete pass in each run was rejected: every incremental run would read the whole backup.

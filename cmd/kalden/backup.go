@@ -99,8 +99,9 @@ func newBackupRunCommand() *cobra.Command {
 				return err
 			}
 			return printResult(command, status, func(output io.Writer) {
-				fmt.Fprintf(output, "%s holds all %d records up to %s.\n", args[0], status.TreeSize, formatTimestamp(status.SealedTimestamp))
+				fmt.Fprintf(output, "Stored the new records in %s. Its manifest covers %d records up to %s.\n", args[0], status.TreeSize, formatTimestamp(status.SealedTimestamp))
 				printUnsealedOutcomes(output, status)
+				fmt.Fprintln(output, "This run may not have checked every earlier file. `kalden backup verify` checks the whole backup.")
 			})
 		})
 	})

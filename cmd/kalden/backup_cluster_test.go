@@ -19,6 +19,15 @@ func TestBackupAndRestoreWithADirectory(t *testing.T) {
 	checkBackupAndRestore(t, t.TempDir())
 }
 
+// A single run scans a bounded number of files, so it cannot tell that the store has every record.
+func TestSingleBackupRunClaimsOnlyWhatItChecked(t *testing.T) {
+	t.Parallel()
+	selectCluster(t, devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile())
+	output := runKalden(t, "backup", "run", "--once", t.TempDir())
+	require.NotContains(t, output, "holds all")
+	require.Contains(t, output, "This run may not have checked every earlier file. `kalden backup verify` checks the whole backup.")
+}
+
 func TestDetachedBackupDelaysNothingAndNeedsAllowFork(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})
