@@ -38,3 +38,5 @@ The other call took it for a replay, and committed its later rows, which were lo
 | Count the entries again after a replayed row | Not built. It misses a row whose conditional commit has been sent. |
 | Derive the chain ID of the locks from the start index and the counts | The limits hold without a change of the replicas. But the calls deadlocked until a timeout, and took 2.1 s: a rejected row kept its primary lock while it waited for the other call's later rows, whose predecessor waited for that primary. |
 | **That, and a rejected row of a chain releases its primary before it waits** | Chosen. A chain stores no refusal, so it does not need that lock. It costs one more write per rejected attempt. |
+
+In three alternating runs on three cores, 50,000 rows between two accounts took 2.1 to 2.3 s, against 1.9 to 2.1 s before. Two concurrent imports of that file took 3.1 to 3.3 s, against 2.7 to 3.0 s.
