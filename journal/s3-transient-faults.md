@@ -18,6 +18,7 @@ to be permanent. The tests run outages of 8 and 30 minutes in virtual time.
 | One object that always fails | The writer counts it as lost after twice 15 s, if another file answers before and after | With the general 10 minutes, its repair and all receipts would wait that long. |
 | Removal | One attempt | A repetition would hold receipts for the sake of garbage. |
 | Slow manifest | The writer records every 2 s in `slow-write` that it is still pending | A larger tolerance would accept older mirrors. Dating each attempt anew misses a single slow attempt, and loses the comparison that recognizes an applied write. |
+| Slow probe of the store's clock | Repeat it once, and count from at most 2 s before its end | Counted from its start, a minute of retries dated the next manifest a minute ahead, and a restore accepted a copy of that age. |
 
 **Wrong guess.** At first `backup run` also repeated a denied request within its round. One denied `checkpoint` then kept it from storing any later bundle, which an older fault script
 noticed. It now repeats the whole round for those 15 s.

@@ -10,6 +10,9 @@ import (
 // slowWriteInterval is the time between the records of a pending write of the manifest. A restore allows for 5 s after the last.
 const slowWriteInterval = 2 * time.Second
 
+// maxClockProbeCount allows one repetition of a slow probe, which gives only a lower bound of the offset.
+const maxClockProbeCount = 2
+
 // manifestWriter stores the manifests of the rounds.
 type manifestWriter struct {
 	*Options
@@ -71,10 +74,18 @@ func (w *manifestWriter) writeAndRecordDelay(next *backupformat.Manifest) (isSlo
 }
 
 // probeStoreClock measures the offset for a manifest that follows no successful write of this writer.
+// A slow write may have been applied at its end, and too large an offset would hide an old copy from a restore.
 func (w *manifestWriter) probeStoreClock(store objectstore.Clock) error {
-	wallTime := w.GetWallTime()
-	if err := w.Store.WriteFile(objectstore.LockProbePath, nil); err != nil {
-		return err
+	var wallTime time.Time
+	for range maxClockProbeCount {
+		startTime := w.GetWallTime()
+		if err := w.Store.WriteFile(objectstore.LockProbePath, nil); err != nil {
+			return err
+		}
+		excessDelay := max(w.GetWallTime().Sub(startTime)-slowWriteInterval, 0)
+		if wallTime = startTime.Add(excessDelay); excessDelay == 0 {
+			break
+		}
 	}
 	w.updateStoreClockOffset(store, objectstore.LockProbePath, wallTime)
 	return w.Store.RemoveAll(objectstore.LockProbePath)

@@ -1,0 +1,54 @@
+package backup_test
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/backup/backuptest"
+	"github.com/kalden/kalden/internal/operations/objectstore"
+	"github.com/kalden/kalden/internal/operations/objectstore/objectstoretest"
+)
+
+func isWriteOf(request *http.Request, path string) bool {
+	return request.Method == http.MethodPut && request.URL.Path == "/bucket/"+path
+}
+
+// writeBackupWithRetriedProbe returns a backup in whose last round the writes of the clock probe failed for a minute.
+// If isMirrored, its manifest is written again 10 s later.
+func writeBackupWithRetriedProbe(t *testing.T, cluster *backuptest.Cluster, isMirrored bool) objectstore.Store {
+	bucket := new(objectstoretest.Bucket)
+	synctest.Test(t, func(t *testing.T) {
+		store, faultEndTime := bucket.OpenStore(t), time.Now().Add(time.Minute)
+		cluster.AttachBackup(t, store)
+		bucket.SetProxy(func(response http.ResponseWriter, request *http.Request) {
+			if isWriteOf(request, objectstore.LockProbePath) && time.Now().Before(faultEndTime) {
+				response.WriteHeader(http.StatusBadGateway)
+			} else {
+				bucket.ServeHTTP(response, request)
+			}
+		})
+		_, err := cluster.NewWriter(store).RunRound(t.Context(), backup.RoundOptions{})
+		require.NoError(t, err)
+		if isMirrored {
+			manifest, err := store.ReadFile(objectstore.ManifestPath)
+			require.NoError(t, err)
+			time.Sleep(10 * time.Second)
+			require.NoError(t, store.WriteFile(objectstore.ManifestPath, manifest))
+		}
+	})
+	return bucket.OpenStore(t)
+}
+
+func TestRetriedClockProbeHidesNoOldCopy(t *testing.T) {
+	t.Parallel()
+	cluster := backuptest.NewCluster(3)
+	backuptest.RequireRefusal(t.Context(), t, cluster.NewRestoreOptions(t, writeBackupWithRetriedProbe(t, cluster, true)), "but its writer dated it")
+	cluster = backuptest.NewCluster(3)
+	_, err := backuptest.RunRestore(t.Context(), cluster.NewRestoreOptions(t, writeBackupWithRetriedProbe(t, cluster, false)))
+	require.NoError(t, err)
+}
