@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -51,4 +52,24 @@ func TestRetriedClockProbeHidesNoOldCopy(t *testing.T) {
 	cluster = backuptest.NewCluster(3)
 	_, err := backuptest.RunRestore(t.Context(), cluster.NewRestoreOptions(t, writeBackupWithRetriedProbe(t, cluster, false)))
 	require.NoError(t, err)
+}
+
+func TestWriterProgressesOnlyIfReadsAreFasterThanATakeoverOfItsLock(t *testing.T) {
+	for readDelay, expectsRelease := range map[time.Duration]bool{5500 * time.Millisecond: true, 9 * time.Second: true, 11 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, bucket := backuptest.NewCluster(3), new(objectstoretest.Bucket)
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Minute)
+			defer cancel()
+			require.NoError(t, objectstore.RunAsOnlyWriter(bucket.OpenStore(t), func(locked objectstore.Store) error {
+				bucket.SetProxy(func(response http.ResponseWriter, request *http.Request) {
+					if request.Method == http.MethodGet {
+						time.Sleep(readDelay)
+					}
+					bucket.ServeHTTP(response, request)
+				})
+				return cluster.NewWriter(locked).Run(ctx, time.Second, 1<<20)
+			}))
+			require.Equal(t, expectsRelease, cluster.ReleasedCheckpoint != "", "readDelay=%s", readDelay)
+		})
+	}
 }

@@ -25,6 +25,8 @@ const unreadableTimeout = 15 * time.Second
 type lockedS3Store struct {
 	*s3Store
 	holderID string
+	// remover needs a more recent renewal of the lock, because a late removal could delete a file of the next holder.
+	remover *s3Store
 
 	mutex sync.Mutex
 	// readETags holds the ETags of the checkpoint and the manifest. That of an absent file is empty.
@@ -47,7 +49,11 @@ func (s *s3Store) runAsOnlyWriter(write func(Store) error) error {
 	if err := s.checkConditionalWrites(); err != nil {
 		return fmt.Errorf("lock %s: %w", s, err)
 	}
-	return write(&lockedS3Store{s3Store: s.withWriteCheck(lock.checkLock), holderID: lock.holderID, readETags: map[string]string{}})
+	return write(&lockedS3Store{
+		s3Store:  s.withWriteCheck(func() error { return lock.checkLock(lockTimeout) }),
+		remover:  s.withWriteCheck(func() error { return lock.checkLock(lockValidity) }),
+		holderID: lock.holderID, readETags: map[string]string{},
+	})
 }
 
 // checkConditionalWrites uses its own file, because writes of the lock may queue behind those of refused writers.
@@ -126,3 +132,5 @@ func (s *lockedS3Store) WriteFile(path string, content []byte) error {
 	}
 	return s.replaceObject(path, content, s.getReadETag(path))
 }
+
+func (s *lockedS3Store) RemoveAll(path string) error { return s.remover.RemoveAll(path) }

@@ -20,7 +20,7 @@ const (
 	lockRenewalInterval = time.Second
 	lockPollInterval    = lockRenewalInterval / 2
 	lockTimeout         = 10 * time.Second
-	// lockValidity is how long after the start of a renewal its holder starts writes.
+	// lockValidity is how long after the end of a renewal its holder starts writes, and after its start removals.
 	lockValidity = lockTimeout / 2
 )
 
@@ -31,9 +31,10 @@ type s3Lock struct {
 	store    *s3Store
 	holderID string
 
-	mutex       sync.Mutex
-	renewalTime time.Time
-	renewalErr  error
+	mutex sync.Mutex
+	// renewalStartTime and renewalEndTime are those of the last successful renewal.
+	renewalStartTime, renewalEndTime time.Time
+	renewalErr                       error
 }
 
 // lockState is one version of the lock. That of an absent file is zero.
@@ -109,15 +110,15 @@ func readLock(store *s3Store) (lockState, error) {
 	return lockState{holderID: holderID, etag: info.ETag, isChallenged: strings.HasSuffix(string(content), challengeSuffix)}, err
 }
 
-func (l *s3Lock) setRenewalTime(startTime time.Time) {
+func (l *s3Lock) recordRenewal(startTime time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.renewalTime = startTime
+	l.renewalStartTime, l.renewalEndTime = startTime, time.Now()
 }
 
 // renewLock needs no write without a challenge: a later one takes lockTimeout from after the start of this read.
-func (l *s3Lock) renewLock(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, lockValidity) // A later success would permit no write.
+func (l *s3Lock) renewLock(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	store, startTime := l.store.withContext(ctx), time.Now()
 	current, err := readLock(store)
@@ -129,7 +130,7 @@ func (l *s3Lock) renewLock(ctx context.Context) error {
 	case current.isChallenged:
 		return l.writeLock(store, current.etag)
 	}
-	l.setRenewalTime(startTime)
+	l.recordRenewal(startTime)
 	return nil
 }
 
@@ -137,19 +138,23 @@ func (l *s3Lock) writeLock(store *s3Store, expectedETag string) error {
 	startTime := time.Now()
 	err := store.replaceObject(lockPath, []byte(l.holderID+" "+rand.Text()), expectedETag)
 	if err == nil {
-		l.setRenewalTime(startTime)
+		l.recordRenewal(startTime)
 	}
 	return err
 }
 
+// runRenewals abandons one stalled read in time to answer a challenge. After a slow renewal it waits for lockTimeout,
+// beyond which a success would permit no write.
 func (l *s3Lock) runRenewals(ctx context.Context) {
-	for {
+	for timeout := lockValidity; ; {
 		select {
 		case <-time.After(lockRenewalInterval):
 		case <-ctx.Done():
 			return
 		}
-		err := l.renewLock(ctx)
+		startTime := time.Now()
+		err := l.renewLock(ctx, timeout)
+		timeout = min(max(2*time.Since(startTime), lockValidity), lockTimeout)
 		l.mutex.Lock()
 		l.renewalErr = err
 		l.mutex.Unlock()
@@ -170,13 +175,15 @@ func (l *s3Lock) releaseLock() {
 }
 
 // checkLock fails unless a write may start now. Its error is transient while a renewal can still succeed.
-func (l *s3Lock) checkLock() error {
+// maxAge limits the time since the start of the last renewal. No other writer has the lock before lockTimeout.
+func (l *s3Lock) checkLock(maxAge time.Duration) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch age := time.Since(l.renewalTime); {
-	case errors.Is(l.renewalErr, ErrLocked), age > lockValidity && errors.Is(l.renewalErr, ErrRejected):
+	age := time.Since(l.renewalStartTime)
+	switch isExpired := age >= maxAge || time.Since(l.renewalEndTime) > lockValidity; {
+	case errors.Is(l.renewalErr, ErrLocked), isExpired && errors.Is(l.renewalErr, ErrRejected):
 		return l.renewalErr
-	case age > lockValidity:
+	case isExpired:
 		return fmt.Errorf("the lock of %s was last renewed %s ago", l.store, age.Round(time.Millisecond))
 	}
 	return nil
