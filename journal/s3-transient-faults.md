@@ -20,9 +20,11 @@ to be permanent. The tests run outages of 8 and 30 minutes in virtual time.
 | Slow manifest | The writer records every 2 s in `slow-write` that it is still pending | A larger tolerance would accept older mirrors. Dating each attempt anew misses a single slow attempt, and loses the comparison that recognizes an applied write. |
 | Slow probe of the store's clock | Repeat it once, and count from at most 2 s before its end | Counted from its start, a minute of retries dated the next manifest a minute ahead, and a restore accepted a copy of that age. |
 | Reads of 5 to 10 s | A write may start for 5 s after the end of a renewal, but under 10 s after its start, when a takeover is possible. A removal keeps 5 s after the start. | That limit for all writes stopped the backup. Exempting immutable and conditional writes would still block `scan`, `lost` and `slow-write`. |
+| SIGTERM during a slow manifest | The writer finishes that request and its records | A file that announces each manifest would also cover a kill, but costs a write per round and can be as late itself. The age of `checkpoint` proves nothing, because a detach and a round beside a stalled sealer keep that checkpoint. |
 
 **Wrong guess.** At first `backup run` also repeated a denied request within its round. One denied `checkpoint` then kept it from storing any later bundle, which an older fault script
 noticed. It now repeats the whole round for those 15 s.
 
-**What remains.** If a write lands over 5 s after the writer's last record of it, and the writer is dead by then, the restore asks for `--moved`. A server that always needs 10 s to
+**What remains.** If a write lands over 5 s after the writer's last record of it, and the writer is dead by then, the restore asks for `--moved`
+(`TestKnownBugLateManifestOfAKilledWriterNeedsMoved`). A server that always needs 10 s to
 answer a read lets no writer keep its lock.

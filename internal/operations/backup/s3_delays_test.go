@@ -3,16 +3,19 @@ package backup_test
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/wait"
 	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/objectstore/objectstoretest"
+	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func isWriteOf(request *http.Request, path string) bool {
@@ -72,4 +75,57 @@ func TestWriterProgressesOnlyIfReadsAreFasterThanATakeoverOfItsLock(t *testing.T
 			require.Equal(t, expectsRelease, cluster.ReleasedCheckpoint != "", "readDelay=%s", readDelay)
 		})
 	}
+}
+
+// contextTB replaces the context of a test.
+type contextTB struct {
+	testing.TB
+	ctx context.Context
+}
+
+func (c contextTB) Context() context.Context { return c.ctx }
+
+// restoreAfterInterruptedWrite restores a backup whose last manifest was stored 9 s after the writer's context was cancelled.
+// If isKilled, no request after that cancellation reaches the bucket.
+func restoreAfterInterruptedWrite(t *testing.T, isKilled bool) error {
+	const writeDelay = 9 * time.Second
+	cluster, bucket := backuptest.NewCluster(3), new(objectstoretest.Bucket)
+	synctest.Test(t, func(t *testing.T) {
+		cluster.AttachBackup(t, bucket.OpenStore(t))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		bucket.SetProxy(func(response http.ResponseWriter, request *http.Request) {
+			switch {
+			case isKilled && ctx.Err() != nil:
+				response.WriteHeader(http.StatusBadGateway)
+			case isWriteOf(request, objectstore.ManifestPath):
+				cancel()
+				time.AfterFunc(writeDelay, func() { bucket.ServeHTTP(httptest.NewRecorder(), request) })
+				wait.Sleep(request.Context(), writeDelay)
+				response.Header().Set("ETag", `"1"`)
+			default:
+				bucket.ServeHTTP(response, request)
+			}
+		})
+		require.NoError(t, objectstore.RunAsOnlyWriter(bucket.OpenStore(contextTB{t, ctx}), func(locked objectstore.Store) error {
+			return cluster.NewWriter(locked).Run(ctx, time.Second, 1<<20)
+		}))
+		time.Sleep(2 * writeDelay)
+		// The takeover of a killed writer's lock takes no real time here.
+		bucket.SetProxy(bucket.ServeHTTP)
+		require.NoError(t, bucket.OpenStore(t).CheckUnlocked())
+	})
+	_, err := backuptest.RunRestore(t.Context(), cluster.NewRestoreOptions(t, bucket.OpenStore(t)))
+	return err
+}
+
+func TestLateManifestOfAStoppedWriterIsNoOldCopy(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, restoreAfterInterruptedWrite(t, false))
+}
+
+func TestKnownBugLateManifestOfAKilledWriterNeedsMoved(t *testing.T) {
+	knownbug.ExpectFailure(t, "a manifest that S3 stores over 5 s after its writer was killed is refused as a copy", `but its writer dated it`, func(t *testing.T) {
+		require.NoError(t, restoreAfterInterruptedWrite(t, true))
+	})
 }

@@ -57,7 +57,7 @@ func (w *manifestWriter) writeAndRecordDelay(next *backupformat.Manifest) (isSlo
 	writeTime, startTime, done := next.WriteTime, time.Now(), make(chan error, 1)
 	recordSlowWrite := func() error {
 		record := backupformat.SlowWrite{WriteTime: writeTime, PendingTime: writeTime.Add(time.Since(startTime))}
-		return w.Store.WriteFile(backupformat.SlowWritePath, backupformat.EncodeHashedJSON(record))
+		return w.Store.WriteFile(objectstore.SlowWritePath, backupformat.EncodeHashedJSON(record))
 	}
 	go func() { done <- next.WriteToStore(w.Store) }()
 	for ; ; isSlow = true {

@@ -4,10 +4,8 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
-
-// SlowWritePath holds the SlowWrite of the last manifest whose write took seconds.
-const SlowWritePath = "slow-write"
 
 // SlowWrite explains why a manifest was created long after its WriteTime. Both times are of the store's clock.
 type SlowWrite struct {
@@ -18,7 +16,7 @@ type SlowWrite struct {
 
 // ReadWriteEndTime returns the latest time at which the write of the manifest is known to have been in progress.
 func (m *Manifest) ReadWriteEndTime(store tiles.Store) (time.Time, error) {
-	content, err := store.ReadFile(SlowWritePath)
+	content, err := store.ReadFile(objectstore.SlowWritePath)
 	if err != nil && !IsLost(err) {
 		return time.Time{}, err
 	}

@@ -39,7 +39,7 @@ func (s *s3Store) runAsOnlyWriter(write func(Store) error) error {
 		return fmt.Errorf("lock %s: %w", s, err)
 	}
 	var renewal sync.WaitGroup
-	ctx, stopRenewal := context.WithCancel(s.ctx)
+	ctx, stopRenewal := context.WithCancel(context.WithoutCancel(s.ctx))
 	renewal.Go(func() { lock.runRenewals(ctx) })
 	defer func() {
 		stopRenewal()
@@ -126,11 +126,15 @@ func (s *lockedS3Store) getReadETag(path string) string {
 	return s.readETags[path]
 }
 
+// WriteFile cancels no write of the manifest or of the record of its delay. The server may still store a
+// cancelled manifest, which a restore would take for a copy without that record.
 func (s *lockedS3Store) WriteFile(path string, content []byte) error {
+	store := *s.s3Store
+	store.finishesRequests = path == ManifestPath || path == SlowWritePath
 	if !isReplacedFile(path) {
-		return s.s3Store.WriteFile(path, content)
+		return store.WriteFile(path, content)
 	}
-	return s.replaceObject(path, content, s.getReadETag(path))
+	return store.replaceObject(path, content, s.getReadETag(path))
 }
 
 func (s *lockedS3Store) RemoveAll(path string) error { return s.remover.RemoveAll(path) }

@@ -97,6 +97,8 @@ type s3Store struct {
 	retryTimeout time.Duration
 	// checkWrite precedes each attempt of a write or a removal, which fails with its error.
 	checkWrite func() error
+	// finishesRequests makes the end of ctx prevent only the retries of a request.
+	finishesRequests bool
 }
 
 func (s *s3Store) String() string { return "s3://" + path.Join(s.bucket, s.prefix) }

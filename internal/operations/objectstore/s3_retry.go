@@ -93,7 +93,11 @@ func (s *s3Store) sendOnce(kind operation, filePath string, timeout time.Duratio
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	ctx := s.ctx
+	if s.finishesRequests {
+		ctx = context.WithoutCancel(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return kind.convertError(send(ctx, path.Join(s.prefix, filePath)))
 }

@@ -24,6 +24,8 @@ const (
 	ProbePath = "probe"
 	// LockProbePath is written when the holder of the lock checks the server's conditional writes or its clock.
 	LockProbePath = "lock-probe"
+	// SlowWritePath is written while a write of the manifest takes seconds.
+	SlowWritePath = "slow-write"
 	// lockPath is empty in a directory. In an S3 store it holds the ID of the writer and a random value that
 	// each write changes, or nothing after a release.
 	lockPath = "lock"
