@@ -1,0 +1,4 @@
+// Package quorummodel searches all bounded executions of one Raft group with six voters, of which the two
+// of one rack may return on old disk images. Its tests compare rules for when such a replica may resume.
+// It runs no product code. journal/six-voter-rules.md has the rules, the assumptions and the results.
+package quorummodel

@@ -1,0 +1,127 @@
+# When an untrusted replica of six voters may resume
+
+Ranges that still change are to have six voters, two per rack, with a quorum of four. One rack may return on old disk
+images that nothing detects. The design let an untrusted replica resume after five answers including its own, or three
+from trusted stores. `internal/testing/quorummodel` searches that rule exhaustively. The product does not have it yet.
+
+**The rule as designed loses a committed entry. It is safe within the bounds below once each voter adopts the asker's
+skipped term before it answers.** That result assumes that a term skip exceeds every forgotten term.
+
+## The corrected rules
+
+A full round has the answers of all voters. Any other round is partial. Rules 4 and 5 are the correction.
+
+1. A partial round needs five answers including the replica's own, or three from trusted stores. A restored store is
+   trusted only once it has reached its floor.
+2. The floor is the highest position of the answers. The replica neither campaigns nor votes for a log below it, and
+   treats its vote in the highest term of the answers as cast.
+3. A replica below its floor repeats the round, by the same rules, and keeps the lowest floor.
+4. **An answer counts in a partial round only if its sender has first raised its term to the asker's skipped term.**
+5. **A partial round always skips terms, also beside a live leader.**
+
+Every quorum has two voters outside the restored rack. Five answers omit only one voter, so one of those two answers.
+If it acknowledged the entry before, the floor covers the entry. Rule 4 keeps it from acknowledging, or voting, in a
+forgotten term afterwards. Three trusted stores also intersect every quorum.
+
+## The counterexamples
+
+A and B are the restored rack. `go test -tags long -v ./internal/testing/quorummodel` prints every trace. It takes about
+20 s on four cores, and 2.5 GiB.
+
+**Without rule 4, a paused leader completes its quorum after the rounds.**
+
+1. C leads term 1. A and B acknowledge its entry, which makes three copies. C pauses.
+2. A and B return on images without the entry.
+3. Each gets answers from the other and from D, E and F: five answers, and three trusted ones. Both floors are zero.
+4. D wins a later term with A, B and F.
+5. C resumes. E is still in term 1, and acknowledges. C commits an entry that the leader D lacks.
+
+The term skip of A and B does not help, because neither C nor E has to receive it. A pause is not necessary either: in
+another trace B leads, counts A's forgotten acknowledgement and a delayed one of D, and is then restored too.
+
+**With four answers, a power cut suffices,** as the design review measured. A, B, C and D commit an entry. A and B return
+on images, get answers from each other and from E and F, and elect E.
+
+**Without rule 5, a paused candidate completes its election.** C leads term 1. D campaigns in term 2 with an empty log,
+gets the votes of A and B, and pauses. A and B are restored, resume in term 1 beside C, and commit with C and E. F then
+votes for D.
+
+## Results
+
+Each search has two campaigns and two restores unless its row says otherwise. A search stops at its first violation.
+States that differ by a permutation of C to F count once. An asterisk means that only C to F campaign, and a dagger marks
+a single run that is not among the tests.
+
+| Difference from the corrected rules | States | Result |
+|---|---:|---|
+| None | 1,437,169 | Safe |
+| Three restores † | 6,750,579 | Safe |
+| Other steps between the answers of a round, one restore * | 2,422,898 | Safe |
+| The same with any candidate † | 4,048,528 | Safe |
+| A vote is repeated for the same candidate, one restore | 395,438 | Safe |
+| The same with two restores † | 5,058,948 | Safe |
+| **No rule 4: the rule as designed** | 807,396 | **Lost entry in 15 steps** |
+| No rule 4, only five answers * | 304,727 | Lost entry in 15 steps |
+| No rule 4, only three trusted answers * | 320,832 | Lost entry in 15 steps |
+| No rule 4, each restore stops all leaders and candidates | 508,902 | Safe |
+| No rule 4, one restore | 119,844 | Safe |
+| Four answers, each restore stops all leaders and candidates * | 490,867 | Lost entry in 15 steps |
+| Four answers in a repeated round, which then lowers the floor * | 764,887 | Lost entry in 16 steps |
+| Two trusted answers * | 1,123,752 | Lost entry in 15 steps |
+| A replica below its floor counts as trusted * | 744,420 | Lost entry in 16 steps |
+| No floor * | 307,030 | Lost entry in 15 steps |
+| The skip is one term, which need not exceed the forgotten terms * | 286,440 | Lost entry in 15 steps |
+| No rule 5: five answers with the leader's need no skip * | 538,598 | Lost entry in 15 steps |
+| The vote in the highest answered term is not treated as cast * | 159,448 | Two leaders of one term in 12 steps |
+
+A second check lets any one voter die in every state, gives each waiting replica one more round, and requires that some
+live log can win an election.
+
+| Rule | States | Result |
+|---|---:|---|
+| Lowest floor, one campaign | 11,151 | An election is always possible |
+| Lowest floor, two campaigns † | 1,437,169 | An election is always possible |
+| First floor, one campaign | 3,048 | Five live voters stall after 8 steps |
+
+A repeated vote for the same candidate is harmless here, because the rounds already keep a restored leader out of its old
+term. The study's model had no rounds and needed the prohibition. Keep it for images that are wrongly trusted, as after a
+mistaken confirmation by an operator.
+
+## Bounds and assumptions
+
+- **A skip exceeds every term that the replica has forgotten.** The product skips 64 to 4,096 terms at random, which makes
+  that only probable. It is least probable if the forgotten term is itself the result of a skip.
+- A response reaches only the process that asked. Requests are delayed, duplicated and reordered without limit. A response
+  is counted at once or never.
+- A leader appends one entry, syncs it at once, and replicates its whole log in one message.
+- A round is one step, except in the two rows that say otherwise.
+- C to F never forget, and their own rounds are omitted. The election check thus does not cover six untrusted replicas.
+- Membership changes, pre-votes, reads, snapshots, splits, damaged logs, fences, abandoned stores, restored memory and the
+  detection of old copies are omitted. The counterexamples have not been replayed against the replication code.
+
+## What `rejoin` must change
+
+1. Add a `rule` for six voters with the counts of rule 1. Joint configurations are not modelled, so keep `allVotersRule`
+   for them until they are.
+2. Add `IsTrusted` to `Answer`. It is false until the store has caught up. An answer whose `Last` is zero because of a
+   durable floor must count toward neither number (reasoned, not modelled).
+3. Add the skipped term to `Query`. The recipient, also a passive one, raises and syncs its term, and reads `Last` only
+   after it has raised the term. `acceptsAnswer` refuses a lower term. The skip should start from the highest term that
+   the others know, so a partial round takes two exchanges: one learns the terms, and one raises them.
+4. Choose the skipped term before the counted answers, once per start. Today `Activation.SkipsTerms` defers the skip to the
+   first Raft message after the round.
+5. Do not apply the exemption in `multiraft`'s `skipTerms` to six voters. It omits the skip beside a leader that has a
+   quorum without this replica, which breaks rule 5. An untrusted start beside an absent voter then costs one election per
+   range, so wait briefly for a full round first.
+6. `finishRoundIfComplete` already keeps the lowest floor and sets `VotedTerm`. A repeated round must satisfy items 1 to 3.
+7. In `multiraft`, drop held responses when the peer's incarnation changes, as the model assumes, and refuse repeated votes.
+
+## Rejected options and failed attempts
+
+- Requiring the leader's answer instead of rule 4 waits whenever the leader is the dead server, and misses the paused
+  candidate (the row for rule 5).
+- Requiring all six answers gives up the purpose: resuming beside a dead server.
+- The study's model gives a restored voter no state, so it cannot express rounds or floors. Only its approach was kept.
+- The first version delivered every answer in a step of its own. With two restores and two campaigns, no search ended
+  within its timeout of 20 s, so rounds became one step. **Two concurrent rounds with interleaved answers remain unsearched.**
+- Three campaigns, with only C to F as candidates, reached a memory limit of 5 GiB without a result.
