@@ -3,6 +3,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -31,7 +35,7 @@ func TestLostRangesRecover(t *testing.T) {
 				c.killNode(c.survivor, true)
 				c.runLoad(c.World.DrawDuration(time.Second, 3*time.Second), callInterval)
 				if c.haveVictimsTable(keyspace.TableEvidence) {
-					c.takeBackup()
+					c.takeCurrentBackup()
 				}
 			}
 			if c.killVictims(); isLagging {
@@ -54,6 +58,45 @@ func TestLostRangesRecover(t *testing.T) {
 			require.NotContains(t, c.lostStores, c.victims[1].Store)
 		})
 	}
+}
+
+// takeCurrentBackup repeats takeBackup until no record is prewritten during its scan. A retried call or an expiry
+// can commit seconds after the load has ended, and no recovery can find a record that only the victims and a killed gateway had.
+func (c *rangeLossTest) takeCurrentBackup() {
+	const maxAttemptCount = 15
+	route := c.World.Route
+	defer func() { c.World.Route = route }()
+	var lastPrewriteTime time.Duration
+	c.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if hasEvidencePrewrite(frame) {
+			lastPrewriteTime = c.World.Now()
+		}
+		return route(from, to, frame)
+	}
+	for range maxAttemptCount {
+		scanTime := c.World.Now() + backupDelay
+		if c.takeBackup(); lastPrewriteTime < scanTime {
+			return
+		}
+		c.t.Logf("a record was prewritten at time=%s, after the backup's scanTime=%s", lastPrewriteTime, scanTime)
+	}
+	c.t.Fatalf("none of maxAttemptCount=%d backups is current", maxAttemptCount)
+}
+
+func hasEvidencePrewrite(frame []byte) bool {
+	if !bytes.HasPrefix(frame, []byte{protocol.FrameRequest}) {
+		return false
+	}
+	prewriteCode := mvcc.AppendPrewriteEvidence(nil, nil, &mvcc.Attempt{}, nil)[:1]
+	for reader := codec.NewReader(frame[len(protocol.BeginRequestFrame(nil, 0)):]); reader.Len() > 0; {
+		request := protocol.ReadRequest(&reader)
+		for operations := codec.NewReader(request.Operations); request.Kind == protocol.KindWrite && operations.Len() > 0; {
+			if bytes.HasPrefix(operations.ReadBytes(), prewriteCode) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Random faults precede the loss, and messages are lost and delayed until the ranges serve. The command is interrupted once before

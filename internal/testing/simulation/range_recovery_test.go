@@ -112,9 +112,11 @@ func (c *rangeLossTest) haveVictimsWholeRange() (hasRange bool) {
 	return hasRange
 }
 
-// takeBackup lets all calls end, and reads their outcomes.
+// backupDelay lets the calls in flight end before takeBackup reads their outcomes.
+const backupDelay = time.Second
+
 func (c *rangeLossTest) takeBackup() {
-	c.World.RunFor(time.Second)
+	c.World.RunFor(backupDelay)
 	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
 		head, err := g.Sealer.ReadHead(admin.Task, admin.Deadline)
 		if err != nil {
