@@ -24,7 +24,9 @@ func rebootAfterLearnerRemoval(t *testing.T, isCommitDelivered bool) (f *fenceTe
 		return !isCommitDelivered && from == f.rebooted && to == f.survivor && from.store.HasCommittedLearnerRemoval(1, learner.store.GetID())
 	}
 	f.pollAdmin(change, f.client.Now()+time.Second, func(protocol.AdminResponse, error) {})
-	f.rebooted.delayJobsWhile("startLogWrite", time.Hour, func() bool { return f.rebooted.store.HasCommittedLearnerRemoval(1, learner.store.GetID()) })
+	isRemovalCommitted := func() bool { return f.rebooted.store.HasCommittedLearnerRemoval(1, learner.store.GetID()) }
+	f.rebooted.delayJobsWhile("startLogWrite", time.Hour, isRemovalCommitted)
+	require.True(t, f.world.RunUntil(time.Second, isRemovalCommitted))
 	require.True(t, f.world.RunUntil(time.Second, func() bool { return learner.getStatus().Descriptor == nil }))
 	f.healNetwork()
 	f.rebootNodes(f.rebooted)
