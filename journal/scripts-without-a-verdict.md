@@ -5,7 +5,7 @@ their preconditions, and two failed. So nothing showed on real processes that th
 
 **Options.** Simulation tests cover several of them, but not through the commands. Each script was therefore adapted, and has its original name in
 `internal/testing/reproductions/testdata/fixed`, where CI requires exit status 0. None needed a change of the product.
-A model made the adaptations, and no second reader has checked them yet.
+A model made the adaptations, and a second model checked them.
 
 | Script | Why it gave no pass | What the copy changes | Its verdict |
 |---|---|---|---|
@@ -17,13 +17,20 @@ A model made the adaptations, and no second reader has checked them yet.
 | `recovery-ignores-undecided-attempts-of-backup` | The recovery listed the attempt, and stopped for an acceptance. | It accepts the loss. | Unchanged. The final report lists the transfer. |
 | `recovery-after-rack-partition-changes-history` | It failed, because the recovery is refused until the dead gateway is named. | It names that gateway and accepts the loss. Its three trials run concurrently. | Unchanged for the data: the past balance and every acknowledged transfer ID are the same. The recovery must succeed, but no longer in one command. |
 | `rotate-ca-drop-cannot-be-repeated` | `reissue` and `drop` now ask the cluster, and the script starts none. | It passes `--unchecked`. `strace` injects the kill at the same `fsync`. | Unchanged. It also requires that the kill happened. |
-| `interrupted-upgrade-waits-for-dead-node` | It failed, because two converted nodes of three wait for the third. | See below. | Changed |
+| `interrupted-upgrade-waits-for-dead-node` | It failed, because two converted nodes of three wait for the third. | It upgrades from `9867983`; see below. | Unchanged: two nodes serve while the third stays dead. |
 
 ## The script whose expectation is wrong now
 
 `interrupted-upgrade-waits-for-dead-node` required two nodes to serve right after an upgrade from format 1. Such a store has no volatile anchor, so it
 [equals an old image](machine-image-is-trusted.md), and serving could lose acknowledged transfers. That wait is a known issue, and does not depend on the interruption.
 
-The bug of the script was that the interruption added a wait. The copy kills the node at the same system call, and requires that the two nodes do not serve
-alone, that one return of the third ends the wait, that they then serve without it across a restart, and that the interrupted store is not retired.
-It is weaker than the original in availability, and cannot be as strict without giving up safety.
+The bug of the script was that the interruption added a wait. The first copy let the third node return before the verdict, on the wrong assumption that
+it could not be stricter. The second reader saw that this return also ends the bug's wait, and that `--enospc` was missing. That copy also killed the node at
+its first `openat` of the anchor, which is a read before any file has changed.
+
+The copy now upgrades from `9867983`, where no wait is due, and the third node never returns. The kill or `ENOSPC` hits the first write of the anchor.
+With a build that replaces the anchor instead of overwriting it, both variants fail and `--control` passes. The format 1 scenario remains as
+`interrupted-format-1-conversion-keeps-store`, with the same two faults.
+
+The second reader also found `TestSecondCopyReleasesNothingBeforeOrAfterARestore` narrower than the script `second-backup-copy-releases`, so CI runs that
+script too, with `--assume-stopped`. It takes 30 s, mostly in timeouts, and fails on `bfd9a3f`.
