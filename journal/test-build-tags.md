@@ -19,6 +19,7 @@ Each is one run on a shared, busy machine.
 |---|---|
 | Before: `simbench`, `simulation`, `backup` and `multiraft`, without the seven skipped tests | 221, 215, 131 and 93 s |
 | `go test ./...` on two cores after the first move, with an empty build cache for the project's packages | 21 minutes. The simulation took 294 s of its 600 s timeout, so its three longest tests and `TestRandomFaults` of `multiraft` moved too. |
+| The same after the second move | 18.5 minutes, and 10 minutes of elapsed time. The longest packages took 149 s (`simulation`), 78 s (`simbench`) and 72 s (`client`, which mostly sleeps). |
 
 CI now builds each earlier release once instead of once per script, runs the `long` tests beside the deliberate bugs, runs its two race steps in parallel, and runs the scripts of fixed and open bugs
 in one pool instead of in sequence. Neither those gains nor the time on 32 cores were measured with this change.
