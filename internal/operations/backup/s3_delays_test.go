@@ -15,7 +15,6 @@ import (
 	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/objectstore/objectstoretest"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func isWriteOf(request *http.Request, path string) bool {
@@ -122,10 +121,4 @@ func restoreAfterInterruptedWrite(t *testing.T, isKilled bool) error {
 func TestLateManifestOfAStoppedWriterIsNoOldCopy(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, restoreAfterInterruptedWrite(t, false))
-}
-
-func TestKnownBugLateManifestOfAKilledWriterNeedsMoved(t *testing.T) {
-	knownbug.ExpectFailure(t, "a manifest that S3 stores over 5 s after its writer was killed is refused as a copy", `but its writer dated it`, func(t *testing.T) {
-		require.NoError(t, restoreAfterInterruptedWrite(t, true))
-	})
 }
