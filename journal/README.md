@@ -1,0 +1,474 @@
+# Journal
+
+Each entry records one design decision, bug or measurement: the problem, the options, the numbers and what failed.
+An entry describes the code at the time of writing. The [manual](../README.md#documentation) describes the current product, and
+[Known issues](../docs/known-issues.md) lists what is still open. This index has every entry once, by subsystem and then by file name.
+
+- [Accounts, transactions and holds](#accounts-transactions-and-holds)
+- [API and admission control](#api-and-admission-control)
+- [Archive and key index](#archive-and-key-index)
+- [Backup and restore](#backup-and-restore)
+- [Changing servers and credentials](#changing-servers-and-credentials)
+- [Evidence, audits and witnesses](#evidence-audits-and-witnesses)
+- [Go client and load balancers](#go-client-and-load-balancers)
+- [Import](#import)
+- [Monitoring and the console](#monitoring-and-the-console)
+- [Performance](#performance)
+- [Placement](#placement)
+- [Range recovery](#range-recovery)
+- [Replication and networking](#replication-and-networking)
+- [Restarts and old copies of disks](#restarts-and-old-copies-of-disks)
+- [Statements, proofs and the change feed](#statements-proofs-and-the-change-feed)
+- [Storage](#storage)
+- [Testing](#testing)
+- [Timestamps and clocks](#timestamps-and-clocks)
+- [Versions and upgrades](#versions-and-upgrades)
+
+## Accounts, transactions and holds
+
+- [Accounts beyond the cache, and their archived entries](account-misses.md)
+- [A busy account could stay spilled and unreadable](account-stays-spilled.md)
+- [Card payments, and the checks of the new records](card-payments.md)
+- [Five round trips per transfer](commit-round-trips.md)
+- [Concurrent updates of one account starved each other](concurrent-updates-starve.md)
+- [Transfers that compete for money](contention.md)
+- [A delayed copy of a prewrite blocked an account's reads for 2 s](delayed-duplicate-prewrite.md)
+- [The end of an outage numbered all spilled accounts at once](end-of-outage-numbers-all-accounts.md)
+- [Holds expired ever later while clients created them at a high rate](expiry-fell-behind-holds.md)
+- [No hold expired while the sealing gateway could not commit](expiry-takeover.md)
+- [Holds, account updates and reversals](holds.md)
+- [A capture or void succeeded after the hold's deadline](late-capture.md)
+- [One lock in doubt stopped its account after 131,072 entries](lock-in-doubt-stops-its-account.md)
+- [One lock in doubt stopped a gateway's signing after an hour](lock-in-doubt-stops-signing.md)
+- [Lock resolution](lock-resolution.md)
+- [A net amount beyond 64 bits hid a refusal's reason of higher precedence](net-overflow-hides-reason.md)
+- [What an opening may do, and what its repetition answers](opening-roles-and-replays.md)
+- [Partial captures of a hold starve its void](partial-captures-starve-void.md)
+- [Reads in two round trips](read-round-trips.md)
+- [A refusal stored a reason of lower precedence](refusal-precedence.md)
+- [Refused voids kept a hold from expiring](refusals-block-expiry.md)
+- [One primary per transfer, or one for several](shared-primary.md)
+- [A spilled account blocked reads from before its lock in doubt](spilled-account-blocks-earlier-reads.md)
+- [Transactions: escrow, numbering and the account cache](transactions.md)
+- [A call was `NOT_ATTEMPTED` although its refusal had consumed the key](unanswered-refusal.md)
+- [The entries behind many locks in doubt had no common bound](unspilled-entries-unbounded.md)
+- [Updates stopped an account that had a lock in doubt](update-stops-account-behind-lock-in-doubt.md)
+- [Consecutive account updates starved the account's transfers](updates-starve-transfers.md)
+- [Waiting reads can exceed a node's memory](waiting-reads-exceed-memory.md)
+- [Waiting reads made a store refuse writes](waiting-reads-refuse-writes.md)
+
+## API and admission control
+
+- [Admission control](admission-control.md)
+- [Encoding the public API](api-encoding.md)
+- [gRPC and HTTP on one port](api-port.md)
+- [A backward step of a gateway's wall clock closes its gRPC connections](clock-step-closes-grpc-connections.md)
+- [An escaped slash in an ID selected another account](escaped-slash.md)
+- [Sharing a gateway between identities](fair-admission.md)
+- [Bounding a gateway's memory](gateway-memory.md)
+- [A build with Go 1.27 deadlocked gRPC streams](go-1-27-deadlock.md)
+- [Standard gRPC tools and the OpenAPI document](grpc-conventions.md)
+- [Cancelled gRPC calls leaked their reservations](grpc-reservation-leak.md)
+- [An incomplete gRPC request never ended](incomplete-grpc-request.md)
+- [One large batch refused every other identity's transfers](large-batch-refusals.md)
+- [9,900 connections take a gateway beyond its stated memory](many-connections-exceed-gateway-memory.md)
+- [Overload outlasts a restart of the cluster](overload-outlasts-restart.md)
+- [Ten minutes at three times capacity](overload.md)
+- [An ID in the path silently replaced another in the body](path-id-conflict.md)
+- [Deadlines for progress](progress-deadlines.md)
+- [A shutdown dropped the answer to a started batch](shutdown-drops-batch.md)
+- [Transfers that waited for one range caused refusals of others](stalled-transfers-refuse-others.md)
+- [Stream items and query parameters skipped documented checks](stream-item-checks.md)
+
+## Archive and key index
+
+- [Periods do not age while the ledger is ahead](archive-age-uses-wall-clock.md)
+- [Archiving history to cold ranges](archive.md)
+- [The size, spread and repair of cold ranges](cold-ranges.md)
+- [Checking that a request key is new](key-index.md)
+- [One replica's lost rows spread through the archive and the key index](lost-rows-spread-through-archive.md)
+- [A read error stops the key index for good](read-error-stops-key-index.md)
+
+## Backup and restore
+
+- [A block-level clone confirmed for the attached backup](backup-clone-confirms.md)
+- [An old copy of a backup passed for the original](backup-copy-with-reused-inode.md)
+- [A delayed or paused writer undid a detach](backup-detach-undone.md)
+- [A restarted writer released receipts beside a lost file](backup-forgets-lost-file.md)
+- [A hung read stopped a new backup writer](backup-hangs-on-a-read.md)
+- [Two clusters could write one backup](backup-of-two-clusters.md)
+- [A cancellation could be removed from a backup](backup-outcomes-were-unsigned.md)
+- [Splitting the package `backup`](backup-package-split.md)
+- [The second backup protocol](backup-protocol.md)
+- [A repair could overwrite a good bundle](backup-repair-trusts-cluster.md)
+- [One unreadable object stopped the scan, but not the receipts](backup-scan-stops-at-unreadable-file.md)
+- [A backup had an opening that never committed](backup-stores-uncommitted-opening.md)
+- [A damaged bundle of a failed round stopped the backup](backup-stuck-on-damaged-bundle.md)
+- [Backup and restore](backup.md)
+- [A restored cluster's first checkpoint was older than a released one](checkpoint-goes-back-after-restore.md)
+- [A damaged manifest and checkpoint were never repaired together](damaged-manifest-and-checkpoint.md)
+- [A delayed call of the backup started a restored ledger ahead](delayed-backup-call-misdates-restore.md)
+- [A writer's first manifest passed for an old copy](first-manifest-has-the-writers-time.md)
+- [A hung read outside a round stops sealing, audits and repairs](hung-background-read.md)
+- [The old cluster acknowledged transfers after a restore](old-cluster-posts-after-restore.md)
+- [Parallel restore](parallel-restore.md)
+- [A receipt was released over an unsynced manifest](receipt-before-manifest-sync.md)
+- [A backup that was renamed in a round lacked a receipt](renamed-backup-lacks-receipt.md)
+- [A restore accepted a start time nine minutes ahead](restore-accepts-future-start.md)
+- [A parallel restore took a damaged output for an empty one](restore-accepts-truncated-stream.md)
+- [A restore fenced a running cluster](restore-beside-live-writer.md)
+- [A parallel restore ended although a node had lost its store](restore-ends-without-lost-disk.md)
+- [A new cluster kept the seeds of another cluster's topology](restore-keeps-old-seeds.md)
+- [A parallel restore kept the output of a damaged file](restore-keeps-unverified-task.md)
+- [A parallel restore destroyed stores](restore-node-destroys-store.md)
+- [A restore claimed to be complete beyond omitted attempts](restore-omits-acknowledged-attempts.md)
+- [A restore hung or panicked on a full disk](restore-on-full-disk.md)
+- [A repeated parallel restore restored another backup](restore-reuses-stale-plan.md)
+- [A restore with slow clocks can issue timestamps again](restore-with-slow-clocks.md)
+- [A restored import had gaps](restored-import-has-gaps.md)
+- [Ordinary faults of S3 ended restores and stopped receipts](s3-transient-faults.md)
+- [`backup run --once` exited with 1 after a successful repair](single-backup-fails-after-repair.md)
+- [`backup run --once` succeeded with a backup that a restore refused](single-backup-lacks-attestation.md)
+- [`backup run --once` stored nothing beside a lost request range](single-backup-waits-for-sealer.md)
+- [With a large `timeout_scale`, a backup never got its attestation](slow-sealer-leaves-backup-unattested.md)
+- [A changed manifest started a restored ledger three years ahead](unattested-release-limit.md)
+- [A manifest with the timestamp 0 needed no attestation](zeroed-manifest-skips-attestation.md)
+
+## Changing servers and credentials
+
+- [Changing servers](changing-servers.md)
+- [Directory commands skipped their checks if the cluster did not answer](checks-skipped-without-an-answer.md)
+- [Commands were denied to their documented roles](documented-roles-denied.md)
+- [A failed `init add` could not be repeated](failed-init-add-not-repeatable.md)
+- [Revocation, expiry and leaked connections](failing-closed.md)
+- [The removal of a node that never started left its replicas](removal-of-unstarted-node.md)
+- [A repeated command took existing names for durable ones](repeated-command-not-durable.md)
+- [A replaced gateway ran again, and committed for a revoked credential](replaced-gateway-ran-again.md)
+- [A replaced server took its name back](replaced-server-took-its-name-back.md)
+- [Ranges kept waiting after the replacement of a node that never started](replacement-of-unstarted-node.md)
+- [A rolling restart cancelled a decommissioning](restart-cancelled-decommissioning.md)
+- [A rolling restart stopped the only gateway that served](restart-stopped-only-serving-gateway.md)
+- [`rotate-ca drop` could not be repeated](rotate-ca-drop-not-repeatable.md)
+- [A node needs a readable parent directory](unreadable-parent-directory.md)
+
+## Evidence, audits and witnesses
+
+- [The audit printed no report for a missing sealed record](audit-missing-sealed-record.md)
+- [One signature per record, or one per Merkle batch](batch-signatures.md)
+- [A checksum round took the index of a round that had timed out](checksum-round-takes-earlier-index.md)
+- [Cosigned calls ignored a change of a witness's key](cosigned-receipt-ignores-changed-policy.md)
+- [Cosigned calls failed although the quorum signed before their deadline](cosigned-wait.md)
+- [A checkpoint of detached witnesses was served as cosigned](detached-witness-checkpoint.md)
+- [The sealed log](evidence-log.md)
+- [The roles `backup` and `witness` could release a fork's checkpoint](foreign-checkpoint-released.md)
+- [One verifying reader of the log](log-reader.md)
+- [A revoked signing key made valid records for 25 hours](revoked-key-signs-valid-records.md)
+- [Sealing a million records a second](sealer-speed.md)
+- [A sealer that kept falling behind was never replaced](slow-sealer.md)
+- [Changing the number of evidence tails](tail-count.md)
+- [An increase of the tails added an unavailable one](unavailable-tail-was-added.md)
+- [`backup verify` did not read the hash tiles on S3](verify-accepts-lost-hash-tile.md)
+- [An empty flag disabled a verification](verify-empty-flag.md)
+- [`backup verify` refused a backup that a restore accepted](verify-refuses-unsealed-revocation.md)
+- [A witness that cosigned a rehearsal refused the real log](witness-cosigns-rehearsal.md)
+- [Witnesses](witnesses.md)
+- [A gateway with a wrong tail count hid transfers and misplaced cancellations](wrong-tail-count.md)
+
+## Go client and load balancers
+
+- [Answers that a client cannot misread](client-answers.md)
+- [A Go client's first batch waited behind its own receipts](client-batch-waits-behind-receipts.md)
+- [Small reads waited behind large ones in the Go client](client-bulk-reads.md)
+- [The longest timeout expired at once](client-deadline-overflow.md)
+- [A new client's first call went to a gateway that was not ready](client-first-call-at-unready-gateway.md)
+- [The Go client returned INVALID for a committed transfer](client-invalid-after-commit.md)
+- [The Go client merged the responses of two attempts](client-merged-responses.md)
+- [A call that nginx reset was not repeated](client-reset-by-proxy-was-final.md)
+- [The Go client kept presenting a revoked certificate](client-revoked-certificate.md)
+- [A large result on a slow link counted as silence](client-slow-link.md)
+- [The client cancelled a slow upload that would have met its deadline](client-slow-upload-is-cancelled.md)
+- [The Go client stayed with a gateway that its requests did not reach](client-stalled-requests.md)
+- [A busy client stayed at a failed gateway behind nginx](client-stays-at-failed-gateway-behind-nginx.md)
+- [The Go client never left a hung gateway behind nginx](client-stays-at-hung-gateway-behind-nginx.md)
+- [The client kept its calls on a degraded link to one gateway](client-stays-on-degraded-link.md)
+- [Unary calls stayed at an isolated gateway](client-unary-at-unready-gateway.md)
+- [nginx kept sending calls to a gateway that hung](nginx-keeps-connections-to-hung-gateway.md)
+- [nginx kept a restarted gateway marked as failed](nginx-keeps-gateway-failed.md)
+- [nginx that ends TLS never left a gateway that was not ready](nginx-never-leaves-unready-gateway.md)
+- [`status` said `STOPPED` while transfers committed](status-of-isolated-gateway-behind-nginx.md)
+- [Unary calls: one connection for both protocols, and their CPU time](unary-calls.md)
+
+## Import
+
+- [A batch with one original time on one account timed out](batch-with-original-time-times-out.md)
+- [Concurrent imports posted the same rows twice](concurrent-imports-post-rows-twice.md)
+- [`import` and `feed --follow=false` failed at 1 Mbit/s](import-and-feed-on-slow-link.md)
+- [With `--allow-equal-rows`, a corrected first row posted the whole file again](import-changed-first-row.md)
+- [An import ignored a changed time of an opening](import-changed-opening-time.md)
+- [A cumulative file posted a day twice](import-cumulative-file.md)
+- [An import call and an account update waited for each other for 2 s](import-deadlocks-with-account-update.md)
+- [An unquoted thousands separator changed an amount](import-extra-field.md)
+- [Ignoring one column dropped another](import-ignored-column.md)
+- [Separate JSON lines became one transfer](import-merged-transfers.md)
+- [Overlapping runs mixed two versions of a file](import-mixed-versions.md)
+- [A JSON line's amount was posted once for each element of its postings](import-multiplies-amount-by-postings.md)
+- [Imports before the year 1426 were not ordered](import-order-before-1426.md)
+- [Importing in order on a busy account](import-order.md)
+- [A rerun with another time zone posted rows twice](import-other-time-zone.md)
+- [An import found an overflow only after it had written](import-overflow-of-existing-balance.md)
+- [An import reported a refusal for a transfer that had committed](import-refusal-after-commit.md)
+- [A rerun accepted a file without its last committed row](import-removed-row.md)
+- [An ID names one imported transfer](import-repeated-ids.md)
+- [A cumulative file repeated another file's row behind a later entry](import-repeats-row-behind-later-entry.md)
+- [A cumulative file repeated another file's rows behind its own entry](import-repeats-row-behind-own-entry.md)
+- [A rerun of an import failed behind nginx](import-rerun-exhausts-proxy.md)
+- [Rows that were appended to an imported file overdrew an account](import-rerun-skips-funds-check.md)
+- [Transfers with rounded IDs became one](import-rounded-ids.md)
+- [A row above the header was dropped](import-row-above-header.md)
+- [Two stray quotes dropped a transfer](import-stray-quote.md)
+- [The retry of a committed import was `INVALID` after a clock step](original-time-replay.md)
+
+## Monitoring and the console
+
+- [Cancelled admin reads ran until their deadline](abandoned-admin-reads.md)
+- [Testing alerts on their causes](alert-tests.md)
+- [The console linked a committed hold's ID, and then denied it](console-denies-committed-hold.md)
+- [The console rejected valid request keys](console-request-keys.md)
+- [The test of the overview waited for a lock by chance](console-test-lock.md)
+- [The console's test paused nodes that had left the oracle](console-test-paused-former-voters.md)
+- [The diagnosis said "No money is moving" while transfers committed](diagnosis-probe-timeouts.md)
+- [One diagnosis for the console and `kalden status`](diagnosis.md)
+- ["Hot accounts" listed sampling noise](hot-account-threshold.md)
+- [Monitoring without work per transfer](operations.md)
+- [The overview failed while the oldest lock was that of a hold](overview-failed-on-lock-of-hold.md)
+- [A partial status counted ranges twice](partial-status-counts-twice.md)
+- [The list of ranges had gaps without saying so](range-list-had-gaps.md)
+- [A range without a route never counted as unavailable](range-without-route-was-available.md)
+- [`/readyz` passed while the gateway could not sign](readiness-without-signing.md)
+- [Deadlines below the round trip made a healthy range unavailable](short-deadlines-marked-range-unavailable.md)
+- [Status failed in an outage at a large timeout scale](status-missed-its-deadline.md)
+
+## Performance
+
+- [Background work yields to transfers](background-work.md)
+- [The baseline](baseline.md)
+- [What the fixes after 0ed8e51 cost in speed](cost-of-fixes.md)
+- [What the restructuring costs](cost-of-the-restructuring.md)
+- [A CPU for each event loop](cpu-affinity.md)
+- [Separate machines before the hot set](earlier-deployments.md)
+- [Stalls measured on earlier commits](earlier-stalls.md)
+- [Fewer packets from a gateway](gateway-packets.md)
+- [CPU time of the gateway and the client](gateway-speed.md)
+- [The cost of an idle node](idle-cost.md)
+- [Where a transfer's time goes on separate machines](latency-account.md)
+- [Latency of a transfer](latency.md)
+- [Thousands of active ranges on one node](many-ranges.md)
+- [Speed of the node](node-speed.md)
+- [A ledger of 180 million accounts, beyond memory](old-ledger.md)
+- [1.2 million transfers a second](scale-out.md)
+- [The rate of long runs](sustained-rate.md)
+
+## Placement
+
+- [Status and drain ignored a cut link between two voters](cut-link-reported-safe.md)
+- [A decommissioning made placement forget the drain](decommissioning-forgot-the-drain.md)
+- [A decommissioning took the last seed of a gateway](decommissioning-took-last-seed.md)
+- [Healing under load](healing-under-load.md)
+- [The hot set: 600 nodes as fast as nine](hot-set.md)
+- [A long split key broke the audit for good](long-split-key.md)
+- [Placement: schedule copysets, not ranges](placement.md)
+- [One definition of quorums and voter counts](quorum-package.md)
+- [A repair restarted its own timeout](repair-restarts-its-own-timeout.md)
+- [A repair waited 30 minutes for a node that its leader could not reach](repair-waited-for-unreachable-node.md)
+- [Orphan locks stayed for seconds while placement was down](routes-without-placement.md)
+- [When may an operator stop a node?](safe-to-stop.md)
+- [Scaling to a thousand nodes](scale.md)
+- [A system range could shrink onto two drained nodes](shrinking-kept-drained-voters.md)
+- [The choice of a split key read the disk on the event loop](split-key-read-on-loop.md)
+
+## Range recovery
+
+- [An interrupted `accept-data-loss` could not be repeated beside a stopped gateway](accept-data-loss-not-repeatable.md)
+- [`accept-data-loss` let ranges serve without their lost entries](accepted-data-loss.md)
+- [A restarted gateway served the history of excluded stores](gateway-forgot-excluded-stores.md)
+- [An orderly restart of a gateway erased the only copy of records](gateway-restart-erased-records.md)
+- [A hold stayed pending after a recovery had given up its expiry](hold-not-expired-after-recovery.md)
+- [Lookups evicted a gateway's only copy of records](lookups-evicted-records.md)
+- [Range recovery](range-recovery.md)
+- [A gateway dropped its newest records with over 128 tails](recent-records-many-tails.md)
+- [A range recovery attached the previous cluster's backup](recovery-attaches-restored-backup.md)
+- [Range recovery decides in a pure function](recovery-decision-function.md)
+- [A range recovery rolled back transfers that span the last checkpoint](recovery-disproves-later-commit.md)
+- [A range recovery during an upgrade erased the gateways' records](recovery-during-upgrade.md)
+- [`range recover --dry-run` denied a loss while no survivor ran](recovery-empty-plan.md)
+- [A range recovery ended a conflict](recovery-ended-conflict.md)
+- [A range recovery took records from the backup of a rehearsal](recovery-foreign-backup.md)
+- [A range recovery forgot the cancellation of a gateway whose key was revoked](recovery-forgot-cancellation-of-revoked-gateway.md)
+- [A range recovery lost cancellations of storage format 1](recovery-format-1.md)
+- [A range recovery from the third replica misses a conflict](recovery-from-third-replica-misses-conflict.md)
+- [An accepted loss left purged transfers in the balances](recovery-gave-up-purged-commit.md)
+- [A repeated range recovery ignored the backup, but reported its recovery point](recovery-late-backup.md)
+- [Many unanswered commits blocked a range recovery](recovery-many-unanswered-commits.md)
+- [A range recovery lost records after a missed decrease of the tails](recovery-missed-decrease-of-tails.md)
+- [A range recovery missed a gateway that was removed during an upgrade](recovery-missed-removal-during-upgrade.md)
+- [Two ranges served one key after a range recovery](recovery-missed-split.md)
+- [Traffic on other ranges made a range recovery report a possible loss](recovery-needs-acceptance-after-traffic.md)
+- [The recovery of the journal forgot the attached backup](recovery-of-attachment.md)
+- [The recovery of the oracle forgot changes of the tails, and adopted a gateway's clock](recovery-of-oracle.md)
+- [A range recovery could not name a node that was replaced at a new address](recovery-previous-address.md)
+- [A range recovery assumed a second void of one hold](recovery-released-hold-twice.md)
+- [The report of a range recovery exceeded the message limit](recovery-report-size.md)
+- [A range recovery rolled back an unanswered commit that a read had shown](recovery-rolled-back-read-commit.md)
+- [A range recovery took a silent or restarted gateway for one without outcomes](recovery-silent-sources.md)
+- [A range recovery offered a loss, and was refused after its acceptance](recovery-spent-deposit.md)
+- [A range recovery assumed that attempts and locks are short](recovery-time-windows.md)
+- [A range recovery trusted a revoked key and an unattested field of a backup](recovery-trusted-forged-backup.md)
+- [A range recovery trusted an old copy of an idle backup](recovery-trusted-old-copy-of-idle-backup.md)
+- [A range recovery took a replacement for the gateway that it had replaced](recovery-trusted-replacement-gateway.md)
+- [A range recovery ignored a commit that only the resolvers had finished](recovery-unanswered-commit.md)
+- [A range recovery released a log that it had not checked](recovery-unchecked-log.md)
+- [A range recovery believed uncommitted request rows, and decided each attempt alone](recovery-unconfirmed-rows.md)
+- [A recovery never ended beside a drained node](recovery-waited-beside-drained-node.md)
+- [A range recovery misjudged what its survivor lacked](recovery-watermark.md)
+
+## Replication and networking
+
+- [Degraded nodes, links and gateways](degraded-nodes.md)
+- [A distant node kept a far slower one from handing over](distant-node-blocked-handover.md)
+- [A follower needs snapshots without end](endless-snapshots.md)
+- [The time of a failover](failover-time.md)
+- [Failover at high load](failover-under-load.md)
+- [Failure detection, elections and old disks](failure-detector.md)
+- [No connection to every node](forwarded-reports.md)
+- [The jitter of one peer delayed the handover of a starved leader](jitter-of-one-peer-delays-handover.md)
+- [The jitter of one peer hides a starved leader](jitter-of-one-peer-hides-starved-leader.md)
+- [A removed replica stayed if its notice was lost](lost-removal-notice.md)
+- [One replica's lost rows spread through its snapshots](lost-rows-spread-through-snapshots.md)
+- [Splitting the state of multiraft](multiraft-packages.md)
+- [Replicas, snapshots and the shared log](multiraft.md)
+- [A node with forwarders took no detour to placement](no-detour-with-forwarders.md)
+- [Waiting that load adds to replication](pipelining.md)
+- [A recovered node kept a slow one from handing over](recovered-node-blocked-handover.md)
+- [Routing and transport](routing.md)
+- [A cut link moved no leader after an earlier cut](second-cut-moved-no-leader.md)
+- [Send queues can exceed a node's memory](send-queues-exceed-memory.md)
+- [When an untrusted replica of six voters may resume](six-voter-rules.md)
+- [A leader that was a few milliseconds slow kept its ranges](slightly-late-sender.md)
+- [A slow follower delayed the snapshots of ranges that it does not hold](slow-follower-blocks-other-snapshots.md)
+- [A slow forwarded path failed again and again](slow-forwarded-path-failed-repeatedly.md)
+- [Slow reads move the leader without end](slow-reads-move-leader.md)
+- [Slow rounds on all nodes starve a repair](slow-rounds-starve-repair.md)
+- [A snapshot waited for the scan of an audit](snapshot-waits-for-audit.md)
+- [The term of a removed replica hid later leaders](term-of-removed-replica.md)
+
+## Restarts and old copies of disks
+
+- [Answers that rested on unsynced state](answers-from-unsynced-state.md)
+- [Nodes with one data directory path shared a volatile anchor](containers-share-a-volatile-anchor.md)
+- [A copied store is never synced](copied-store-is-never-synced.md)
+- [A lost server that returned first kept its replacement out](lost-server-returned-first.md)
+- [An image of a machine is trusted](machine-image-is-trusted.md)
+- [A power loss can keep neither of Pebble's markers](marker-lost-at-power-loss.md)
+- [A change of address could retire a store that ranges needed](new-address-retired-needed-store.md)
+- [Old copies and foreign directories](old-copies.md)
+- [A shrinking oracle voids a fence](oracle-shrink-voids-fence.md)
+- [The original of a moved node took its name during a restart](original-took-name-during-restart.md)
+- [Too few hosts hold a fence (open)](reboot-beside-earlier-death-is-not-fenced.md)
+- [A reboot beside a fenced voter waits for a deleted learner](reboot-waits-for-deleted-learner.md)
+- [Two rebooted stores blocked each other's repair](rebooted-stores-block-each-others-repair.md)
+- [The original of a moved store voted with its old state](resumed-original-of-moved-store.md)
+- [A node that stopped before its first report could not give up its store](retirement-before-first-report.md)
+- [A second start after a reboot loses the fence](second-start-after-reboot-loses-fence.md)
+- [A resumed server competed with its replacement](two-processes-at-one-address.md)
+- [An untrusted store kept a dead voter in the oracle](untrusted-store-keeps-dead-oracle-voter.md)
+
+## Statements, proofs and the change feed
+
+- [The change feed](change-feed.md)
+- [An earlier export gave the salts of all later proofs](export-reveals-later-salts.md)
+- [`feed --follow=false` and `statement` failed for large records at 1 Mbit/s](feed-and-statement-of-large-records-on-slow-link.md)
+- [A failed read of the feed's end stopped the gateway](feed-from-end-panic.md)
+- [The feed made no progress on a slow link](feed-page-outlasts-timeout.md)
+- [The feed's reads ahead expired on a slow link](feed-read-ahead-on-slow-link.md)
+- [A page of the log used a stale checkpoint](feed-stale-head.md)
+- [`kalden feed` exited if it started during an outage](feed-start-during-outage.md)
+- [The connection limit closed an active feed stream](feed-stream-connection-use.md)
+- [A proof without an end lacked history that was imported after its root](proof-omits-history-imported-after-cutoff.md)
+- [A revoked credential received later records](revoked-feed-stream.md)
+- [Hashes of a lost state secret were used again](rows-of-a-lost-state-secret.md)
+- [The state root just after an upgrade kept the old secret](state-root-after-upgrade-keeps-old-secret.md)
+- [A state root included a transfer that a recovery had lost](state-root-includes-lost-transfer.md)
+- [The details of a statement's entries](statement-details.md)
+- [A reference became a formula after a line break](statement-formula.md)
+- [Large statement pages ended read streams and exhausted a gateway's memory](statement-page-memory.md)
+- [A postdated import was booked outside its statement](statement-postdated-entry.md)
+- [A proof had other entries than its statement](statement-proof-period.md)
+- [Proving one statement](statement-proofs.md)
+- [A statement page outlasted its deadline](statement-window-deadline.md)
+- [One identity's statement pages failed those of all others](statement-window-identities.md)
+- [Unread feed streams exhausted a gateway's memory](unread-feed-streams.md)
+- [Waiting feed consumers refused transfers](waiting-feed-memory.md)
+- [Decimal places of withdrawn currencies](withdrawn-currencies.md)
+
+## Storage
+
+- [A snapshot's backlog could fill the disk](backlog-ignores-free-space.md)
+- [A damaged log batch is not a torn one](damaged-log.md)
+- [Damaged rows](damaged-rows.md)
+- [A directory's lock outlived its release](directory-lock-outlives-close.md)
+- [Disk writes per transfer: runs and field encodings](disk-writes.md)
+- [An excision drops intact rows](excision-drops-intact-rows.md)
+- [Huge pages, and memory that the host has not backed](huge-pages.md)
+- [A damaged MANIFEST is found only at the next start](manifest-is-never-scrubbed.md)
+- [The bound of a node's memory](node-memory.md)
+- [Raft log: segment format and write path](raft-log.md)
+- [Read errors discard intact replicas and stores](read-errors-discard-intact-replicas.md)
+- [A resized sstable is accepted](resized-sstable-is-accepted.md)
+- [Small damage retires a store or stops its node](small-damage-retires-store.md)
+- [A disk that a staged snapshot has filled never frees itself](staged-files-fill-disk.md)
+- [Storage engine: write-back buffer and flush by ingestion](storage-engine.md)
+- [A torn spare segment retires an intact store](torn-spare-segment.md)
+
+## Testing
+
+- [Measuring and checking the pages that an app reads](app-workload.md)
+- [A run at 550,000 transfers/s failed the zero sum](benchmark-sum-with-shared-merchant.md)
+- [Bugs found](bugs-found.md)
+- [Faults on real processes](chaos.md)
+- [The history checker lacked import chains and the feed](checker-lacks-imports-and-feed.md)
+- [Deliberate bugs without luck](deliberate-bugs.md)
+- [One fault injector](fault-injector.md)
+- [Four tests that failed now and then on 0ed8e51](intermittent-test-failures-of-0ed8e51.md)
+- [Run-time checks](invariants.md)
+- [Load generator](load-generator.md)
+- [`TestLostRangesRecover` assumed that its backup was current](lost-ranges-test-had-a-stale-backup.md)
+- [The orphan-lock benchmark read wrong balances](orphan-benchmark-dropped-queue-positions.md)
+- [The test of short pauses counted a move for load balance](pause-test-counts-balancing.md)
+- [A restored test cluster lost its ports to another test](port-collision.md)
+- [The scale test's bound on syncs had been loosened](scale-test-bounds.md)
+- [Nine reproductions that gave no pass](scripts-without-a-verdict.md)
+- [Measuring a network on one machine](simulated-load.md)
+- [The simulation ended every wait of a rebooted store](simulation-ended-every-reboot-wait.md)
+- [Build tags for slow tests](test-build-tags.md)
+
+## Timestamps and clocks
+
+- [A genuine record of the first release could never verify](clock-jump-invalidates-record.md)
+- [`clock step` used wall clocks from before their correction](clock-step-stale-samples.md)
+- [A delayed call started a restored ledger 24 s ahead](delayed-clock-sample.md)
+- [A former host of the oracle reused its unslewed clock](former-oracle-host-clock.md)
+- [Ledger clock](ledger-clock.md)
+- [One server with two host names counted as two clocks](one-server-counted-as-two-clocks.md)
+- [Timestamp oracle](oracle.md)
+- [Voters that restarted with one wrong time misdated records](wrong-clocks-after-outage.md)
+
+## Versions and upgrades
+
+- [`init remove` of a gateway failed before and during an upgrade](gateway-removal-fails-during-upgrade.md)
+- [A server that dies during the upgrade needs an upgrade of its peers, and an acceptance (open)](node-dies-during-upgrade.md)
+- [Wire version 4 is the oldest](oldest-wire-version-4.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [A replaced node could not run the previous release](server-generation-blocked-rollback.md)
+- [A server that was replaced during the upgrade took its name back](server-replaced-during-upgrade.md)
+- [Tagged optional fields](tagged-optional-fields.md)
+- [An upgrade from format 1 hangs after the oracle has moved](upgrade-hangs-after-oracle-moved.md)
