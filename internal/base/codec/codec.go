@@ -110,6 +110,14 @@ func (r *Reader) ReadUint8() byte {
 	return 0
 }
 
+// PeekUint8 returns the next byte without consuming it, or zero at the end.
+func (r *Reader) PeekUint8() byte {
+	if len(r.data) == 0 {
+		return 0
+	}
+	return r.data[0]
+}
+
 // ReadBool decodes the output of AppendBool.
 func (r *Reader) ReadBool() bool { return r.ReadUint8() != 0 }
 

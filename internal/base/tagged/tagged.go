@@ -68,6 +68,12 @@ func (w Writer) AddString(tag Tag, value string) Writer {
 	return Writer{append(w.buffer, value...), w.lastTag}
 }
 
+// AddBytes is AddString for a byte slice.
+func (w Writer) AddBytes(tag Tag, value []byte) Writer {
+	w = w.AddUint(tag, uint64(len(value)))
+	return Writer{append(w.buffer, value...), w.lastTag}
+}
+
 // FinishBlock returns the extended buffer.
 func (w Writer) FinishBlock() []byte {
 	if w.lastTag == 0 {

@@ -14,7 +14,7 @@ import (
 const retainedEntryCount = 2048
 
 // recentEntry is a committed entry in memory. Its SequenceNumber and Balance are zero until it is
-// numbered.
+// numbered, after which only its row has its Details.
 type recentEntry struct {
 	Entry
 	// held is the change of the held amount, and its total once the entry is numbered.
@@ -181,7 +181,7 @@ func (t *accountTable) resolveAccountLock(held *lock, commit uint64) {
 		target.setRow(t.valueBuffer)
 		t.storeOpening(target)
 	case held.kind == lockAdd:
-		t.recordCommit(target, recentEntry{Entry: Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount}})
+		t.recordCommit(target, recentEntry{Entry: Entry{StartTimestamp: held.StartTimestamp, CommitTimestamp: commit, Amount: held.amount, Details: held.value}})
 	case held.kind == lockModified:
 		t.commitModified(held, commit)
 	}
@@ -244,6 +244,7 @@ func (t *accountTable) numberEntries(target *account, bound uint64) {
 			target.unsavedCount--
 		}
 		t.storeEntry(target, &entry.Entry)
+		entry.Details = nil
 	}
 	if droppedCount := target.numberedCount - retainedEntryCount; droppedCount >= max(retainedEntryCount, len(target.entries)/2) {
 		target.truncatePrefixSums(0)

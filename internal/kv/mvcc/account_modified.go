@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"encoding/binary"
 	"errors"
 	"math"
 
@@ -12,7 +11,7 @@ import (
 )
 
 // This file has the Adds with Modifiers. Their lock has the kind lockModified, the change of the available
-// amount as its amount, and the modifiers as its value. docs/holds.md explains the rules.
+// amount as its amount, and the modifiers and the details as its value. docs/holds.md explains the rules.
 
 // noImportFloor is the importFloor of an account that has an entry without an original time.
 const noImportFloor = math.MaxUint64
@@ -34,18 +33,24 @@ type modifiedLocks struct {
 // AppendPrewriteModified is AppendPrewriteAdd with modifiers. An empty guard matches any account. Both
 // can also yield StatusClosed and StatusFrozen, and this one StatusNotEmpty and StatusOutOfOrder.
 func AppendPrewriteModified(buffer, key []byte, attempt *Attempt, amount int64, guard string, priority uint64, modifiers *Modifiers) []byte {
-	buffer = binary.AppendVarint(attempt.appendTo(beginOperation(buffer, codePrewriteModified, key)), amount)
-	return append(modifiers.appendTo(codec.AppendUvarint(buffer, priority)), guard...)
+	return AppendPrewriteWithDetails(buffer, key, attempt, amount, guard, priority, modifiers, nil)
 }
 
-// hasUnknownModifier reports whether the output of AppendPrewriteModified has a tag of a later release.
-func hasUnknownModifier(operation []byte) bool {
-	_, _, arguments := cutOperation(operation)
+// hasUnknownField reports whether the output of AppendPrewriteWithDetails has a tag of a later release.
+func hasUnknownField(operation []byte) bool {
+	operationCode, _, arguments := cutOperation(operation)
 	reader := codec.NewReader(arguments)
-	_, _, _, _ = readAttempt(&reader), reader.ReadVarint(), reader.ReadUvarint(), reader.ReadUint8()
+	_, _ = readAttempt(&reader), reader.ReadVarint()
 	fields := reader.BeginFields()
-	new(Modifiers).readFields(&fields)
-	_, err := fields.FinishBlock()
+	fields.ReadString(tagDetails)
+	rest, err := fields.FinishBlock()
+	if err == nil && operationCode == codePrewriteModified {
+		reader = codec.NewReader(rest)
+		_, _ = reader.ReadUvarint(), reader.ReadUint8()
+		fields = reader.BeginFields()
+		new(Modifiers).readFields(&fields)
+		_, err = fields.FinishBlock()
+	}
 	return errors.Is(err, tagged.ErrUnknownTag)
 }
 
@@ -59,16 +64,17 @@ func readValidModifiers(reader *codec.Reader, content *lockContent) Modifiers {
 	return modifiers
 }
 
-func (l *lock) getModifiers() Modifiers {
+func (l *lock) getModifiers() (modifiers Modifiers, details []byte) {
 	reader := codec.NewReader(l.value)
-	modifiers := readModifiers(&reader)
-	assertRowDecoded(reader.Finish(), l.key)
-	return modifiers
+	modifiers = readModifiers(&reader)
+	assertRowDecoded(reader.Err(), l.key)
+	return modifiers, reader.ReadRest()
 }
 
 // changeModifiedLocks adds or, with sign -1, subtracts a lock of the kind lockModified.
 func (a *account) changeModifiedLocks(held *lock, sign int32) {
-	m, sums := held.getModifiers(), &a.modified
+	m, _ := held.getModifiers()
+	sums := &a.modified
 	addPositive := func(sum *uint64, value int64) { *sum += uint64(int64(sign) * max(value, 0)) }
 	addPositive(&sums.holdSum, m.HeldChange)
 	addPositive(&sums.releaseSum, -m.HeldChange)
@@ -148,8 +154,8 @@ func (a *account) countVisibleEntries() uint64 {
 }
 
 func (t *accountTable) commitModified(held *lock, commit uint64) {
-	target, m := held.account, held.getModifiers()
-	entry := m.newEntry(held.StartTimestamp, commit, held.amount+m.HeldChange)
+	m, details := held.getModifiers()
+	target, entry := held.account, m.newEntry(held.StartTimestamp, commit, held.amount+m.HeldChange, details)
 	if !m.IsUpdate() {
 		t.recordCommit(target, entry)
 		return
@@ -166,8 +172,8 @@ func (t *accountTable) commitModified(held *lock, commit uint64) {
 }
 
 // newEntry returns the unnumbered version that the commit of an Add of amount writes.
-func (m *Modifiers) newEntry(start, commit uint64, amount int64) recentEntry {
-	entry := Entry{StartTimestamp: start, CommitTimestamp: commit, Amount: amount, IsHidden: amount == 0 && (m.HeldChange != 0 || m.IsUpdate())}
+func (m *Modifiers) newEntry(start, commit uint64, amount int64, details []byte) recentEntry {
+	entry := Entry{StartTimestamp: start, CommitTimestamp: commit, Amount: amount, IsHidden: amount == 0 && (m.HeldChange != 0 || m.IsUpdate()), Details: details}
 	return recentEntry{Entry: entry, held: m.HeldChange, originalTime: m.OriginalTime}
 }
 

@@ -111,9 +111,12 @@ func (t *accountTable) spillEntries(target *account) {
 // dropEntries frees the entries of an account, which must all have rows.
 func (a *account) dropEntries() { a.entries, a.numberedCount, a.index = a.inlineEntries[:0], 0, nil }
 
-// recordCommit is account.addEntry for an account that may be spilled.
+// recordCommit is account.addEntry for an account that may be spilled. entry.Details aliases the lock that is being removed.
 func (t *accountTable) recordCommit(target *account, entry recentEntry) {
 	if !target.isSpilled() {
+		if target.lockCount > 1 { // The removal of the only lock numbers the entry first.
+			entry.Details = bytes.Clone(entry.Details)
+		}
 		target.addEntry(entry)
 		return
 	}

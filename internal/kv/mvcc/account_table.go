@@ -132,8 +132,8 @@ func (t *accountTable) saveUnnumberedEntries(saved *account) {
 
 func (t *accountTable) storeUnnumberedEntry(saved *account, entry *recentEntry) {
 	t.valueBuffer = binary.AppendVarint(codec.AppendUint64(t.valueBuffer[:0], entry.StartTimestamp), entry.Amount)
-	if entry.held != 0 || entry.originalTime != 0 {
-		t.valueBuffer = codec.AppendUvarint(binary.AppendVarint(t.valueBuffer, entry.held), entry.originalTime)
+	if entry.held != 0 || entry.originalTime != 0 || len(entry.Details) > 0 {
+		t.valueBuffer = append(codec.AppendUvarint(binary.AppendVarint(t.valueBuffer, entry.held), entry.originalTime), entry.Details...)
 	}
 	t.rows.Set(storage.ColumnLock, t.buildTaggedKey(saved.key, tagUnnumbered, entry.CommitTimestamp), t.valueBuffer)
 }
@@ -177,7 +177,7 @@ func decodeUnnumberedEntry(key, row []byte) recentEntry {
 	entry := recentEntry{isStored: true}
 	entry.CommitTimestamp, entry.StartTimestamp, entry.Amount = binary.BigEndian.Uint64(key[len(key)-timestampSize:]), reader.ReadUint64(), reader.ReadVarint()
 	if reader.Len() > 0 {
-		entry.held, entry.originalTime = reader.ReadVarint(), reader.ReadUvarint()
+		entry.held, entry.originalTime, entry.Details = reader.ReadVarint(), reader.ReadUvarint(), bytes.Clone(reader.ReadRest())
 		entry.IsHidden = entry.Amount == 0 && entry.held != 0
 	}
 	assertRowDecoded(reader.Finish(), key)

@@ -73,7 +73,7 @@ func (m *entryMerger) takeEntry() Entry {
 		return applied.Entry
 	}
 	m.queued = otherQueued
-	return Entry{StartTimestamp: queued.StartTimestamp, CommitTimestamp: queued.queuedCommit, Amount: queued.amount}
+	return Entry{StartTimestamp: queued.StartTimestamp, CommitTimestamp: queued.queuedCommit, Amount: queued.amount, Details: queued.value}
 }
 
 // cutEnd separates the first or the last element, which is the zero value if there is none.

@@ -88,7 +88,9 @@ func (f *funds) checkAdmission(amount int64) Status {
 }
 
 func (t *accountTable) prewriteAdd(operationCode code, key []byte, reader *codec.Reader) Status {
-	content := lockContent{Attempt: readAttempt(reader), kind: lockAdd, amount: reader.ReadVarint(), priority: reader.ReadUvarint()}
+	content := lockContent{Attempt: readAttempt(reader), kind: lockAdd, amount: reader.ReadVarint()}
+	details := readAddFields(reader)
+	content.priority = reader.ReadUvarint()
 	var modifiers Modifiers
 	if operationCode == codePrewriteModified {
 		modifiers = readValidModifiers(reader, &content)
@@ -115,13 +117,13 @@ func (t *accountTable) prewriteAdd(operationCode code, key []byte, reader *codec
 	case target.countUnnumbered() >= maxUnnumberedCount:
 		return StatusRejected // The coordinator's read waits for the oldest lock.
 	default:
-		return t.admitAdd(target, content, &modifiers, own)
+		return t.admitAdd(target, content, &modifiers, details, own)
 	}
 }
 
 // admitAdd replaces what the transaction has left on target by a lock, a reservation or nothing. own is
 // the reservation that another copy of the prewrite has left, or nil.
-func (t *accountTable) admitAdd(target *account, content lockContent, modifiers *Modifiers, own *lock) Status {
+func (t *accountTable) admitAdd(target *account, content lockContent, modifiers *Modifiers, details []byte, own *lock) Status {
 	if own != nil {
 		t.removeAccountLock(own)
 	}
@@ -143,6 +145,7 @@ func (t *accountTable) admitAdd(target *account, content lockContent, modifiers 
 		if t.valueBuffer = t.valueBuffer[:0]; content.kind == lockModified {
 			t.valueBuffer = modifiers.appendTo(t.valueBuffer)
 		}
+		t.valueBuffer = append(t.valueBuffer, details...)
 		t.createLock(content, target.key, t.valueBuffer, target)
 	case status == StatusContended && (content.priority != 0 || found.isCovered(content.amount)):
 		// A first attempt beyond the balance is usually refused, and would meanwhile delay all other debits.

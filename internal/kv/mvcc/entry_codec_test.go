@@ -3,6 +3,7 @@ package mvcc_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -18,7 +19,7 @@ import (
 var entryCodec multiraft.OperationCodec = (*mvcc.Machine)(nil)
 
 // listTransferOperations returns the prewrites and then the commits of transferCount transfers, by table.
-func listTransferOperations(transferCount int) map[keyspace.Table][][]byte {
+func listTransferOperations(transferCount, detailsSize int) map[keyspace.Table][][]byte {
 	const firstStart, commitDistance = 1_800_000_000_000_000_000, 3_000_000
 	signer := evidence.CertifyKey(evidence.DeriveKey("root"), evidence.DeriveKey("gateway"), evidence.PurposeRecords, "gateway")
 	prewrites, commits := map[keyspace.Table][][]byte{}, map[keyspace.Table][][]byte{}
@@ -36,7 +37,8 @@ func listTransferOperations(transferCount int) map[keyspace.Table][][]byte {
 		posting := evidence.Posting{DebitAccountID: fmt.Sprint("DE44-", index*7919%1e6), CreditAccountID: fmt.Sprint("shop-", index, "x"), Amount: 500, Currency: "EUR"}
 		for _, accountID := range []string{posting.DebitAccountID, posting.CreditAccountID} {
 			key = keyspace.AppendAccountKey(nil, accountID)
-			add(key, mvcc.AppendPrewriteAdd(nil, key, attempt, 500, "EUR", 0), mvcc.AppendResolveLock(nil, key, start, start+commitDistance))
+			details := random[:detailsSize]
+			add(key, mvcc.AppendPrewriteWithDetails(nil, key, attempt, 500, "EUR", 0, nil, details), mvcc.AppendResolveLock(nil, key, start, start+commitDistance))
 		}
 		header := evidence.Header{KeyID: signer.GetKeyID(), TransferID: start, RequestDigest: attempt.Primary, Caller: "shop"}
 		attempts, records = append(attempts, attempt), append(records, evidence.AppendTransfer(nil, &header, &evidence.Transfer{Postings: []evidence.Posting{posting}}))
@@ -72,14 +74,17 @@ func requireRoundTrip(t *testing.T, operations [][]byte) int {
 func TestEncodedTransferIsLittleMoreThanItsRandomBytes(t *testing.T) {
 	const transferCount = 64
 	maxBytes := map[keyspace.Table]int{keyspace.TableRequest: 52, keyspace.TableAccount: 90, keyspace.TableEvidence: 50}
-	for table, operations := range listTransferOperations(transferCount) {
+	for table, operations := range listTransferOperations(transferCount, 0) {
 		require.LessOrEqual(t, requireRoundTrip(t, operations), maxBytes[table]*transferCount, "table=%d", table)
 	}
+	const detailsSize = 4
+	detailed := listTransferOperations(transferCount, detailsSize)[keyspace.TableAccount]
+	require.LessOrEqual(t, requireRoundTrip(t, detailed), (maxBytes[keyspace.TableAccount]+2*(1+detailsSize))*transferCount)
 }
 
 // A wrong proof, key hash or transfer ID must not be replaced by the one that the decoder would compute.
 func TestEncodingKeepsEveryChangedOrMissingByte(t *testing.T) {
-	for _, operations := range listTransferOperations(5) {
+	for _, operations := range append(slices.Collect(maps.Values(listTransferOperations(5, 0))), listTransferOperations(5, 3)[keyspace.TableAccount]) {
 		for index, operation := range operations {
 			requireRoundTrip(t, slices.Delete(slices.Clone(operations), index, index+1))
 			requireRoundTrip(t, slices.Insert(slices.Clone(operations), index, operation))
@@ -99,7 +104,7 @@ func TestEncodingKeepsEveryChangedOrMissingByte(t *testing.T) {
 
 // FuzzEntryCodec takes its input both as operations, which must round-trip, and as an encoding, which must not panic.
 func FuzzEntryCodec(f *testing.F) {
-	for _, operations := range listTransferOperations(4) {
+	for _, operations := range listTransferOperations(4, 3) {
 		f.Add(joinOperations(operations))
 		f.Add(entryCodec.EncodeOperations(nil, joinOperations(operations)))
 	}
@@ -115,7 +120,7 @@ func FuzzEntryCodec(f *testing.F) {
 
 func BenchmarkEntryCodec(b *testing.B) {
 	const transferCount = 64
-	for table, operations := range listTransferOperations(transferCount) {
+	for table, operations := range listTransferOperations(transferCount, 0) {
 		joined := joinOperations(operations)
 		encoded, buffer := entryCodec.EncodeOperations(nil, joined), []byte(nil)
 		for name, run := range map[string]func(){

@@ -80,6 +80,9 @@ func (d *entryDecoder) appendOperation(buffer []byte) []byte {
 	for hasMore := layout.hasAmount; hasMore; hasMore = buffer[len(buffer)-1] >= 0x80 {
 		buffer = append(buffer, d.fields.ReadUint8())
 	}
+	if layout.hasDetails {
+		buffer = appendAddFields(buffer, d.text.ReadBytes())
+	}
 	switch {
 	case layout.code == codePrewriteEvidence:
 		return d.records.finishOperation(buffer, offset, &d.text, start, primary)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 // An encoded entry is the length-prefixed fields, which do not compress, and then an S2 block of the text,
@@ -27,9 +28,9 @@ const (
 
 // operationLayout lists the arguments that follow the start timestamp, in their order. The rest is opaque.
 type operationLayout struct {
-	code                                       code
-	table                                      keyspace.Table
-	hasPrimary, hasOwner, hasAmount, hasCommit bool
+	code                                                   code
+	table                                                  keyspace.Table
+	hasPrimary, hasOwner, hasAmount, hasDetails, hasCommit bool
 }
 
 // operationLayouts is part of the format of the Raft log: append to it only.
@@ -41,7 +42,12 @@ var operationLayouts = [...]operationLayout{
 	5: {code: codeResolveLock, table: keyspace.TableAccount, hasCommit: true},
 	6: {code: codePrewriteEvidence, table: keyspace.TableEvidence, hasPrimary: true, hasOwner: true},
 	7: {code: codeResolveLock, table: keyspace.TableEvidence, hasCommit: true},
+
+	detailedAddLayout: {code: codePrewriteAdd, table: keyspace.TableAccount, hasPrimary: true, hasOwner: true, hasAmount: true, hasDetails: true},
 }
+
+// detailedAddLayout has its details in the text, where references that are alike compress.
+const detailedAddLayout = 8
 
 // entryState is the previous value of each field, which the encoder and the decoder both track.
 type entryState struct {
@@ -51,9 +57,9 @@ type entryState struct {
 
 // parsedOperation aliases an operation. Only encoded is valid if layoutIndex is zero.
 type parsedOperation struct {
-	layoutIndex                         byte
-	start, commit, owner                uint64
-	encoded, key, primary, amount, rest []byte
+	layoutIndex                                  byte
+	start, commit, owner                         uint64
+	encoded, key, primary, amount, details, rest []byte
 }
 
 type entryEncoder struct {
@@ -118,6 +124,10 @@ func (o *parsedOperation) parseFields() {
 			return
 		}
 	}
+	if operationCode == codePrewriteAdd && tagged.HasBlock(o.rest) {
+		reader = codec.NewReader(o.rest)
+		o.details, o.rest, index = readAddFields(&reader), reader.ReadRest(), detailedAddLayout
+	}
 	if layout.hasCommit {
 		distance, size := binary.Uvarint(o.amount)
 		if o.commit = o.start + distance; size <= 0 || size > 1 && o.amount[size-1] == 0 {
@@ -177,6 +187,9 @@ func (e *entryEncoder) encodeOperation(operations []parsedOperation) {
 		tag |= e.appendDifference(o.commit, &e.commit, flagNextCommit)
 	} else {
 		e.fields = append(e.fields, o.amount...)
+	}
+	if layout.hasDetails {
+		e.text = codec.AppendBytes(e.text, o.details)
 	}
 	switch {
 	case layout.code == codePrewriteEvidence:

@@ -12,8 +12,11 @@ import (
 // MaxEntryLimit is the highest limit of a read of entries.
 const MaxEntryLimit = 1 << 14
 
-// limitIncludesHidden is a flag in the encoded limit.
-const limitIncludesHidden = 2 * MaxEntryLimit
+// The flags in the encoded limit.
+const (
+	limitIncludesHidden  = 2 * MaxEntryLimit
+	limitIncludesDetails = 4 * MaxEntryLimit
+)
 
 // Continuation tells where a read of entries that has not reached its limit continues, in this order.
 type Continuation struct {
@@ -52,6 +55,7 @@ type entryRead struct {
 	accountKey                   []byte
 	low, high, limit             uint64
 	isDescending, includesHidden bool
+	includesDetails              bool
 	// skippedCount counts the hidden versions that were passed. stopTimestamp is that of the one that exceeded its bound, or zero.
 	skippedCount  int
 	stopTimestamp uint64
@@ -62,13 +66,13 @@ type entryRead struct {
 
 func decodeEntryRead(key []byte, reader *codec.Reader) entryRead {
 	first, last, limit := getDescending(key), reader.ReadUint64(), reader.ReadUvarint()
-	includesHidden := limit&limitIncludesHidden != 0
-	if limit &^= limitIncludesHidden; limit == 0 || limit > MaxEntryLimit || max(first, last) > maxTimestamp {
+	includesHidden, includesDetails := limit&limitIncludesHidden != 0, limit&limitIncludesDetails != 0
+	if limit &^= limitIncludesHidden | limitIncludesDetails; limit == 0 || limit > MaxEntryLimit || max(first, last) > maxTimestamp {
 		reader.Fail()
 	}
 	return entryRead{
 		accountKey: key[:len(key)-timestampSize], low: min(first, last), high: max(first, last), limit: limit,
-		isDescending: first > last, includesHidden: includesHidden,
+		isDescending: first > last, includesHidden: includesHidden, includesDetails: includesDetails,
 	}
 }
 
@@ -82,6 +86,9 @@ func (r *entryRead) addEntry(entry Entry, tail []byte) (needsMore bool) {
 			r.stopTimestamp = entry.CommitTimestamp
 		}
 		return r.stopTimestamp == 0
+	}
+	if !r.includesDetails {
+		entry.Details = nil
 	}
 	if r.result = entry.appendRow(codec.AppendUint64(r.result, entry.CommitTimestamp)); r.includesHidden {
 		_, terms := cutTerms(tail)

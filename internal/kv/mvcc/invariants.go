@@ -65,5 +65,5 @@ func (m *Machine) assertStoredLock(stored *lock) {
 
 // IsUnknownWrite implements multiraft.OperationChecker.
 func (m *Machine) IsUnknownWrite(operation []byte) bool {
-	return len(operation) > 0 && (code(operation[0]) >= codeLimit || code(operation[0]) == codePrewriteModified && hasUnknownModifier(operation))
+	return len(operation) > 0 && (code(operation[0]) >= codeLimit || code(operation[0]).hasTrait(addsAmount) && hasUnknownField(operation))
 }

@@ -146,8 +146,21 @@ func AppendCancelRequest(buffer, key []byte, timestamp, purgedID uint64) []byte 
 // StatusContended, StatusNotFound, StatusGuardMismatch or StatusInsufficient. priority is zero, or the start
 // timestamp of the transaction's first rejected attempt, which must have ended.
 func AppendPrewriteAdd(buffer, key []byte, attempt *Attempt, amount int64, guard string, priority uint64) []byte {
-	buffer = binary.AppendVarint(attempt.appendTo(beginOperation(buffer, codePrewriteAdd, key)), amount)
-	return append(codec.AppendUvarint(buffer, priority), guard...)
+	return AppendPrewriteWithDetails(buffer, key, attempt, amount, guard, priority, nil, nil)
+}
+
+// AppendPrewriteWithDetails is AppendPrewriteModified, or AppendPrewriteAdd if modifiers is nil, for an entry with
+// details. Those must be empty below versions.Extensions.
+func AppendPrewriteWithDetails(buffer, key []byte, attempt *Attempt, amount int64, guard string, priority uint64, modifiers *Modifiers, details []byte) []byte {
+	operationCode := codePrewriteAdd
+	if modifiers != nil {
+		operationCode = codePrewriteModified
+	}
+	buffer = binary.AppendVarint(attempt.appendTo(beginOperation(buffer, operationCode, key)), amount)
+	if buffer = codec.AppendUvarint(appendAddFields(buffer, details), priority); modifiers != nil {
+		buffer = modifiers.appendTo(buffer)
+	}
+	return append(buffer, guard...)
 }
 
 // AppendPrewritePut encodes the write that locks an account that does not exist yet. It yields
@@ -206,6 +219,11 @@ func AppendReadAccount(buffer, key []byte, timestamp, ignoredStart uint64) []byt
 // must have reached both. It yields StatusOK with a payload for DecodeEntries.
 func AppendReadEntries(buffer, entryKey []byte, lastTimestamp uint64, limit int) []byte {
 	return codec.AppendUvarint(codec.AppendUint64(beginOperation(buffer, codeReadEntries, entryKey), lastTimestamp), limit)
+}
+
+// AppendReadDetailedEntries is AppendReadEntries with Entry.Details. It needs versions.Extensions.
+func AppendReadDetailedEntries(buffer, entryKey []byte, lastTimestamp uint64, limit int) []byte {
+	return AppendReadEntries(buffer, entryKey, lastTimestamp, limit|limitIncludesDetails)
 }
 
 // AppendReadVersions is AppendReadEntries with the hidden versions. Its payload is for DecodeVersions.

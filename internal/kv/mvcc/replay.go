@@ -232,7 +232,7 @@ func (t *archiveTable) replayCommit(key, prewrite []byte, commit uint64, previou
 	case !operationCode.hasTrait(addsAmount):
 		return StatusOK
 	}
-	amount, _ := reader.ReadVarint(), reader.ReadUvarint()
+	amount, details, _ := reader.ReadVarint(), readAddFields(&reader), reader.ReadUvarint()
 	var modifiers Modifiers
 	if operationCode == codePrewriteModified {
 		modifiers = readModifiers(&reader)
@@ -250,7 +250,7 @@ func (t *archiveTable) replayCommit(key, prewrite []byte, commit uint64, previou
 		entry, tail := decodeStoredEntry(previous.Key, previous.Value)
 		state.head, state.terms = entry.getHead(), decodeTail(previous.Key, tail)
 	}
-	entry := modifiers.newEntry(start, commit, amount)
+	entry := modifiers.newEntry(start, commit, amount, details)
 	if modifiers.IsUpdate() {
 		state.terms = modifiers.updateTerms(state.terms)
 	} else {

@@ -121,7 +121,7 @@ func (e *Entry) appendRow(buffer []byte) []byte {
 		buffer = append(buffer, 0)
 	}
 	buffer = binary.AppendVarint(codec.AppendUvarint(buffer, e.CommitTimestamp-e.StartTimestamp), e.Amount)
-	return binary.AppendVarint(codec.AppendUvarint(buffer, e.SequenceNumber), e.Balance)
+	return appendRowDetails(binary.AppendVarint(codec.AppendUvarint(buffer, e.SequenceNumber), e.Balance), e.Details)
 }
 
 func readEntry(reader *codec.Reader, commitTimestamp uint64) Entry {
@@ -137,6 +137,7 @@ func readEntry(reader *codec.Reader, commitTimestamp uint64) Entry {
 		Amount:          reader.ReadVarint(),
 		SequenceNumber:  reader.ReadUvarint(),
 		Balance:         reader.ReadVarint(),
+		Details:         readRowDetails(reader),
 	}
 }
 

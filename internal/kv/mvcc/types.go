@@ -47,6 +47,8 @@ type Entry struct {
 	// IsHidden marks a version that changes only the Terms. It repeats the previous SequenceNumber and Balance,
 	// and only AppendReadVersions yields it.
 	IsHidden bool
+	// Details is what the prewrite has attached, and may be empty. It aliases the decoded row or payload.
+	Details []byte
 }
 
 // Evidence is a committed evidence row.

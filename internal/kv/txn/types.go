@@ -55,6 +55,8 @@ type Add struct {
 	Amount int64
 	// Modifiers may be nil.
 	Modifiers *Modifiers
+	// Details becomes Entry.Details, except below versions.Extensions. It has at most mvcc.MaxDetailsSize bytes.
+	Details []byte
 }
 
 // Put creates an account with a zero balance.
