@@ -148,9 +148,14 @@ func (f *survivorForcer) convertDirectories(stores []protocol.StoreID, endTime t
 		stores = slices.DeleteFunc(stores, func(store protocol.StoreID) bool {
 			return slices.ContainsFunc(survey.replicas, func(replica surveyedReplica) bool { return replica.Store == store })
 		})
-		if len(stores) == 0 && len(survey.names) > 0 {
-			return nil
+		if len(stores) > 0 {
+			continue
 		}
+		// The names appear once a replica of placement has replayed its log, and never if it does not know that the registrations are committed.
+		if len(survey.names) == 0 {
+			f.client.sleepScaled(surveyTimeout)
+		}
+		return nil
 	}
 	return fmt.Errorf("stores=%d have not converted their directories of storage format 1; see the logs of their nodes, and repeat the command", stores)
 }
