@@ -34,3 +34,12 @@ With a build that replaces the anchor instead of overwriting it, both variants f
 
 The second reader also found `TestSecondCopyReleasesNothingBeforeOrAfterARestore` narrower than the script `second-backup-copy-releases`, so CI runs that
 script too, with `--assume-stopped`. It takes 30 s, mostly in timeouts, and fails on `bfd9a3f`.
+
+## Two intermittent scripts
+
+`recover-fails-on-format-1-survivor` failed 5 of 20 runs, and 3 of 20 on `9867983`. That was a bug of the product. After the survivor had converted its directory,
+the recovery also waited for the names of the nodes. A replica of placement has none if its stored commit index is below their registrations, and it cannot learn a
+higher one without a majority. The recovery now waits for them once, and then uses the addresses. The script passed 52 of 52 runs with that change.
+
+`readyz-passes-while-gateway-cannot-sign` gave no verdict in 11 of 12 runs on a busy machine, because the restarted gateway was not ready before the clock step.
+The likely cause is that the script cut the power before the gateway's certificates were sealed. The committed copy first waits for a receipt, and has the same verdict.
