@@ -281,6 +281,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [A repair restarted its own timeout](repair-restarts-its-own-timeout.md)
 - [A repair waited 30 minutes for a node that its leader could not reach](repair-waited-for-unreachable-node.md)
 - [Orphan locks stayed for seconds while placement was down](routes-without-placement.md)
+- [Rolling restarts in batches](rolling-restart-batches.md)
 - [When may an operator stop a node?](safe-to-stop.md)
 - [Scaling to a thousand nodes](scale.md)
 - [A system range could shrink onto two drained nodes](shrinking-kept-drained-voters.md)

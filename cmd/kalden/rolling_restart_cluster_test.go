@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -134,4 +135,17 @@ func TestRollingRestartRespectsDecommissioningAndInvalidCredentials(t *testing.T
 		_, stderr, _ := captureKalden(t, "rolling-restart", "--command", "false", "--wait", "1s", "--gateway-pause", "0", "gateway-1")
 		return strings.Contains(stderr, "another ready gateway: gateway-2 has is_live=true")
 	})
+}
+
+func TestRollingRestartInBatchesFailsNoTransfer(t *testing.T) {
+	t.Parallel()
+	local := startAdminClusterWith(t, devcluster.Options{NodeCount: 12})
+	finishLoad := startLoad(t, local.GetClusterFile(), "batches")
+	stdout, stderr, err := captureKalden(t, "rolling-restart", "--command", createRestartProgram(t, local.FindProcess), "--gateway-pause", "0")
+	finishLoad()
+
+	require.NoError(t, err, stderr)
+	require.Regexp(t, `Restarting node-\d+, node-\d+ `, stderr)
+	require.Equal(t, fmt.Sprintf("Restarted %d processes.\n", len(local.ListProcesses())), stdout)
+	require.NotContains(t, runKalden(t, "node", "list"), "drain")
 }

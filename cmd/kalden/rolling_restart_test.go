@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -55,30 +54,30 @@ func startLoad(t *testing.T, clusterFile, namespace string) (finishLoad func()) 
 	}
 }
 
-// createRestartProgram returns a script that has the test restart a process, through two named pipes.
+// createRestartProgram returns a script that has the test restart a process. Each run of the script
+// writes its request to a common named pipe, and waits for the response on one of its own.
 func createRestartProgram(t *testing.T, findProcess func(name string) *devcluster.Process) string {
 	directory := t.TempDir()
-	openPipe := func(name string) *os.File {
-		require.NoError(t, syscall.Mkfifo(filepath.Join(directory, name), 0o600))
-		pipe, err := os.OpenFile(filepath.Join(directory, name), os.O_RDWR, 0)
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, pipe.Close()) })
-		return pipe
+	require.NoError(t, syscall.Mkfifo(filepath.Join(directory, "requests"), 0o600))
+	requests, err := os.OpenFile(filepath.Join(directory, "requests"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, requests.Close()) })
+	restartProcess := func(kind, name, responseFile string) {
+		process := findProcess(name)
+		assert.Equal(t, process.Command[1], kind)
+		process.Stop()
+		time.Sleep(200 * time.Millisecond) // Clients and load balancers must meet the closed port, as in a real restart.
+		assert.NoError(t, process.Start())
+		assert.NoError(t, os.WriteFile(filepath.Join(directory, responseFile), []byte("\n"), 0o600))
 	}
-	requests, responses := openPipe("requests"), openPipe("responses")
 	go func() {
 		for lines := bufio.NewScanner(requests); lines.Scan(); {
-			kind, name, _ := strings.Cut(lines.Text(), " ")
-			process := findProcess(name)
-			assert.Equal(t, process.Command[1], kind)
-			process.Stop()
-			time.Sleep(200 * time.Millisecond) // Clients and load balancers must meet the closed port, as in a real restart.
-			assert.NoError(t, process.Start())
-			fmt.Fprintln(responses)
+			fields := strings.Fields(lines.Text())
+			go restartProcess(fields[0], fields[1], fields[2])
 		}
 	}()
 	path := filepath.Join(directory, "restart")
-	script := "#!/bin/sh\ncd \"${0%/*}\" && echo \"$1 $2\" >requests && read -r _ <responses\n"
+	script := "#!/bin/sh\ncd \"${0%/*}\" && mkfifo $2.$$ && echo \"$1 $2 $2.$$\" >requests && read -r _ <$2.$$\n"
 	require.NoError(t, os.WriteFile(path, []byte(script), 0o700))
 	return path
 }

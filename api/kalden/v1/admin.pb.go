@@ -2517,8 +2517,10 @@ type ChangeNodesResponse struct {
 	BlockingRangeCount uint32 `protobuf:"varint,3,opt,name=blocking_range_count,json=blockingRangeCount,proto3" json:"blocking_range_count,omitempty"`
 	// Up to 100 of the ranges that would lose their majority.
 	BlockingRanges []*RangeInfo `protobuf:"bytes,4,rep,name=blocking_ranges,json=blockingRanges,proto3" json:"blocking_ranges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether no range has, or is moving to, two voters among these nodes and the draining ones.
+	HasDisjointRanges bool `protobuf:"varint,5,opt,name=has_disjoint_ranges,json=hasDisjointRanges,proto3" json:"has_disjoint_ranges,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangeNodesResponse) Reset() {
@@ -2577,6 +2579,13 @@ func (x *ChangeNodesResponse) GetBlockingRanges() []*RangeInfo {
 		return x.BlockingRanges
 	}
 	return nil
+}
+
+func (x *ChangeNodesResponse) GetHasDisjointRanges() bool {
+	if x != nil {
+		return x.HasDisjointRanges
+	}
+	return false
 }
 
 var File_kalden_v1_admin_proto protoreflect.FileDescriptor
@@ -2795,12 +2804,13 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x04role\x18\x14 \x01(\tR\x04role\"C\n" +
 	"\x12ChangeNodesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xbb\x01\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xeb\x01\n" +
 	"\x13ChangeNodesResponse\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x19\n" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
-	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges2\xf3\x0f\n" +
+	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges\x12.\n" +
+	"\x13has_disjoint_ranges\x18\x05 \x01(\bR\x11hasDisjointRanges2\xf3\x0f\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +

@@ -37,6 +37,8 @@ type NodeCheck struct {
 	// BlockingRanges lists up to 100 of them.
 	BlockingRangeCount int                    `json:"blocking_range_count"`
 	BlockingRanges     []*protocol.Descriptor `json:"blocking_ranges"`
+	// HasDisjointRanges is set if no range has, or is moving to, two voters that would stop.
+	HasDisjointRanges bool `json:"has_disjoint_ranges,omitempty"`
 	// AwaitsReports is set if a live store counted as stopped because its report is out of date.
 	AwaitsReports bool   `json:"awaits_reports,omitempty"`
 	Fingerprint   uint64 `json:"fingerprint"`
@@ -174,6 +176,7 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 		}
 	}
 	check.BlockingRangeCount, check.BlockingRanges = s.findBlockers(isStopped)
+	check.HasDisjointRanges = s.hasDisjointRanges(isStopped)
 	var rangeIDs []protocol.RangeID
 	for _, descriptor := range check.BlockingRanges[:min(len(check.BlockingRanges), maxNamedBlockerCount)] {
 		rangeIDs = append(rangeIDs, descriptor.ID)
@@ -186,6 +189,25 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 		check.Refusal = fmt.Sprintf("%d live, active nodes would remain, expected at least %d: add a node first", remainingCount, quorum.MinVoterCount)
 	}
 	return check
+}
+
+func (s *clusterState) hasDisjointRanges(isStopped map[protocol.StoreID]bool) bool {
+	hasSeveralStoppedVoters := func(descriptor *protocol.Descriptor) bool {
+		isStoppedVoter := func(member protocol.Replica) bool { return isStopped[member.Store] && member.Role.CanVote() }
+		firstIndex := slices.IndexFunc(descriptor.Replicas, isStoppedVoter)
+		return slices.ContainsFunc(descriptor.Replicas[firstIndex+1:], isStoppedVoter)
+	}
+	for _, set := range s.copysets {
+		if hasSeveralStoppedVoters(set.template) {
+			return false
+		}
+	}
+	for _, running := range s.runningMoves {
+		if hasSeveralStoppedVoters(running.getTarget()) {
+			return false
+		}
+	}
+	return true
 }
 
 // findBlockers returns the ranges on the stopped stores that would have no quorum of healthy voters

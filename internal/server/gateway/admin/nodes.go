@@ -90,7 +90,7 @@ func (s *Service) changeNodes(ctx context.Context, request *kaldenv1.ChangeNodes
 			ranges = append(ranges, protocol.RangeStatus{Route: protocol.Route{Descriptor: descriptor}})
 		}
 		return &kaldenv1.ChangeNodesResponse{
-			CanStop: check.BlockingRangeCount == 0, Refusal: check.Refusal,
+			CanStop: check.BlockingRangeCount == 0, Refusal: check.Refusal, HasDisjointRanges: check.HasDisjointRanges,
 			BlockingRangeCount: uint32(check.BlockingRangeCount), BlockingRanges: s.buildRangeInfos(client, ranges...),
 		}, nil
 	})

@@ -1,4 +1,4 @@
-package main
+package rollingrestart
 
 import (
 	"context"
@@ -11,14 +11,21 @@ import (
 	"github.com/kalden/kalden/internal/base/wait"
 )
 
+type gatewayRestarter struct {
+	*run
+	pendingNames []string
+	// readyTime is when the gateway that was restarted last became ready.
+	readyTime time.Time
+}
+
 func isGatewayReady(gateway *kaldenv1.GatewayInfo) bool {
 	return gateway.GetIsLive() && gateway.StartTime != 0 && gateway.Problem == ""
 }
 
 // waitForGateways returns the first complete list of gateways that check accepts.
-func (r *rollingRestart) waitForGateways(ctx context.Context, description string, check func([]*kaldenv1.GatewayInfo) error) (gateways []*kaldenv1.GatewayInfo, err error) {
-	err = r.waitUntil(ctx, r.waitTimeout, description, func(ctx context.Context) error {
-		listed, err := r.admin.ListGateways(ctx, &kaldenv1.ListGatewaysRequest{})
+func (r *gatewayRestarter) waitForGateways(ctx context.Context, description string, check func([]*kaldenv1.GatewayInfo) error) (gateways []*kaldenv1.GatewayInfo, err error) {
+	err = r.waitUntil(ctx, r.WaitTimeout, description, func(ctx context.Context) error {
+		listed, err := r.Admin.ListGateways(ctx, &kaldenv1.ListGatewaysRequest{})
 		if err != nil {
 			return err
 		}
@@ -30,29 +37,38 @@ func (r *rollingRestart) waitForGateways(ctx context.Context, description string
 	return gateways, err
 }
 
-func (r *rollingRestart) listGateways(ctx context.Context) ([]*kaldenv1.GatewayInfo, error) {
-	return r.waitForGateways(ctx, "the list of gateways", func([]*kaldenv1.GatewayInfo) error { return nil })
+// loadGateways sets readyTime, and returns the names of all gateways.
+func (r *gatewayRestarter) loadGateways(ctx context.Context) (names []string, _ error) {
+	gateways, err := r.waitForGateways(ctx, "the list of gateways", func([]*kaldenv1.GatewayInfo) error { return nil })
+	for _, gateway := range gateways {
+		names = append(names, gateway.Name)
+		// An earlier command may just have restarted it. Its clock may be ahead.
+		if startTime := time.Unix(0, min(int64(gateway.StartTime), time.Now().UnixNano())); startTime.After(r.readyTime) {
+			r.readyTime = startTime
+		}
+	}
+	return names, err
 }
 
-// checkGatewayRedundancy protects the last running one of several gateways, unless the operator has named it.
-func (r *rollingRestart) checkGatewayRedundancy(ctx context.Context) error {
-	listed, err := r.admin.ListGateways(ctx, &kaldenv1.ListGatewaysRequest{})
+// checkRedundancy protects the last running one of several gateways, unless the operator has named it.
+func (r *gatewayRestarter) checkRedundancy(ctx context.Context) error {
+	listed, err := r.Admin.ListGateways(ctx, &kaldenv1.ListGatewaysRequest{})
 	var downNames []string
 	for _, gateway := range listed.GetGateways() {
 		if !gateway.IsLive {
 			downNames = append(downNames, gateway.Name)
 		}
 	}
-	if !r.isSelected && len(downNames) > 0 && len(downNames) == len(listed.Gateways)-1 {
+	if !r.hasSelection() && len(downNames) > 0 && len(downNames) == len(listed.Gateways)-1 {
 		return fmt.Errorf("transfers would stop with the only running gateway: start or replace the gateways %q, or name the processes to restart", downNames)
 	}
 	return err
 }
 
 // restartGateways leaves pending the gateways that are down.
-func (r *rollingRestart) restartGateways(ctx context.Context) error {
-	for _, name := range slices.Clone(r.pendingGateways) {
-		if !wait.Sleep(ctx, time.Until(r.gatewayReadyTime.Add(r.gatewayPause))) {
+func (r *gatewayRestarter) restartGateways(ctx context.Context) error {
+	for _, name := range slices.Clone(r.pendingNames) {
+		if !wait.Sleep(ctx, time.Until(r.readyTime.Add(r.GatewayPause))) {
 			return ctx.Err()
 		}
 		if err := r.restartGateway(ctx, name); err != nil {
@@ -62,7 +78,7 @@ func (r *rollingRestart) restartGateways(ctx context.Context) error {
 	return nil
 }
 
-func (r *rollingRestart) restartGateway(ctx context.Context, name string) error {
+func (r *gatewayRestarter) restartGateway(ctx context.Context, name string) error {
 	findGateway := func(gateways []*kaldenv1.GatewayInfo) *kaldenv1.GatewayInfo {
 		if index := slices.IndexFunc(gateways, func(gateway *kaldenv1.GatewayInfo) bool { return gateway.Name == name }); index >= 0 {
 			return gateways[index]
@@ -74,17 +90,18 @@ func (r *rollingRestart) restartGateway(ctx context.Context, name string) error 
 		if own.IsLive && own.StartTime == 0 {
 			return errors.New("the gateway is starting")
 		}
-		others := slices.DeleteFunc(slices.Clone(gateways), func(other *kaldenv1.GatewayInfo) bool { return other == own || r.isSelected && !other.IsLive })
+		others := slices.DeleteFunc(slices.Clone(gateways), func(other *kaldenv1.GatewayInfo) bool { return other == own || r.hasSelection() && !other.IsLive })
 		if isGatewayReady(own) && len(others) > 0 && !slices.ContainsFunc(others, isGatewayReady) {
 			return fmt.Errorf("%s has is_live=%t problem=%q", others[0].Name, others[0].IsLive, others[0].Problem)
 		}
 		return nil
 	})
 	previous := findGateway(gateways)
-	if err != nil || !previous.IsLive && !r.isSelected {
+	if err != nil || !previous.IsLive && !r.hasSelection() {
 		return err
 	}
-	if err := r.runProgram(ctx, "gateway", name); err != nil {
+	r.printRestart(name)
+	if err := r.RestartProcess(ctx, "gateway", name); err != nil {
 		return err
 	}
 	_, err = r.waitForGateways(ctx, "readiness", func(gateways []*kaldenv1.GatewayInfo) error {
@@ -93,8 +110,8 @@ func (r *rollingRestart) restartGateway(ctx context.Context, name string) error 
 		}
 		return nil
 	})
-	if r.gatewayReadyTime = time.Now(); err == nil {
-		r.recordRestart(&r.pendingGateways, name)
+	if r.readyTime = time.Now(); err == nil {
+		r.recordRestart(&r.pendingNames, name)
 	}
 	return err
 }
