@@ -22,15 +22,15 @@ func TestImageOfFencingStoreLosesNothing(t *testing.T) {
 	}
 }
 
-// imageFaults keeps writing, and checks that each read finds the latest acknowledged key.
 type imageFaults struct {
 	*fenceTest
-	acknowledged [][]byte
-	image        *vfs.MemFS
+	checkedTraffic
+	image *vfs.MemFS
 }
 
 func runImageFaults(t *testing.T, seed uint64) {
 	f := &imageFaults{fenceTest: startFenceTest(t, seed, []int{0, 3, 5, 5}[seed%4])}
+	f.checkedTraffic = checkedTraffic{cluster: f.testCluster, drawKey: f.newDataKey}
 	world, random, route := f.world, f.world.GetRandom(), f.world.Route
 	world.PreserveOrder = false
 	world.Route = func(from, to string, frame []byte) []time.Duration {
@@ -79,26 +79,6 @@ func runImageFaults(t *testing.T, seed uint64) {
 	for _, node := range f.nodes {
 		require.False(t, node.hasWait(protocol.CauseConflict), "%s", node.address)
 	}
-}
-
-func (f *imageFaults) runTraffic(duration time.Duration) {
-	for endTime := f.world.Now() + duration; f.world.Now() < endTime; f.world.RunFor(f.world.DrawDuration(0, 60*time.Millisecond)) {
-		key, latest := f.newDataKey(), f.acknowledged[len(f.acknowledged)-1]
-		f.sendOperation(protocol.KindWrite, key, time.Second, func(_ []byte, err error) {
-			if err == nil {
-				f.acknowledged = append(f.acknowledged, key)
-			}
-		})
-		f.sendOperation(protocol.KindRead, latest, time.Second, func(result []byte, err error) {
-			require.True(f.t, err != nil || result[0] == 1, "acknowledged key=%q is missing", latest)
-		})
-	}
-}
-
-func (f *imageFaults) drawNodes(count int, candidates ...*testNode) []*testNode {
-	candidates = slices.Clone(candidates)
-	f.world.GetRandom().Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	return candidates[:count]
 }
 
 func (f *imageFaults) drawPartition() {

@@ -14,8 +14,6 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/replication/multiraft"
-	"github.com/kalden/kalden/internal/replication/provenance"
-	"github.com/kalden/kalden/internal/replication/provenance/provenancetest"
 )
 
 // fenceDelay lets the peers of a silent node fence it.
@@ -26,11 +24,9 @@ var observerKey = append(keyspace.TableRequest.GetStartKey(), "ffff"...)
 
 // fenceTest has a range on the nodes rebooted, survivor and dead, and another on the five observers.
 type fenceTest struct {
-	*testCluster
+	*partitionedCluster
 	rebooted, survivor, dead *testNode
 	observers                []*testNode
-	// isDropped selects the frames that the network loses.
-	isDropped func(from, to *testNode, frame []byte) bool
 }
 
 // startFenceTest puts the first range on three of ten nodes from firstIndex. The first five are the observers.
@@ -42,37 +38,11 @@ func startFenceTest(t *testing.T, seed uint64, firstIndex int) *fenceTest {
 			options.Seeds = []string{"node-0", "node-1", "node-2", "node-3", "node-4"}
 		},
 	})
-	f := &fenceTest{testCluster: c, rebooted: c.nodes[firstIndex], survivor: c.nodes[firstIndex+1], dead: c.nodes[firstIndex+2], observers: c.nodes[:5]}
-	f.healNetwork()
-	route := c.world.Route
-	c.world.Route = func(from, to string, frame []byte) []time.Duration {
-		if sender, recipient := f.findNode(from), f.findNode(to); sender != nil && recipient != nil && f.isDropped(sender, recipient, frame) {
-			return nil
-		}
-		return route(from, to, frame)
-	}
+	f := &fenceTest{partitionedCluster: newPartitionedCluster(c), rebooted: c.nodes[firstIndex], survivor: c.nodes[firstIndex+1], dead: c.nodes[firstIndex+2], observers: c.nodes[:5]}
 	c.waitUntilRecovered()
 	c.setReplicas(f.rebooted, f.survivor, f.dead)
 	c.waitUntilRecovered()
 	return f
-}
-
-func (f *fenceTest) findNode(address string) *testNode {
-	if index := slices.IndexFunc(f.nodes, func(node *testNode) bool { return node.address == address }); index >= 0 {
-		return f.nodes[index]
-	}
-	return nil
-}
-
-func (f *fenceTest) healNetwork() { f.isDropped = func(_, _ *testNode, _ []byte) bool { return false } }
-
-// cutLinks adds a cut between node and each of others, or all nodes if there are none.
-func (f *fenceTest) cutLinks(node *testNode, others ...*testNode) {
-	wasDropped := f.isDropped
-	isOther := func(peer *testNode) bool { return len(others) == 0 || slices.Contains(others, peer) }
-	f.isDropped = func(from, to *testNode, frame []byte) bool {
-		return from == node && isOther(to) || to == node && isOther(from) || wasDropped(from, to, frame)
-	}
 }
 
 // newDataKey returns a key of the first range.
@@ -86,53 +56,16 @@ func (f *fenceTest) writeDataKey() []byte {
 	return key
 }
 
-func (f *fenceTest) transferLeader(node *testNode) {
-	request := newReplicaChange(node)
-	request.Action = protocol.ActionTransferLeader
-	f.runAdmin(request)
-}
-
 func (f *fenceTest) setObservers(nodes ...*testNode) {
 	request := newReplicaChange(nodes...)
 	request.Key = observerKey
 	f.runAdmin(request)
 }
 
-// takeImage returns the disks of node, without its machine's memory.
-func (f *fenceTest) takeImage(node *testNode) *vfs.MemFS {
-	image := node.fs.CrashClone(vfs.CrashCloneCfg{})
-	require.NoError(f.t, image.RemoveAll(provenancetest.VolatileFile))
-	require.NoError(f.t, provenance.SyncAncestors(image, provenancetest.VolatileFile))
-	return image
-}
-
-func (f *fenceTest) rebootNodes(nodes ...*testNode) {
-	f.crashNodes(nodes...)
-	for _, node := range nodes {
-		node.fs = f.takeImage(node)
-		f.startNode(node)
-	}
-}
-
 // restoreImage starts rebooted on image, and lets no sync counter reveal that.
 func (f *fenceTest) restoreImage(image *vfs.MemFS) {
 	running := slices.DeleteFunc(slices.Clone(f.nodes), func(node *testNode) bool { return node.store == nil || node == f.rebooted })
 	f.restoreUnobservedCopy(f.rebooted, image, running...)
-}
-
-// requireNoLoss requires that no read misses key: neither now, nor after all nodes have returned.
-func (f *fenceTest) requireNoLoss(key []byte) {
-	f.sendOperation(protocol.KindRead, key, 5*time.Second, func(result []byte, err error) {
-		require.True(f.t, err != nil || result[0] == 1, "acknowledged key=%q is missing", key)
-	})
-	f.world.RunFor(6 * time.Second)
-	f.healNetwork()
-	for _, node := range f.nodes {
-		if node.store == nil {
-			f.startNode(node)
-		}
-	}
-	f.requireKeys([][]byte{key})
 }
 
 func TestRebootBesideNodeThatDiedEarlierNeedsNoOperator(t *testing.T) {

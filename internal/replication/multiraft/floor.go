@@ -52,6 +52,16 @@ func (r *replica) refusesCandidate(message *raftpb.Message) bool {
 	return isRequest && position{Index: message.GetIndex(), Term: message.GetLogTerm()}.IsBefore(r.getFloor())
 }
 
+// hasVotedFor reports whether message asks again for a vote that its sender has been granted. The library would repeat
+// the vote, and an old copy that is wrongly trusted could then lead one term twice. No candidate repeats its request.
+func (r *replica) hasVotedFor(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgVote {
+		return false
+	}
+	status := r.raft.BasicStatus()
+	return status.GetTerm() == message.GetTerm() && status.GetVote() == message.GetFrom()
+}
+
 // getFloor returns the higher of the durable floor and that of the replica's rejoin.Machine.
 func (r *replica) getFloor() position {
 	if r.rejoin != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/network/versions"
+	"github.com/kalden/kalden/internal/replication/rejoin"
 )
 
 // A range whose majority is lost continues from one replica, at an operator's command (docs/range-recovery.md).
@@ -21,7 +22,7 @@ import (
 
 const (
 	// forcedTermGap exceeds the terms that the lost replicas can have reached, and records a termGap.
-	forcedTermGap = 1 << 20
+	forcedTermGap = 1 << 10 * rejoin.TermsPerEra
 	// forcedCounterGap exceeds the splits and membership changes that only the lost replicas can know.
 	forcedCounterGap = 1 << 10
 	// trimmedRangeMask derives the ID of the dropped side of a range.

@@ -10,7 +10,7 @@ import (
 )
 
 func countMessages(frame []byte, matches func(header envelope, body []byte) bool) (messageCount int) {
-	if frame[0] != protocol.FramePeer {
+	if len(frame) == 0 || frame[0] != protocol.FramePeer {
 		return 0
 	}
 	for reader := codec.NewReader(frame[1+liveness.HeaderSize:]); reader.Len() > 0; {

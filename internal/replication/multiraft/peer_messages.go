@@ -180,7 +180,7 @@ func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
 	if len(message.GetEntries()) > 0 && r.store.flusher.isApplyBehind(r) && !r.isSystem() {
 		return // The leader sends the entries again; accepting them would take unbounded memory.
 	}
-	if r.refusesCandidate(message) || r.election.competesWith(m, message) || r.replicator.defersAcknowledgement(m, message) || r.replicator.paceCatchUp(m, message) {
+	if r.refusesCandidate(message) || r.hasVotedFor(message) || r.election.competesWith(m, message) || r.replicator.defersAcknowledgement(m, message) || r.replicator.paceCatchUp(m, message) {
 		return
 	}
 	// The library can win an election on the others' votes before its own term is durable. After a

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kalden/kalden/internal/network/liveness"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/rejoin"
 )
 
@@ -19,6 +20,34 @@ const (
 	// messageConflict tells a replica that its committed entries differ from the sender's.
 	messageConflict
 )
+
+func (r *replica) sendPositionQuery(query rejoin.Query, recipients []protocol.ReplicaID) {
+	send := func() {
+		query.Committed = r.log.getCommittedPosition()
+		for _, replicaID := range recipients {
+			if m := r.membership.findMember(replicaID); m != nil {
+				r.sendMessage(m, messagePositionQuery, query.EncodeBody())
+			}
+		}
+	}
+	if query.MinTerm == 0 {
+		send()
+	} else if r.raiseTerm(query.MinTerm) {
+		r.store.logWriter.runAfterLogSync(r.log, send)
+	}
+}
+
+// raiseTerm reports whether the log has at least minTerm. That of a deposed leader gets it only after its round of execution.
+func (r *replica) raiseTerm(minTerm uint64) bool {
+	if r.log.term < minTerm {
+		if r.raft.BasicStatus().GetTerm() < minTerm {
+			r.castOwnVote(minTerm)
+		}
+		r.pollReady()
+		r.store.scheduler.triggerStep()
+	}
+	return r.log.term >= minTerm
+}
 
 // answerPositionQuery also answers for a replica that the store has yet to create or to repair, but not
 // for one that it has deleted, whose acknowledgements are gone.
@@ -50,7 +79,16 @@ func (r *replica) answerPositionQuery(asker *member, query rejoin.Query, answer 
 	if r.pollReady(); r.detectConflict(asker, query.Committed) || r.hasUnappliedMembershipChange() {
 		return
 	}
+	if !r.raiseTerm(query.MinTerm) {
+		r.applier.runAfterRound(func() {
+			if r.isRunning() && r.raiseTerm(query.MinTerm) {
+				r.answerPositionQuery(asker, query, answer)
+			}
+		})
+		return
+	}
 	r.log.fillAnswer(&answer)
+	answer.IsTrusted = query.MinTerm != 0 && r.isTrusted()
 	answer.Committed = r.log.getCommittedPosition()
 	if r.descriptor.Generation > query.Generation {
 		answer.Descriptor = r.descriptor
@@ -63,8 +101,9 @@ func (r *replica) answerPositionQuery(asker *member, query rejoin.Query, answer 
 		})
 	}
 	send := func() { r.sendMessage(asker, messagePosition, answer.EncodeBody()) }
-	if query.RoundID == 0 {
-		r.store.logWriter.runAfterLogSync(r.log, send) // A damaged replica discards the entries that the answer reports.
+	// A damaged replica discards the entries that the answer reports, and a partial round relies on its term.
+	if query.RoundID == 0 || query.MinTerm != 0 {
+		r.store.logWriter.runAfterLogSync(r.log, send)
 	} else {
 		send()
 	}

@@ -17,6 +17,9 @@ import (
 
 func (r *replica) isPassive() bool { return r.rejoin != nil && r.rejoin.IsPassive() }
 
+// isTrusted reports whether the replica is known to lack no committed entry that it has acknowledged, unless its log is damaged.
+func (r *replica) isTrusted() bool { return r.store.handshake.isTrusted || r.rejoin == nil }
+
 // beginRejoin makes a replica passive.
 func (r *replica) beginRejoin() {
 	s := r.store
@@ -62,12 +65,12 @@ func (r *replica) getRejoinView() *rejoin.View {
 		Descriptor: r.descriptor, LiveMembers: view.LiveMembers[:0], HasLeader: r.election.leaderID != 0,
 		Term: r.log.term, Last: r.log.getLastPosition(), Applied: r.applied, DurableFloor: r.log.durableFloor,
 	}
-	view.HasUnappliedMembershipChange = !view.IsTrusted && len(view.FencedStores) > 0 && r.hasUnappliedMembershipChange()
 	for _, m := range r.membership.members {
 		if m.isUp() {
 			view.LiveMembers = append(view.LiveMembers, m.ID)
 		}
 	}
+	view.HasUnappliedMembershipChange = !view.IsTrusted && len(view.LiveMembers) < len(r.membership.members) && r.hasUnappliedMembershipChange()
 	return view
 }
 
@@ -116,9 +119,8 @@ func (r *replica) performRejoinEffects(effects rejoin.Effects) {
 		}
 		r.restartRejoinRound()
 	}
-	for _, replicaID := range effects.Recipients {
-		effects.Query.Committed = r.log.getCommittedPosition()
-		r.sendMessage(r.membership.findMember(replicaID), messagePositionQuery, effects.Query.EncodeBody())
+	if len(effects.Recipients) > 0 {
+		r.sendPositionQuery(effects.Query, effects.Recipients)
 	}
 	if effects.Activation != nil {
 		r.enterRaft(effects.Activation)

@@ -8,7 +8,7 @@
 //	passive ──(a complete round)──▶ active, with a floor ──(it applies the floor)──▶ caught up
 //
 // In a round, the replica asks the other members for their terms and last positions. The rules in
-// rules.go say which answers complete it.
+// rules.go and partial_rounds.go say which answers complete it.
 //
 // # Invariants
 //
@@ -24,8 +24,8 @@
 //     entry that its only holder has lost since.
 //  6. Only a replica of a trusted store becomes active without a complete round.
 //  7. A replica that becomes active without the answer of some voter skips terms, unless an operator has
-//     abandoned that voter.
-//  8. An untrusted replica with an abandoned voter becomes active only beside a live leader, because
-//     only that voter could show that no entry is lost.
+//     abandoned that voter. With partial rounds, the voters that answer skip them too, and do so before they answer.
+//  8. An untrusted replica with an abandoned voter becomes active only by partial rounds or beside a live leader,
+//     because otherwise only that voter could show that no entry is lost.
 //  9. A replica with a conflict stays passive.
 package rejoin

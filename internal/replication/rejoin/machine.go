@@ -20,6 +20,7 @@ type Machine struct {
 	descriptor *protocol.Descriptor
 	isPassive  bool
 	round      round
+	skip       termSkip
 	// highest is the highest position in the last complete round. floor is the lowest such position
 	// of all rounds, or zero once the replica has stopped waiting.
 	highest, floor raftlog.Position
@@ -82,6 +83,9 @@ func (m *Machine) HandleTick(view *View) (effects Effects) {
 	m.adoptDescriptor(view.Descriptor)
 	if view.HasLeader {
 		m.leaderlessSinceTick = view.Tick
+	}
+	if m.round.id != 0 && m.round.partial.minTerm == 0 && (partialRule{}).appliesTo(m.getMembers(view)) {
+		m.discardRound()
 	}
 	if m.needsAnswers(view) && view.Tick >= m.queryTick {
 		effects = m.sendQueries(view)

@@ -17,12 +17,13 @@ import (
 )
 
 // TestMachine runs the files in testdata. The machine is that of replica 1, each store has the ID of its replica,
-// and a position is written TERM/INDEX. The commands are:
+// a position is written TERM/INDEX, and a term above the first era ERA:TERM. The commands are:
 //
 //	start voters=(...) [learners=(...)]    a passive replica with term 1, whose log and rows end at 1/1
+//	      [incoming=(...)] [outgoing=(...)]
 //	restart-round                          a member has gone down or come up, or a fence is proven
 //	tick [count=N]
-//	answer from=ID term=N [last=P] [round=N] [is_leader] [is_stopped] [lacks_match] [voters=(...)]
+//	answer from=(...) [era=N] term=N [last=P] [round=N] [is_leader] [trusted] [is_stopped] [lacks_match] [voters=(...)]
 //	conflict store=ID
 //	abandon store=ID
 //	force
@@ -84,15 +85,14 @@ func scanIDs[ID ~uint64](c command, key string, ids []ID) []ID {
 	return ids
 }
 
-func (c *machineTest) newDescriptor(voters, learners []protocol.ReplicaID) *protocol.Descriptor {
+// newDescriptor takes the members by role, in the order of the values of quorum.Role.
+func (c *machineTest) newDescriptor(membersByRole ...[]protocol.ReplicaID) *protocol.Descriptor {
 	c.generation++
 	descriptor := &protocol.Descriptor{ID: 1, StartKey: []byte{3}, EndKey: []byte{4}, Generation: c.generation}
-	for index, id := range append(voters, learners...) {
-		listed := protocol.Replica{ID: id, Location: protocol.Location{Store: protocol.StoreID(id)}}
-		if index >= len(voters) {
-			listed.Role = quorum.RoleLearner
+	for role, ids := range membersByRole {
+		for _, id := range ids {
+			descriptor.Replicas = append(descriptor.Replicas, protocol.Replica{ID: id, Location: protocol.Location{Store: protocol.StoreID(id)}, Role: quorum.Role(role)})
 		}
-		descriptor.Replicas = append(descriptor.Replicas, listed)
 	}
 	return descriptor
 }
@@ -101,7 +101,8 @@ func (c *machineTest) scanDescriptor(input command) *protocol.Descriptor {
 	if !input.HasArg("voters") {
 		return nil
 	}
-	return c.newDescriptor(scanIDs[protocol.ReplicaID](input, "voters", nil), scanIDs[protocol.ReplicaID](input, "learners", nil))
+	scanRole := func(key string) []protocol.ReplicaID { return scanIDs[protocol.ReplicaID](input, key, nil) }
+	return c.newDescriptor(scanRole("voters"), scanRole("learners"), scanRole("incoming"), scanRole("outgoing"))
 }
 
 func (c *machineTest) updateView(input command) {
@@ -143,7 +144,7 @@ func (c *machineTest) runCommand(t *testing.T, data *datadriven.TestData) string
 		view.AbandonedStores = append(view.AbandonedStores, store)
 		c.performEffects(c.machine.HandleAbandonedStore(view, store))
 	case "force":
-		view.Descriptor, view.LiveMembers = c.newDescriptor([]protocol.ReplicaID{1}, nil), nil
+		view.Descriptor, view.LiveMembers = c.newDescriptor([]protocol.ReplicaID{1}), nil
 		c.performEffects(c.machine.HandleForce(view.Descriptor))
 	case "list-waits":
 		c.machine.VisitWaits(view, func(awaited protocol.Location, cause protocol.WaitCause) {
@@ -159,14 +160,17 @@ func (c *machineTest) runCommand(t *testing.T, data *datadriven.TestData) string
 func (c *machineTest) deliverAnswer(input command) {
 	answer := rejoin.Answer{
 		RoundID: 2*scanArgument(input, "round", c.roundCount) + 1, Term: scanArgument(input, "term", uint64(0)), IsLeader: input.HasArg("is_leader"),
-		Last: input.scanPosition("last", raftlog.Position{}), Descriptor: c.scanDescriptor(input),
+		Last: input.scanPosition("last", raftlog.Position{}), Descriptor: c.scanDescriptor(input), IsTrusted: input.HasArg("trusted"),
 	}
+	answer.Term += scanArgument(input, "era", uint64(0)) * rejoin.TermsPerEra
 	if !input.HasArg("is_stopped") {
 		answer.Committed = raftlog.Position{Index: 1, Term: 1}
 	}
 	decoded, err := rejoin.DecodeAnswer(answer.EncodeBody())
 	require.NoError(input.t, err)
-	c.performEffects(c.machine.HandleAnswer(&c.view, protocol.ReplicaID(scanArgument(input, "from", 0)), decoded, input.HasArg("lacks_match")))
+	for _, senderID := range scanIDs[protocol.ReplicaID](input, "from", nil) {
+		c.performEffects(c.machine.HandleAnswer(&c.view, senderID, decoded, input.HasArg("lacks_match")))
+	}
 }
 
 func (c *machineTest) performEffects(effects rejoin.Effects) {
@@ -178,11 +182,20 @@ func (c *machineTest) performEffects(effects rejoin.Effects) {
 		c.performEffects(c.machine.RestartRound(&c.view))
 	}
 	if len(effects.Recipients) > 0 {
-		fmt.Fprintf(&c.output, "query tick=%d round=%d recipients=%v\n", c.view.Tick, effects.Query.RoundID/2, effects.Recipients)
+		fmt.Fprintf(&c.output, "query tick=%d round=%d recipients=%v", c.view.Tick, effects.Query.RoundID/2, effects.Recipients)
+		if query, _ := rejoin.DecodeQuery(effects.Query.EncodeBody()); query.MinTerm != 0 {
+			c.view.Term = max(c.view.Term, query.MinTerm)
+			fmt.Fprintf(&c.output, " min_term=%s", formatTerm(query.MinTerm))
+		}
+		fmt.Fprintln(&c.output)
 	}
 	if a := effects.Activation; a != nil {
-		fmt.Fprintf(&c.output, "activate voted_term=%d skips_terms=%t leader_id=%d\n", a.VotedTerm, a.SkipsTerms, a.LeaderID)
+		fmt.Fprintf(&c.output, "activate voted_term=%s skips_terms=%t leader_id=%d\n", formatTerm(a.VotedTerm), a.SkipsTerms, a.LeaderID)
 	}
+}
+
+func formatTerm(term uint64) string {
+	return strings.TrimPrefix(fmt.Sprintf("%d:%d", term/rejoin.TermsPerEra, term%rejoin.TermsPerEra), "0:")
 }
 
 func (c *machineTest) describePhase() string {

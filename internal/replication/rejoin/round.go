@@ -22,6 +22,7 @@ type round struct {
 	// term is the highest of all answers, and highest the highest last position of a voter.
 	term    uint64
 	highest raftlog.Position
+	partial partialAnswers
 }
 
 func (r *round) hasAnswer(replicaID protocol.ReplicaID) bool {
@@ -44,12 +45,13 @@ func (m *Machine) sendQueries(view *View) Effects {
 	isPending := func(replicaID protocol.ReplicaID) bool { return !m.round.hasAnswer(replicaID) }
 	if m.round.id == 0 || !slices.ContainsFunc(view.LiveMembers, isPending) || m.queryTickCount == maxQueryTickCount && len(m.round.rules) == 0 {
 		m.round = round{id: m.random.Uint64() | 1, rules: selectRules(m.getMembers(view))}
+		if slices.Contains(m.round.rules, rule(partialRule{})) {
+			m.round.partial.minTerm = max(m.skip.requestedTerm, 1)
+		}
 	}
 	m.queryTickCount = min(max(2*m.queryTickCount, minQueryTickCount), maxQueryTickCount)
 	m.queryTick = view.Tick + m.queryTickCount
-	effects := m.RepeatQuery(view.LiveMembers...)
-	effects.Activation = m.finishRoundIfComplete(view)
-	return effects
+	return m.finishRoundIfComplete(view, m.RepeatQuery(view.LiveMembers...))
 }
 
 // RepeatQuery asks those of replicaIDs that have not answered in the current round.
@@ -58,7 +60,7 @@ func (m *Machine) RepeatQuery(replicaIDs ...protocol.ReplicaID) Effects {
 		return Effects{}
 	}
 	return Effects{
-		Query:      Query{RoundID: m.round.id, Generation: m.descriptor.Generation},
+		Query:      Query{RoundID: m.round.id, Generation: m.descriptor.Generation, MinTerm: m.round.partial.minTerm},
 		Recipients: slices.DeleteFunc(slices.Clone(replicaIDs), m.round.hasAnswer),
 	}
 }
@@ -75,6 +77,7 @@ func (m *Machine) HandleAnswer(view *View, senderID protocol.ReplicaID, answer A
 		return Effects{IsOldCopy: true}
 	}
 	r.answered, r.term = append(r.answered, senderID), max(r.term, answer.Term)
+	r.partial.addAnswer(senderID, answer)
 	if answer.IsLeader {
 		m.leaderID = senderID
 	} else if m.leaderID == senderID {
@@ -87,27 +90,31 @@ func (m *Machine) HandleAnswer(view *View, senderID protocol.ReplicaID, answer A
 	if hasApplied := m.adoptDescriptor(view.Descriptor); m.adoptDescriptor(answer.Descriptor) || hasApplied {
 		return Effects{NewDescriptor: m.descriptor}
 	}
-	return Effects{Activation: m.finishRoundIfComplete(view)}
+	return m.finishRoundIfComplete(view, Effects{})
 }
 
-// finishRoundIfComplete returns nil unless that makes the replica active.
-func (m *Machine) finishRoundIfComplete(view *View) *Activation {
+// finishRoundIfComplete adds the Activation to effects, or replaces their queries by those of the next partial round.
+func (m *Machine) finishRoundIfComplete(view *View, effects Effects) Effects {
 	members := m.getMembers(view)
 	if m.HasConflict() || !slices.ContainsFunc(m.round.rules, func(applied rule) bool { return applied.isSatisfied(members, &m.round) }) {
-		return nil
+		return effects
 	}
-	activation := Activation{VotedTerm: max(m.round.term, view.Term), SkipsTerms: members.lacksVoter(&m.round)}
+	isPartial := m.round.partial.minTerm != 0 && partialRule{}.isSatisfied(members, &m.round)
+	activation := Activation{VotedTerm: max(m.round.term, view.Term), SkipsTerms: !isPartial && members.lacksVoter(&m.round)}
+	if isPartial && m.skip.advanceTerm(min(m.round.partial.lowestTerm, view.Term), activation.VotedTerm) {
+		return m.RestartRound(view)
+	}
 	m.highest, m.silentSinceTick = m.round.highest, view.Tick
 	m.discardRound()
 	m.queryTick = view.Tick + AnswerTickCount/2
 	if m.isPassive || m.highest.IsBefore(m.floor) {
 		m.floor = m.highest
 	}
-	m.needsAbandonedStore = m.isPassive && !view.IsTrusted && !m.hasLiveLeader(view) && members.hasMember(func(listed protocol.Replica) bool {
+	m.needsAbandonedStore = m.isPassive && !view.IsTrusted && !isPartial && !m.hasLiveLeader(view) && members.hasMember(func(listed protocol.Replica) bool {
 		return listed.Role.CanVote() && view.isAbandoned(listed)
 	})
-	if !m.isPassive || m.needsAbandonedStore {
-		return nil
+	if m.isPassive && !m.needsAbandonedStore {
+		effects.Activation = m.activateReplica(view, activation)
 	}
-	return m.activateReplica(view, activation)
+	return effects
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // rule is one argument for invariant 3. A round is complete once it satisfies any rule that applied at its start.
-// The floor, the vote and the skipped terms follow from the answers in the same way for every rule.
+// The floor and the vote follow from the answers in the same way for every rule.
 type rule interface {
 	// appliesTo reports whether the members that are up could satisfy the rule.
 	appliesTo(members) bool
@@ -16,7 +16,7 @@ type rule interface {
 	isSatisfied(members, *round) bool
 }
 
-var allRules = [...]rule{allVotersRule{}, unfencedMembersRule{}}
+var allRules = [...]rule{allVotersRule{}, unfencedMembersRule{}, partialRule{}}
 
 func selectRules(ms members) (rules []rule) {
 	for _, candidate := range allRules {
@@ -39,13 +39,14 @@ func (allVotersRule) isSatisfied(ms members, r *round) bool { return !ms.lacksVo
 // unfencedMembersRule lets an untrusted store do without the members that it had fenced before it stopped, because whatever
 // it acknowledged from then on is durable on another member (journal/machine-image-is-trusted.md). It needs the learners
 // too: one of them may have been promoted, and have led, without the knowledge of any voter that is up.
+// It allows for no second image, so six voters do not use it.
 type unfencedMembersRule struct{}
 
 func (unfencedMembersRule) appliesTo(ms members) bool {
 	isUnproven := func(listed protocol.Replica) bool {
 		return !ms.isUp(listed) && !slices.Contains(ms.view.FencedStores, listed.Store)
 	}
-	return !ms.view.IsTrusted && ms.hasMember(ms.isAbsent) && ms.descriptor.HasQuorum(ms.isUp) && !ms.hasMember(isUnproven)
+	return !ms.view.IsTrusted && ms.hasMember(ms.isAbsent) && ms.descriptor.HasQuorum(ms.isUp) && !ms.hasMember(isUnproven) && !ms.descriptor.ToleratesImages()
 }
 
 // acceptsAnswer refuses a member that has a log but no running replica, which cannot tell whether its descriptor is newer.
@@ -64,9 +65,13 @@ type members struct {
 	ownID      protocol.ReplicaID
 	descriptor *protocol.Descriptor
 	view       *View
+	// hasWaited is set once the replica has lacked answers for partialDelayTickCount.
+	hasWaited bool
 }
 
-func (m *Machine) getMembers(view *View) members { return members{m.replicaID, m.descriptor, view} }
+func (m *Machine) getMembers(view *View) members {
+	return members{m.replicaID, m.descriptor, view, view.Tick-m.silentSinceTick >= partialDelayTickCount}
+}
 
 func (ms members) hasMember(matches func(protocol.Replica) bool) bool {
 	return slices.ContainsFunc(ms.descriptor.Replicas, matches)

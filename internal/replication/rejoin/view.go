@@ -21,7 +21,7 @@ type View struct {
 	LiveMembers []protocol.ReplicaID
 	// HasLeader is set if the replica's Raft state names a leader.
 	HasLeader bool
-	// HasUnappliedMembershipChange refers to committed entries. It matters only with FencedStores.
+	// HasUnappliedMembershipChange refers to committed entries. It matters only for an untrusted store beside an absent voter.
 	HasUnappliedMembershipChange bool
 	Term                         uint64
 	// DurableFloor is zero, or the position at which the log ended before it lost entries.
@@ -38,7 +38,7 @@ type Effects struct {
 	IsOldCopy bool
 	// NewDescriptor, if set, may list unknown members. The caller watches them, and then calls RestartRound.
 	NewDescriptor *protocol.Descriptor
-	// Query goes to each of Recipients.
+	// Query goes to each of Recipients, once the replica's own term is durably at least Query.MinTerm.
 	Query      Query
 	Recipients []protocol.ReplicaID
 	// Activation is set when the replica stops being passive.

@@ -11,7 +11,7 @@ func (m *Machine) VisitWaits(view *View, visit func(protocol.Location, protocol.
 	case m.HasConflict():
 		visit(m.conflict, protocol.CauseConflict)
 	case !m.needsAnswers(view) || view.Tick-m.leaderlessSinceTick < WaitTickCount:
-	case m.isPassive && m.hasLiveLeader(view): // With five voters, the range works without this replica.
+	case m.isPassive && m.hasLiveLeader(view): // With five or six voters, the range works without this replica.
 	case m.mayLackEntries(view) && !members.hasMember(members.isAbsent): // Only a force ends this.
 		self, _ := view.Descriptor.FindReplica(m.replicaID)
 		visit(self.Location, protocol.CauseLostEntries)
