@@ -28,6 +28,7 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 	for b.Loop() {
 		heapBefore := measureHeap()
 		m := openModel(b, vfs.Default, b.TempDir(), protocol.Timing{Scale: 5})
+		m.selectSixVoters()
 		m.bootstrapCluster(makeNodes(*benchmarkNodeCount, 3), BootstrapOptions{}, 1)
 		m.growHistory(2e12)
 		b.ReportMetric(100*m.getDoubleFailureChance(), "initial-fatal-pairs-%")
@@ -45,7 +46,7 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 		b.ReportMetric(float64(m.copyCount)/float64(*weekCount), "copies/death")
 		b.ReportMetric(m.measureRepair(m.listLiveRole(RoleHotLeader)[0], *copyMiB*(1<<20)).Minutes(), "hot-repair-min")
 		m.runUntilIdle()
-		m.requireHotSet(3, 9)
+		m.requireVoterCounts(6, 3)
 		b.Log("moves:", m.moveCounts)
 		slices.Sort(repairTimes)
 		b.ReportMetric(repairTimes[len(repairTimes)/2], "median-repair-min")
@@ -56,7 +57,7 @@ func BenchmarkTenYearsOfData(b *testing.B) {
 		b.ReportMetric(float64(lowest), "min-replicas")
 		b.ReportMetric(float64(highest), "max-replicas")
 		lowest, highest = m.getExtremes(func(store *storeState) int {
-			return int((float64(store.replicaCounts[classCold])*m.rangeBytes[classCold] + float64(store.replicaCounts[classArchive])*m.rangeBytes[classArchive]) / 1e9)
+			return int((float64(store.replicaCounts[classFinal])*m.rangeBytes[classFinal] + float64(store.replicaCounts[classArchive])*m.rangeBytes[classArchive]) / 1e9)
 		})
 		b.ReportMetric(float64(lowest), "min-GB")
 		b.ReportMetric(float64(highest), "max-GB")

@@ -32,8 +32,8 @@ type BootstrapOptions struct {
 	// ranges mean smaller batches. Default: the lowest multiple of the number of nodes that
 	// hold them that is at least 4.
 	RangesPerTable int
-	// MinHotCopysets is that of Settings.
-	MinHotCopysets int
+	// MinHotCopysets and HotVoterCount are those of Settings.
+	MinHotCopysets, HotVoterCount int
 	// SplitKeys are further range boundaries, for a cluster that starts with rows.
 	SplitKeys [][]byte
 }
@@ -47,7 +47,7 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 	if tailCount < 1 || tailCount > keyspace.MaxTailCount {
 		return nil, fmt.Errorf("tail count %d must be from 1 to %d", tailCount, keyspace.MaxTailCount)
 	}
-	plan := bootstrapPlan{random: random, policy: quorum.DefaultPolicy, splitKeys: options.SplitKeys, machineCounts: make(map[string]int)}
+	plan := bootstrapPlan{random: random, hotVoterCount: quorum.MinVoterCount, splitKeys: options.SplitKeys, machineCounts: make(map[string]int)}
 	manifests := make([]multiraft.Manifest, len(nodes))
 	rackSizes := make(quorum.RackSizes)
 	for index, node := range nodes {
@@ -55,14 +55,21 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 		manifests[index].Store = node.Store
 		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, machine: node.getMachine(), manifest: &manifests[index]})
 	}
-	capacity := hotCapacity{rackSizes: rackSizes, voterCount: plan.policy.HotVoterCount}
+	systemVoterCount := rackSizes.GetSystemVoterCount()
+	if options.HotVoterCount != quorum.MinVoterCount && rackSizes.AllowsMaxVoterCount() {
+		plan.hotVoterCount, systemVoterCount = quorum.MaxVoterCount, quorum.MaxVoterCount
+	}
+	capacity := hotCapacity{rackSizes: rackSizes, voterCount: plan.hotVoterCount}
 	hashedSplitKeys := slices.DeleteFunc(slices.Clone(options.SplitKeys), func(key []byte) bool { return !slices.Contains(hashedTables, keyspace.GetTable(key)) })
 	hotCount := max(capacity.getMinCopysetCount(options.MinHotCopysets, tailCount), len(hashedSplitKeys)/restoredRangesPerCopyset)
 	hotNodes, coldNodes := plan.nodes, plan.nodes
 	if capacity.canFormHotSet(hotCount) {
 		hotNodes, coldNodes = plan.drawHotCopysets(hotCount)
 		plan.hasSingleLeaders = tailCount == 1
-	} else if spanningCount := capacity.getSpanningCopysetCount(); spanningCount > 0 && !capacity.canFormHotSet(capacity.countCopysetsForTails(tailCount)) {
+		for _, node := range hotNodes {
+			node.isHot = true
+		}
+	} else if spanningCount := capacity.getSpanningCopysetCount(); spanningCount > 0 && !capacity.canFormHotSet(countCopysetsForTails(tailCount)) {
 		hotNodes, _ = plan.drawHotCopysets(spanningCount)
 		plan.spansCluster = true
 	}
@@ -70,15 +77,18 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 	if rangeCount < 1 || rangeCount > maxRangesPerTable {
 		return nil, fmt.Errorf("ranges per table %d must be from 1 to %d", rangeCount, maxRangesPerTable)
 	}
-	plan.addSystemRange(keyspace.TablePlacement, rackSizes.GetSystemVoterCount(), coldNodes)
+	plan.addSystemRange(keyspace.TablePlacement, systemVoterCount, coldNodes)
 	for _, members := range plan.hotCopysets {
 		members[0].leaderCount++ // The oracle's leader is another member.
 	}
-	plan.addSystemRange(keyspace.TableOracle, rackSizes.GetSystemVoterCount(), hotNodes)
+	plan.addSystemRange(keyspace.TableOracle, systemVoterCount, hotNodes)
 	for _, node := range slices.Concat(plan.hotCopysets...) {
 		node.leaderCount = 0
 	}
-	plan.drawDataCopysets(coldNodes)
+	plan.historyCopysets = plan.drawDataCopysets(min(quorum.MinVoterCount, len(coldNodes)), coldNodes)
+	if plan.mutableCopysets = plan.historyCopysets; plan.hotVoterCount == quorum.MaxVoterCount {
+		plan.mutableCopysets = plan.drawDataCopysets(plan.hotVoterCount, coldNodes)
+	}
 	for _, table := range hashedTables {
 		plan.addTable(table, rangeCount, func(index int) []byte {
 			return binary.BigEndian.AppendUint16(nil, uint16(index*maxRangesPerTable/rangeCount))
@@ -116,14 +126,18 @@ type bootstrapNode struct {
 	machine      string
 	// isExcluded makes the node the last choice in its rack.
 	isExcluded bool
+	// isHot is set for a member of a hot set that does not span the cluster.
+	isHot bool
 }
 
 type bootstrapPlan struct {
-	random *rand.Rand
-	policy quorum.Policy
-	nodes  []*bootstrapNode
-	// hotCopysets, if there are any, take the hashed ranges in turn, and dataCopysets all others.
-	hotCopysets, dataCopysets [][]*bootstrapNode
+	random        *rand.Rand
+	hotVoterCount int
+	nodes         []*bootstrapNode
+	// hotCopysets, if there are any, take the hashed ranges in turn.
+	hotCopysets [][]*bootstrapNode
+	// historyCopysets take the archive and full evidence ranges, and mutableCopysets all others. With three voters they are the same.
+	historyCopysets, mutableCopysets *copysetCycle
 	// hasSingleLeaders gives all hashed ranges of a hot copyset to its first member.
 	hasSingleLeaders bool
 	// spansCluster gives the tails to hotCopysets too.
@@ -132,7 +146,12 @@ type bootstrapPlan struct {
 	machineCounts map[string]int
 	splitKeys     [][]byte
 	rangeCount    int
-	// slotCount is the position in dataCopysets, in which each copyset has one slot per member.
+}
+
+// copysetCycle hands out copysets of one size in turn.
+type copysetCycle struct {
+	copysets [][]*bootstrapNode
+	// slotCount is the position in copysets, of which each has up to three slots.
 	slotCount int
 }
 
@@ -172,7 +191,7 @@ func (p *bootstrapPlan) drawCopyset(size int, pool []*bootstrapNode) []*bootstra
 func (p *bootstrapPlan) drawHotCopysets(count int) (hotNodes, coldNodes []*bootstrapNode) {
 	coldNodes = slices.Clone(p.nodes)
 	for index := range count {
-		members := p.drawCopyset(p.policy.HotVoterCount, coldNodes)
+		members := p.drawCopyset(p.hotVoterCount, coldNodes)
 		slices.SortStableFunc(members, func(a, b *bootstrapNode) int { return cmp.Compare(a.Rack, b.Rack) })
 		members = rotateSlice(members, index)
 		for _, member := range members {
@@ -184,13 +203,15 @@ func (p *bootstrapPlan) drawHotCopysets(count int) (hotNodes, coldNodes []*boots
 	return hotNodes, coldNodes
 }
 
-func (p *bootstrapPlan) drawDataCopysets(pool []*bootstrapNode) {
+func (p *bootstrapPlan) drawDataCopysets(size int, pool []*bootstrapNode) *copysetCycle {
 	for _, node := range pool {
 		node.copysetCount = 0
 	}
+	cycle := new(copysetCycle)
 	for slices.ContainsFunc(pool, func(node *bootstrapNode) bool { return node.copysetCount < targetCopysetCount }) {
-		p.dataCopysets = append(p.dataCopysets, p.drawCopyset(min(p.policy.ColdVoterCount, len(pool)), pool))
+		cycle.copysets = append(cycle.copysets, p.drawCopyset(size, pool))
 	}
+	return cycle
 }
 
 func (p *bootstrapPlan) addSystemRange(table keyspace.Table, voterCount int, pool []*bootstrapNode) {
@@ -217,23 +238,31 @@ func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBounda
 	}
 }
 
-// takeCopyset returns the copyset of the next range, which has the given bounds. One of dataCopysets takes an
-// account or request range per member in a row, so that each member leads one. Tails get a copyset each.
+// takeCopyset returns the copyset of the next range, which has the given bounds. One of a copysetCycle takes three
+// account or request ranges in a row, each with another leader. Tails get a copyset each.
 func (p *bootstrapPlan) takeCopyset(bounds *protocol.Descriptor) []*bootstrapNode {
-	copysetSize := len(p.dataCopysets[0])
-	if class := getRangeClass(bounds); class != classHashed && (class != classTail || !p.spansCluster) {
-		p.slotCount += copysetSize - 1
+	class, cycle := getRangeClass(bounds), p.mutableCopysets
+	if class.isHistory() || class == classCold && isEvidenceKey(bounds.StartKey) {
+		cycle = p.historyCopysets
+	}
+	slotsPerCopyset := min(len(cycle.copysets[0]), copysetCapacity)
+	if class != classHashed && (class != classTail || !p.spansCluster) {
+		cycle.slotCount += slotsPerCopyset - 1
 	} else if len(p.hotCopysets) > 0 {
 		return p.hotCopysets[p.rangeCount%len(p.hotCopysets)]
 	}
-	p.slotCount++
-	return p.dataCopysets[(p.slotCount-1)/copysetSize%len(p.dataCopysets)]
+	cycle.slotCount++
+	return cycle.copysets[(cycle.slotCount-1)/slotsPerCopyset%len(cycle.copysets)]
 }
 
 // addRange adds a range on members. Its first replica is on the member that leads the fewest ranges.
 func (p *bootstrapPlan) addRange(startKey, endKey []byte, members []*bootstrapNode) {
 	members = slices.Clone(members)
-	slices.SortStableFunc(members, func(a, b *bootstrapNode) int { return a.leaderCount - b.leaderCount })
+	// In a small cluster, the voters of one range are both inside and outside the hot set.
+	belongsOnHotSet := getRangeClass(&protocol.Descriptor{StartKey: startKey, EndKey: endKey}).belongsOnHotSet()
+	slices.SortStableFunc(members, func(a, b *bootstrapNode) int {
+		return cmp.Or(compareBool(b.isHot == belongsOnHotSet, a.isHot == belongsOnHotSet), a.leaderCount-b.leaderCount)
+	})
 	if !p.hasSingleLeaders || !slices.Contains(hashedTables, keyspace.GetTable(startKey)) {
 		members[0].leaderCount++
 	}

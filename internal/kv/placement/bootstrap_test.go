@@ -14,9 +14,15 @@ import (
 )
 
 func TestBootstrapCoversKeySpaceAndSpreadsLeaders(t *testing.T) {
-	for _, nodeCount := range []int{1, 2, 3, 4, 5, 9, 50, 1000} {
+	t.Run("three voters", func(t *testing.T) { testBootstrap(t, 3) })
+	t.Run("default", func(t *testing.T) { testBootstrap(t, 0) })
+}
+
+func testBootstrap(t *testing.T, hotVoterCount int) {
+	for _, nodeCount := range []int{1, 2, 3, 4, 5, 6, 9, 50, 1000} {
+		hasSixVoters := hotVoterCount == 0 && nodeCount >= 6
 		const tailCount = 3
-		manifests, err := PlanBootstrap(makeNodes(nodeCount, 3), BootstrapOptions{TailCount: tailCount}, rand.New(rand.NewPCG(1, 2)))
+		manifests, err := PlanBootstrap(makeNodes(nodeCount, 3), BootstrapOptions{TailCount: tailCount, HotVoterCount: hotVoterCount}, rand.New(rand.NewPCG(1, 2)))
 		require.NoError(t, err)
 		var descriptors []*protocol.Descriptor
 		var leaderCounts []int
@@ -49,7 +55,12 @@ func TestBootstrapCoversKeySpaceAndSpreadsLeaders(t *testing.T) {
 		require.Len(t, rangeCounts, 6)
 		require.Equal(t, tailCount, rangeCounts[keyspace.TableEvidence])
 		expectedVoterCount := min(nodeCount, quorum.MinVoterCount)
-		if nodeCount >= quorum.MaxSystemVoterCount {
+		if hasSixVoters {
+			expectedVoterCount = 6
+			for _, descriptor := range descriptors {
+				require.Len(t, descriptor.Replicas, 6)
+			}
+		} else if nodeCount >= quorum.MaxSystemVoterCount {
 			expectedVoterCount = quorum.MaxSystemVoterCount
 		}
 		require.Len(t, descriptors[1].Replicas, expectedVoterCount)

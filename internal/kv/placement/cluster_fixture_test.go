@@ -80,7 +80,7 @@ func bootstrapCluster(t *testing.T, nodeCount int, settings placement.Settings, 
 	for _, identity := range identities {
 		c.seeds = append(c.seeds, identity.Address)
 	}
-	manifests, err := placement.PlanBootstrap(identities, placement.BootstrapOptions{}, c.world.GetRandom())
+	manifests, err := placement.PlanBootstrap(identities, placement.BootstrapOptions{HotVoterCount: settings.HotVoterCount}, c.world.GetRandom())
 	require.NoError(t, err)
 	for index, created := range c.nodes {
 		require.NoError(t, multiraft.WriteManifest(created.fileSystem, dataDirectory, manifests[index]))

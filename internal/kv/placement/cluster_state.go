@@ -6,11 +6,13 @@ import (
 
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // clusterState is the input of the scheduler and of status queries.
 type clusterState struct {
 	settings     Settings
+	version      versions.Version
 	directory    *directory
 	runningMoves []*move
 	repair       *RepairStatus
@@ -58,7 +60,7 @@ type storeState struct {
 	hotCopyset *hotCopyset
 	// acceptsColdRanges is set if the hot set has most disks of the cluster, which would otherwise stay empty.
 	acceptsColdRanges bool
-	// acceptsTails is hotSet.SpansCluster.
+	// acceptsTails is set if the hot set spans the cluster, or the other nodes cannot hold all voters of a tail.
 	acceptsTails bool
 	// isAvoided is set while the loop delay of the store is too high or it is degraded, and for some time after either.
 	isOverloaded, isAvoided bool
@@ -152,6 +154,8 @@ func (s *storeState) isMember() bool {
 }
 
 func isStoreLive(store *storeState) bool { return store.isLive }
+
+func isStoreDraining(store *storeState) bool { return store.State == StateDraining }
 
 func countFunc[T any](values []T, matches func(T) bool) (count int) {
 	for _, value := range values {

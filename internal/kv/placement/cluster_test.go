@@ -70,7 +70,7 @@ func TestEmptyDiskIsRebuiltAtOnceInThreeNodes(t *testing.T) {
 }
 
 func TestJoiningNodesReceiveReplicasLeadersAndSystemVoters(t *testing.T) {
-	c := startCluster(t, 3, placement.Settings{})
+	c := startCluster(t, 3, placement.Settings{HotVoterCount: 3})
 	for range 3 {
 		c.startNode(c.createNode())
 	}
@@ -87,6 +87,23 @@ func TestJoiningNodesReceiveReplicasLeadersAndSystemVoters(t *testing.T) {
 	require.Len(t, c.describeRange(keyspace.TableOracle.GetStartKey()).Descriptor.Replicas, 5)
 	require.True(t, c.isSpreadOverRacks())
 	c.requireConsistentData()
+}
+
+func TestClusterGrowsToSixVotersUnderLoadAndSurvivesTwoDeaths(t *testing.T) {
+	c := startCluster(t, 3, placement.Settings{})
+	for range 3 {
+		c.startNode(c.createNode())
+	}
+	c.waitUntil("every range has six voters", func() bool {
+		c.postTransfers(2)
+		return !slices.ContainsFunc(c.listDescriptors(), func(descriptor *protocol.Descriptor) bool {
+			return descriptor.CountVoters() != 6 || descriptor.IsJoint()
+		})
+	})
+	c.waitUntilHealthy(6)
+	c.requireConsistentData()
+	c.stopNodes(c.nodes[0], c.nodes[1])
+	c.postTransfers(20)
 }
 
 func TestDrainKeepsReplicasAndDecommissionRemovesThem(t *testing.T) {

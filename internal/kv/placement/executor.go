@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Intervals, before protocol.Timing is applied.
@@ -159,9 +160,12 @@ func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol
 func (l *leader) checkNewVoters(planned *move, current *protocol.Descriptor) error {
 	survivesDrains := planned.getTarget().HasQuorum(func(member protocol.Replica) bool { return l.registry.getState(member.Store) != StateDraining })
 	survivesDrains = survivesDrains || needsEveryNode(len(planned.voters), l.registry.byName.Len())
+	isShrinking := current.CountVoters() == quorum.MaxVoterCount && len(planned.voters) < quorum.MaxVoterCount
 	for _, voter := range planned.voters {
 		member, isMember := current.FindStore(voter.Store)
 		switch state := l.registry.getState(voter.Store); {
+		case isShrinking && !l.isLive(voter.Store):
+			return fmt.Errorf("remaining voter %s is down", voter.Address)
 		case isMember && member.Role.CanVote():
 		case !l.isLive(voter.Store):
 			return fmt.Errorf("new voter %s is down", voter.Address)

@@ -43,7 +43,7 @@ func (m *model) growHistory(nodeBytes float64) {
 	coldCount := len(m.listRole(RoleCold, RoleTail))
 	totalBytes := nodeBytes * float64(coldCount) / quorum.MinVoterCount
 	doublingCount := int(math.Ceil(math.Log2(archiveFraction * totalBytes / defaultMaxRangeBytes)))
-	m.rangeBytes[classHashed], m.rangeBytes[classCold] = hashedRangeBytes, defaultMaxRangeBytes
+	m.rangeBytes[classHashed], m.rangeBytes[classFinal] = hashedRangeBytes, defaultMaxRangeBytes
 	m.rangeBytes[classArchive] = archiveFraction * totalBytes / math.Exp2(float64(doublingCount))
 
 	tail := m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())

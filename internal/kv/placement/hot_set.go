@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -22,6 +23,9 @@ type hotSet struct {
 	Revision uint64 `json:"revision"`
 	// Copysets are disjoint. There are none if the cluster is too small for CopysetCount of them.
 	Copysets [][]protocol.StoreID `json:"copysets"`
+	// HasSixVoters is set while the ranges that still change should have quorum.MaxVoterCount voters, also without Copysets.
+	// It needs versions.Extensions.
+	HasSixVoters bool `json:"has_six_voters,omitempty"`
 	// CopysetCount is the number of copysets that load, disks and memory need. LoadCopysetCount is the
 	// number that the load alone needs if all members lead.
 	CopysetCount     int `json:"copyset_count"`
@@ -66,6 +70,13 @@ func (m *stateMachine) writeHotSet(next hotSet) {
 	}
 }
 
+func (h *hotSet) getVoterCount() int {
+	if h.HasSixVoters {
+		return quorum.MaxVoterCount
+	}
+	return quorum.MinVoterCount
+}
+
 func (h *hotSet) hasMember(store protocol.StoreID) bool {
 	return slices.ContainsFunc(h.Copysets, func(members []protocol.StoreID) bool { return slices.Contains(members, store) })
 }
@@ -81,9 +92,12 @@ type hotCopyset struct {
 // assignRoles derives hotCopysets and the role of each store from hotSet.
 func (s *clusterState) assignRoles() {
 	s.hotCopysets = nil
-	isMajority := 2*s.settings.policy.HotVoterCount*len(s.hotSet.Copysets) > s.nodeCount
+	isMajority := 2*s.hotSet.getVoterCount()*len(s.hotSet.Copysets) > s.nodeCount
+	acceptsTails := s.hotSet.SpansCluster || s.hotSet.HasSixVoters && !s.canHoldSixVoters(func(store *storeState) bool {
+		return store.isMember() && !s.hotSet.hasMember(store.Store)
+	})
 	for _, store := range s.stores {
-		switch store.hotCopyset, store.acceptsColdRanges, store.acceptsTails = nil, isMajority, s.hotSet.SpansCluster; {
+		switch store.hotCopyset, store.acceptsColdRanges, store.acceptsTails = nil, isMajority, acceptsTails; {
 		case len(s.hotSet.Copysets) == 0:
 			store.role = RoleMixed
 		case store.replicaCounts[classTail] > 0:
@@ -138,8 +152,13 @@ func (s *clusterState) hasHotSet() bool { return len(s.hotCopysets) > 0 }
 
 // isSuitedTo reports whether the role of the store includes ranges of class.
 func (s *storeState) isSuitedTo(class rangeClass) bool {
-	return s.role == RoleMixed || class.belongsOnHotSet() == (s.hotCopyset != nil) ||
-		s.acceptsColdRanges && !class.belongsOnHotSet() && (class != classTail || s.acceptsTails)
+	switch {
+	case s.role == RoleMixed || class.belongsOnHotSet() == (s.hotCopyset != nil):
+		return true
+	case class == classTail:
+		return s.acceptsTails
+	}
+	return s.acceptsColdRanges && !class.belongsOnHotSet()
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

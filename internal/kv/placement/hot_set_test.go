@@ -156,7 +156,7 @@ func TestNineNodesHaveTwoLeadersAndUseEveryDisk(t *testing.T) {
 	m.runUntilIdle()
 	m.requireHotSet(2, 6)
 	for _, store := range m.machine.leader.getClusterState().stores {
-		require.InDelta(t, 20, store.replicaCounts[classCold], minReplicaTolerance, store.Name)
+		require.InDelta(t, 20, store.replicaCounts[classFinal], minReplicaTolerance, store.Name)
 	}
 }
 

@@ -205,6 +205,7 @@ func (l *leader) getRoute(descriptor *protocol.Descriptor) protocol.Route {
 func (l *leader) getClusterState() *clusterState {
 	state := &clusterState{
 		settings:          l.settings,
+		version:           l.processes.header.Version,
 		directory:         l.directory,
 		runningMoves:      l.runningMoves.Values(),
 		repair:            l.getRepairStatus(),

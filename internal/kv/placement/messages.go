@@ -223,7 +223,7 @@ type Summary struct {
 	NodeCount     int `json:"node_count"`
 	LiveNodeCount int `json:"live_node_count"`
 	RangeCount    int `json:"range_count"`
-	// MinTailCount is the number of hot nodes while the hot set spans the cluster, and otherwise zero.
+	// MinTailCount is three per hot copyset while the hot set spans the cluster, and otherwise zero.
 	MinTailCount int `json:"min_tail_count,omitempty"`
 	// UnavailableRangeCount counts ranges without a live quorum, plus one if part of the key space
 	// has not been reported.

@@ -82,7 +82,7 @@ func makeNode(index int, rack string) Node {
 	return Node{Name: name, Rack: rack, Address: name + ":7400", Store: protocol.StoreID(index + 1)}
 }
 
-// openModel returns a model without nodes or ranges.
+// openModel returns a model without nodes or ranges, whose settings select three voters.
 func openModel(t testing.TB, fileSystem vfs.FS, directory string, timing protocol.Timing) *model {
 	logger := slog.New(slog.DiscardHandler)
 	engine, err := storage.Open(storage.Options{FS: fileSystem, Directory: directory, CacheBytes: 64 << 20, Logger: logger, Fail: func(err error) { panic(err) }})
@@ -90,7 +90,8 @@ func openModel(t testing.TB, fileSystem vfs.FS, directory string, timing protoco
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	m := &model{t: t, world: simworld.New(1), engine: engine, moveCounts: make(map[moveReason]int), copiedBytes: make(map[*move]float64), nextRangeID: 1 << 20}
 	m.rows = engine.OpenRange(keyspace.TablePlacement.GetStartKey(), keyspace.TablePlacement.GetEndKey())
-	m.machine = openStateMachine(&environment{loop: m.world.NewProcess("leader"), logger: logger, timing: timing, settings: Settings{}.applyDefaults()}, m, nil)
+	settings := Settings{HotVoterCount: quorum.MinVoterCount}.applyDefaults()
+	m.machine = openStateMachine(&environment{loop: m.world.NewProcess("leader"), logger: logger, timing: timing, settings: settings}, m, nil)
 	m.machine.leader = newLeader(m.machine)
 	return m
 }
@@ -107,6 +108,7 @@ func newModel(t testing.TB, nodes []Node, splitFactor int) *model {
 }
 
 func (m *model) bootstrapCluster(nodes []Node, options BootstrapOptions, splitFactor int) {
+	options.HotVoterCount = m.machine.settings.HotVoterCount
 	manifests, err := PlanBootstrap(nodes, options, m.world.GetRandom())
 	require.NoError(m.t, err)
 	for index, manifest := range manifests {
@@ -130,7 +132,7 @@ func (m *model) bootstrapCluster(nodes []Node, options BootstrapOptions, splitFa
 	m.runSteps(int(stableUptime/reportInterval) + 1)
 }
 
-// recordSplit records descriptor as count ranges, and returns the last.
+// recordSplit records descriptor as count ranges, and returns the last. Full evidence ranges become final.
 func (m *model) recordSplit(descriptor *protocol.Descriptor, count int) (last *protocol.Descriptor) {
 	for index, startKey := 1, descriptor.StartKey; index <= count; index++ {
 		part := *descriptor
@@ -141,6 +143,7 @@ func (m *model) recordSplit(descriptor *protocol.Descriptor, count int) (last *p
 		}
 		if index < count {
 			part.EndKey = fmt.Appendf(slices.Concat(descriptor.StartKey, []byte{0, 0})[:3], "%08x", m.nextRangeID+1)
+			part.IsFinal = isEvidenceKey(startKey)
 		}
 		m.machine.directory.recordDescriptor(&part)
 		startKey, last = part.EndKey, &part
@@ -375,11 +378,11 @@ func (m *model) getExtremes(getValue func(*storeState) int) (lowest, highest int
 }
 
 func getDataReplicaCount(store *storeState) int {
-	return store.replicaCounts[classHashed] + store.replicaCounts[classTail] + store.replicaCounts[classCold] + store.replicaCounts[classArchive]
+	return store.replicaCounts[classHashed] + store.replicaCounts[classTail] + store.countColdReplicas()
 }
 
 func getMaxCopysetCount(store *storeState) int {
-	return max(store.getCopysetCount(classHashed), store.getCopysetCount(classCold), store.getCopysetCount(classArchive))
+	return max(store.getCopysetCount(classHashed), store.getCopysetCount(classCold), store.getCopysetCount(classFinal), store.getCopysetCount(classArchive))
 }
 
 // requireHealthy checks that every range has all voters, on live stores in rackCount racks.

@@ -5,10 +5,9 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/quorum"
 )
 
-// rangeClass selects the rules that place a range. It follows from the range's bounds, and is stored.
+// rangeClass selects the rules that place a range. It follows from the range's bounds and finality, and is stored.
 type rangeClass byte
 
 const (
@@ -18,11 +17,13 @@ const (
 	classHashed
 	// classTail is the last range of an evidence tail.
 	classTail
-	// classCold ranges are written by no transfer: full evidence ranges, older entries of one account, and journals.
+	// classCold ranges still change, but not with each transfer: former tails, older entries of one account, and journals.
 	classCold
 	// classArchive ranges hold the rows that have left the hashed ones. They all grow at the same rate, so they
 	// stay evenly spread only if they are balanced apart from those that have stopped growing.
 	classArchive
+	// classFinal ranges hold evidence, and have protocol.Descriptor.IsFinal.
+	classFinal
 	classCount
 )
 
@@ -46,6 +47,9 @@ func getRangeClass(descriptor *protocol.Descriptor) rangeClass {
 		if len(descriptor.EndKey) <= tailPrefixSize {
 			return classTail
 		}
+		if descriptor.IsFinal {
+			return classFinal
+		}
 	case keyspace.TableJournal:
 		if keyspace.IsArchiveKey(descriptor.StartKey) {
 			return classArchive
@@ -60,16 +64,11 @@ func (c rangeClass) belongsOnHotSet() bool { return c == classHashed || c == cla
 
 func (c rangeClass) isWrittenByTransfers() bool { return c.belongsOnHotSet() || c == classTail }
 
-// getVoterCount applies to data ranges. The voter count of a system range follows from the racks.
-func (c rangeClass) getVoterCount(policy quorum.Policy) int {
-	if c.isWrittenByTransfers() {
-		return policy.HotVoterCount
-	}
-	return policy.ColdVoterCount
-}
+// isHistory reports whether one replica can prove that it has the rows of a read, so that three replicas suffice.
+func (c rangeClass) isHistory() bool { return c == classFinal || c == classArchive }
 
 func (c rangeClass) getTargetCopysetCount() int {
-	if c == classCold {
+	if c == classFinal || c == classCold { // Below versions.Extensions, all full evidence is classCold.
 		return targetCopysetCount + extraColdCopysetCount
 	}
 	return targetCopysetCount

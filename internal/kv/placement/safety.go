@@ -85,7 +85,7 @@ func (s *clusterState) buildSummary() *Summary {
 		summary.OldestLockAge = max(summary.OldestLockAge, store.report.Locks.OldestAge)
 	}
 	if s.hotSet.SpansCluster {
-		summary.MinTailCount = quorum.MinVoterCount * len(s.hotCopysets)
+		summary.MinTailCount = copysetCapacity * len(s.hotCopysets)
 	}
 	degradedCounts := make(map[*copysetState]int)
 	s.visitDegraded(func(set *copysetState, degraded degradedRanges) { degradedCounts[set] += degraded.RangeCount })

@@ -33,6 +33,7 @@ type moveReason string
 
 const (
 	reasonRepair     moveReason = "repair"
+	reasonVoterCount moveReason = "voter count"
 	reasonRackSpread moveReason = "rack spread"
 	reasonDiskSpace  moveReason = "disk space"
 	reasonBalance    moveReason = "replica balance"
@@ -137,8 +138,12 @@ func planMoves(state *clusterState) schedule {
 	for _, tail := range state.newTails {
 		s.planNewTail(tail)
 	}
+	s.isRepairing = isHotSetDecided && s.planShrinks()
 	isRepairing, isRepairingHotSet := s.planRepairs()
-	s.isRepairing = isRepairing
+	s.isRepairing = s.isRepairing || isRepairing
+	if isHotSetDecided && !isRepairingHotSet {
+		s.planGrowth()
+	}
 	if isHotSetDecided && isRepairing && !isRepairingHotSet {
 		s.planHotRanges() // The repair of a cold node takes up to an hour, and uses no hot node.
 	}

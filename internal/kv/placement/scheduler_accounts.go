@@ -13,7 +13,7 @@ import (
 func (s *scheduler) exceedsCaches() bool {
 	leaderCount, demand := 1, 0.0
 	if s.hotSet.ExceedsCaches {
-		leaderCount = s.settings.policy.HotVoterCount
+		leaderCount = copysetCapacity
 	}
 	for _, hot := range s.hotCopysets {
 		var reads float64

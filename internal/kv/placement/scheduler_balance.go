@@ -13,9 +13,9 @@ const (
 // listSpreadClasses returns the classes whose replicas are spread evenly over all suited stores.
 func (s *scheduler) listSpreadClasses() []rangeClass {
 	if s.hasHotSet() {
-		return []rangeClass{classCold, classArchive}
+		return []rangeClass{classCold, classArchive, classFinal}
 	}
-	return []rangeClass{classHashed, classCold, classArchive}
+	return []rangeClass{classHashed, classCold, classArchive, classFinal}
 }
 
 func getReplicaTolerance(class rangeClass, store *storeState) int {
@@ -41,7 +41,12 @@ func (s *storeState) canBalance(class rangeClass) bool {
 
 // isDestination reports whether a range may move from source to voters to improve balance.
 func isDestination(source *copysetState, voters []*storeState) bool {
-	return len(voters) == len(source.stores) && countRackPairs(voters) <= countRackPairs(source.stores) &&
+	return len(voters) == len(source.stores) && isPartOfDestination(source, voters)
+}
+
+// isPartOfDestination is isDestination for some of the voters.
+func isPartOfDestination(source *copysetState, voters []*storeState) bool {
+	return countRackPairs(voters) <= countRackPairs(source.stores) &&
 		!slices.ContainsFunc(voters, func(store *storeState) bool {
 			return (!store.canBalance(source.class) || store.isUnreachableFrom(source.stores)) && !slices.Contains(source.stores, store)
 		})
@@ -150,7 +155,7 @@ func (s *scheduler) planCopysetLimit() {
 		for _, member := range source.stores {
 			neighbours = append(neighbours, member.copysets...)
 		}
-		if voters := findCheapestCopyset(source, source.class, neighbours, func(a, b []*storeState) int {
+		if voters := findCheapestCopyset(source, source.class, len(source.stores), neighbours, func(a, b []*storeState) int {
 			return sumReplicaCounts(source.class, a) - sumReplicaCounts(source.class, b)
 		}); voters != nil {
 			s.moveRange(reasonCopysets, source, voters, source.isAtRest)
@@ -158,10 +163,10 @@ func (s *scheduler) planCopysetLimit() {
 	}
 }
 
-// findCheapestCopyset returns the stores of the first destination for source in the order of compare, or nil.
-func findCheapestCopyset(source *copysetState, class rangeClass, candidates []*copysetState, compare func(a, b []*storeState) int) (best []*storeState) {
+// findCheapestCopyset returns the first voterCount stores of a copyset that can take a range of source, in the order of compare, or nil.
+func findCheapestCopyset(source *copysetState, class rangeClass, voterCount int, candidates []*copysetState, compare func(a, b []*storeState) int) (best []*storeState) {
 	for _, set := range candidates {
-		if set.holdsRanges(class) && !set.isSurplus && (best == nil || compare(set.stores, best) < 0) && isDestination(source, set.stores) &&
+		if set.holdsRanges(class) && !set.isSurplus && len(set.stores) == voterCount && (best == nil || compare(set.stores, best) < 0) && isPartOfDestination(source, set.stores) &&
 			!slices.ContainsFunc(set.stores, func(store *storeState) bool { return !store.isPreferred() || !store.isSuitedTo(class) }) {
 			best = set.stores
 		}

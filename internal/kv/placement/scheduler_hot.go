@@ -21,6 +21,7 @@ func (s *scheduler) planHotSet() (isDecided bool) {
 		return false
 	}
 	previous := s.hotSet
+	s.decideVoterCount()
 	var copysets [][]*storeState
 	if count := s.sizeHotSet(); count > 0 {
 		copysets = s.chooseHotCopysets(count)
@@ -44,6 +45,7 @@ func (s *scheduler) planHotSet() (isDecided bool) {
 // hotSelection tracks the members while chooseHotCopysets changes them.
 type hotSelection struct {
 	stores        []*storeState
+	voterCount    int
 	isMember      map[*storeState]bool
 	machineCounts map[string]int
 }
@@ -64,19 +66,30 @@ func (h *hotSelection) compareSpread(a, b *storeState, others []*storeState) int
 // findStandby returns the best store to join the members others, or nil.
 func (h *hotSelection) findStandby(others []*storeState) (best *storeState) {
 	for _, store := range h.stores {
-		if !h.isMember[store] && store.isPreferred() && store.isStable && !store.isUnreachableFrom(others) && (best == nil || cmp.Or(
+		if !h.isMember[store] && store.isPreferred() && store.isStable && !store.isUnreachableFrom(others) && hasRoomInRack(others, store.Rack, h.voterCount) && (best == nil || cmp.Or(
 			h.compareSpread(store, best, others),
 			compareBool(store.isAvoided, best.isAvoided),
 			best.replicaCounts[classHashed]-store.replicaCounts[classHashed],
 			store.replicaCounts[classTail]-best.replicaCounts[classTail],
 			store.replicaCounts[classPlacement]-best.replicaCounts[classPlacement],
 			cmp.Compare(store.loopDelay, best.loopDelay),
-			store.replicaCounts[classCold]+store.replicaCounts[classArchive]-best.replicaCounts[classCold]-best.replicaCounts[classArchive],
+			store.countColdReplicas()-best.countColdReplicas(),
 		) < 0) {
 			best = store
 		}
 	}
 	return best
+}
+
+func (s *storeState) countColdReplicas() int {
+	return s.replicaCounts[classCold] + s.replicaCounts[classArchive] + s.replicaCounts[classFinal]
+}
+
+func sumHashedLoads(stores []*storeState) (load float64) {
+	for _, store := range stores {
+		load += store.getHashedLoad()
+	}
+	return load
 }
 
 // replaceMembers replaces each member that has failed, or for which a standby is in a better rack or
@@ -101,7 +114,8 @@ func (h *hotSelection) replaceMembers(members []*storeState) {
 // chooseHotCopysets returns up to count copysets: the current ones, then those that
 // already hold hashed ranges, then new ones.
 func (s *scheduler) chooseHotCopysets(count int) (copysets [][]*storeState) {
-	selection := hotSelection{stores: s.stores, isMember: make(map[*storeState]bool), machineCounts: make(map[string]int)}
+	voterCount := s.hotSet.getVoterCount()
+	selection := hotSelection{stores: s.stores, voterCount: voterCount, isMember: make(map[*storeState]bool), machineCounts: make(map[string]int)}
 	addCopyset := func(members []*storeState) {
 		if len(copysets) < count {
 			copysets = append(copysets, slices.Clone(members))
@@ -111,13 +125,14 @@ func (s *scheduler) chooseHotCopysets(count int) (copysets [][]*storeState) {
 		}
 	}
 	for _, hot := range s.hotCopysets {
-		// A copyset above the voter count is formed again from the stores that keep its ranges.
-		if len(hot.stores) <= s.settings.policy.HotVoterCount {
+		if len(hot.stores) > voterCount {
+			addCopyset(chooseThreeVoters(hot.stores, func(a, b []*storeState) int { return cmp.Compare(sumHashedLoads(b), sumHashedLoads(a)) }))
+		} else {
 			addCopyset(hot.stores)
 		}
 	}
 	for _, set := range s.copysets {
-		if set.holdsRanges(classHashed) && len(set.stores) == s.settings.policy.HotVoterCount &&
+		if set.holdsRanges(classHashed) && len(set.stores) == voterCount &&
 			!slices.ContainsFunc(set.stores, func(store *storeState) bool { return selection.isMember[store] || store.Name == "" }) {
 			addCopyset(set.stores)
 		}
@@ -125,7 +140,7 @@ func (s *scheduler) chooseHotCopysets(count int) (copysets [][]*storeState) {
 	copysets = append(copysets, make([][]*storeState, count-len(copysets))...)
 	for index, members := range copysets {
 		selection.replaceMembers(members)
-		for range s.settings.policy.HotVoterCount - len(members) {
+		for range voterCount - len(members) {
 			if standby := selection.findStandby(members); standby != nil {
 				selection.setMember(standby, true)
 				members = append(members, standby)
@@ -136,9 +151,9 @@ func (s *scheduler) chooseHotCopysets(count int) (copysets [][]*storeState) {
 	return slices.DeleteFunc(copysets, func(members []*storeState) bool { return len(members) == 0 })
 }
 
-// findHotCopyset returns the hot copyset of which stores includes a majority, or nil.
+// findHotCopyset returns the hot copyset that has a majority of a range on stores, or nil.
 func (s *scheduler) findHotCopyset(stores []*storeState) *hotCopyset {
-	majority := quorum.GetMajority(s.settings.policy.HotVoterCount)
+	majority := quorum.GetMajority(min(max(len(stores), quorum.MinVoterCount), s.hotSet.getVoterCount()))
 	for _, store := range stores {
 		if store.hotCopyset != nil && countFunc(stores, func(other *storeState) bool { return other.hotCopyset == store.hotCopyset }) >= majority {
 			return store.hotCopyset
@@ -174,7 +189,7 @@ func (s *scheduler) planHotRanges() {
 	}
 	compareWeights := func(a, b *hotCopyset) int { return cmp.Compare(a.weight, b.weight) }
 	ready := slices.DeleteFunc(slices.Clone(s.hotCopysets), func(hot *hotCopyset) bool {
-		return countFunc(hot.stores, func(store *storeState) bool { return store.isPreferred() && store.isStable }) < s.settings.policy.HotVoterCount
+		return countFunc(hot.stores, func(store *storeState) bool { return store.isPreferred() && store.isStable }) < s.hotSet.getVoterCount()
 	})
 	if len(ready) == 0 {
 		return

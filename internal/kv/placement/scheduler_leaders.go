@@ -86,7 +86,7 @@ func (s *scheduler) improvesBalance(from, to *storeState, load float64) bool {
 // hasTooManyLeaders reports whether store has a much higher leader weight than a store that could take one of its leaders.
 func (s *scheduler) hasTooManyLeaders(store *storeState) bool {
 	return slices.ContainsFunc(store.copysets, func(set *copysetState) bool {
-		return slices.ContainsFunc([]rangeClass{classHashed, classCold, classArchive}, set.holdsRanges) &&
+		return slices.ContainsFunc([]rangeClass{classHashed, classCold, classArchive, classFinal}, set.holdsRanges) &&
 			s.improvesBalance(store, findLightestLeader(set.stores, store.Store), 0)
 	})
 }

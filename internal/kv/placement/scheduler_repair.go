@@ -66,7 +66,7 @@ func (s *scheduler) resumesMove(descriptor *protocol.Descriptor) bool {
 // addSecondReceiver starts to repair a large copyset on another store than that of voters, because its two
 // remaining members can send twice as much as one store receives. Later runs find both copysets.
 func (s *scheduler) addSecondReceiver(set *copysetState, voters []*storeState) {
-	kept, voterCount := slices.DeleteFunc(slices.Clone(set.stores), set.mustVacate), s.settings.policy.ColdVoterCount
+	kept, voterCount := slices.DeleteFunc(slices.Clone(set.stores), set.mustVacate), quorum.MinVoterCount
 	if set.rangeCount <= maxSerialRepairCount || set.class.isWrittenByTransfers() || !set.isSettled || len(kept) != voterCount-1 || len(voters) != voterCount {
 		return
 	}
@@ -85,14 +85,17 @@ func (c *copysetState) mustVacate(store *storeState) bool {
 	return store.needsReplacement || store.isLost && c.class.isWrittenByTransfers()
 }
 
-// getVoterCount returns the number of voters that set should have. It never shrinks below three.
+// getVoterCount returns the number of voters that a repair gives set. It never shrinks below three, and leaves
+// the changes to and from six voters to planGrowth and planShrinks.
 func (s *scheduler) getVoterCount(set *copysetState) int {
-	count := min(set.class.getVoterCount(s.settings.policy), s.remainingCount)
+	if set.hasSixVoters() {
+		return quorum.MaxVoterCount
+	}
+	count := min(quorum.MinVoterCount, s.remainingCount)
 	if set.class.isSystem() {
 		count = s.remainingRackSizes.GetSystemVoterCount()
 	}
-	// Fewer voters of the oracle would void the fences, with which a rebooted store can restore a quorum.
-	if set.class == classOracle && count < quorum.MaxSystemVoterCount && len(set.listVoters()) == quorum.MaxSystemVoterCount && slices.ContainsFunc(s.copysets, s.mayNeedFence) {
+	if count < quorum.MaxSystemVoterCount && len(set.listVoters()) == quorum.MaxSystemVoterCount && s.mustKeepVoterCount(set) {
 		return quorum.MaxSystemVoterCount
 	}
 	if count >= quorum.MinVoterCount {
@@ -118,6 +121,11 @@ func (s *scheduler) mustDropDeadVoters(set *copysetState, voters []*storeState) 
 // chooseVoters returns the voters of set with as few changes as make it whole. A voter that must be
 // vacated stays if there is no replacement, because it may return. mustDropDeadVoters has the exception.
 func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
+	if !set.isSettled && len(set.stores) == quorum.MaxVoterCount && s.shouldGrow(set) {
+		if grown := s.chooseSixVoters(set); containsAll(grown, set.stores) {
+			return grown // The learners of an abandoned growth keep their copies.
+		}
+	}
 	var voters, vacating []*storeState
 	for _, store := range set.listVoters() {
 		if set.mustVacate(store) {
@@ -127,25 +135,43 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 		}
 	}
 	voterCount := s.getVoterCount(set)
+	voters = s.addCandidates(set, removeSurplusVoters(set, voters, voterCount), voterCount)
+	if len(vacating) > 0 && s.mustDropDeadVoters(set, voters) {
+		vacating = slices.DeleteFunc(vacating, func(store *storeState) bool { return !store.isLive })
+	}
+	slices.SortStableFunc(vacating, func(a, b *storeState) int { return compareBool(b.isLive, a.isLive) })
+	for _, checksRack := range []bool{true, false} {
+		for _, store := range vacating {
+			if len(voters) < voterCount && !slices.Contains(voters, store) && (!checksRack || hasRoomInRack(voters, store.Rack, voterCount)) {
+				voters = append(voters, store)
+			}
+		}
+	}
+	return voters
+}
+
+// removeSurplusVoters reduces voters, which are those of set, to at most voterCount.
+func removeSurplusVoters(set *copysetState, voters []*storeState, voterCount int) []*storeState {
 	for len(voters) > voterCount {
-		hasTooManyDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) > quorum.CountToleratedFailures(voterCount)
+		hasTooManyDraining := countFunc(voters, isStoreDraining) > quorum.CountToleratedFailures(voterCount)
 		voters = removeStore(voters, slices.MinFunc(voters, func(a, b *storeState) int {
-			return cmp.Or(compareBool(a.isLive, b.isLive), compareBool(hasTooManyDraining && b.State == StateDraining, hasTooManyDraining && a.State == StateDraining),
+			return cmp.Or(compareBool(a.isLive, b.isLive), compareBool(hasTooManyDraining && isStoreDraining(b), hasTooManyDraining && isStoreDraining(a)),
 				countRack(voters, b.Rack)-countRack(voters, a.Rack), compareBool(set.isSystemLeader(a), set.isSystemLeader(b)))
 		}))
 	}
+	return voters
+}
+
+// addCandidates extends voters, which are for the ranges of set, to at most voterCount.
+func (s *scheduler) addCandidates(set *copysetState, voters []*storeState, voterCount int, excluded ...*storeState) []*storeState {
 	for len(voters) < voterCount {
-		candidate := s.findCandidate(set.class, voters, set.stores, voterCount)
+		candidate := s.findCandidate(set.class, voters, set.stores, voterCount, excluded...)
 		if candidate == nil {
 			break
 		}
 		voters = append(voters, candidate)
 	}
-	if len(vacating) > 0 && s.mustDropDeadVoters(set, voters) {
-		vacating = slices.DeleteFunc(vacating, func(store *storeState) bool { return !store.isLive })
-	}
-	slices.SortStableFunc(vacating, func(a, b *storeState) int { return compareBool(b.isLive, a.isLive) })
-	return append(voters, vacating[:min(len(vacating), voterCount-len(voters))]...)
+	return voters
 }
 
 // isSystemLeader reports whether store leads the system range of the copyset. A shrink keeps that voter, because
@@ -165,7 +191,7 @@ func needsEveryNode(voterCount, registeredCount int) bool {
 // findCandidate returns the best store to add to voters, or nil. holders already have a copy.
 // Draining stores may stop at any time, so they stay a minority of the final voterCount.
 func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeState, voterCount int, excluded ...*storeState) *storeState {
-	allowsDraining := countFunc(voters, func(store *storeState) bool { return store.State == StateDraining }) < quorum.CountToleratedFailures(voterCount)
+	allowsDraining := countFunc(voters, isStoreDraining) < quorum.CountToleratedFailures(voterCount)
 	allowsDraining = allowsDraining || needsEveryNode(voterCount, len(s.stores))
 	var completingStores []*storeState
 	if len(voters) > 0 {
@@ -199,7 +225,7 @@ func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeStat
 	var best *storeState
 	for sharedCount := 0; best == nil && sharedCount <= len(voters); sharedCount++ {
 		for _, rack := range s.racks {
-			if countRack(voters, rack[0].Rack) != sharedCount {
+			if countRack(voters, rack[0].Rack) != sharedCount || !hasRoomInRack(voters, rack[0].Rack, voterCount) {
 				continue
 			}
 			for _, store := range rack {

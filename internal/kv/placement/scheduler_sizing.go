@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/network/quorum"
@@ -79,8 +80,11 @@ func (s *scheduler) measureDemand() (loadDemand, diskDemand, memoryDemand float6
 			total.Memory += store.report.Usage.Memory
 		}
 	}
-	voterCount := float64(s.settings.policy.HotVoterCount)
-	return total.Load / voterCount, total.Disk / voterCount, total.Memory / voterCount
+	voterCount := float64(quorum.MinVoterCount)
+	if slices.ContainsFunc(s.copysets, func(set *copysetState) bool { return set.class == classHashed && set.hasSixVoters() }) {
+		voterCount = quorum.MaxVoterCount
+	}
+	return total.Load / copysetCapacity, total.Disk / voterCount, total.Memory / voterCount
 }
 
 // getHashedUsage returns usage.Load without the share of tails.
@@ -98,18 +102,18 @@ func (s *scheduler) needsAllLeaders() bool {
 		for _, store := range hot.stores {
 			load, reads = load+store.getHashedUsage(), reads+store.report.Usage.Reads
 		}
-		demand = max(demand, load/float64(s.settings.policy.HotVoterCount), reads)
+		demand = max(demand, load/copysetCapacity, reads)
 	}
 	leaderCount := 1
 	if s.hotSet.AllMembersLead {
-		leaderCount = s.settings.policy.HotVoterCount
+		leaderCount = copysetCapacity
 	}
 	return s.leaderHistory.adjustCount(leaderCount, demand, s.clock, s.leaderShrinkAfter) > 1
 }
 
 // sizeHotSet updates the counts of the hot set, and returns its number of copysets, which is 0 if the cluster is too small.
 func (s *scheduler) sizeHotSet() int {
-	tailCount, capacity := 0, hotCapacity{rackSizes: make(quorum.RackSizes), voterCount: s.settings.policy.HotVoterCount}
+	tailCount, capacity := 0, hotCapacity{rackSizes: make(quorum.RackSizes), voterCount: s.hotSet.getVoterCount()}
 	for _, set := range s.copysets {
 		if set.class == classTail {
 			tailCount += set.rangeCount
@@ -143,18 +147,17 @@ func (s *scheduler) sizeHotSet() int {
 	hot.AllMembersLead = s.needsAllLeaders() || tailCount > 1 || hot.ExceedsCaches
 	fitsCluster := func(count int) bool {
 		if s.hasHotSet() && !hot.SpansCluster {
-			// It needs less room than to form, so that removing a few nodes does not scatter its ranges.
-			return capacity.hasRoomFor(count + divideRoundingUp(count, 3))
+			return capacity.canKeepHotSet(count)
 		}
 		return capacity.canFormHotSet(count)
 	}
 	// A count that only a setting or a formerly larger cluster explains does not make the set span the cluster.
 	spanningCount, neededCount := capacity.getSpanningCopysetCount(), hot.LoadCopysetCount
 	if !hot.SpansCluster {
-		neededCount = min(neededCount, max(int(math.Ceil(growthSlack*loadDemand)), capacity.countCopysetsForTails(tailCount)))
+		neededCount = min(neededCount, max(int(math.Ceil(growthSlack*loadDemand)), countCopysetsForTails(tailCount)))
 	}
 	// New tails are placed once, while they are empty. On under a third of the nodes they would add little capacity.
-	hasRoomForTails := capacity.canFormHotSet(capacity.countCopysetsForTails(tailCount))
+	hasRoomForTails := capacity.canFormHotSet(countCopysetsForTails(tailCount))
 	isSpanning, hasRoom := spanningCount > 0 && (!hasRoomForTails || !fitsCluster(neededCount)), fitsCluster(hot.CopysetCount)
 	switch hot.SpansCluster = isSpanning; {
 	case isSpanning:

@@ -33,31 +33,22 @@ func (s *scheduler) newTailComparison(source *copysetState) func(a, b []*storeSt
 		return count - (len(stores) - countCopies(source.stores, stores)) + countFunc(stores, func(store *storeState) bool { return store.isAvoided })
 	}
 	countReplicas := func(stores []*storeState) int {
-		return sumReplicaCounts(classCold, stores) + sumReplicaCounts(classTail, stores)
+		return sumReplicaCounts(classFinal, stores) + sumReplicaCounts(classCold, stores) + sumReplicaCounts(classTail, stores)
 	}
 	return func(a, b []*storeState) int {
 		return cmp.Or(countConflicts(a)-countConflicts(b), countReplicas(a)-countReplicas(b))
 	}
 }
 
-// planNewTail gives an evidence tail that is still empty to the copyset that will keep it when it is
-// full, and its leadership to another store. Nothing is copied, so no limit applies.
+// planNewTail gives an evidence tail that is still empty to voters that include the copyset that will keep it when it is
+// final, and its leadership to another store. Nothing is copied, so no limit applies.
 func (s *scheduler) planNewTail(tail newTail) {
 	source := s.copysetsByID[newCopyset(tail.descriptor).id]
 	if source == nil || !source.isSettled || s.isMoving[tail.descriptor.ID] {
 		return
 	}
 	compare := s.newTailComparison(source)
-	var created []*storeState
-	for range source.stores {
-		if candidate := s.findTailCandidate(created, compare); candidate != nil {
-			created = append(created, candidate)
-		}
-	}
-	voters := findCheapestCopyset(source, classCold, s.copysets, compare)
-	if isDestination(source, created) && (voters == nil || compare(created, voters) <= 0) {
-		voters = created
-	}
+	voters := s.chooseTailVoters(source, compare)
 	if hot := s.findHotCopysetForTail(source, compare); hot != nil {
 		voters = hot
 	}
@@ -75,6 +66,25 @@ func (s *scheduler) planNewTail(tail newTail) {
 	}
 }
 
+// chooseTailVoters returns the best new or existing copyset of classFinal, extended to the size of source, or nil.
+func (s *scheduler) chooseTailVoters(source *copysetState, compare func(a, b []*storeState) int) []*storeState {
+	finalCount := min(len(source.stores), quorum.MinVoterCount)
+	voters := findCheapestCopyset(source, classFinal, finalCount, s.copysets, compare)
+	created := s.addTailVoters(nil, finalCount, compare, func(store *storeState) bool {
+		return store.getCopysetCount(classFinal) < classFinal.getTargetCopysetCount()
+	})
+	if len(created) == finalCount && isPartOfDestination(source, created) && (voters == nil || compare(created, voters) <= 0) {
+		voters = created
+	}
+	if voters == nil {
+		return nil
+	}
+	if voters = s.addTailVoters(slices.Clone(voters), len(source.stores), compare, isStoreLive); !isDestination(source, voters) {
+		return nil
+	}
+	return voters
+}
+
 // findHotCopysetForTail returns the best copyset of a hot set that spans the cluster, among those whose members
 // have less than their share of tails, or nil. A tail there adds no peer to a member.
 func (s *scheduler) findHotCopysetForTail(source *copysetState, compare func(a, b []*storeState) int) (best []*storeState) {
@@ -82,7 +92,7 @@ func (s *scheduler) findHotCopysetForTail(source *copysetState, compare func(a, 
 		return nil
 	}
 	hasItsShare := func(store *storeState) bool {
-		return store.replicaCounts[classTail]-countFunc(source.stores, func(holder *storeState) bool { return holder == store }) >= s.settings.policy.HotVoterCount
+		return store.replicaCounts[classTail]-countFunc(source.stores, func(holder *storeState) bool { return holder == store }) >= copysetCapacity
 	}
 	for _, hot := range s.hotCopysets {
 		if isDestination(source, hot.stores) && !slices.ContainsFunc(hot.stores, hasItsShare) && (best == nil || compare(hot.stores, best) < 0) {
@@ -106,14 +116,21 @@ func findTailLeader(voters []*storeState, oldLeader protocol.StoreID) *storeStat
 	return cmp.Or(findLightestLeader(unheld, oldLeader), findLightestLeader(healthy, oldLeader))
 }
 
-// findTailCandidate returns the best store with too few copysets in a rack that has room beside voters.
-func (s *scheduler) findTailCandidate(voters []*storeState, compare func(a, b []*storeState) int) (best *storeState) {
-	for _, store := range s.stores {
-		if store.canBalance(classTail) && countRack(voters, store.Rack) < quorum.GetRackShare(s.settings.policy.HotVoterCount, len(s.racks)) && !slices.Contains(voters, store) &&
-			store.getCopysetCount(classCold) < classCold.getTargetCopysetCount() &&
-			(best == nil || cmp.Or(compare([]*storeState{store}, []*storeState{best}), cmp.Compare(store.leaderWeight, best.leaderWeight)) < 0) {
-			best = store
+// addTailVoters extends voters to at most voterCount with the best eligible stores, in the racks that have the fewest of them.
+func (s *scheduler) addTailVoters(voters []*storeState, voterCount int, compare func(a, b []*storeState) int, isEligible func(*storeState) bool) []*storeState {
+	for len(voters) < voterCount {
+		var best *storeState
+		for _, store := range s.stores {
+			if store.canBalance(classTail) && countRack(voters, store.Rack) < quorum.GetRackShare(voterCount, len(s.racks)) && !slices.Contains(voters, store) && isEligible(store) &&
+				(best == nil || cmp.Or(countRack(voters, store.Rack)-countRack(voters, best.Rack),
+					compare([]*storeState{store}, []*storeState{best}), cmp.Compare(store.leaderWeight, best.leaderWeight)) < 0) {
+				best = store
+			}
 		}
+		if best == nil {
+			break
+		}
+		voters = append(voters, best)
 	}
-	return best
+	return voters
 }

@@ -31,15 +31,15 @@ type Settings struct {
 	SplitOperationRate float64
 	// MovesPerNode limits the replicas that a node receives at one time. Default: 2.
 	MovesPerNode int
-	// MinHotCopysets is the smallest number of copysets of the hot set. Default: 3, or 2 below 15 nodes.
+	// MinHotCopysets is the smallest number of copysets of the hot set. Default: 3, or as many as fit a small cluster.
 	MinHotCopysets int
 	// NodeOperationRate is the operations per second that a node leads with slack. Default: 25,000
 	// for each of up to eight CPUs.
 	NodeOperationRate float64
 	// ShrinkAfter is the period to whose peak demand the hot set shrinks. Default: a week.
 	ShrinkAfter time.Duration
-	// policy holds the voter counts. Default: quorum.DefaultPolicy.
-	policy quorum.Policy
+	// HotVoterCount, which is 3 or 6, is the voter count of the ranges that still change, where the racks allow it. Default: 6.
+	HotVoterCount int
 }
 
 func (s Settings) applyDefaults() Settings {
@@ -50,7 +50,7 @@ func (s Settings) applyDefaults() Settings {
 	s.SplitOperationRate = cmp.Or(s.SplitOperationRate, 2500)
 	s.MovesPerNode = cmp.Or(s.MovesPerNode, 2)
 	s.ShrinkAfter = cmp.Or(s.ShrinkAfter, 7*24*time.Hour)
-	s.policy = cmp.Or(s.policy, quorum.DefaultPolicy)
+	s.HotVoterCount = cmp.Or(s.HotVoterCount, quorum.MaxVoterCount)
 	return s
 }
 
@@ -64,7 +64,7 @@ const (
 	// repair. Above maxCopysetCount its smallest copyset is emptied.
 	targetCopysetCount = 4
 	maxCopysetCount    = 8
-	// Full evidence is three quarters of a node's data, so both limits are higher for classCold.
+	// Full evidence is three quarters of a node's data, so both limits are higher for it.
 	extraColdCopysetCount = 4
 )
 

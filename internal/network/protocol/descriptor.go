@@ -50,6 +50,8 @@ type Descriptor struct {
 	NextReplicaID ReplicaID `json:"next_replica_id"`
 	// Recovery is the zero value unless the range has continued from one replica, and is not complete yet.
 	Recovery RangeRecovery `json:"recovery,omitzero"`
+	// IsFinal is set once the rows of the range can no longer change. Both sides of a split inherit it.
+	IsFinal bool `json:"is_final,omitempty"`
 }
 
 // The tags of a descriptor's optional fields, which need versions.Extensions. Replicas must write equal rows, so the
@@ -57,6 +59,7 @@ type Descriptor struct {
 const (
 	tagRecoveryStage tagged.Tag = iota + 1
 	tagWatermark
+	tagIsFinal
 )
 
 // recoveryFlag, in the encoded role of the last replica, means that a Descriptor.Recovery without IsWatermark follows.
@@ -97,6 +100,16 @@ func (d *Descriptor) IsJoint() bool {
 	return isJoint
 }
 
+// CountVoters returns the number of voters of the configuration that the range has or is entering.
+func (d *Descriptor) CountVoters() (count int) {
+	for _, replica := range d.Replicas {
+		if replica.Role.IsNewVoter() {
+			count++
+		}
+	}
+	return count
+}
+
 // HasQuorum reports whether the members for which isAvailable returns true form a Raft quorum.
 func (d *Descriptor) HasQuorum(isAvailable func(Replica) bool) bool {
 	var tally quorum.Tally
@@ -111,6 +124,9 @@ func (d *Descriptor) AppendTo(buffer []byte) []byte {
 	fields := tagged.NewWriter(buffer)
 	if d.Recovery.IsWatermark {
 		fields = fields.AddUint(tagRecoveryStage, uint64(d.Recovery.Stage)).AddUint(tagWatermark, d.Recovery.Timestamp)
+	}
+	if d.IsFinal {
+		fields = fields.AddUint(tagIsFinal, 1)
 	}
 	buffer = codec.AppendUvarint(fields.FinishBlock(), d.ID)
 	buffer = codec.AppendBytes(buffer, d.StartKey)
@@ -137,9 +153,11 @@ func ReadDescriptor(reader *codec.Reader) *Descriptor {
 	fields := reader.BeginFields()
 	recovery := RangeRecovery{Stage: RecoveryStage(fields.ReadUint(tagRecoveryStage)), Timestamp: fields.ReadUint(tagWatermark)}
 	recovery.IsWatermark = recovery != RangeRecovery{}
+	isFinal := fields.ReadUint(tagIsFinal) != 0
 	reader.EndFields(&fields)
 	descriptor := &Descriptor{
 		Recovery:      recovery,
+		IsFinal:       isFinal,
 		ID:            RangeID(reader.ReadUvarint()),
 		StartKey:      bytes.Clone(reader.ReadBytes()),
 		EndKey:        bytes.Clone(reader.ReadBytes()),

@@ -1,18 +1,13 @@
 package quorum
 
-// MaxSystemVoterCount is the number of voters of placement and of the oracle where the racks allow it.
-const MaxSystemVoterCount = 5
-
-// Policy holds the number of voters that data ranges should have.
-type Policy struct {
-	// HotVoterCount applies to the ranges that transfers write: accounts, requests and evidence tails.
-	HotVoterCount int
-	// ColdVoterCount applies to all other data ranges.
-	ColdVoterCount int
-}
-
-// DefaultPolicy tolerates the failure of one voter of each range.
-var DefaultPolicy = Policy{HotVoterCount: MinVoterCount, ColdVoterCount: MinVoterCount}
+const (
+	// MaxVoterCount voters keep a quorum without any two of them. Ranges that still change have them where the racks allow it.
+	MaxVoterCount = 6
+	// MaxVotersPerRack applies to MaxVoterCount voters. With more, a quorum would have only one voter outside that rack.
+	MaxVotersPerRack = 2
+	// MaxSystemVoterCount limits the voters of placement and of the oracle in a cluster whose data ranges have MinVoterCount.
+	MaxSystemVoterCount = 5
+)
 
 // RackSizes holds the number of nodes in each rack. It has no entry for an empty rack.
 type RackSizes map[string]int
@@ -33,7 +28,12 @@ func (r RackSizes) countUsableNodes(maxCountPerRack int) (nodeCount int) {
 	return nodeCount
 }
 
-// GetSystemVoterCount returns the size of the placement and oracle groups. A fourth voter would
+// AllowsMaxVoterCount reports whether the racks can hold MaxVoterCount voters of one range.
+func (r RackSizes) AllowsMaxVoterCount() bool {
+	return r.countUsableNodes(MaxVotersPerRack) >= MaxVoterCount
+}
+
+// GetSystemVoterCount returns the size of the placement and oracle groups beside data ranges of MinVoterCount. A fourth voter would
 // enlarge the quorum without tolerating another failure. So would five where one rack must hold three
 // of them, although three voters could be in three racks.
 func (r RackSizes) GetSystemVoterCount() int {

@@ -110,7 +110,7 @@ func PlanManifests(topology *Topology, splitKeys [][]byte, seed uint64) ([]multi
 	}
 	options := placement.BootstrapOptions{
 		TailCount: topology.EvidenceTailCount, RangesPerTable: topology.RangesPerTable, SplitKeys: splitKeys,
-		MinHotCopysets: topology.Settings.Placement.MinHotCopysets,
+		MinHotCopysets: topology.Settings.Placement.MinHotCopysets, HotVoterCount: topology.Settings.Placement.HotVoterCount,
 	}
 	manifests, err := placement.PlanBootstrap(nodes, options, random)
 	if err != nil {

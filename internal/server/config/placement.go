@@ -2,9 +2,11 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Duration is a time.Duration that files spell as text, such as "5m".
@@ -30,6 +32,7 @@ type Placement struct {
 	MinHotCopysets     int      `json:"min_hot_copysets,omitempty"`
 	NodeOperationRate  float64  `json:"node_operation_rate,omitempty"`
 	ShrinkAfter        Duration `json:"shrink_after,omitempty"`
+	HotVoterCount      int      `json:"hot_voter_count,omitempty"`
 }
 
 // GetSettings converts the file form.
@@ -43,11 +46,17 @@ func (p Placement) GetSettings() placement.Settings {
 		MinHotCopysets:     p.MinHotCopysets,
 		NodeOperationRate:  p.NodeOperationRate,
 		ShrinkAfter:        time.Duration(p.ShrinkAfter),
+		HotVoterCount:      p.HotVoterCount,
 	}
 }
 
 func (p Placement) validateFields() error {
+	var voterCountErr error
+	if p.HotVoterCount != 0 && p.HotVoterCount != quorum.MinVoterCount && p.HotVoterCount != quorum.MaxVoterCount {
+		voterCountErr = fmt.Errorf("placement.hot_voter_count=%d must be %d or %d", p.HotVoterCount, quorum.MinVoterCount, quorum.MaxVoterCount)
+	}
 	return errors.Join(
+		voterCountErr,
 		validateMinimum("placement.replace_after", time.Duration(p.ReplaceAfter), 0),
 		validateMinimum("placement.replace_rack_after", time.Duration(p.ReplaceRackAfter), 0),
 		validateMiB("placement.max_range_mib", p.MaxRangeMiB),

@@ -3,6 +3,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -38,7 +39,8 @@ const (
 
 // ClusterOptions shapes a Cluster.
 type ClusterOptions struct {
-	NodeCount   int
+	NodeCount int
+	// Bootstrap.HotVoterCount defaults to that of Placement.
 	Bootstrap   placement.BootstrapOptions
 	Placement   placement.Settings
 	Archive     archive.Settings
@@ -125,6 +127,7 @@ func NewCluster(world *simworld.World, logger *slog.Logger, options ClusterOptio
 		added.Store = protocol.StoreID(index + 1)
 		members = append(members, added.Node)
 	}
+	options.Bootstrap.HotVoterCount = cmp.Or(options.Bootstrap.HotVoterCount, options.Placement.HotVoterCount)
 	manifests, err := placement.PlanBootstrap(members, options.Bootstrap, world.GetRandom())
 	if err != nil {
 		return nil, err

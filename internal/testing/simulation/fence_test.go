@@ -17,7 +17,7 @@ import (
 // Two voters of a range have fenced each other, and are then connected only to each other and to the gateway.
 func TestGatewayRelaysTheReleaseOfAFence(t *testing.T) {
 	r, err := newRun(simworld.New(1), Scenario{
-		Cluster: ClusterOptions{NodeCount: 6, MemoryBytes: 2 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}},
+		Cluster: ClusterOptions{NodeCount: 6, Placement: placement.Settings{HotVoterCount: 3}, MemoryBytes: 2 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}},
 		Latency: 300 * time.Microsecond, PreserveOrder: true,
 	}, nil)
 	require.NoError(t, err)

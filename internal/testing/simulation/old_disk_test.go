@@ -16,7 +16,7 @@ import (
 // startSparseCluster returns a cluster in which most nodes share no range with the oracle's hosts.
 func startSparseCluster(t *testing.T) *run {
 	r, err := newRun(simworld.New(1), Scenario{
-		Cluster:      ClusterOptions{NodeCount: 24, MemoryBytes: 1 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}},
+		Cluster:      ClusterOptions{NodeCount: 24, Placement: placement.Settings{HotVoterCount: 3}, MemoryBytes: 1 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}},
 		GatewayCount: 1, AccountCount: 12, BurstSize: 2, Latency: 300 * time.Microsecond, PreserveOrder: true,
 	}, nil)
 	require.NoError(t, err)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,7 +41,7 @@ func startIdleLossTest(t *testing.T, options ClusterOptions, gatewayCount int) *
 
 func startSeededIdleLossTest(t *testing.T, seed uint64, options ClusterOptions, gatewayCount int) *rangeLossTest {
 	t.Parallel()
-	options.MemoryBytes = 2 << 20
+	options.MemoryBytes, options.Placement.HotVoterCount = 2<<20, cmp.Or(options.Placement.HotVoterCount, 3)
 	r, err := newRun(simworld.New(seed), Scenario{Cluster: options, Latency: 300 * time.Microsecond, PreserveOrder: true}, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })

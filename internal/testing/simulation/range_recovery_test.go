@@ -60,6 +60,7 @@ func startRangeLossTest(t *testing.T, seed uint64, changeScenario func(*Scenario
 	// A survivor that has missed messages just before the loss can lack records that no backup has yet.
 	scenario.Faults, scenario.LossRate, scenario.DelayRate, scenario.Cluster.Placement.ReplaceAfter = nil, 0, 0, 20*time.Second
 	scenario.Cluster.Placement.ReplaceRackAfter = scenario.Cluster.Placement.ReplaceAfter
+	scenario.Cluster.Bootstrap.HotVoterCount, scenario.Cluster.Placement.HotVoterCount = 0, 3
 	changeScenario(&scenario)
 	var logOutput io.Writer
 	if *logsRecovery {

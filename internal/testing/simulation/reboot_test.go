@@ -29,7 +29,7 @@ func TestSimulationEndsOnlyDocumentedWaits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, err := newRun(simworld.New(1), Scenario{
-				Cluster:      ClusterOptions{NodeCount: test.nodeCount, MemoryBytes: 2 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}},
+				Cluster:      ClusterOptions{NodeCount: test.nodeCount, Placement: placement.Settings{HotVoterCount: 3}, MemoryBytes: 2 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}},
 				GatewayCount: 1, AccountCount: 6, BurstSize: 2, Latency: 300 * time.Microsecond, PreserveOrder: true,
 			}, nil)
 			require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
 
@@ -72,7 +73,16 @@ func drawScenario(random *rand.Rand) Scenario {
 	scenario.Cluster.MaxTailRate = faults.DrawElement(random, 0, 0, 0, 20)
 	scenario.Cluster.TailShrinkAfter = 5 * time.Second
 	scenario.OperationRate = faults.DrawElement(random, 0, 0.05, 0.2, 0.3)
+	drawVoterCounts(random, &scenario.Cluster)
 	return scenario
+}
+
+// drawVoterCounts lets a cluster that allows six voters keep six, keep three, or change between them during the run.
+func drawVoterCounts(random *rand.Rand, cluster *ClusterOptions) {
+	if cluster.NodeCount >= quorum.MaxVoterCount {
+		counts := faults.DrawElement(random, [2]int{6, 6}, [2]int{6, 6}, [2]int{6, 6}, [2]int{3, 3}, [2]int{3, 3}, [2]int{3, 6}, [2]int{6, 3})
+		cluster.Bootstrap.HotVoterCount, cluster.Placement.HotVoterCount = counts[0], counts[1]
+	}
 }
 
 // drawHotSet gives some clusters a hot set, and limits under which it grows, ends and shrinks within a run.
