@@ -30,7 +30,12 @@ type Transfer struct {
 
 // ListCounterparties returns the other account of each posting that names accountID, in order and without
 // repetitions. The payee of a payroll thus sees no other payee.
-func (t *Transfer) ListCounterparties(accountID string) (counterpartyIDs []string) {
+func (t *Transfer) ListCounterparties(accountID string) []string {
+	return t.AppendCounterparties(nil, accountID)
+}
+
+// AppendCounterparties appends those of ListCounterparties that counterpartyIDs lacks.
+func (t *Transfer) AppendCounterparties(counterpartyIDs []string, accountID string) []string {
 	for _, posting := range t.Postings {
 		counterpartyID := posting.DebitAccountID
 		if counterpartyID == accountID {

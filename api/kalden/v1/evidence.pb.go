@@ -1231,8 +1231,10 @@ type AuditEntry struct {
 	CommitTimestamp uint64                 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	Amount          int64                  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	Balance         int64                  `protobuf:"varint,6,opt,name=balance,proto3" json:"balance,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What the entry stores of its record: the fields from counterparty_account_ids on. Absent if statements read the record instead.
+	Details       *Entry `protobuf:"bytes,7,opt,name=details,proto3" json:"details,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditEntry) Reset() {
@@ -1305,6 +1307,13 @@ func (x *AuditEntry) GetBalance() int64 {
 		return x.Balance
 	}
 	return 0
+}
+
+func (x *AuditEntry) GetDetails() *Entry {
+	if x != nil {
+		return x.Details
+	}
+	return nil
 }
 
 type ScanEntriesResponse struct {
@@ -1977,7 +1986,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\x04held\x18\t \x01(\x03R\x04held\"s\n" +
 	"\x14ScanAccountsResponse\x123\n" +
 	"\baccounts\x18\x01 \x03(\v2\x17.kalden.v1.AuditAccountR\baccounts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xd2\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xfe\x01\n" +
 	"\n" +
 	"AuditEntry\x12\x1d\n" +
 	"\n" +
@@ -1987,7 +1996,8 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"transferId\x12)\n" +
 	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x03R\x06amount\x12\x18\n" +
-	"\abalance\x18\x06 \x01(\x03R\abalance\"n\n" +
+	"\abalance\x18\x06 \x01(\x03R\abalance\x12*\n" +
+	"\adetails\x18\a \x01(\v2\x10.kalden.v1.EntryR\adetails\"n\n" +
 	"\x13ScanEntriesResponse\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.kalden.v1.AuditEntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xca\x02\n" +
@@ -2089,8 +2099,9 @@ var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*CreateHoldRequest)(nil),          // 29: kalden.v1.CreateHoldRequest
 	(*UpdateAccountRequest)(nil),       // 30: kalden.v1.UpdateAccountRequest
 	(Account_Status)(0),                // 31: kalden.v1.Account.Status
-	(Hold_State)(0),                    // 32: kalden.v1.Hold.State
-	(Outcome)(0),                       // 33: kalden.v1.Outcome
+	(*Entry)(nil),                      // 32: kalden.v1.Entry
+	(Hold_State)(0),                    // 33: kalden.v1.Hold.State
+	(Outcome)(0),                       // 34: kalden.v1.Outcome
 }
 var file_kalden_v1_evidence_proto_depIdxs = []int32{
 	27, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
@@ -2102,42 +2113,43 @@ var file_kalden_v1_evidence_proto_depIdxs = []int32{
 	1,  // 6: kalden.v1.ListSealedRecordsResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
 	31, // 7: kalden.v1.AuditAccount.status:type_name -> kalden.v1.Account.Status
 	15, // 8: kalden.v1.ScanAccountsResponse.accounts:type_name -> kalden.v1.AuditAccount
-	17, // 9: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
-	32, // 10: kalden.v1.AuditCell.state:type_name -> kalden.v1.Hold.State
-	19, // 11: kalden.v1.ScanCellsResponse.cells:type_name -> kalden.v1.AuditCell
-	33, // 12: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
-	21, // 13: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
-	24, // 14: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
-	25, // 15: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
-	0,  // 16: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
-	2,  // 17: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
-	4,  // 18: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
-	6,  // 19: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
-	10, // 20: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
-	12, // 21: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
-	14, // 22: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
-	14, // 23: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
-	14, // 24: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
-	14, // 25: kalden.v1.Evidence.ScanRequestCopies:input_type -> kalden.v1.AuditScanRequest
-	14, // 26: kalden.v1.Evidence.ScanCells:input_type -> kalden.v1.AuditScanRequest
-	23, // 27: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
-	1,  // 28: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
-	3,  // 29: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
-	5,  // 30: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
-	9,  // 31: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
-	11, // 32: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
-	13, // 33: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
-	16, // 34: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
-	18, // 35: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
-	22, // 36: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
-	22, // 37: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
-	20, // 38: kalden.v1.Evidence.ScanCells:output_type -> kalden.v1.ScanCellsResponse
-	26, // 39: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
-	28, // [28:40] is the sub-list for method output_type
-	16, // [16:28] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	32, // 9: kalden.v1.AuditEntry.details:type_name -> kalden.v1.Entry
+	17, // 10: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
+	33, // 11: kalden.v1.AuditCell.state:type_name -> kalden.v1.Hold.State
+	19, // 12: kalden.v1.ScanCellsResponse.cells:type_name -> kalden.v1.AuditCell
+	34, // 13: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
+	21, // 14: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
+	24, // 15: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
+	25, // 16: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
+	0,  // 17: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
+	2,  // 18: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
+	4,  // 19: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
+	6,  // 20: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
+	10, // 21: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
+	12, // 22: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
+	14, // 23: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
+	14, // 24: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
+	14, // 25: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
+	14, // 26: kalden.v1.Evidence.ScanRequestCopies:input_type -> kalden.v1.AuditScanRequest
+	14, // 27: kalden.v1.Evidence.ScanCells:input_type -> kalden.v1.AuditScanRequest
+	23, // 28: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
+	1,  // 29: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
+	3,  // 30: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
+	5,  // 31: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
+	9,  // 32: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
+	11, // 33: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
+	13, // 34: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
+	16, // 35: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
+	18, // 36: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
+	22, // 37: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
+	22, // 38: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
+	20, // 39: kalden.v1.Evidence.ScanCells:output_type -> kalden.v1.ScanCellsResponse
+	26, // 40: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
+	29, // [29:41] is the sub-list for method output_type
+	17, // [17:29] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_evidence_proto_init() }

@@ -36,6 +36,13 @@ func PlanRecord(record *evidence.Record) (Writes, error) {
 	return writes, nil
 }
 
+// OmitDetails makes the prewrites valid below versions.Extensions. Statements then read the record.
+func (w *Writes) OmitDetails() {
+	for index := range w.Adds {
+		w.Adds[index].Details = nil
+	}
+}
+
 // VisitPrewrites yields the prewrite of each account and of the cell.
 func (w *Writes) VisitPrewrites(attempt *mvcc.Attempt, visit func(key, prewrite []byte)) {
 	(&txn.Transaction{Adds: w.Adds, Put: w.Put, Cell: w.Cell}).VisitPrewrites(attempt, visit)
@@ -48,7 +55,7 @@ func planWrites(record *evidence.Record) Writes {
 	case evidence.TypeOpening:
 		writes.Put = new(NewPut(&record.Opening))
 	case evidence.TypeTransfer:
-		writes.Adds, writes.Cell = planTransfer(nil, &record.Transfer)
+		writes.Adds, writes.Cell = planTransfer(nil, nil, &record.Transfer)
 	case evidence.TypeHold:
 		hold := record.Hold
 		writes.Adds = []txn.Add{
@@ -71,9 +78,10 @@ func planWrites(record *evidence.Record) Writes {
 	return writes
 }
 
-// planTransfer uses the capacity of buffer.
-func planTransfer(buffer []txn.Add, transfer *evidence.Transfer) (adds []txn.Add, cell *txn.CellWrite) {
+// planTransfer uses the capacity of both buffers.
+func planTransfer(buffer []txn.Add, detailsBuffer []byte, transfer *evidence.Transfer) (adds []txn.Add, cell *txn.CellWrite) {
 	adds = netPostings(buffer, transfer.Postings)
+	setDetails(adds, detailsBuffer, transfer)
 	if transfer.Force || transfer.OriginalTime != "" {
 		modifiers := &txn.Modifiers{IsForced: transfer.Force, OriginalTime: convertOriginalTime(transfer.OriginalTime)}
 		for index := range adds {

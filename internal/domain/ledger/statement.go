@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -53,7 +52,7 @@ func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.Lis
 	}}
 }
 
-// RecordReader is a Call whose result grows with the size of the records that it has read.
+// RecordReader is a Call whose result grows with the size of the records and details that it has read.
 type RecordReader interface {
 	// CountRecordBytes may be called after done.
 	CountRecordBytes() int
@@ -74,7 +73,7 @@ func (c *statementCall) CountRecordBytes() (byteCount int) {
 	for _, row := range c.value.Evidence {
 		byteCount += len(row.Value)
 	}
-	return byteCount
+	return byteCount + c.value.CountDetailsBytes()
 }
 
 func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.StatementQuery, err error) {
@@ -99,11 +98,12 @@ func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.Statemen
 		return query, err
 	}
 	query = txn.StatementQuery{
-		AccountID:    request.Id,
-		MinTimestamp: cmp.Or(request.MinTimestamp, ConvertTime(period.First)),
-		MaxTimestamp: cmp.Or(request.MaxTimestamp, ConvertTime(period.Last)),
-		IsDescending: request.Descending,
-		Limit:        cmp.Or(int(request.PageSize), DefaultPageSize),
+		AccountID:       request.Id,
+		MinTimestamp:    cmp.Or(request.MinTimestamp, ConvertTime(period.First)),
+		MaxTimestamp:    cmp.Or(request.MaxTimestamp, ConvertTime(period.Last)),
+		IsDescending:    request.Descending,
+		IncludesDetails: !request.AmountsOnly,
+		Limit:           cmp.Or(int(request.PageSize), DefaultPageSize),
 	}
 	if request.PageToken != "" && !decodePageToken(request, &query) {
 		return query, newPageTokenError(request)
@@ -118,30 +118,35 @@ func convertStatementPage(request *kaldenv1.ListEntriesRequest, page txn.Stateme
 		entry.SequenceNumber, entry.TransferId, entry.CommitTimestamp = source.SequenceNumber, source.StartTimestamp, source.CommitTimestamp
 		entry.Amount, entry.Balance = source.Amount, source.Balance
 	}
-	for index, row := range page.Evidence {
-		_, record, err := evidence.ParseStored(row.Value)
-		if err != nil {
-			return nil, status.Errorf(codes.Internal, "decode evidence of transfer_id=%d: %v", row.StartTimestamp, err)
-		}
-		setEntryDetails(response.Entries[index], request.Id, &record)
-	}
 	if page.Next != nil {
 		response.NextPageToken = encodePageToken(request, page.Next)
+	}
+	if !request.AmountsOnly {
+		if err := setPageDetails(response.Entries, request.Id, &page); err != nil {
+			return nil, err
+		}
 	}
 	return response, nil
 }
 
-// setEntryDetails copies from record what the holder of accountID may see. A substring would keep the whole record in memory.
-func setEntryDetails(entry *kaldenv1.Entry, accountID string, record *evidence.Record) {
-	transfer := &record.Transfer
-	entry.CommitTime, entry.Reference, entry.ValueDate = FormatTimestamp(entry.CommitTimestamp), strings.Clone(transfer.Reference), strings.Clone(transfer.ValueDate)
-	if entry.Reverses, entry.OriginalTime = transfer.Reverses, strings.Clone(transfer.OriginalTime); transfer.Capture != nil {
-		entry.HoldId = transfer.Capture.HoldID
+// setPageDetails adds what the holder of accountID may see of each entry's record.
+func setPageDetails(entries []*kaldenv1.Entry, accountID string, page *txn.StatementPage) (err error) {
+	decoder, rows := detailsDecoder{counterpartyIDs: make([]string, 0, len(entries))}, page.Evidence
+	decoder.text.Grow(len(entries)*(formattedTimeLength+len(accountID)) + page.CountDetailsBytes())
+	for index, entry := range entries {
+		if details := page.Entries[index].Details; len(details) > 0 {
+			err = decoder.decodeDetails(entry, accountID, details)
+		} else {
+			var record evidence.Record
+			_, record, err = evidence.ParseStored(rows[0].Value)
+			copyDetails(entry, accountID, &record.Transfer)
+			rows = rows[1:]
+		}
+		if entry.CommitTime = decoder.formatTimestamp(entry.CommitTimestamp); err != nil {
+			return status.Errorf(codes.Internal, "decode the details of transfer_id=%d: %v", entry.TransferId, err)
+		}
 	}
-	entry.CounterpartyAccountIds = transfer.ListCounterparties(accountID)
-	for index, counterpartyID := range entry.CounterpartyAccountIds {
-		entry.CounterpartyAccountIds[index] = strings.Clone(counterpartyID)
-	}
+	return nil
 }
 
 // encodePageToken encodes the snapshot and the remaining bounds of next, with a checksum that

@@ -13,9 +13,10 @@ type transferCall struct {
 	writeCall
 	requestKey string
 	body       evidence.Transfer
-	// The buffers make a transfer with one posting a single allocation.
+	// The buffers make a transfer with one posting and no reference a single allocation.
 	postingBuffer [1]evidence.Posting
 	addBuffer     [2]txn.Add
+	detailsBuffer [32]byte
 }
 
 // NewTransferCall prepares a transfer by the client identity caller. Its GetResult never returns
@@ -56,7 +57,7 @@ func prepareTransfer(caller string, request *kaldenv1.TransferRequest) (*transfe
 		postings = append(postings, convertPosting(posting))
 	}
 	call.body = evidence.Transfer{Postings: postings, ValueDate: request.ValueDate, Reference: request.Reference, Force: request.Force, OriginalTime: originalTime}
-	call.transaction.Adds, _ = planTransfer(call.addBuffer[:], &call.body)
+	call.transaction.Adds, _ = planTransfer(call.addBuffer[:], call.detailsBuffer[:], &call.body)
 	call.prepareTransaction(call, caller, evidence.ComputeRequestDigest(caller, request.RequestKey), ComputeTransferFingerprint(&call.body))
 	return call, nil
 }

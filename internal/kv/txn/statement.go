@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // MaxStatementLimit is the largest page of a statement.
@@ -29,12 +31,17 @@ func (c *Client) ReadStatement(query StatementQuery, deadline time.Duration, don
 	r.read = entriesRead{
 		low: query.MinTimestamp, high: cmp.Or(query.MaxTimestamp, mvcc.LatestTimestamp),
 		isDescending: query.IsDescending, limit: query.Limit + 1, done: r.finishPage,
+		includesDetails: c.canReadDetails(&query),
 	}
 	r.read.call.prepareCall(c, query.AccountID, deadline, &r.read)
 	if query.Timestamp == 0 {
 		r.watches[0] = r.read.call.startSpeculation()
 	}
 	r.choice.chooseTimestamp(c, query.Timestamp, r.watches[:], deadline, r)
+}
+
+func (c *Client) canReadDetails(query *StatementQuery) bool {
+	return query.IncludesDetails && c.options.Version.IsActive(versions.Extensions)
 }
 
 // statementRead is one call of ReadStatement.
@@ -85,9 +92,9 @@ func buildStatementPage(query StatementQuery, entries []Entry) StatementPage {
 // entriesRead is the accountQuery for at most limit entries that committed in [low, high]. It follows the
 // history across hot and cold ranges.
 type entriesRead struct {
-	call         accountCall
-	low, high    uint64
-	isDescending bool
+	call                          accountCall
+	low, high                     uint64
+	isDescending, includesDetails bool
 	// ignoresLocks makes the read one of mvcc.AppendReadWithoutWaiting.
 	ignoresLocks bool
 	// terms, unless it is nil, makes the read one of mvcc.AppendReadVersions, and receives those of the last version.
@@ -112,12 +119,18 @@ func (r *entriesRead) buildRead(accountKey []byte, low, high uint64) (key, opera
 	if key = keyspace.AppendDescending(accountKey, first); r.terms != nil {
 		return key, mvcc.AppendReadVersions(key[len(key):], key, last, r.limit-len(r.entries))
 	}
+	if r.includesDetails {
+		return key, mvcc.AppendReadDetailedEntries(key[len(key):], key, last, r.limit-len(r.entries))
+	}
 	return key, mvcc.AppendReadEntries(key[len(key):], key, last, r.limit-len(r.entries))
 }
 
 // addEntries ends the read if it returns false.
 func (r *entriesRead) addEntries(answer reply) (next mvcc.Continuation, needsMore bool) {
 	err := answer.err
+	if r.includesDetails {
+		answer.payload = bytes.Clone(answer.payload) // The details alias it.
+	}
 	if err == nil {
 		r.entries, next, err = mvcc.DecodeVersions(slices.Grow(r.entries, min(r.limit, len(answer.payload)/minEntrySize)), answer.payload, r.terms)
 	}

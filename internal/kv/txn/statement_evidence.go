@@ -15,30 +15,38 @@ const (
 	maxStatementEvidenceBytes = 3 << 19
 )
 
-// ReadStatementWithEvidence is ReadStatement that also reads the evidence row of each entry.
+// ReadStatementWithEvidence is ReadStatement that also reads the evidence row of each entry without Details.
 func (c *Client) ReadStatementWithEvidence(query StatementQuery, deadline time.Duration, done func(StatementPage, error)) {
-	if c.recordWindow.isFull(query.Identity) {
+	if !c.canReadDetails(&query) && c.recordWindow.isFull(query.Identity) {
 		done(StatementPage{}, errRecordWindowFull)
 		return
 	}
 	c.ReadStatement(query, deadline, func(page StatementPage, err error) {
-		if err != nil {
+		var entryIndexes []int
+		for index := range page.Entries {
+			if len(page.Entries[index].Details) == 0 {
+				entryIndexes = append(entryIndexes, index)
+			}
+		}
+		if err != nil || len(entryIndexes) == 0 {
 			done(page, err)
 			return
 		}
-		query.Timestamp = page.Timestamp
-		c.readStatementEvidence(query, page, 0, deadline, done)
+		c.readStatementEvidence(query, page, entryIndexes, 0, deadline, done)
 	})
 }
 
-// readStatementEvidence extends page.Evidence, whose rows have byteCount bytes.
-func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage, byteCount int, deadline time.Duration, done func(StatementPage, error)) {
-	remaining := page.Entries[len(page.Evidence):]
-	if len(remaining) == 0 {
+// readStatementEvidence adds the rows of the entries at entryIndexes to a page whose rows have byteCount bytes.
+func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage, entryIndexes []int, byteCount int, deadline time.Duration, done func(StatementPage, error)) {
+	if len(entryIndexes) == 0 {
 		done(page, nil)
 		return
 	}
-	c.readEntryEvidence(query.Identity, remaining[:min(len(remaining), statementEvidenceBatchSize)], deadline, func(rows []Evidence, err error) {
+	transferIDs := make([]uint64, min(len(entryIndexes), statementEvidenceBatchSize))
+	for index := range transferIDs {
+		transferIDs[index] = page.Entries[entryIndexes[index]].StartTimestamp
+	}
+	c.readEntryEvidence(query.Identity, transferIDs, deadline, func(rows []Evidence, err error) {
 		if errors.Is(err, ErrNotFound) { // The caller would take that error for a missing account.
 			err = fmt.Errorf("account %q has an entry without evidence: %s", query.AccountID, err.Error())
 		}
@@ -48,7 +56,7 @@ func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage,
 		}
 		for index, row := range rows {
 			if byteCount += len(row.Value); byteCount > maxStatementEvidenceBytes {
-				query.Limit = len(page.Evidence) + index
+				query.Timestamp, query.Limit = page.Timestamp, entryIndexes[index]
 				shortened := buildStatementPage(query, page.Entries)
 				shortened.Evidence = append(page.Evidence, rows[:index]...)
 				done(shortened, nil)
@@ -56,13 +64,13 @@ func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage,
 			}
 		}
 		page.Evidence = append(page.Evidence, rows...)
-		c.readStatementEvidence(query, page, byteCount, deadline, done)
+		c.readStatementEvidence(query, page, entryIndexes[len(rows):], byteCount, deadline, done)
 	})
 }
 
-func (c *Client) readEntryEvidence(identity string, entries []Entry, deadline time.Duration, done func([]Evidence, error)) {
+func (c *Client) readEntryEvidence(identity string, transferIDs []uint64, deadline time.Duration, done func([]Evidence, error)) {
 	isWaiting := true
-	c.recordWindow.acquire(identity, len(entries), func(release func(), err error) {
+	c.recordWindow.acquire(identity, len(transferIDs), func(release func(), err error) {
 		if !isWaiting {
 			if err == nil {
 				release()
@@ -73,8 +81,8 @@ func (c *Client) readEntryEvidence(identity string, entries []Entry, deadline ti
 			done(nil, err)
 			return
 		}
-		gatherResults(len(entries), func(index int, done func(Evidence, error)) {
-			c.ReadEvidence(entries[index].StartTimestamp, deadline, done)
+		gatherResults(len(transferIDs), func(index int, done func(Evidence, error)) {
+			c.ReadEvidence(transferIDs[index], deadline, done)
 		}, func(rows []Evidence, err error) {
 			release()
 			done(rows, err)

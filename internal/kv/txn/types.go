@@ -175,6 +175,8 @@ type StatementQuery struct {
 	// means no bound.
 	MinTimestamp, MaxTimestamp uint64
 	IsDescending               bool
+	// IncludesDetails selects Entry.Details, which stay empty below versions.Extensions.
+	IncludesDetails bool
 	// Limit is the page size, from 1 to 10,000.
 	Limit int
 	// Identity selects the queue in which the page waits to read its evidence.
@@ -185,10 +187,18 @@ type StatementQuery struct {
 type StatementPage struct {
 	Timestamp uint64
 	Entries   []Entry
-	// Evidence has the row of each entry. Only ReadStatementWithEvidence sets it.
+	// Evidence has the row of each entry without Details. Only ReadStatementWithEvidence sets it.
 	Evidence []Evidence
 	// Next selects the following page of the same snapshot. It is nil if no entry follows.
 	Next *StatementQuery
+}
+
+// CountDetailsBytes sums the sizes of the entries' Details.
+func (p *StatementPage) CountDetailsBytes() (byteCount int) {
+	for index := range p.Entries {
+		byteCount += len(p.Entries[index].Details)
+	}
+	return byteCount
 }
 
 // EvidenceQuery selects the evidence rows of one tail by start timestamp.

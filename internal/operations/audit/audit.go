@@ -78,9 +78,10 @@ type auditor struct {
 	Options
 	checkpoint evidence.Checkpoint
 	limiter    *rate.Limiter
-	// terms and cells belong to the current call of visitFacts.
-	terms termsTable
-	cells scratchTable
+	// terms, details and cells belong to the current call of visitFacts.
+	terms   termsTable
+	details detailsTable
+	cells   scratchTable
 	// visitMutex is held while a page is visited.
 	visitMutex sync.Mutex
 	// pageCount counts the pages that have arrived.

@@ -23,6 +23,8 @@ const (
 	// factOpening and factEntry follow from the log, and must be stored in the account table.
 	factOpening factKind = iota
 	factEntry
+	// factDetails follows from the log, and must be stored in an entry that has details.
+	factDetails
 	// factBalance follows from an account's newest entry, and must be what a read of the account returns.
 	factBalance
 	// factHeld has the held amount of an account as its weight: the changes in the log, less the stored amount.
@@ -45,6 +47,7 @@ type fact struct {
 	reason        string
 	transferID    uint64
 	cell          cellFact
+	details       detailsFact
 	// position is a commit timestamp, or the entry count of a factBalance.
 	position uint64
 	amount   int64
@@ -79,6 +82,9 @@ func (f fact) describeMismatch(weight int) string {
 		return fmt.Sprintf("account %q: balance %d after %d entries is shown by %s", f.accountID, f.amount, f.position, source)
 	}
 	source := map[bool]string{true: "the log but not in the account", false: "the account but not in the log"}[isExpected]
+	if f.kind == factDetails {
+		return fmt.Sprintf("account %q: transfer_id=%d with %s is in %s", f.accountID, f.transferID, f.details, source)
+	}
 	if f.kind == factOpening {
 		return fmt.Sprintf("account %q: the opening with currency=%q commit_timestamp=%d is in %s",
 			f.accountID, f.currency, f.position, source)
@@ -103,7 +109,7 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	expectedFactsPerBucket := 1 + (max(report.RecordCount, report.RequestCount)+report.EntryCount+2*report.AccountCount+4*report.CellCount)/bucketCount
+	expectedFactsPerBucket := 1 + (max(report.RecordCount, report.RequestCount)+2*report.EntryCount+2*report.AccountCount+4*report.CellCount)/bucketCount
 	listedBucketCount := uint64(0)
 	for index := range sums {
 		if sums[index] == 0 {

@@ -26,10 +26,10 @@ const recordPageSize = 1024
 // segmentsPerReader is the most segments of the log for each concurrent reader, so that all finish at about the same time.
 const segmentsPerReader = 8
 
-// visitFacts reads the cells, the log, the accounts, the entries and the requests of the snapshot. It adds counts, and the
+// visitFacts reads the cells, the entries, the log, the accounts and the requests of the snapshot. It adds counts, and the
 // problems that one source shows by itself, to report. It calls visit concurrently.
 func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fact, int)) (err error) {
-	for _, table := range []*scratchTable{&a.terms.scratchTable, &a.cells} {
+	for _, table := range []*scratchTable{&a.terms.scratchTable, &a.details.scratchTable, &a.cells} {
 		if *table, err = openScratchTable(a.checkpoint.TreeSize); err != nil {
 			return err
 		}
@@ -37,6 +37,9 @@ func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fac
 	}
 	if err := a.scanCells(ctx, report, visit); err != nil {
 		return fmt.Errorf("read holds and reversals: %w", err)
+	}
+	if err := a.scanEntries(ctx, report, visit); err != nil {
+		return fmt.Errorf("read entries: %w", err)
 	}
 	if err := a.scanLog(ctx, report, visit); err != nil {
 		return err
@@ -46,9 +49,6 @@ func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fac
 	}
 	if err := a.terms.reportDifferences(report); err != nil {
 		return fmt.Errorf("read temporary files: %w", err)
-	}
-	if err := a.scanEntries(ctx, report, visit); err != nil {
-		return fmt.Errorf("read entries: %w", err)
 	}
 	if err := a.scanRequests(ctx, report, visit); err != nil {
 		return fmt.Errorf("read requests: %w", err)
@@ -139,6 +139,11 @@ func (a *auditor) visitLeaf(leaf *evidence.Leaf, effects []evidence.Effect, visi
 			visit(fact{kind: factOpening, accountID: effect.AccountID, currency: effect.Currency, position: leaf.CommitTimestamp}, expectedWeight)
 		case evidence.TypeTransfer:
 			visit(fact{kind: factEntry, accountID: effect.AccountID, transferID: leaf.TransferID, position: leaf.CommitTimestamp, amount: effect.Amount}, expectedWeight)
+			if hasDetails, err := a.details.hasDetails(leaf.TransferID, effect.AccountID); err != nil {
+				return fmt.Errorf("read temporary files: %w", err)
+			} else if hasDetails {
+				visit(newExpectedDetailsFact(leaf, effect.AccountID), expectedWeight)
+			}
 		}
 		if effect.HeldChange != 0 {
 			visit(fact{kind: factHeld, accountID: effect.AccountID}, expectedWeight*int(effect.HeldChange))
@@ -213,6 +218,10 @@ func (a *auditor) scanAccounts(ctx context.Context, report *Report, visit func(f
 }
 
 func (a *auditor) scanEntries(ctx context.Context, report *Report, visit func(fact, int)) error {
+	if err := a.estimateDetailsStart(ctx); err != nil {
+		return err
+	}
+	var writeErr error
 	previousEntries := make([]*kaldenv1.AuditEntry, a.Concurrency)
 	err := scanSegments(ctx, a, a.Client.ScanEntries, (*kaldenv1.ScanEntriesResponse).GetEntries, func(segmentIndex int, entry *kaldenv1.AuditEntry) {
 		newer := previousEntries[segmentIndex]
@@ -226,12 +235,15 @@ func (a *auditor) scanEntries(ctx context.Context, report *Report, visit func(fa
 		visit(fact{
 			kind: factEntry, accountID: entry.AccountId, transferID: entry.TransferId, position: entry.CommitTimestamp, amount: entry.Amount,
 		}, storedWeight)
+		if writeErr = cmp.Or(writeErr, a.details.addEntry(entry)); entry.Details != nil {
+			visit(newStoredDetailsFact(entry), storedWeight)
+		}
 		previousEntries[segmentIndex] = entry
 	})
 	for _, oldest := range previousEntries {
 		checkPredecessor(report, oldest, nil)
 	}
-	return err
+	return cmp.Or(err, writeErr)
 }
 
 // checkPredecessor checks that entry continues older, which is nil before an account's first entry.

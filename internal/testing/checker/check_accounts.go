@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 )
 
 // termsModel is the state of an account besides its balance, from commitTimestamp on.
@@ -107,7 +108,7 @@ func (a *accountModel) justifiesRefusal(reason kaldenv1.Reason, c change, minimu
 }
 
 // replayChange checks that c was legal, and applies it. The status of a hold's credit account may have changed since its check.
-func (c *checker) replayChange(leaf *Leaf, change change) {
+func (c *checker) replayChange(leaf *Leaf, transfer *evidence.Transfer, change change) {
 	account := &c.ledger.accounts[change.account]
 	terms, balance := account.getTerms(math.MaxUint64), account.getBalance(len(account.entries))
 	for index, reason := range accountReasons {
@@ -125,7 +126,7 @@ func (c *checker) replayChange(leaf *Leaf, change change) {
 			changed.Status = change.update.Status
 		}
 	case change.amount != 0 || change.heldChange == 0 && !change.isCheck:
-		account.entries = append(account.entries, entryModel{leaf: leaf, balance: balance + change.amount})
+		account.entries = append(account.entries, entryModel{leaf: leaf, balance: balance + change.amount, detailsHash: hashExpectedDetails(leaf, transfer, change.account)})
 		if changed.importFloor = max(terms.importFloor, change.originalSeconds); change.originalSeconds == 0 {
 			changed.importFloor = math.MaxUint32
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -28,8 +29,21 @@ type accountModel struct {
 }
 
 type entryModel struct {
-	leaf    *Leaf
-	balance int64
+	leaf        *Leaf
+	balance     int64
+	detailsHash uint64
+}
+
+// hashExpectedDetails is hashDetails for the entry that transfer, which leaf has committed, gives account.
+func hashExpectedDetails(leaf *Leaf, transfer *evidence.Transfer, account uint32) uint64 {
+	entry := &kaldenv1.Entry{
+		CommitTime: time.Unix(0, int64(leaf.CommitTimestamp)).UTC().Format("2006-01-02T15:04:05.000000000Z"), Reference: transfer.Reference, ValueDate: transfer.ValueDate,
+		OriginalTime: transfer.OriginalTime, Reverses: transfer.Reverses, CounterpartyAccountIds: transfer.ListCounterparties(formatAccountID(account)),
+	}
+	if transfer.Capture != nil {
+		entry.HoldId = transfer.Capture.HoldID
+	}
+	return hashDetails(entry)
 }
 
 func (a *accountModel) existsAt(timestamp uint64) bool {
@@ -100,7 +114,7 @@ func (c *checker) replayLog() {
 			c.ledger.accounts[leaf.Subject].opening = leaf
 		}
 		for _, change := range committed.changes {
-			c.replayChange(leaf, change)
+			c.replayChange(leaf, &committed.record.Transfer, change)
 		}
 		c.replayLinks(leaf, &committed)
 	}

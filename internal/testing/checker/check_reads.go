@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 )
 
@@ -78,16 +79,22 @@ func (c *checker) checkPage(call *StatementCall, account *accountModel) {
 		c.addViolation(CheckStatements, "page %+v has the wrong length: %d entries remained", *call, remainingCount)
 		return
 	}
-	var digest uint64
+	var digest, detailsDigest uint64
 	for position := int(call.PrecedingCount); position < int(call.PrecedingCount)+count; position++ {
 		index := startIndex + position
 		if call.IsDescending {
 			index = endIndex - 1 - position
 		}
-		digest = addEntry(digest, account.getEntry(index))
+		detailsHash := account.entries[index].detailsHash
+		if call.isAmountsOnly() {
+			detailsHash = hashDetails(&kaldenv1.Entry{})
+		}
+		digest, detailsDigest = addEntry(digest, account.getEntry(index)), addDetails(detailsDigest, detailsHash)
 	}
 	if digest != call.Digest {
 		c.addViolation(CheckStatements, "page %+v differs from the log, whose matching entries are %d to %d", *call, startIndex+1, endIndex)
+	} else if detailsDigest != call.DetailsDigest {
+		c.addViolation(CheckStatements, "page %+v has other details than the records of entries %d to %d", *call, startIndex+1, endIndex)
 	}
 }
 

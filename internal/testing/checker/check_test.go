@@ -19,7 +19,7 @@ import (
 )
 
 // encodeHistory returns a correct history, which the simulation records. Any change of the code changes the
-// calls of a seed, and imports are the rarest that the forgeries need, so it takes the first seed with enough of them.
+// calls of a seed, and imports and later feed pages are the rarest that the forgeries need, so it takes the first seed with enough of them.
 var encodeHistory = sync.OnceValues(func() ([]byte, error) {
 	const seedCount, minImportedCount = 20, 50
 	for seed := range uint64(seedCount) {
@@ -27,13 +27,13 @@ var encodeHistory = sync.OnceValues(func() ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("seed=%d: %w", seed, err)
 		}
-		if result.Counts["record_imported"] >= minImportedCount {
+		if result.Counts["record_imported"] >= minImportedCount && slices.ContainsFunc(slices.Collect(result.History.FeedCalls.IterateRows()), isLaterFeedPage) {
 			var encoded bytes.Buffer
 			err = result.History.Write(&encoded)
 			return encoded.Bytes(), err
 		}
 	}
-	return nil, fmt.Errorf("none of seedCount=%d histories has minImportedCount=%d imported records", seedCount, minImportedCount)
+	return nil, fmt.Errorf("none of seedCount=%d histories has minImportedCount=%d imported records and a later feed page", seedCount, minImportedCount)
 })
 
 // forger alters a copy of the correct history.
@@ -110,8 +110,10 @@ func (f forger) findImport() *checker.ImportCall {
 }
 
 func (f forger) findFeedPage() *checker.FeedCall {
-	return findLast(f, &f.FeedCalls, func(call *checker.FeedCall) bool { return call.RecordCount > 0 && call.StartIndex > 0 })
+	return findLast(f, &f.FeedCalls, isLaterFeedPage)
 }
+
+func isLaterFeedPage(call *checker.FeedCall) bool { return call.RecordCount > 0 && call.StartIndex > 0 }
 
 func (f forger) findLeaf(transferID uint64) int {
 	return slices.IndexFunc(f.Log, func(leaf checker.Leaf) bool { return leaf.TransferID == transferID })
@@ -279,6 +281,7 @@ func TestForgedHistoriesFail(t *testing.T) {
 		}},
 
 		{"altered entry", checker.CheckStatements, "differs from the log", func(f forger) { f.findPage().Digest++ }},
+		{"altered counterparty", checker.CheckStatements, "other details", func(f forger) { f.findPage().DetailsDigest++ }},
 		{"omitted entry", checker.CheckStatements, "wrong length", func(f forger) { f.findPage().EntryCount-- }},
 		{"page from another snapshot", checker.CheckStatements, "first page", func(f forger) { f.findPage().FirstPageTimestamp = 1 }},
 

@@ -169,11 +169,11 @@ type StatementCall struct {
 	PrecedingCount     uint32
 	Account            uint32
 	Timestamp          uint64
-	// Digest is the result of addEntry over the entries of the page.
-	Digest               uint64
-	PageSize, EntryCount uint16
-	IsDescending         bool
-	HasNextPage          bool
+	// Digest is the result of addEntry over the entries of the page, and DetailsDigest that of addDetails.
+	Digest, DetailsDigest uint64
+	PageSize, EntryCount  uint16
+	IsDescending          bool
+	HasNextPage           bool
 }
 
 // EvidenceCall is a GetEvidence or GetReceipt call.
@@ -278,3 +278,5 @@ func (r *Result) isRetryable() bool {
 }
 
 func (s *StatementCall) isFirstPage() bool { return s.FirstPageTimestamp == 0 }
+
+func (s *StatementCall) isAmountsOnly() bool { return s.IsDescending && s.PageSize%4 == 0 }

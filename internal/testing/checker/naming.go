@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 )
@@ -120,6 +122,19 @@ func computeFingerprint(record *evidence.Record) uint64 {
 }
 
 func getHashPrefix(hash [32]byte) uint64 { return binary.BigEndian.Uint64(hash[:]) }
+
+// hashDetails covers the fields that a statement takes from the record of entry.
+func hashDetails(entry *kaldenv1.Entry) uint64 {
+	encoded := binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 256), entry.Reverses), entry.HoldId)
+	for _, text := range append([]string{entry.CommitTime, entry.Reference, entry.ValueDate, entry.OriginalTime}, entry.CounterpartyAccountIds...) {
+		encoded = append(binary.AppendUvarint(encoded, uint64(len(text))), text...)
+	}
+	return xxhash.Sum64(encoded)
+}
+
+func addDetails(digest, detailsHash uint64) uint64 {
+	return addEntry(digest, &kaldenv1.Entry{TransferId: detailsHash})
+}
 
 // addEntry extends the digest of a statement page. Each step is a bijection of digest, so a single
 // wrong field always changes the result.

@@ -189,7 +189,7 @@ type statementCursor struct {
 func (r *recorder) readPage(cursor statementCursor, done func(page StatementCall, next statementCursor)) {
 	request := &kaldenv1.ListEntriesRequest{
 		Id: formatAccountID(cursor.Account), PageSize: int32(cursor.PageSize), PageToken: cursor.pageToken,
-		Descending: cursor.IsDescending, MinTimestamp: cursor.MinTimestamp, MaxTimestamp: cursor.MaxTimestamp, AmountsOnly: cursor.IsDescending,
+		Descending: cursor.IsDescending, MinTimestamp: cursor.MinTimestamp, MaxTimestamp: cursor.MaxTimestamp, AmountsOnly: cursor.isAmountsOnly(),
 	}
 	sendRequest(r, 0, request, func(call Call, response *kaldenv1.ListEntriesResponse) {
 		row, next := cursor.StatementCall, cursor
@@ -197,7 +197,7 @@ func (r *recorder) readPage(cursor statementCursor, done func(page StatementCall
 		if response != nil {
 			row.Timestamp, row.EntryCount, row.HasNextPage = response.Timestamp, uint16(len(response.Entries)), response.NextPageToken != ""
 			for _, entry := range response.Entries {
-				row.Digest = addEntry(row.Digest, entry)
+				row.Digest, row.DetailsDigest = addEntry(row.Digest, entry), addDetails(row.DetailsDigest, hashDetails(entry))
 			}
 			next.pageToken, next.FirstPageTimestamp = response.NextPageToken, response.Timestamp
 			next.PrecedingCount += uint32(row.EntryCount)

@@ -44,7 +44,7 @@ var countedCalls = []struct {
 	{"statement", 2, 0, 0, func(int) proto.Message {
 		return &kaldenv1.ListEntriesRequest{Id: "alice", PageSize: 10, Descending: true, AmountsOnly: true}
 	}},
-	{"statement_with_details", 3, 0, 0, func(int) proto.Message {
+	{"statement_with_details", 2, 0, 0, func(int) proto.Message {
 		return &kaldenv1.ListEntriesRequest{Id: "alice", PageSize: 10, Descending: true}
 	}},
 }

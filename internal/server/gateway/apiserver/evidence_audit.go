@@ -111,11 +111,8 @@ func (s *evidenceService) ScanEntries(ctx context.Context, request *kaldenv1.Aud
 		return nil, err
 	}
 	response := &kaldenv1.ScanEntriesResponse{NextPageToken: nextPageToken}
-	for _, entry := range entries {
-		response.Entries = append(response.Entries, &kaldenv1.AuditEntry{
-			AccountId: entry.AccountID, SequenceNumber: entry.SequenceNumber, TransferId: entry.StartTimestamp,
-			CommitTimestamp: entry.CommitTimestamp, Amount: entry.Amount, Balance: entry.Balance,
-		})
+	if response.Entries, err = ledger.NewAuditEntries(entries); err != nil {
+		return nil, status.Error(codes.DataLoss, err.Error())
 	}
 	return response, nil
 }

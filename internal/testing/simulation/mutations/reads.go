@@ -4,6 +4,11 @@ package main
 func init() {
 	mutations = append(mutations, []mutation{
 		{
+			"unnumbered_entry_aliases_lock", "internal/kv/mvcc", "",
+			"entry.Details = bytes.Clone(entry.Details)",
+			"",
+		},
+		{
 			"speculation_ignores_oracle", "internal/kv/txn", "",
 			"c.watch.LatestCommit <= max(c.knownTimestamp, seen.AppliedCommit)",
 			"true",
