@@ -28,3 +28,9 @@ noticed. It now repeats the whole round for those 15 s.
 **What remains.** If a write lands over 5 s after the writer's last record of it, and the writer is dead by then, the restore asks for `--moved`
 (`TestKnownBugLateManifestOfAKilledWriterNeedsMoved`). A server that always needs 10 s to
 answer a read lets no writer keep its lock.
+
+## An outage between two rejections
+
+The writer ends after 15 s of rejected rounds. An independent tester, a model, showed that a round which waited through an outage counted in full, so
+one rejection before the outage and one after it ended the writer. Each round now counts as at most a second. Restarting the count after a long round
+was rejected: a writer whose rounds are all slow would then never end.

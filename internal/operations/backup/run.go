@@ -43,6 +43,9 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 			rejectionStartTime = time.Time{}
 		} else if rejectionStartTime.IsZero() {
 			rejectionStartTime = time.Now()
+		} else {
+			// A long round may have waited through an outage, so it counts as at most a second of rejections.
+			rejectionStartTime = rejectionStartTime.Add(max(0, time.Since(startTime)-time.Second))
 		}
 		switch isSealing := status.Timestamp == status.SealedTimestamp; {
 		case ctx.Err() != nil:

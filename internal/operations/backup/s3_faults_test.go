@@ -83,6 +83,26 @@ func TestWriterOutlastsARejectionThatFollowsAnOutage(t *testing.T) {
 	})
 }
 
+func TestOutageBetweenRejectionsIsNoRejection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, bucket, startTime := backuptest.NewCluster(3), new(objectstoretest.Bucket), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		store := bucket.OpenStoreWithOptions(t, objectstore.S3Options{ReturnsRejections: true})
+		require.NoError(t, objectstore.RunAsOnlyWriter(store, func(locked objectstore.Store) error {
+			bucket.InjectFault(70*time.Second, func(response http.ResponseWriter, request *http.Request) {
+				if elapsed := time.Since(startTime); elapsed > 2*time.Second && elapsed < time.Minute {
+					response.WriteHeader(http.StatusServiceUnavailable)
+				} else {
+					objectstoretest.NewErrorHandler(http.StatusForbidden, "InvalidAccessKeyId")(response, request)
+				}
+			})
+			return cluster.NewWriter(locked).Run(ctx, time.Second, 1<<20)
+		}))
+		require.NotEmpty(t, cluster.ReleasedCheckpoint)
+	})
+}
+
 func TestManifestThatWasStoredSlowlyIsNoOldCopy(t *testing.T) {
 	t.Parallel()
 	cluster, bucket := backuptest.NewCluster(3), new(objectstoretest.Bucket)
