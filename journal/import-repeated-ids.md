@@ -45,3 +45,12 @@ The third key has a cost: in three alternating runs on 4 vCPUs, `--dry-run` of 1
 
 **Limits.** IDs are not stored, so a transfer that another file repeats with a later time is still a new one. Another file's transfers are compared by
 their entries, so under a new `--import-id`, a part of a joined transfer can pass for a new one.
+
+## Transfers that span exports or files
+
+An independent tester, a model, posted a row twice in two more ways, both with `--join-rows`.
+
+- Rows were joined across a repeated header, and the joined posting counted as part of the first export. Such a join is now refused, because the row can be
+  a copy, another transfer with a restarted ID, or a real continuation.
+- A second file began inside the last transfer of the first. The comparison with other imports saw only net entries. It now reads each transfer of that time,
+  and compares its postings too. Reading only the account's last transfer would have been cheaper, but misses a file that begins inside an earlier one.

@@ -126,6 +126,9 @@ func (r *record) addPosting(next record) {
 	transfer, id := r.transfer, r.id
 	switch {
 	case r.fault != nil:
+	case next.partLine != r.partLine:
+		r.fault = fmt.Errorf("line %d also has id=%.60q, but is in the export that starts at line %d; remove it if it is a copy, change its id if it is another transfer, "+
+			"or move it before that line", next.line, id, next.partLine)
 	case next.line != r.line && ambiguousIDPattern.MatchString(id):
 		r.fault = fmt.Errorf("line %d also has id=%.60q, which is a rounded number or a placeholder, so it may be another transfer; restore the IDs, or leave them empty", next.line, id)
 	case !next.time.Equal(r.time) || next.transfer.ValueDate != transfer.ValueDate || next.transfer.Reference != transfer.Reference:

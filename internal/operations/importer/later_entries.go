@@ -5,11 +5,15 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
@@ -18,12 +22,50 @@ const entryPageSize = 1000
 // maxPendingEntryCount limits the pages in flight, so that each arrives in time on a slow link.
 const maxPendingEntryCount = 8 * entryPageSize
 
-// entryHash covers all that an account's statement shows of an imported transfer.
+// entryHash covers all that an account's statement would show of an imported transfer, or of one of its postings.
 type entryHash [16]byte
 
-func hashEntry(accountID string, entry *kaldenv1.Entry) entryHash {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q %d %q %q %q %q", accountID, entry.Amount, entry.CounterpartyAccountIds, normalizeText(entry.Reference), entry.ValueDate, entry.OriginalTime))
-	return entryHash(hash[:])
+// hashEntries returns, for each account of transfer, the hash of its entry and, if there are several postings, of each that names the account.
+func hashEntries(transfer *kaldenv1.ImportedTransfer) map[string][]entryHash {
+	body, hashes := convertTransfer(transfer), map[string][]entryHash{}
+	parts := [][]evidence.Posting{body.Postings}
+	if len(body.Postings) > 1 {
+		parts = slices.AppendSeq(parts, slices.Chunk(body.Postings, 1))
+	}
+	for _, body.Postings = range parts {
+		entries, _ := body.ComputeEntries(nil) // checkFile has reported any error.
+		for _, entry := range entries {
+			hash := sha256.Sum256(fmt.Appendf(nil, "%q %d %q %q %q %q",
+				entry.AccountID, entry.Amount, body.ListCounterparties(entry.AccountID), normalizeText(body.Reference), body.ValueDate, body.OriginalTime))
+			hashes[entry.AccountID] = append(hashes[entry.AccountID], entryHash(hash[:]))
+		}
+	}
+	return hashes
+}
+
+// readEntryHashes adds the hashes that the transfers of entries have for accountID to transferIDs.
+func (i *importer) readEntryHashes(ctx context.Context, accountID string, entries []*kaldenv1.Entry, transferIDs map[entryHash][]uint64) error {
+	var mutex sync.Mutex
+	readers, ctx := errgroup.WithContext(ctx)
+	for _, entry := range entries {
+		readHashes := func(ctx context.Context) error {
+			transfer, err := i.Ledger.GetTransfer(ctx, &kaldenv1.GetTransferRequest{TransferId: entry.TransferId})
+			if err != nil {
+				return err
+			}
+			hashes := hashEntries(&kaldenv1.ImportedTransfer{
+				Postings: transfer.Postings, Reference: transfer.Reference, ValueDate: transfer.ValueDate, OriginalTime: transfer.OriginalTime,
+			})
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, hash := range hashes[accountID] {
+				transferIDs[hash] = append(transferIDs[hash], entry.TransferId)
+			}
+			return nil
+		}
+		readers.Go(func() error { return i.retryCall(ctx, readHashes) })
+	}
+	return readers.Wait()
 }
 
 // isSameSecond compares two results of ledger.FormatTime. An empty text is in no second.
@@ -57,6 +99,7 @@ func (i *importer) collectLaterEntries(ctx context.Context, checked *account, li
 			return err
 		}
 		request.PageToken, hasMore = page.NextPageToken, page.NextPageToken != ""
+		var sameTimeEntries []*kaldenv1.Entry
 		for _, entry := range page.Entries {
 			if !isSameSecond(entry.OriginalTime, firstTime) {
 				hasMore = false
@@ -66,9 +109,11 @@ func (i *importer) collectLaterEntries(ctx context.Context, checked *account, li
 				latestEntry = entry
 			}
 			if entry.OriginalTime == firstTime {
-				hash := hashEntry(accountID, entry)
-				collected[hash] = append(collected[hash], entry.TransferId)
+				sameTimeEntries = append(sameTimeEntries, entry)
 			}
+		}
+		if err := i.readEntryHashes(ctx, accountID, sameTimeEntries, collected); err != nil {
+			return err
 		}
 	}
 	if latestEntry != lastEntry {
@@ -103,13 +148,7 @@ func (i *importer) checkLaterTransfers(ctx context.Context) error {
 			return true
 		}
 		transferCount++
-		body := convertTransfer(next.transfer)
-		entries, _ := body.ComputeEntries(nil) // checkFile has reported any error.
-		for _, entry := range entries {
-			hash := hashEntry(entry.AccountID, &kaldenv1.Entry{
-				Amount: entry.Amount, CounterpartyAccountIds: body.ListCounterparties(entry.AccountID),
-				Reference: body.Reference, ValueDate: body.ValueDate, OriginalTime: body.OriginalTime,
-			})
+		for _, hash := range slices.Concat(slices.Collect(maps.Values(hashEntries(next.transfer)))...) {
 			switch transferIDs := i.laterEntries[hash]; {
 			case len(transferIDs) == 0:
 			case transferCount <= i.report.ExistingTransferCount:

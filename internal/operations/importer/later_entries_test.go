@@ -35,6 +35,32 @@ func (l *pagedLedger) ListEntries(_ context.Context, request *kaldenv1.ListEntri
 	return page, nil
 }
 
+func (l *pagedLedger) GetTransfer(context.Context, *kaldenv1.GetTransferRequest, ...grpc.CallOption) (*kaldenv1.Transfer, error) {
+	return &kaldenv1.Transfer{OriginalTime: l.entry.OriginalTime, Postings: []*kaldenv1.Posting{
+		{DebitAccountId: "bank", CreditAccountId: "alice", Amount: 1, Currency: "EUR"}, {DebitAccountId: "bank", CreditAccountId: "alice", Amount: 2, Currency: "EUR"},
+	}}, nil
+}
+
+func TestSecondFileCannotRepeatAPostingOrTheNetAmount(t *testing.T) {
+	originalTime := time.Date(2019, 3, 1, 0, 0, 0, 0, time.UTC)
+	for amount, isCopy := range map[string]bool{"2": true, "3": true, "4": false} {
+		service := &pagedLedger{entry: &kaldenv1.Entry{SequenceNumber: 1, TransferId: 7, OriginalTime: ledger.FormatTime(originalTime)}}
+		i := &importer{
+			Options:      Options{Ledger: service, ImportID: "second", RetryTimeout: 5 * time.Second, OnProgress: func(string, int64, int64) {}},
+			source:       openSource(t, transferHeader+"\na,bank,alice,"+amount+",EUR,2019-03-01T00:00:00Z\n", Format{}),
+			accounts:     map[string]*account{"alice": {id: "alice", firstTime: originalTime, lastLine: 2}},
+			laterEntries: map[entryHash][]uint64{},
+		}
+		require.NoError(t, i.checkAccounts(t.Context()))
+		require.NoError(t, i.checkLaterTransfers(t.Context()))
+		if isCopy {
+			require.ErrorContains(t, i.joinFaults(), "another file has imported this row, as transfer_id=7")
+		} else {
+			require.NoError(t, i.joinFaults())
+		}
+	}
+}
+
 func TestResumedImportRetriesEachPageAndSkipsItsOwnEntries(t *testing.T) {
 	originalTime := time.Date(2019, 3, 1, 0, 0, 0, 0, time.UTC)
 	for entryCount, expectedRequestCount := range map[uint64]int{3: 0, 4: 5} {

@@ -64,7 +64,9 @@ func TestIDNamesOneTransfer(t *testing.T) {
 
 		{rows: "a:1 a:2 b:1", options: Options{Format: joined}, expectedTransferCount: 2},
 		{rows: "a:1 b:2 a:3", options: Options{Format: joined}, expectedFault: `line 4: line 2 also has id="a"`},
-		{rows: "a:1 a:2 | a:2", options: Options{Format: joined}, expectedFault: `line 5: it repeats a posting of the transfer id="a"`},
+		{rows: "a:1 a:2 a:2", options: Options{Format: joined}, expectedFault: `line 4: it repeats a posting of the transfer id="a"`},
+		{rows: "a:1 a:2 | a:2", options: Options{Format: joined}, expectedFault: `line 2: line 5 also has id="a", but is in the export that starts at line 4`},
+		{rows: "1:5 2:6 | 2:5", options: Options{Format: joined}, expectedFault: `line 3: line 5 also has id="2", but is in the export that starts at line 4`},
 		{rows: "a:1 a:2 b:1 | a:1 a:2", options: Options{Format: joined}, expectedFault: `line 6: its posting of amount=1 from "bank" to "alice" repeats the transfer id="a" of line 2`},
 		{rows: "a:1 a:1", options: Options{Format: joined, AllowEqualRows: true}, expectedTransferCount: 1},
 
@@ -113,7 +115,11 @@ func TestSpellingOfAReferenceHidesNoOverlap(t *testing.T) {
 	}{{"Salary", "SALARY", true}, {"000123", "123", true}, {"Invoice 1", "Invoice 2", false}} {
 		_, faults := checkContent(t, fmt.Sprintf(export+export, test.reference, test.otherReference), Options{})
 		require.Equal(t, test.isCopy, faults != nil, "%+v: %v", test, faults)
-		isEqualEntry := hashEntry("alice", &kaldenv1.Entry{Reference: test.reference}) == hashEntry("alice", &kaldenv1.Entry{Reference: test.otherReference})
+		hashEntry := func(reference string) entryHash {
+			postings := []*kaldenv1.Posting{{DebitAccountId: "bank", CreditAccountId: "alice", Amount: 1}}
+			return hashEntries(&kaldenv1.ImportedTransfer{Postings: postings, Reference: reference})["alice"][0]
+		}
+		isEqualEntry := hashEntry(test.reference) == hashEntry(test.otherReference)
 		require.Equal(t, test.isCopy, isEqualEntry, "%+v", test)
 	}
 }
