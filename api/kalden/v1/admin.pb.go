@@ -2835,7 +2835,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x11DecommissionNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/nodes:decommission\x12|\n" +
 	"\x0eAcceptDataLoss\x12 .kalden.v1.AcceptDataLossRequest\x1a!.kalden.v1.AcceptDataLossResponse\"%\x82\xd3\xe4\x93\x02\x1f:\x01*\"\x1a/v1/nodes:accept-data-loss\x12q\n" +
 	"\rRecoverRanges\x12\x1f.kalden.v1.RecoverRangesRequest\x1a .kalden.v1.RecoverRangesResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/ranges:recover\x12k\n" +
-	"\fUndrainNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/nodes:undrainB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\fUndrainNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/nodes:undrainBH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_admin_proto_rawDescOnce sync.Once

@@ -1200,7 +1200,8 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\rConfirmBackup\x12\x1f.kalden.v1.ConfirmBackupRequest\x1a .kalden.v1.ConfirmBackupResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/backup:confirm\x12m\n" +
 	"\x13GetBackupAttachment\x12%.kalden.v1.GetBackupAttachmentRequest\x1a\x1b.kalden.v1.BackupAttachment\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/backup\x12m\n" +
-	"\fDetachBackup\x12\x1e.kalden.v1.DetachBackupRequest\x1a\x1f.kalden.v1.DetachBackupResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/backup:detachB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\fDetachBackup\x12\x1e.kalden.v1.DetachBackupRequest\x1a\x1f.kalden.v1.DetachBackupResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/backup:detachBH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_backup_proto_rawDescOnce sync.Once

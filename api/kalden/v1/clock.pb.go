@@ -206,7 +206,8 @@ const file_kalden_v1_clock_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x17\n" +
 	"\askew_ms\x18\x02 \x01(\x03R\x06skewMs\"5\n" +
 	"\x10StepClockRequest\x12!\n" +
-	"\fcurrent_time\x18\x01 \x01(\tR\vcurrentTimeB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\fcurrent_time\x18\x01 \x01(\tR\vcurrentTimeBH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_clock_proto_rawDescOnce sync.Once

@@ -411,7 +411,8 @@ const file_kalden_v1_cosigning_proto_rawDesc = "" +
 	"\x15GetCheckpointToCosign\x12'.kalden.v1.GetCheckpointToCosignRequest\x1a\x1b.kalden.v1.SignedCheckpoint\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/cosigning/checkpoint\x12y\n" +
 	"\x10GetProofToCosign\x12%.kalden.v1.GetConsistencyProofRequest\x1a\x1b.kalden.v1.ConsistencyProof\"!\x82\xd3\xe4\x93\x02\x1b\x12\x19/v1/cosigning/consistency\x12y\n" +
 	"\x0fReportCosigning\x12!.kalden.v1.ReportCosigningRequest\x1a\".kalden.v1.ReportCosigningResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/cosigning:report\x12y\n" +
-	"\x0fDetachWitnesses\x12!.kalden.v1.DetachWitnessesRequest\x1a\".kalden.v1.DetachWitnessesResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/cosigning:detachB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\x0fDetachWitnesses\x12!.kalden.v1.DetachWitnessesRequest\x1a\".kalden.v1.DetachWitnessesResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/cosigning:detachBH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_cosigning_proto_rawDescOnce sync.Once

@@ -297,7 +297,8 @@ const file_kalden_v1_diagnosis_proto_rawDesc = "" +
 	"\n" +
 	"\x06NOTICE\x10\x01\x12\v\n" +
 	"\aWARNING\x10\x02\x12\f\n" +
-	"\bCRITICAL\x10\x03B1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\bCRITICAL\x10\x03BH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_diagnosis_proto_rawDescOnce sync.Once

@@ -2051,7 +2051,8 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\fScanRequests\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/requests\x12s\n" +
 	"\x11ScanRequestCopies\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/audit/request-copies\x12_\n" +
 	"\tScanCells\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1c.kalden.v1.ScanCellsResponse\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/audit/cells\x12{\n" +
-	"\x10ComputeChecksums\x12\".kalden.v1.ComputeChecksumsRequest\x1a#.kalden.v1.ComputeChecksumsResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/audit/checksumsB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\x10ComputeChecksums\x12\".kalden.v1.ComputeChecksumsRequest\x1a#.kalden.v1.ComputeChecksumsResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/audit/checksumsBH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_evidence_proto_rawDescOnce sync.Once

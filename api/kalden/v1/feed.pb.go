@@ -210,7 +210,8 @@ const file_kalden_v1_feed_proto_rawDesc = "" +
 	"\bReadFeed\x12\x16.kalden.v1.FeedRequest\x1a\x13.kalden.v1.FeedPage\"\x10\x82\xd3\xe4\x93\x02\n" +
 	"\x12\b/v1/feed\x12;\n" +
 	"\n" +
-	"StreamFeed\x12\x16.kalden.v1.FeedRequest\x1a\x13.kalden.v1.FeedPage0\x01B1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"StreamFeed\x12\x16.kalden.v1.FeedRequest\x1a\x13.kalden.v1.FeedPage0\x01BH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_feed_proto_rawDescOnce sync.Once

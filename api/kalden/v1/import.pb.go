@@ -254,7 +254,8 @@ const file_kalden_v1_import_proto_rawDesc = "" +
 	"\n" +
 	"\b_failure2\x83\x01\n" +
 	"\x06Import\x12y\n" +
-	"\x0fImportTransfers\x12!.kalden.v1.ImportTransfersRequest\x1a\".kalden.v1.ImportTransfersResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/transfers:importB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\x0fImportTransfers\x12!.kalden.v1.ImportTransfersRequest\x1a\".kalden.v1.ImportTransfersResponse\"\x1f\x82\xd3\xe4\x93\x02\x19:\x01*\"\x14/v1/transfers:importBH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_import_proto_rawDescOnce sync.Once

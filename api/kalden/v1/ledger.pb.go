@@ -3715,7 +3715,8 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\vGetTransfer\x12\x1d.kalden.v1.GetTransferRequest\x1a\x13.kalden.v1.Transfer\"#\x82\xd3\xe4\x93\x02\x1d\x12\x1b/v1/transfers/{transfer_id}\x12w\n" +
 	"\vGetEvidence\x12\x1d.kalden.v1.GetEvidenceRequest\x1a\x1b.kalden.v1.TransferEvidence\",\x82\xd3\xe4\x93\x02&\x12$/v1/transfers/{transfer_id}/evidence\x12\\\n" +
 	"\x0fStreamTransfers\x12!.kalden.v1.StreamTransfersRequest\x1a\".kalden.v1.StreamTransfersResponse(\x010\x01\x12P\n" +
-	"\vStreamReads\x12\x1d.kalden.v1.StreamReadsRequest\x1a\x1e.kalden.v1.StreamReadsResponse(\x010\x01B1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\vStreamReads\x12\x1d.kalden.v1.StreamReadsRequest\x1a\x1e.kalden.v1.StreamReadsResponse(\x010\x01BH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_ledger_proto_rawDescOnce sync.Once

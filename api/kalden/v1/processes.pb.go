@@ -410,7 +410,8 @@ const file_kalden_v1_processes_proto_rawDesc = "" +
 	"\x15min_server_generation\x18\x03 \x01(\x04R\x13minServerGeneration\x12\x1f\n" +
 	"\vis_replaced\x18\x04 \x01(\bR\n" +
 	"isReplaced\"\x17\n" +
-	"\x15RemoveGatewayResponseB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\x15RemoveGatewayResponseBH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_processes_proto_rawDescOnce sync.Once

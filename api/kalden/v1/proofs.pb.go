@@ -325,7 +325,8 @@ const file_kalden_v1_proofs_proto_rawDesc = "" +
 	"\x11completed_percent\x18\x05 \x01(\rR\x10completedPercent2\xf8\x01\n" +
 	"\x06Proofs\x12v\n" +
 	"\x0eProveStatement\x12 .kalden.v1.ProveStatementRequest\x1a!.kalden.v1.ProveStatementResponse\"\x1f\x82\xd3\xe4\x93\x02\x19\x12\x17/v1/accounts/{id}/proof\x12v\n" +
-	"\fPublishState\x12\x1e.kalden.v1.PublishStateRequest\x1a\x1f.kalden.v1.PublishStateResponse\"%\x82\xd3\xe4\x93\x02\x1f:\x01*\"\x1a/v1/evidence:publish-stateB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\fPublishState\x12\x1e.kalden.v1.PublishStateRequest\x1a\x1f.kalden.v1.PublishStateResponse\"%\x82\xd3\xe4\x93\x02\x1f:\x01*\"\x1a/v1/evidence:publish-stateBH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_proofs_proto_rawDescOnce sync.Once

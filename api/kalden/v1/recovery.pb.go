@@ -623,7 +623,8 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\x0fassumed_outcome\x18\t \x01(\x0e2\x12.kalden.v1.OutcomeR\x0eassumedOutcome\x1aA\n" +
 	"\x13AccountAmountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01BH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_recovery_proto_rawDescOnce sync.Once

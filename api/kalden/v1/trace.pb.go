@@ -312,7 +312,8 @@ const file_kalden_v1_trace_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x01R\n" +
 	"durationMs\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\tR\x04nodeB1Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
+	"\x04node\x18\x03 \x01(\tR\x04nodeBH\n" +
+	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
 	file_kalden_v1_trace_proto_rawDescOnce sync.Once
