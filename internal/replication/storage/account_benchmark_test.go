@@ -33,10 +33,10 @@ func BenchmarkAccountMiss(b *testing.B) {
 	}
 	for _, isResident := range []bool{false, true} {
 		b.Run(fmt.Sprintf("resident_filters=%t", isResident), func(b *testing.B) {
-			if engine.updateRunFilters(); !isResident {
-				engine.runFilters.current.Store(nil)
-				engine.invalidateViews()
+			if engine.LimitRunFilters(0); isResident {
+				engine.LimitRunFilters(engine.options.CacheBytes)
 			}
+			engine.updateResidentTables()
 			b.ReportAllocs()
 			for b.Loop() {
 				key, isFound := getKey(int(random.Uint64()%accountCount)), false

@@ -28,10 +28,6 @@ func (d Damage) overlapsInterval(other keyInterval) bool {
 	return slices.ContainsFunc(d, other.overlapsInterval)
 }
 
-func (i keyInterval) overlapsInterval(other keyInterval) bool {
-	return bytes.Compare(i.start, other.end) < 0 && bytes.Compare(other.start, i.end) < 0
-}
-
 func getColumnIntervals(startKey, endKey []byte) (intervals []keyInterval) {
 	for _, column := range rangeColumns {
 		intervals = append(intervals, keyInterval{appendPebbleKey(nil, column, startKey), appendPebbleKey(nil, column, endKey)})

@@ -77,9 +77,9 @@ type Engine struct {
 	database *pebble.DB
 	files    *retainingFS
 	cache    blockCache
-	// writerOptions is for the base, and runWriterOptions for runs.
-	writerOptions, runWriterOptions sstable.WriterOptions
-	readerOptions                   sstable.ReaderOptions
+	// writerOptions is for the base.
+	writerOptions sstable.WriterOptions
+	readerOptions sstable.ReaderOptions
 	// suspectPaths has a key for each sstable that LocateDamage has yet to examine.
 	suspectPaths sync.Map
 	// damagedPaths holds those that it has found damaged.
@@ -98,7 +98,7 @@ type Engine struct {
 	runs        atomic.Pointer[runList]
 	lastRunID   atomic.Uint64
 	merger      merger
-	runFilters  runFilters
+	residency   residency
 	// preloads is nil until the first of the preloadCount calls of PreloadAccounts.
 	preloads     atomic.Pointer[preloadTable]
 	preloadCount atomic.Uint64
@@ -154,10 +154,6 @@ func Open(options Options) (*Engine, error) {
 	engine.database = database
 	engine.writerOptions = pebbleOptions.MakeWriterOptions(0, database.TableFormat())
 	engine.writerOptions.DisableValueBlocks = true // Like the span policy of compactions.
-	engine.runWriterOptions = engine.writerOptions
-	engine.runWriterOptions.BlockSize, engine.runWriterOptions.IndexBlockSize = runBlockBytes, runIndexBlockBytes
-	// Pebble would take the entries of an account for old versions, and store their values in a second block.
-	engine.runWriterOptions.DisableValueBlocks = true
 	engine.readerOptions = pebbleOptions.MakeReaderOptions()
 	if err := cmp.Or(engine.checkMetadataSectors(), engine.loadRunList()); err != nil {
 		return nil, fmt.Errorf("open storage directory=%q: %w", options.Directory, errors.Join(err, database.Close()))
@@ -168,7 +164,7 @@ func Open(options Options) (*Engine, error) {
 	if !options.IsDeterministic {
 		engine.background.Go(engine.watchCompactions)
 	}
-	engine.runInBackground(engine.updateRunFilters)
+	engine.runInBackground(engine.updateResidentTables)
 	engine.waitForFileDeletions()
 	return engine, nil
 }

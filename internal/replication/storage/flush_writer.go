@@ -25,8 +25,15 @@ const (
 // flushPart is the rows of a frozen buffer in one region, or between regions. Its keys are clipped to that.
 type flushPart struct {
 	frozenBuffer
-	// runID is zero for the base.
-	runID uint64
+	// output is nil for the base.
+	output *run
+}
+
+func (p *flushPart) getRunID() uint64 {
+	if p.output == nil {
+		return 0
+	}
+	return p.output.id
 }
 
 // listItems returns the latest item of each key of the part, in key order.
@@ -48,8 +55,8 @@ func (p *flushPart) searchItems(items []item, key []byte) int {
 // encloses, and the tombstones of locks start one after each flush, so no sstable of the base spans two columns or the evidence.
 func (p *flushPart) getSection() section {
 	switch {
-	case p.runID != 0:
-		return section{runID: p.runID}
+	case p.output != nil:
+		return section{runID: p.output.id}
 	case p.column != ColumnData || bytes.Compare(p.startKey, keyspace.TableEvidence.GetStartKey()) < 0:
 		return section{column: p.column}
 	case bytes.Compare(p.startKey, keyspace.TableEvidence.GetEndKey()) < 0:
@@ -67,9 +74,9 @@ type section struct {
 
 var evidenceSection = section{column: ColumnData, table: keyspace.TableEvidence}
 
-// listParts divides the buffers, and returns the ID of the new run of each family that they touch.
-func (f *Flush) listParts() (parts []flushPart, runIDs map[familyID]uint64) {
-	runIDs = map[familyID]uint64{}
+// listParts divides the buffers, and returns the new run of each family that they touch.
+func (f *Flush) listParts() (parts []flushPart, outputs map[familyID]*run) {
+	outputs = map[familyID]*run{}
 	for _, frozen := range f.buffers {
 		for startKey := frozen.startKey; bytes.Compare(startKey, frozen.endKey) < 0; {
 			region, limit := findRegion(frozen.column, startKey)
@@ -81,18 +88,19 @@ func (f *Flush) listParts() (parts []flushPart, runIDs map[familyID]uint64) {
 				parts, part.isCleared = append(parts, deletion), false
 			}
 			if id := (familyID{frozen.column, region}); region != noRegion {
-				if runIDs[id] == 0 {
-					runIDs[id] = f.engine.lastRunID.Add(1)
+				if outputs[id] == nil {
+					runID := f.engine.lastRunID.Add(1)
+					outputs[id] = &run{id: runID, sequence: runID}
 				}
-				part.runID = runIDs[id]
+				part.output = outputs[id]
 			}
 			parts = append(parts, part)
 		}
 	}
 	slices.SortFunc(parts, func(a, b flushPart) int {
-		return cmp.Or(cmp.Compare(a.runID, b.runID), cmp.Compare(a.column, b.column), bytes.Compare(a.startKey, b.startKey))
+		return cmp.Or(cmp.Compare(a.getRunID(), b.getRunID()), cmp.Compare(a.column, b.column), bytes.Compare(a.startKey, b.startKey))
 	})
-	return parts, runIDs
+	return parts, outputs
 }
 
 // groupParts partitions sorted parts into groups that share sstables.
@@ -114,32 +122,31 @@ func groupParts(parts []flushPart) (groups [][]flushPart) {
 // Write stores the buffers and the metadata atomically. It runs outside the loop.
 func (f *Flush) Write() error {
 	f.engine.waitForCompactions()
-	parts, runIDs := f.listParts()
+	parts, outputs := f.listParts()
 	groups := groupParts(parts)
-	writers := make([]tableWriter, len(groups))
+	writers := make([]groupWriter, len(groups))
 	var tasks errgroup.Group
 	tasks.SetLimit(flushConcurrency)
 	if f.engine.options.IsDeterministic {
 		tasks.SetLimit(1)
 	}
 	for index, group := range groups {
-		region, _ := findRegion(group[0].column, group[0].startKey)
-		writers[index] = tableWriter{engine: f.engine, isRun: group[0].runID != 0, hasLargeFilters: group[0].runID != 0 && region == accountRegion}
-		tasks.Go(func() error { return writeGroup(&writers[index], group) })
+		writers[index] = f.engine.newGroupWriter(&group[0])
+		tasks.Go(func() error { return writers[index].writeParts(group) })
 	}
 	err := tasks.Wait()
 	if err == nil {
 		var paths []string
-		runBytes := map[uint64]uint64{}
 		for index, writer := range writers {
-			paths = append(paths, writer.paths...)
-			runBytes[groups[index][0].runID] += writer.writtenBytes
+			if paths = append(paths, writer.paths...); writer.rows != nil {
+				groups[index][0].output.addOutput(writer.rows)
+			}
 		}
-		err = f.engine.writeFiles(paths, f.metadata, func(list *runList) bool { return f.changeRuns(list, runIDs, runBytes) })
+		err = f.engine.writeFiles(paths, f.metadata, func(list *runList) bool { return f.changeRuns(list, outputs) })
 	}
 	if err != nil {
-		for index := range writers {
-			writers[index].removeFiles()
+		for _, writer := range writers {
+			writer.removeFiles()
 		}
 		return fmt.Errorf("flush bufferCount=%d: %w", len(f.buffers), err)
 	}
@@ -147,33 +154,71 @@ func (f *Flush) Write() error {
 }
 
 // changeRuns masks the cleared spans, and then adds the new runs.
-func (f *Flush) changeRuns(list *runList, runIDs map[familyID]uint64, runBytes map[uint64]uint64) (isChanged bool) {
+func (f *Flush) changeRuns(list *runList, outputs map[familyID]*run) (isChanged bool) {
 	for _, frozen := range f.buffers {
 		if frozen.isCleared && list.maskSpan(frozen.column, frozen.startKey, frozen.endKey) {
 			isChanged, f.engine.merger.hasGarbage = true, true
 		}
 	}
-	for id, runID := range runIDs {
-		if runBytes[runID] > 0 {
-			list.getFamily(id).replaceRuns(nil, run{id: runID, sequence: runID, byteCount: runBytes[runID]})
+	for id, output := range outputs {
+		if output.byteCount > 0 {
+			list.getFamily(id).replaceRuns(nil, *output)
 			isChanged = true
 		}
 	}
 	return isChanged
 }
 
-func writeGroup(writer *tableWriter, group []flushPart) error {
-	base := baseProbe{iterator: writer.engine.newIterator()}
+// groupWriter writes the parts that share sstables.
+type groupWriter struct {
+	*tableWriter
+	// rows is nil for the base.
+	rows *runWriter
+}
+
+func (e *Engine) newGroupWriter(first *flushPart) groupWriter {
+	if first.output == nil {
+		return groupWriter{tableWriter: new(e.newTableWriter())}
+	}
+	policy := filterPolicy
+	if region, _ := findRegion(first.column, first.startKey); region == accountRegion {
+		policy = largeFilterPolicy
+	}
+	rows := e.newRunWriter(first.output.id, policy)
+	return groupWriter{&rows.tables, rows}
+}
+
+func (w groupWriter) writeParts(group []flushPart) error {
+	if w.rows != nil {
+		for index := range group {
+			if err := group[index].writeToRun(w.rows); err != nil {
+				return err
+			}
+		}
+		return w.rows.finishFile()
+	}
+	base := baseProbe{iterator: w.engine.newIterator()}
 	defer closeIterator(base.iterator)
 	for index := range group {
-		if err := group[index].writePart(writer, &base); err != nil {
+		if err := group[index].writeToBase(w.tableWriter, &base); err != nil {
 			return err
 		}
 	}
-	return writer.finishFile()
+	return w.finishFile()
 }
 
-func (p *flushPart) writePart(writer *tableWriter, base *baseProbe) error {
+func (p *flushPart) writeToRun(writer *runWriter) error {
+	items := p.listItems()
+	for index, location := range items {
+		p.prefetchRecord(items[min(index+prefetchDistance, len(items)-1)])
+		if err := writer.addRow(p.readRecord(location)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *flushPart) writeToBase(writer *tableWriter, base *baseProbe) error {
 	if p.isCleared {
 		if err := writer.deleteRange(p.column, p.startKey, p.endKey); err != nil {
 			return err
@@ -195,14 +240,10 @@ func (p *flushPart) writePart(writer *tableWriter, base *baseProbe) error {
 		}
 		// The sealer has read most evidence from the buffer. A compaction will read the head and the tail.
 		writer.isRarelyRead = headCount <= index && index < tailStart
-		var err error
-		if p.runID != 0 {
-			err = writer.addRunRow(p.runID, key, value)
-		} else if writer.pebbleKey = appendPebbleKey(writer.pebbleKey[:0], p.column, key); value != nil || base.mayContain(writer.pebbleKey) {
-			err = writer.addRow(writer.pebbleKey, value)
-		}
-		if err != nil {
-			return err
+		if writer.pebbleKey = appendPebbleKey(writer.pebbleKey[:0], p.column, key); value != nil || base.mayContain(writer.pebbleKey) {
+			if err := writer.addRow(writer.pebbleKey, value); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 var errIngestionEnded = errors.New("ingestion was committed or aborted")
@@ -13,7 +14,7 @@ var errIngestionEnded = errors.New("ingestion was committed or aborted")
 // Each sstable carries a range deletion for its share of the span. Pebble gives all keys of an
 // ingested sstable one sequence number, so the deletion hides only the older rows.
 //
-// The rows of accounts become one run per column instead. In the base they would have no resident filters and indexes.
+// The rows of hot accounts become one run per column instead. In the base they would have no resident filters and indexes.
 type Ingestion struct {
 	chunkReader
 	writer tableWriter
@@ -21,23 +22,27 @@ type Ingestion struct {
 	column       Column
 	fileStartKey []byte
 	failure      error
-	// runs has an ID for each column that becomes a run.
-	runs [columnLimit]run
+	// runs is in key order.
+	runs         []stagedRun
+	baseSuffixes suffixBounds
+}
+
+type stagedRun struct {
+	*runWriter
+	family familyID
 }
 
 // NewIngestion starts staging a replacement for [startKey, endKey). It does no I/O.
 func (e *Engine) NewIngestion(startKey, endKey []byte) *Ingestion {
 	ingestion := &Ingestion{
-		writer: tableWriter{engine: e}, chunkReader: chunkReader{startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey)}, column: ColumnData,
+		writer: e.newTableWriter(), chunkReader: chunkReader{startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey)}, column: ColumnData,
 	}
 	ingestion.fileStartKey = ingestion.startKey
-	if region, regionEnd := findRegion(ColumnData, startKey); region == accountRegion && bytes.Compare(endKey, regionEnd) <= 0 {
-		for _, column := range dataColumns {
-			ingestion.runs[column].id = e.lastRunID.Add(1)
-		}
-	}
 	e.resources.Store(ingestion, func() {
 		ingestion.writer.removeFiles()
+		for _, staged := range ingestion.runs {
+			staged.tables.removeFiles()
+		}
 		ingestion.failure = errIngestionEnded
 	})
 	return ingestion
@@ -59,31 +64,26 @@ func (i *Ingestion) addRow(column Column, pebbleKey, value []byte) error {
 	if err := i.advanceToColumn(column); err != nil {
 		return err
 	}
-	if i.writer.isRun = i.runs[column].id != 0; i.writer.isRun {
-		return i.addRunRow(pebbleKey[1:], value)
+	key := pebbleKey[1:]
+	switch region, _ := findRegion(column, key); region {
+	case accountRegion:
+		return i.addRunRow(familyID{column, region}, key, value)
+	case archivedAccountRegion:
+		i.baseSuffixes.addKey(key, measureAccountKey(key))
 	}
 	if i.writer.isFileFull() {
-		if err := i.finishFile(pebbleKey[1:]); err != nil {
+		if err := i.finishFile(key); err != nil {
 			return err
 		}
 	}
 	return i.writer.addRow(pebbleKey, value)
 }
 
-func (i *Ingestion) addRunRow(key, value []byte) error {
-	if i.writer.isFileFull() {
-		if err := i.finishRunFile(); err != nil {
-			return err
-		}
+func (i *Ingestion) addRunRow(id familyID, key, value []byte) error {
+	if engine := i.writer.engine; len(i.runs) == 0 || i.runs[len(i.runs)-1].family != id {
+		i.runs = append(i.runs, stagedRun{engine.newRunWriter(engine.lastRunID.Add(1), filterPolicy), id})
 	}
-	return i.writer.addRunRow(i.runs[i.column].id, key, value)
-}
-
-func (i *Ingestion) finishRunFile() error {
-	previousBytes := i.writer.writtenBytes
-	err := i.writer.finishFile()
-	i.runs[i.column].byteCount += i.writer.writtenBytes - previousBytes
-	return err
+	return i.runs[len(i.runs)-1].addRow(key, value)
 }
 
 // finishFile ends the current sstable, whose share of the span ends at endKey.
@@ -100,11 +100,6 @@ func (i *Ingestion) advanceToColumn(column Column) error {
 		if i.column == columnMetadata {
 			continue
 		}
-		if i.runs[i.column].id != 0 {
-			if err := i.finishRunFile(); err != nil {
-				return err
-			}
-		}
 		if err := i.finishFile(i.endKey); err != nil {
 			return err
 		}
@@ -119,7 +114,7 @@ func (i *Ingestion) Commit(metadata []MetadataWrite) error {
 	if err := i.ingestFiles(metadata); err != nil {
 		return fmt.Errorf("replace startKey=%x endKey=%x: %w", i.startKey, i.endKey, err)
 	}
-	i.writer.paths = nil // Pebble has removed them.
+	i.writer.paths, i.runs = nil, nil // Pebble has removed the files.
 	return nil
 }
 
@@ -130,20 +125,30 @@ func (i *Ingestion) ingestFiles(metadata []MetadataWrite) error {
 	if err := i.advanceToColumn(columnLimit); err != nil {
 		return err
 	}
-	return i.writer.engine.writeFiles(i.writer.paths, metadata, i.changeRuns)
+	paths := slices.Clone(i.writer.paths)
+	for _, staged := range i.runs {
+		if err := staged.finishFile(); err != nil {
+			return err
+		}
+		paths = append(paths, staged.tables.paths...)
+	}
+	return i.writer.engine.writeFiles(paths, metadata, i.changeRuns)
 }
 
 // changeRuns masks the span, and then adds the new runs. Runs with higher IDs may have been flushed while they were staged.
 func (i *Ingestion) changeRuns(list *runList) bool {
 	engine := i.writer.engine
 	isChanged := engine.maskSpans(Span{StartKey: i.startKey, EndKey: i.endKey})(list)
-	for _, column := range dataColumns {
-		if added := i.runs[column]; added.byteCount > 0 {
-			added.sequence, isChanged = engine.lastRunID.Add(1), true
-			list.getFamily(familyID{column, accountRegion}).replaceRuns(nil, added)
-		}
+	for _, staged := range i.runs {
+		added := run{id: staged.runID, sequence: engine.lastRunID.Add(1)}
+		added.addOutput(staged.runWriter)
+		list.getFamily(staged.family).replaceRuns(nil, added)
 	}
-	return isChanged
+	if i.baseSuffixes != (suffixBounds{}) && i.baseSuffixes != unknownSuffixBounds {
+		list.baseSpans.addSpan(baseSpan{keyInterval{i.startKey, i.endKey}, i.baseSuffixes})
+		isChanged = true
+	}
+	return isChanged || len(i.runs) > 0
 }
 
 // Abort deletes the staged files. It does nothing after Commit.

@@ -13,7 +13,7 @@ import (
 // stored block. To choose the level of a new sstable, Pebble reads those whose bounds enclose it,
 // and fails if they are damaged. None encloses an sstable with a tombstone at each end of the key space.
 func (e *Engine) ingestMerged(paths []string) error {
-	writer := tableWriter{engine: e}
+	writer := e.newTableWriter()
 	defer writer.removeFiles()
 	firstKeys := map[string][]byte{}
 	err := writer.addRow([]byte{byte(ColumnData - 1)}, nil)

@@ -21,10 +21,10 @@ func TestRowsOfOneAccountKeepTheirValuesInPlace(t *testing.T) {
 	defer func() { require.NoError(t, engine.Close()) }()
 	expected := map[string]string{}
 	for version := range 2 { // The second overlaps the first, so that a compaction rewrites them.
-		writer := tableWriter{engine: engine, isRun: true}
+		writer := engine.newTableWriter()
 		for index := range byte(10) {
 			key, value := append(keyspace.AppendAccountKey(nil, "merchant"), index), fmt.Sprintf("version=%d index=%d", version, index)
-			require.NoError(t, writer.addRunRow(1, key, []byte(value)))
+			require.NoError(t, writer.addRow(appendRunKey(nil, 1, key), []byte(value)))
 			expected[string(appendRunKey(nil, 1, key))] = value
 		}
 		require.NoError(t, writer.finishFile())

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
 // rowModel maps Pebble keys, metadata included, to values.
@@ -91,9 +93,12 @@ type modelTest struct {
 	t               *testing.T
 	random          *rand.Rand
 	isDeterministic bool
-	fileSystem      *crashableFS
-	engine          *Engine
-	ranges          []*Range
+	// hasEntryKeys makes each key of an account that of an entry, at or before timestamp.
+	hasEntryKeys bool
+	timestamp    uint64
+	fileSystem   *crashableFS
+	engine       *Engine
+	ranges       []*Range
 
 	// visible is what reads return, durable is what survives a crash, and flushed is what
 	// durable becomes when flush is written.
@@ -105,7 +110,13 @@ type modelTest struct {
 
 // drawKey returns keys that often share their first eight bytes, or differ only by trailing zeros.
 func (m *modelTest) drawKey() []byte {
-	key := []byte([]string{"\x02", "\x03", "\x03", "\x04", "\x05", "\x06", "\x06\xff\x03"}[m.random.IntN(7)])
+	key := []byte([]string{"\x02", "\x03", "\x03", "\x04", "\x05", "\x06", "\x06\xff\x03", "\x06\xff\x05"}[m.random.IntN(8)])
+	if m.hasEntryKeys && key[len(key)-1] == byte(keyspace.TableAccount) {
+		// The timestamps rise slowly, so that the bounds of the runs differ and overlap.
+		m.timestamp++
+		key = keyspace.AppendAccountKey(key[:len(key)-1], fmt.Sprint(m.random.IntN(3)))
+		return keyspace.AppendDescending(key, (m.timestamp-m.random.Uint64N(m.timestamp)>>m.random.IntN(8))/16)
+	}
 	if m.random.IntN(2) == 0 {
 		key = append(key, "common-prefix"...)
 	}
@@ -163,6 +174,9 @@ func (m *modelTest) checkScan(source *Range, column Column) {
 		startKey, endKey = nil, []byte{9}
 	} else if length := measureAccountKey(startKey); length > 0 {
 		endKey = append(slices.Clone(startKey[:length]), 200)
+		if m.hasEntryKeys {
+			endKey = keyspace.AppendDescending(endKey[:length], m.random.Uint64N(m.timestamp)/32)
+		}
 	}
 	scan := source.Scan
 	if isReverse {
@@ -276,11 +290,11 @@ func (m *modelTest) runStep() {
 }
 
 func TestEngineMatchesModel(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			test := &modelTest{
-				t: t, random: rand.New(rand.NewPCG(seed, 0)), isDeterministic: seed%2 == 0,
+				t: t, random: rand.New(rand.NewPCG(seed, 0)), isDeterministic: seed%2 == 0, hasEntryKeys: seed >= 24,
 				fileSystem: newCrashableFS(), durable: rowModel{},
 			}
 			test.crashAndReopen()

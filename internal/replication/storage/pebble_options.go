@@ -6,7 +6,6 @@ import (
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -14,16 +13,6 @@ import (
 
 // targetFileBytes is the size at which flushes, snapshots and compactions start a new sstable.
 const targetFileBytes = 16 << 20
-
-// Both policies have one name and format. A lookup tests the filters of dozens of account runs, and each false
-// positive reads a block, so the many small ones have largeFilterPolicy: 0.05% of false positives instead of 1%.
-const filterPolicy, largeFilterPolicy = bloom.FilterPolicy(10), bloom.FilterPolicy(18)
-
-// maxLargeFilterRunBytes is the size up to which a merged account run has largeFilterPolicy.
-const maxLargeFilterRunBytes = 128 << 20
-
-// Runs serve the point lookups, each of which reads one block of each kind.
-const runBlockBytes, runIndexBlockBytes = 4 << 10, 16 << 10
 
 // newPebbleOptions returns the tuning that journal/storage-engine.md explains.
 func (e *Engine) newPebbleOptions() *pebble.Options {
@@ -34,6 +23,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		Cache:              e.cache.Cache,
 		Logger:             pebbleLogger{e},
 		FormatMajorVersion: pebble.FormatValueSeparation,
+		Filters:            map[string]pebble.FilterPolicy{pageFilter{}.Name(): pageFilter{}},
 		DisableWAL:         true,
 		MemTableSize:       64 << 10,
 		MaxOpenFiles:       10_000,

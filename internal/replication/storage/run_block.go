@@ -2,9 +2,7 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
-	"context"
-	"encoding/binary"
+	"fmt"
 	"io/fs"
 	"math"
 	"slices"
@@ -12,13 +10,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
-// This file reads the block of an account from a run into a reused buffer. A Pebble iterator would also load an
-// index block, and allocate both for the block cache (journal/account-misses.md). Whatever fails here is repeated
+// This file reads the blocks of a run's sstables without the block cache. Whatever fails here is repeated
 // through Pebble, which reports any damage.
 
 // sharedReader keeps an sstable open until its file is removed or the Engine is closed.
@@ -58,14 +57,56 @@ func (f *retainingFS) closeReader(path any) {
 	}
 }
 
-// readBlock allocates the result if buffers is nil. The caller must release it.
-func (s *sharedReader) readBlock(handle block.Handle, kind block.Kind, buffers *block.BufferPool) (block.BufferHandle, error) {
+// readBlocks returns the stored bytes of consecutive blocks, in buffer if it is large enough.
+func (s *sharedReader) readBlocks(buffer []byte, blocks []indexEntry) ([]byte, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.reader == nil {
-		return block.BufferHandle{}, fs.ErrClosed
+		return buffer, fs.ErrClosed
 	}
-	return s.reader.BlockReader().Read(context.Background(), block.ReadEnv{BufferPool: buffers}, nil, handle, kind, func(*block.Metadata, []byte) error { return nil })
+	offset, byteCount := locateBlocks(blocks)
+	buffer = slices.Grow(buffer[:0], int(byteCount))[:byteCount]
+	_, err := s.file.ReadAt(buffer, offset)
+	return buffer, err
+}
+
+func (s *sharedReader) prefetchBlocks(blocks []indexEntry) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.reader != nil {
+		_ = s.file.Prefetch(locateBlocks(blocks)) // The read reports any failure.
+	}
+}
+
+func locateBlocks(blocks []indexEntry) (offset, byteCount int64) {
+	last := blocks[len(blocks)-1]
+	return int64(blocks[0].offset), int64(last.offset-blocks[0].offset) + int64(last.length) + block.TrailerLen
+}
+
+// decodeBlock verifies the block with which stored starts, and returns its content, which aliases stored or scratch.
+func decodeBlock(stored []byte, location indexEntry, scratch *[]byte) (content []byte, err error) {
+	if err := block.ValidateChecksum(block.ChecksumTypeCRC32c, stored, block.Handle{Offset: uint64(location.offset), Length: uint64(location.length)}); err != nil {
+		return nil, err
+	}
+	switch compression := block.CompressionIndicator(stored[location.length]); compression {
+	case block.NoCompressionIndicator:
+		return stored[:location.length], nil
+	case block.SnappyCompressionIndicator:
+		*scratch, err = s2.Decode((*scratch)[:cap(*scratch)], stored[:location.length])
+		return *scratch, err
+	default:
+		return nil, fmt.Errorf("block at offset=%d has compression=%d", location.offset, compression)
+	}
+}
+
+// readBlock allocates the result.
+func (s *sharedReader) readBlock(handle block.Handle) ([]byte, error) {
+	location := indexEntry{offset: uint32(handle.Offset), length: uint32(handle.Length)}
+	stored, err := s.readBlocks(nil, []indexEntry{location})
+	if err != nil {
+		return nil, err
+	}
+	return decodeBlock(stored, location, new([]byte))
 }
 
 func (s *sharedReader) readLayout() (*sstable.Layout, error) {
@@ -77,7 +118,7 @@ func (s *sharedReader) readLayout() (*sstable.Layout, error) {
 	return s.reader.Layout()
 }
 
-// indexEntry locates a data block. Its keys abbreviate to at most separator, and those of later blocks to at least that.
+// indexEntry locates a data block. The keyspace.GetKeyPrefix of its rows is at most separator, and that of later rows at least.
 type indexEntry struct {
 	separator      uint64
 	offset, length uint32
@@ -85,101 +126,51 @@ type indexEntry struct {
 
 const indexEntryBytes = 16
 
-func (e indexEntry) getHandle() block.Handle {
-	return block.Handle{Offset: uint64(e.offset), Length: uint64(e.length)}
+// loadIndex returns a residentTable without its filter.
+func (e *Engine) loadIndex(runID uint64, path string) (*residentTable, error) {
+	reader, err := e.openSharedReader(path)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := reader.readLayout()
+	if err != nil {
+		return nil, err
+	}
+	if layout.Footer.Offset > math.MaxUint32 {
+		return nil, fmt.Errorf("path=%q has size=%d, which exceeds the offsets of an index", path, layout.Footer.Offset)
+	}
+	table := &residentTable{reader: reader, index: make([]indexEntry, 0, len(layout.Data))}
+	table.filterHandle, _ = layout.FilterByName(getFilterBlockName(runID))
+	for _, indexHandle := range layout.Index {
+		var entries rowblk.Iter
+		content, err := reader.readBlock(indexHandle)
+		if err == nil {
+			err = initBlockIterator(&entries, content)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for entry := entries.First(); entry != nil; entry = entries.Next() {
+			handle, _ := block.DecodeHandle(entry.InPlaceValue())
+			table.index = append(table.index, indexEntry{abbreviateKey(runID, entry.K.UserKey), uint32(handle.Offset), uint32(handle.Length)})
+		}
+	}
+	return table, nil
 }
 
-// abbreviateKey maps Pebble keys to integers in the same order. Within the run that is the first 8 bytes of the row's key.
+// abbreviateKey maps Pebble keys to integers in the same order. Within the run that is the prefix of the row's key.
 func abbreviateKey(runID uint64, pebbleKey []byte) uint64 {
-	var buffer [runPrefixBytes]byte
-	runPrefix := appendRunKey(buffer[:0], runID, nil)
-	if key, isInRun := bytes.CutPrefix(pebbleKey, runPrefix); isInRun {
-		var padded [8]byte
-		copy(padded[:], key)
-		return binary.BigEndian.Uint64(padded[:])
+	if keyRunID, key, _ := cutRunKey(pebbleKey); keyRunID == runID {
+		return keyspace.GetKeyPrefix(key)
 	}
-	if bytes.Compare(pebbleKey, runPrefix) < 0 {
+	if bytes.Compare(pebbleKey, appendRunKey(nil, runID, nil)) < 0 {
 		return 0
 	}
 	return math.MaxUint64
 }
 
-// readIndex returns nil for an sstable whose offsets exceed an indexEntry.
-func (s *sharedReader) readIndex(runID uint64, layout *sstable.Layout) ([]indexEntry, error) {
-	entries := make([]indexEntry, 0, len(layout.Data))
-	for _, indexHandle := range layout.Index {
-		buffer, err := s.readBlock(indexHandle, blockkind.SSTableIndex, nil)
-		if err != nil {
-			return nil, err
-		}
-		var rows rowblk.Iter
-		if err = initBlockIterator(&rows, buffer); err == nil {
-			for row := rows.First(); row != nil; row = rows.Next() {
-				handle, _ := block.DecodeHandle(row.InPlaceValue())
-				entries = append(entries, indexEntry{abbreviateKey(runID, row.K.UserKey), uint32(handle.Offset), uint32(handle.Length)})
-			}
-		}
-		if buffer.Release(); err != nil {
-			return nil, err
-		}
-	}
-	if layout.Footer.Offset > math.MaxUint32 {
-		return nil, nil
-	}
-	return entries, nil
-}
-
 var blockComparer = newComparer()
 
-func initBlockIterator(rows *rowblk.Iter, buffer block.BufferHandle) error {
-	return rows.Init(blockComparer.Compare, blockComparer.ComparePointSuffixes, blockComparer.Split, buffer.BlockData(), sstable.NoTransforms)
-}
-
-// findBlock returns the only block that can hold rows of the account of pebbleKey. It fails if several can.
-func (t *tableFilter) findBlock(runID uint64, pebbleKey []byte) (handle block.Handle, isUnique bool) {
-	index, isSeparator := slices.BinarySearchFunc(t.index, abbreviateKey(runID, pebbleKey), func(entry indexEntry, key uint64) int {
-		return cmp.Compare(entry.separator, key)
-	})
-	if isSeparator || index == len(t.index) || measureFilterPrefix(pebbleKey) < runPrefixBytes+8 {
-		return block.Handle{}, false
-	}
-	return t.index[index].getHandle(), true
-}
-
-// blockScanner holds the memory that the scans of a view reuse.
-type blockScanner struct {
-	buffers block.BufferPool
-	rows    rowblk.Iter
-}
-
-// blockBufferCount covers a compressed and a decompressed block. Larger blocks replace the buffers.
-const blockBufferCount = 2
-
-// scanAccount calls visit for the rows of a run in [lower, upper), which are Pebble keys of one account, until it
-// returns false. The value of a tombstone is nil. If isComplete is false, it has visited nothing, and Pebble has to read the run.
-func (v *view) scanAccount(runID uint64, lower, upper []byte, visit func(key, value []byte) bool) (isComplete bool) {
-	verdict, table := v.filters.findTable(runID, lower)
-	if table == nil {
-		return verdict == verdictAbsent
-	}
-	handle, isUnique := table.findBlock(runID, lower)
-	if !isUnique {
-		return false
-	}
-	buffer, err := table.reader.readBlock(handle, blockkind.SSTableData, &v.scanner.buffers)
-	if err != nil {
-		return false
-	}
-	defer buffer.Release()
-	rows := &v.scanner.rows
-	if initBlockIterator(rows, buffer) != nil {
-		return false
-	}
-	rows.SetHasValuePrefix(true)
-	for row := rows.SeekGE(lower, 0); row != nil && bytes.Compare(row.K.UserKey, upper) < 0; row = rows.Next() {
-		if !visit(row.K.UserKey[runPrefixBytes:], decodeRunValue(row.InPlaceValue())) {
-			break
-		}
-	}
-	return true
+func initBlockIterator(values *rowblk.Iter, content []byte) error {
+	return values.Init(blockComparer.Compare, blockComparer.ComparePointSuffixes, blockComparer.Split, content, sstable.NoTransforms)
 }

@@ -42,7 +42,7 @@ func flushBlockTestRuns(t *testing.T, engine *Engine, rows *Range) (expected [bl
 		}
 		flushRanges(t, engine, nil, rows)
 	}
-	engine.updateRunFilters()
+	engine.updateResidentTables()
 	return expected
 }
 
@@ -129,7 +129,7 @@ func TestSnapshotOfAccountsBecomesTheNewestRun(t *testing.T) {
 	require.True(t, hasLock && hasRow)
 	stored := target.newView()
 	for _, column := range dataColumns {
-		require.Equal(t, verdictAbsent, stored.testBase(column, getBlockTestKey(1, 1)), "column=%d", column)
+		require.False(t, stored.mayHaveBaseRow(column, getBlockTestKey(1, 1)), "column=%d", column)
 	}
 	stored.closeView()
 	requireAccountValues(t, installed, expected)

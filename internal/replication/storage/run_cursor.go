@@ -2,110 +2,143 @@ package storage
 
 import (
 	"bytes"
-	"sort"
 
-	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+	"github.com/cockroachdb/pebble/v2"
 )
 
-// A runCursor that has read minReadAheadBlockCount consecutive blocks asks for as many more, up to maxReadAheadBlockCount.
-const minReadAheadBlockCount, maxReadAheadBlockCount = 8, 128
-
-// runCursor reads a run in ascending order, from its resident block indexes into reused buffers. Archiving and merges read
-// each block once, and through Pebble they would fill the block cache with such blocks (journal/sustained-rate.md).
+// runCursor is the recordReader of a run. It uses the resident index of an sstable for an ascending scan. Otherwise,
+// and after any failure, it reads through Pebble, which reports damage.
 type runCursor struct {
-	blockScanner
-	runID uint64
-	// tables begins with the current sstable, and blockIndex is the position in its index.
-	tables     []tableFilter
-	blockIndex int
-	buffer     block.BufferHandle
-	// The Pebble keys in [lower, upper) remain, as of the current block. limit is upper, clipped to the sstable.
-	lower, upper, limit []byte
-	key, value          []byte
-	// readAheadIndex is the first block that has not been requested, and readCount the number of blocks read.
-	readAheadIndex, readCount int
-	// hasFailed means that Pebble has to read the remaining keys, and to report any damage.
-	hasFailed bool
+	view      *view
+	runID     uint64
+	keys      keyInterval
+	isReverse bool
+	// probe is nil unless all keys have its filter key.
+	probe *filterProbe
+	// tables have not been entered yet.
+	tables []*runTable
+	mode   cursorMode
+	// The Pebble keys in [lower, upper) of the current sstable remain.
+	lower, upper []byte
+	blocks       blockCursor
+	iterator     *pebble.Iterator
 }
 
-// openRunCursor copies lower and upper. The caller must call closeCursor.
-func openRunCursor(runID uint64, tables []tableFilter, lower, upper []byte) (c *runCursor, hasRow bool) {
-	c = &runCursor{runID: runID, lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
-	c.buffers.Init(blockBufferCount)
-	c.tables = tables[sort.Search(len(tables), func(index int) bool { return bytes.Compare(lower, tables[index].bounds.end) < 0 }):]
-	return c, c.seekTable()
+type cursorMode uint8
+
+const (
+	modeBetweenTables cursorMode = iota
+	modeBlocks
+	modeIteratorSeek
+	modeIteratorStep
+)
+
+func (c *runCursor) openRun(stored *view, runID uint64, tables []*runTable, keys keyInterval, probe *filterProbe, isReverse bool) {
+	c.view, c.runID, c.tables, c.keys, c.probe, c.isReverse, c.mode = stored, runID, tables, keys, probe, isReverse, modeBetweenTables
 }
 
-func (c *runCursor) closeCursor() {
-	c.buffer.Release()
-	c.buffers.Release()
+func (c *runCursor) closeRun() {
+	if c.iterator != nil {
+		closeIterator(c.iterator)
+	}
+	c.view, c.tables, c.probe, c.iterator, c.blocks.table = nil, nil, nil, nil, nil
 }
 
-// seekTable finds the first remaining row in c.tables.
-func (c *runCursor) seekTable() bool {
-	for ; len(c.tables) > 0 && bytes.Compare(c.tables[0].bounds.start, c.upper) < 0; c.tables = c.tables[1:] {
-		table := &c.tables[0]
-		if c.hasFailed = table.index == nil; c.hasFailed {
-			return false
-		}
-		// After an excision, the file of an sstable has rows outside its bounds.
-		if c.limit = limitKey(c.upper, table.bounds.end); bytes.Compare(c.lower, table.bounds.start) < 0 {
-			c.lower = append(c.lower[:0], table.bounds.start...)
-		}
-		// The blocks of an account with many entries have equal separators, so the search reads them.
-		abbreviated := abbreviateKey(c.runID, c.lower)
-		c.blockIndex = sort.Search(len(table.index), func(index int) bool {
-			if separator := table.index[index].separator; separator != abbreviated {
-				return separator > abbreviated
+func (c *runCursor) readRecord() (_ record, found bool, err error) {
+	var pebbleKey, value []byte
+	for pebbleKey == nil {
+		switch {
+		case c.mode == modeBlocks:
+			pebbleKey, value = c.readFromBlocks()
+		case c.mode != modeBetweenTables:
+			if pebbleKey, value, err = c.readFromIterator(); err != nil {
+				return record{}, false, err
 			}
-			return !c.loadBlock(index) || c.rows.SeekGE(c.lower, 0) != nil
-		})
-		if c.readAheadIndex, c.readCount = 0, 0; c.seekBlock() || c.hasFailed {
-			return !c.hasFailed
+		case len(c.tables) == 0:
+			return record{}, false, nil
+		default:
+			c.enterTable()
 		}
 	}
-	return false
+	if isPackedRun(c.runID) {
+		return record{page: value}, true, nil
+	}
+	return record{key: pebbleKey[runPrefixBytes:], value: decodeUnpackedValue(value)}, true, nil
 }
 
-// seekBlock finds the first remaining row of the current sstable, from c.blockIndex on.
-func (c *runCursor) seekBlock() bool {
-	for ; c.blockIndex < len(c.tables[0].index) && c.loadBlock(c.blockIndex); c.blockIndex++ {
-		if row := c.rows.SeekGE(c.lower, 0); row != nil {
-			c.key, c.value = row.K.UserKey, row.InPlaceValue()
-			return bytes.Compare(c.key, c.limit) < 0
+func (c *runCursor) enterTable() {
+	var table *runTable
+	if last := len(c.tables) - 1; c.isReverse {
+		table, c.tables = c.tables[last], c.tables[:last]
+	} else {
+		table, c.tables = c.tables[0], c.tables[1:]
+	}
+	resident := table.resident.Load()
+	if c.probe.isAbsent(c.runID, resident) {
+		return
+	}
+	// After an excision, the file of an sstable has rows outside its keys.
+	keys := c.keys.clipTo(table.keys)
+	endKey := keys.end
+	if isPackedRun(c.runID) {
+		endKey = table.keys.end // The last page of the scan can have later rows.
+	}
+	c.lower, c.upper, c.mode = appendRunKey(c.lower[:0], c.runID, keys.start), appendRunKey(c.upper[:0], c.runID, endKey), modeIteratorSeek
+	if resident != nil && !c.isReverse {
+		c.blocks.openTable(resident, keys, c.lower)
+		c.mode = modeBlocks
+	}
+}
+
+// readFromBlocks returns nil once it has changed c.mode.
+func (c *runCursor) readFromBlocks() (pebbleKey, value []byte) {
+	pebbleKey, value = c.blocks.readValue(c.lower)
+	switch {
+	case c.blocks.hasFailed:
+		c.mode = modeIteratorSeek
+	case pebbleKey == nil || bytes.Compare(pebbleKey, c.upper) >= 0:
+		c.mode = modeBetweenTables
+	default:
+		c.lower = append(append(c.lower[:0], pebbleKey...), 0)
+		return pebbleKey, value
+	}
+	return nil, nil
+}
+
+// readFromIterator returns nil at the end of the sstable.
+func (c *runCursor) readFromIterator() (pebbleKey, value []byte, err error) {
+	if c.iterator == nil {
+		if c.iterator, err = c.view.iterator.Clone(pebble.CloneOptions{}); err != nil {
+			return nil, nil, err
 		}
 	}
-	return false
+	var isValid bool
+	if c.mode == modeIteratorStep {
+		isValid = stepIterator(c.iterator, c.isReverse)
+	} else {
+		isValid, c.mode = c.seekIterator(), modeIteratorStep
+	}
+	if !isValid {
+		c.mode = modeBetweenTables
+		return nil, nil, c.iterator.Error()
+	}
+	value, err = c.iterator.ValueAndErr()
+	return c.iterator.Key(), value, err
 }
 
-func (c *runCursor) loadBlock(blockIndex int) bool {
-	table := &c.tables[0]
-	if c.readCount++; c.readCount > minReadAheadBlockCount && blockIndex >= c.readAheadIndex {
-		c.readAheadIndex = min(blockIndex+min(c.readCount, maxReadAheadBlockCount), len(table.index))
-		offset, last := table.index[blockIndex].offset, table.index[c.readAheadIndex-1]
-		table.reader.prefetchBlock(block.Handle{Offset: uint64(offset), Length: uint64(last.offset + last.length - offset)})
+func (c *runCursor) seekIterator() bool {
+	if c.iterator.SetBounds(c.lower, c.upper); !c.isReverse {
+		return c.iterator.First()
 	}
-	c.buffer.Release()
-	var err error
-	if c.buffer, err = table.reader.readBlock(table.index[blockIndex].getHandle(), blockkind.SSTableData, &c.buffers); err == nil {
-		err = initBlockIterator(&c.rows, c.buffer)
+	if isPackedRun(c.runID) && c.iterator.SeekGE(appendRunKey(nil, c.runID, c.keys.end)) {
+		return true
 	}
-	c.rows.SetHasValuePrefix(true)
-	c.hasFailed = c.hasFailed || err != nil
-	return !c.hasFailed
+	return c.iterator.Error() == nil && c.iterator.Last()
 }
 
-// advanceRow returns false at the end, and after a failure.
-func (c *runCursor) advanceRow() bool {
-	c.lower = append(append(c.lower[:0], c.key...), 0)
-	if row := c.rows.Next(); row != nil {
-		if c.key, c.value = row.K.UserKey, row.InPlaceValue(); bytes.Compare(c.key, c.limit) < 0 {
-			return true
-		}
-	} else if c.blockIndex++; c.seekBlock() || c.hasFailed {
-		return !c.hasFailed
+func stepIterator(iterator *pebble.Iterator, isReverse bool) bool {
+	if isReverse {
+		return iterator.Prev()
 	}
-	c.tables = c.tables[1:]
-	return c.seekTable()
+	return iterator.Next()
 }

@@ -68,7 +68,7 @@ func TestArchivedAccountsAreReadFromMergedRunsWithoutTheBlockCache(t *testing.T)
 		}
 		flushRanges(t, engine, nil, rows)
 	}
-	require.Len(t, engine.runs.Load().families[ColumnData][archiveRegion].runs, 3)
+	require.Len(t, engine.runs.Load().families[ColumnData][archivedAccountRegion].runs, 3)
 	countCacheLookups := func() int64 {
 		before := engine.database.Metrics().BlockCache
 		for account := range accountCount {
@@ -84,24 +84,30 @@ func TestArchivedAccountsAreReadFromMergedRunsWithoutTheBlockCache(t *testing.T)
 	}
 	require.Zero(t, countCacheLookups())
 	engine.LimitRunFilters(0)
-	engine.updateRunFilters()
+	engine.updateResidentTables()
 	require.Positive(t, countCacheLookups())
 	require.NoError(t, engine.Close())
 }
 
-func TestRequestTablesOfMergedArchiveRunsAreLeftToPebble(t *testing.T) {
+func TestMergedRunsOfArchivedRequestsLeaveMemoryFirst(t *testing.T) {
 	engine := openEngine(t, vfs.NewMem(), true)
 	rows := engine.OpenRange(keyspace.GetArchiveStartKey(), keyspace.TableJournal.GetEndKey())
 	var keys [][]byte
 	for index := range byte(deterministicMergeFanIn) {
 		keys = append(keys, keyspace.AppendArchiveKey(nil, append(keyspace.TableRequest.GetStartKey(), index)))
 		rows.Set(ColumnData, keys[index], []byte{1})
+		rows.Set(ColumnData, keyspace.AppendArchiveKey(nil, getBlockTestKey(1, uint64(index))), []byte{1})
 		flushRanges(t, engine, nil, rows)
 	}
-	merged := engine.runs.Load().families[ColumnData][archiveRegion].runs[0]
-	require.Zero(t, engine.runFilters.getSet()[merged.id].byteCount)
+	families := &engine.runs.Load().families[ColumnData]
+	accounts, requests := families[archivedAccountRegion].runs[0].tables[0], families[archivedRequestRegion].runs[0].tables[0]
+	require.NotNil(t, requests.resident.Load())
+	engine.LimitRunFilters(int64(indexEntryBytes + len(accounts.resident.Load().filter)))
+	engine.updateResidentTables()
+	require.NotEmpty(t, accounts.resident.Load().filter)
+	require.Nil(t, requests.resident.Load())
 	var scannedKeys [][]byte
-	rows.Scan(ColumnData, nil, nil, func(key, _ []byte) bool {
+	rows.Scan(ColumnData, keys[0], nil, func(key, _ []byte) bool {
 		scannedKeys = append(scannedKeys, bytes.Clone(key))
 		return true
 	})

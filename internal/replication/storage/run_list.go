@@ -22,6 +22,9 @@ type run struct {
 	// tier counts the merges that the run's rows have been through.
 	tier      uint64
 	byteCount uint64
+	suffixes  suffixBounds
+	// tables is sorted and disjoint. It is not stored, and is nil until locateTables has run.
+	tables []*runTable
 }
 
 // mask deletes the rows in its keys from the runs up to sequence.
@@ -44,8 +47,9 @@ type familyID struct {
 
 // runList is the families of a store. It is immutable once an Engine has published it.
 type runList struct {
-	families [columnLimit][len(regions)]family
-	lastID   uint64
+	families  [columnLimit][len(regions)]family
+	lastID    uint64
+	baseSpans baseSpans
 }
 
 func (l *runList) getFamily(id familyID) *family { return &l.families[id.column][id.region] }
@@ -98,9 +102,8 @@ func (l *runList) appendSegments(segments []segment, column Column, startKey, en
 func (l *runList) maskSpan(column Column, startKey, endKey []byte) (isChanged bool) {
 	for region, bounds := range regions {
 		f := &l.families[column][region]
-		start, end := slices.MaxFunc([][]byte{startKey, bounds.start}, bytes.Compare), limitKey(endKey, bounds.end)
-		if len(f.runs) > 0 && bytes.Compare(start, end) < 0 {
-			f.addMask(mask{keyInterval{bytes.Clone(start), bytes.Clone(end)}, f.runs[0].sequence})
+		if keys := bounds.clipTo(keyInterval{startKey, endKey}); len(f.runs) > 0 && bytes.Compare(keys.start, keys.end) < 0 {
+			f.addMask(mask{keyInterval{bytes.Clone(keys.start), bytes.Clone(keys.end)}, f.runs[0].sequence})
 			isChanged = true
 		}
 	}
@@ -141,27 +144,38 @@ func (l *runList) newWrite() MetadataWrite {
 			for _, field := range [...]uint64{r.id, r.sequence, r.tier, r.byteCount} {
 				value = codec.AppendUvarint(value, field)
 			}
+			value = r.suffixes.appendTo(value)
 		}
 		value = codec.AppendUvarint(value, len(f.masks))
 		for _, m := range f.masks {
 			value = codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(value, m.start), m.end), m.sequence)
 		}
 	}
-	return MetadataWrite{Key: runListKey, Value: value}
+	return MetadataWrite{Key: runListKey, Value: l.baseSpans.appendTo(value)}
 }
 
-// decodeRunList returns a list that aliases value.
+// decodeRunList returns a list that aliases value. A list that precedes packed runs has no suffix bounds, and
+// one family for the whole archive, whose runs then belong to both of its regions.
 func decodeRunList(value []byte) (*runList, error) {
 	reader := codec.NewReader(value)
 	list := &runList{lastID: reader.ReadUvarint()}
-	for _, f := range list.iterateFamilies {
+	for id, f := range list.iterateFamilies {
+		if id.region == archivedRequestRegion && !isPackedRun(list.lastID) {
+			*f = list.families[id.column][archivedAccountRegion]
+			continue
+		}
 		for range reader.ReadCount() {
-			f.runs = append(f.runs, run{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()})
+			r := run{id: reader.ReadUvarint(), sequence: reader.ReadUvarint(), tier: reader.ReadUvarint(), byteCount: reader.ReadUvarint(), suffixes: unknownSuffixBounds}
+			if isPackedRun(list.lastID) {
+				r.suffixes = readSuffixBounds(&reader)
+			}
+			f.runs = append(f.runs, r)
 		}
 		for range reader.ReadCount() {
 			f.masks = append(f.masks, mask{keyInterval{reader.ReadBytes(), reader.ReadBytes()}, reader.ReadUvarint()})
 		}
 	}
+	list.baseSpans = readBaseSpans(&reader)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: run list of size=%d: %w", ErrCorrupt, len(value), err)
 	}
@@ -176,8 +190,9 @@ func (e *Engine) loadRunList() error {
 		return err
 	})
 	if err == nil {
+		e.locateTables(list)
 		e.runs.Store(list)
-		e.lastRunID.Store(list.lastID)
+		e.lastRunID.Store(max(list.lastID, firstPackedRunID))
 	}
 	return err
 }
@@ -187,7 +202,7 @@ func (e *Engine) loadRunList() error {
 func (e *Engine) commitFiles(paths []string, metadata []MetadataWrite, change func(*runList) bool) error {
 	e.commitMutex.Lock()
 	defer e.commitMutex.Unlock()
-	list, writer := *e.runs.Load(), tableWriter{engine: e}
+	list, writer := *e.runs.Load(), e.newTableWriter()
 	isChanged := change(&list)
 	if isChanged {
 		list.lastID = e.lastRunID.Load()
@@ -202,6 +217,7 @@ func (e *Engine) commitFiles(paths []string, metadata []MetadataWrite, change fu
 		return err
 	}
 	if isChanged {
+		e.locateTables(&list)
 		e.runs.Store(&list)
 	}
 	e.invalidateViews()
@@ -213,6 +229,7 @@ func (e *Engine) commitFiles(paths []string, metadata []MetadataWrite, change fu
 func (e *Engine) maskSpans(spans ...Span) func(*runList) bool {
 	return func(list *runList) (isChanged bool) {
 		for _, span := range spans {
+			isChanged = list.baseSpans.removeOverlaps(keyInterval{span.StartKey, span.EndKey}) || isChanged
 			for _, column := range dataColumns {
 				isChanged = list.maskSpan(column, span.StartKey, span.EndKey) || isChanged
 			}

@@ -15,6 +15,10 @@ const (
 	// periodMergeFanIn is for the periods of hot ranges, most of which are cleared before they have that many runs.
 	// A lookup there tests filters in memory, so a run costs it little.
 	periodMergeFanIn = 64
+	// A statement page reads each run that has one of its entries, and the key index spares archived requests most lookups.
+	archivedAccountFanIn, archivedRequestFanIn = 10, 32
+	// maxFlushedFanIn flushed runs merge even if few of them overlap.
+	maxFlushedFanIn = 64
 	// The inputs of a merge are at most maxMergeBytes, and a fraction of the free disk space.
 	maxMergeBytes    = 128 << 30
 	freeSpaceDivisor = 4
@@ -23,8 +27,10 @@ const (
 	// The rows of ColumnRetained are overwritten. All its runs merge once they are retainedGrowthFactor times the oldest.
 	retainedGrowthFactor = 4
 	// minUnfilteredTier is the tier from which archived runs have no Bloom filters. Such a run has most
-	// active accounts, and beyond the budget of runFilters Pebble would load the filter of an sstable whole.
+	// active accounts, and its filters would not fit in memory.
 	minUnfilteredTier = 2
+	// maxLargeFilterRunBytes is the size up to which a merged account run has largeFilterPolicy.
+	maxLargeFilterRunBytes = 128 << 20
 )
 
 var errClosing = errors.New("engine is closing")
@@ -47,6 +53,18 @@ func (m *merge) getTier() uint64 { return m.inputs[len(m.inputs)-1].tier }
 
 func (m *merge) isLarge() bool { return sumRunBytes(m.inputs) > largeMergeBytes }
 
+// chooseFilterPolicy returns nil for no filters.
+func (m *merge) chooseFilterPolicy() pebble.FilterPolicy {
+	switch {
+	case isArchiveRegion(m.family.region) && m.getTier()+1 >= minUnfilteredTier:
+		return nil
+	case m.family.region == accountRegion && sumRunBytes(m.inputs) <= maxLargeFilterRunBytes:
+		return largeFilterPolicy
+	default:
+		return filterPolicy
+	}
+}
+
 func (m *merger) isMerging(r run) bool {
 	return slices.ContainsFunc(m.merges, func(running *merge) bool { return containsRun(running.inputs, r.id) })
 }
@@ -58,35 +76,73 @@ func sumRunBytes(runs []run) (byteCount uint64) {
 	return byteCount
 }
 
-// listCandidates returns the sequences of runs that are due for a merge of at most maxBytes.
-func listCandidates(column Column, runs []run, fanIn int, maxBytes uint64) (candidates [][]run) {
+// listCandidates returns the sequences of runs that are due for a merge of at most maxBytes. flushedFanIn is for tier 0.
+func listCandidates(column Column, runs []run, flushedFanIn, fanIn int, maxBytes uint64) (candidates [][]run) {
 	if column == ColumnRetained && len(runs) >= fanIn {
 		if totalBytes := sumRunBytes(runs); totalBytes <= maxBytes && totalBytes >= retainedGrowthFactor*runs[len(runs)-1].byteCount {
 			candidates = append(candidates, runs)
 		}
 	}
 	for end := len(runs); end >= fanIn; end-- {
-		inputs := runs[end-fanIn : end]
-		if slices.ContainsFunc(inputs, func(r run) bool { return r.tier != inputs[0].tier || r.byteCount > maxBytes/2 }) {
+		inputCount := fanIn
+		if runs[end-1].tier == 0 {
+			inputCount = flushedFanIn
+		}
+		inputs := runs[max(end-inputCount, 0):end]
+		if len(inputs) < inputCount || slices.ContainsFunc(inputs, func(r run) bool { return r.tier != inputs[0].tier || r.byteCount > maxBytes/2 }) {
 			continue
 		}
 		for sumRunBytes(inputs) > maxBytes {
 			inputs = inputs[1:]
 		}
-		candidates, end = append(candidates, inputs), end-fanIn+1
+		candidates, end = append(candidates, inputs), end-inputCount+1
 	}
 	return candidates
 }
 
-func (e *Engine) getFanIn(id familyID) int {
+// getFanIns returns the arguments of listCandidates. A flush has only the archived rows of the passes that ran since
+// the last one, so flushed runs merge once fanIn of them overlap. Runs that do not overlap cost a read nothing.
+func (e *Engine) getFanIns(id familyID, runs []run) (flushedFanIn, fanIn int) {
 	switch {
 	case e.options.IsDeterministic:
-		return deterministicMergeFanIn
-	case id.region != archiveRegion && id.column != ColumnRetained:
-		return periodMergeFanIn
+		return deterministicMergeFanIn, deterministicMergeFanIn
+	case id.column == ColumnRetained:
+		return mergeFanIn, mergeFanIn
+	case id.region == archivedAccountRegion:
+		fanIn = archivedAccountFanIn
+	case id.region == archivedRequestRegion:
+		fanIn = archivedRequestFanIn
 	default:
-		return mergeFanIn
+		return periodMergeFanIn, periodMergeFanIn
 	}
+	return countRunsUntilOverlap(runs, fanIn), fanIn
+}
+
+// countRunsUntilOverlap returns how many of the oldest runs of tier 0 it takes for depth of them to share a key, or maxFlushedFanIn.
+func countRunsUntilOverlap(runs []run, depth int) (runCount int) {
+	var intervals []keyInterval
+	// depths has the number of intervals that contain the start of each.
+	var depths []int
+	for _, r := range slices.Backward(runs) {
+		if r.tier > 0 {
+			continue
+		}
+		for _, table := range r.tables {
+			intervals, depths = append(intervals, table.keys), append(depths, 1)
+			for index, other := range intervals[:len(intervals)-1] {
+				if table.keys.containsKey(other.start) {
+					depths[index]++
+				}
+				if other.containsKey(table.keys.start) {
+					depths[len(depths)-1]++
+				}
+			}
+		}
+		if runCount++; runCount == maxFlushedFanIn || slices.ContainsFunc(depths, func(reached int) bool { return reached >= depth }) {
+			return runCount
+		}
+	}
+	return maxFlushedFanIn
 }
 
 func (e *Engine) getMaxMergeBytes() uint64 {
@@ -104,7 +160,8 @@ func (e *Engine) startMerge() *merge {
 	e.commitMutex.Lock()
 	defer e.commitMutex.Unlock()
 	for id, f := range e.runs.Load().iterateFamilies {
-		for _, inputs := range listCandidates(id.column, f.runs, e.getFanIn(id), maxBytes) {
+		flushedFanIn, fanIn := e.getFanIns(id, f.runs)
+		for _, inputs := range listCandidates(id.column, f.runs, flushedFanIn, fanIn, maxBytes) {
 			started := &merge{id, inputs}
 			isTierBusy := slices.ContainsFunc(e.merger.merges, func(running *merge) bool {
 				return running.getTier() == started.getTier() && running.isLarge() == started.isLarge()
@@ -135,28 +192,28 @@ func (e *Engine) maintainRuns() {
 			break
 		}
 	}
-	e.runInBackground(e.updateRunFilters)
+	e.runInBackground(e.updateResidentTables)
 	e.startCollection()
 }
 
 // runMerge reports whether it has replaced the inputs. A merge that finds damage is repeated after a later flush.
 func (e *Engine) runMerge(m *merge) bool {
-	writer := tableWriter{engine: e, isRun: true, omitsFilters: m.family.region == archiveRegion && m.getTier()+1 >= minUnfilteredTier}
-	writer.hasLargeFilters = m.family.region == accountRegion && sumRunBytes(m.inputs) <= maxLargeFilterRunBytes
 	output := run{id: e.lastRunID.Add(1), sequence: m.inputs[0].sequence, tier: m.getTier() + 1}
 	if m.inputs[0].tier != m.getTier() {
 		output.tier = m.getTier()
 	}
-	err := e.writeMergedRun(m, &writer, output.id)
+	writer := e.newRunWriter(output.id, m.chooseFilterPolicy())
+	err := e.writeMergedRun(m, writer)
 	if err == nil {
-		err = e.commitFiles(writer.paths, nil, func(list *runList) bool {
-			output.byteCount, e.merger.hasGarbage = writer.writtenBytes, true
+		err = e.commitFiles(writer.tables.paths, nil, func(list *runList) bool {
+			output.addOutput(writer)
+			e.merger.hasGarbage = true
 			list.getFamily(m.family).replaceRuns(m.inputs, output)
 			return true
 		})
 	}
 	if err != nil {
-		writer.removeFiles()
+		writer.tables.removeFiles()
 	}
 	e.commitMutex.Lock()
 	e.merger.merges = slices.DeleteFunc(e.merger.merges, func(running *merge) bool { return running == m })
@@ -183,22 +240,25 @@ func (e *Engine) isClosing() bool {
 
 // writeMergedRun omits the masked rows. It keeps the tombstones that may hide rows of older runs or of the base.
 // Only those of ColumnRetained could accumulate, because the other columns are cleared.
-func (e *Engine) writeMergedRun(m *merge, writer *tableWriter, runID uint64) error {
-	source := e.newView()
-	defer source.closeView()
+func (e *Engine) writeMergedRun(m *merge, writer *runWriter) error {
+	stored := e.newView()
+	defer stored.closeView()
 	region, needsTombstone := regions[m.family.region], func([]byte) (bool, error) { return true, nil }
-	if runs := source.runs.getFamily(m.family).runs; m.family.column == ColumnRetained && containsRun(m.inputs, runs[len(runs)-1].id) {
+	if runs := stored.runs.getFamily(m.family).runs; m.family.column == ColumnRetained && containsRun(m.inputs, runs[len(runs)-1].id) {
 		base := e.newView()
 		defer base.closeView()
-		needsTombstone = func(key []byte) (bool, error) { return base.hasBaseRow(ColumnRetained, key) }
+		needsTombstone = func(key []byte) (bool, error) {
+			value, err := base.getBaseValue(ColumnRetained, key)
+			return value != nil, err
+		}
 	}
-	for _, merged := range source.runs.appendSegments(nil, m.family.column, region.start, region.end) {
+	for _, merged := range stored.runs.appendSegments(nil, m.family.column, region.start, region.end) {
 		merged.runs = slices.DeleteFunc(slices.Clone(merged.runs), func(r run) bool { return !containsRun(m.inputs, r.id) })
-		if err := e.copyRows(source.openCursor(merged, 0, false), writer, runID, needsTombstone); err != nil {
+		if err := e.copyRows(stored.openCursor(merged, 0, false), writer, needsTombstone); err != nil {
 			return err
 		}
 		// Ranges are cleared one at a time, and only whole sstables are deleted.
-		if writer.fileBytes >= separateFileBytes {
+		if writer.tables.fileBytes >= separateFileBytes {
 			if err := writer.finishFile(); err != nil {
 				return err
 			}
@@ -207,10 +267,10 @@ func (e *Engine) writeMergedRun(m *merge, writer *tableWriter, runID uint64) err
 	return writer.finishFile()
 }
 
-func (e *Engine) copyRows(rows *storedCursor, writer *tableWriter, runID uint64, needsTombstone func(key []byte) (bool, error)) error {
+func (e *Engine) copyRows(rows *storedCursor, writer *runWriter, needsTombstone func(key []byte) (bool, error)) error {
 	defer rows.closeCursor()
 	for ; rows.isValid(); rows.advanceRow() {
-		value := rows.readValue()
+		value := rows.getValue()
 		if value == nil {
 			if isNeeded, err := needsTombstone(rows.getKey()); err != nil {
 				return err
@@ -218,15 +278,10 @@ func (e *Engine) copyRows(rows *storedCursor, writer *tableWriter, runID uint64,
 				continue
 			}
 		}
-		if writer.isFileFull() {
-			if e.isClosing() {
-				return errClosing
-			}
-			if err := writer.finishFile(); err != nil {
-				return err
-			}
+		if writer.tables.isFileFull() && e.isClosing() {
+			return errClosing
 		}
-		if err := writer.addRunRow(runID, rows.getKey(), value); err != nil {
+		if err := writer.addRow(rows.getKey(), value); err != nil {
 			return err
 		}
 	}

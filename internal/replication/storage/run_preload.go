@@ -3,10 +3,12 @@ package storage
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
 // This file looks up accounts in the runs before their range needs them, and on another thread. The result describes only
@@ -68,22 +70,25 @@ func (r *Range) PreloadAccounts(accountKeys [][]byte) {
 	accounts := make([]*preloadedAccount, len(accountKeys))
 	for index, accountKey := range accountKeys {
 		accounts[index] = &preloadedAccount{accountKey: bytes.Clone(accountKey), runs: stored.runs}
-		stored.searchColumns(accounts[index], func(_ *preloadedColumn, runID uint64, table *tableFilter) (isAbsent bool) {
-			if handle, isUnique := table.findBlock(runID, stored.pebbleKey); isUnique && len(accountKeys) > 1 {
-				table.reader.prefetchBlock(handle)
+		stored.searchColumns(accounts[index], func(_ *preloadedColumn, rows *source) (isAbsent bool) {
+			if resident := rows.runReader.tables[0].resident.Load(); resident != nil && len(accountKeys) > 1 {
+				resident.prefetchRow(accountKey)
 			}
+			rows.closeSource()
 			return false
 		})
 	}
 	for _, account := range accounts {
-		stored.searchColumns(account, stored.readFirstRow)
+		stored.searchColumns(account, readFirstRow)
 		e.preloads.Load().getSlot(account.accountKey).Store(account)
 	}
 }
 
 // searchColumns advances each column of account over the runs that lack it. For a run that passes
-// its filter it calls examine, with the account's Pebble key in v.pebbleKey.
-func (v *view) searchColumns(account *preloadedAccount, examine func(target *preloadedColumn, runID uint64, table *tableFilter) (isAbsent bool)) {
+// its filter it calls examine, which must close rows.
+func (v *view) searchColumns(account *preloadedAccount, examine func(target *preloadedColumn, rows *source) (isAbsent bool)) {
+	v.probe.setKey(account.accountKey)
+	v.rowKeys = append(append(v.rowKeys[:0], account.accountKey[:len(account.accountKey)-1]...), 1) // An account key ends in a zero byte.
 	hasEntry := false
 	for columnIndex, column := range preloadedColumns {
 		if column == ColumnRetained && hasEntry {
@@ -91,10 +96,8 @@ func (v *view) searchColumns(account *preloadedAccount, examine func(target *pre
 		}
 		target := &account.columns[columnIndex]
 		for runs, _ := v.runs.findRuns(column, account.accountKey); target.absentCount < len(runs); target.absentCount++ {
-			runID := runs[target.absentCount].id
-			v.pebbleKey = appendRunKey(v.pebbleKey[:0], runID, account.accountKey)
-			verdict, table := v.filters.findTable(runID, v.pebbleKey)
-			if verdict != verdictAbsent && (table == nil || !examine(target, runID, table)) {
+			rows := v.newRunSource(&runs[target.absentCount], keyInterval{account.accountKey, v.rowKeys}, &v.probe, false)
+			if rows != nil && !examine(target, rows) {
 				hasEntry = true
 				break
 			}
@@ -102,23 +105,21 @@ func (v *view) searchColumns(account *preloadedAccount, examine func(target *pre
 	}
 }
 
-// readFirstRow sets no row if only Pebble can read the run.
-func (v *view) readFirstRow(target *preloadedColumn, runID uint64, _ *tableFilter) (isAbsent bool) {
-	v.boundKey = append(append(v.boundKey[:0], v.pebbleKey[:len(v.pebbleKey)-1]...), 1) // An account key ends in a zero byte.
-	isComplete := v.scanAccount(runID, v.pebbleKey, v.boundKey, func(key, value []byte) bool {
+// readFirstRow sets no row after an error, which the range's own read then reports.
+func readFirstRow(target *preloadedColumn, rows *source) (isAbsent bool) {
+	err := rows.visitRows(func(key, value []byte) bool {
 		row := slices.Concat(key, value)
 		if target.key = row[:len(key)]; value != nil {
 			target.value = row[len(key):]
 		}
 		return false
 	})
-	return isComplete && target.key == nil
+	return err == nil && target.key == nil
 }
 
-func (s *sharedReader) prefetchBlock(handle block.Handle) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if s.reader != nil {
-		_ = s.file.Prefetch(int64(handle.Offset), int64(handle.Length+block.TrailerLen)) // The read reports any failure.
+// prefetchRow asks the kernel for the first block that can have rows from key on.
+func (t *residentTable) prefetchRow(key []byte) {
+	if index := sort.Search(len(t.index), func(index int) bool { return t.index[index].separator >= keyspace.GetKeyPrefix(key) }); index < len(t.index) {
+		t.reader.prefetchBlocks(t.index[index : index+1])
 	}
 }

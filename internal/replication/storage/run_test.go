@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,14 +99,15 @@ func TestSpanThatIsClearedDuringAMergeStaysEmpty(t *testing.T) {
 	engine.commitMutex.Lock()
 	running.inputs = listRuns(engine, keyspace.TableRequest)
 	engine.commitMutex.Unlock()
-	writer, output := tableWriter{engine: engine, isRun: true}, run{id: engine.lastRunID.Add(1), sequence: running.inputs[0].sequence}
-	require.NoError(t, engine.writeMergedRun(running, &writer, output.id))
+	output := run{id: engine.lastRunID.Add(1), sequence: running.inputs[0].sequence}
+	writer := engine.newRunWriter(output.id, filterPolicy)
+	require.NoError(t, engine.writeMergedRun(running, writer))
 
 	rows.ClearColumn(ColumnData)
 	flushRanges(t, engine, nil, rows)
 	_, err := engine.collectGarbage()
 	require.NoError(t, err)
-	require.NoError(t, engine.commitFiles(writer.paths, nil, func(list *runList) bool {
+	require.NoError(t, engine.commitFiles(writer.tables.paths, nil, func(list *runList) bool {
 		list.getFamily(running.family).replaceRuns(running.inputs, output)
 		return true
 	}))
@@ -159,7 +161,8 @@ func TestBaseRowsSurviveACrashAtEveryWriteOfFlushesMergesAndDeletions(t *testing
 }
 
 func TestScanPrependedReadsOnlyTheNewestRunOfAnAccount(t *testing.T) {
-	engine, err := Open(Options{FS: vfs.NewMem(), Directory: "rows", CacheBytes: 1 << 20})
+	var readCount atomic.Int64
+	engine, err := Open(Options{FS: newReadCountingFS(&readCount), Directory: "rows", CacheBytes: 1 << 20})
 	require.NoError(t, err)
 	rows := openTable(engine, keyspace.TableAccount)
 	getKey := func(account int, timestamp uint64) []byte {
@@ -181,45 +184,42 @@ func TestScanPrependedReadsOnlyTheNewestRunOfAnAccount(t *testing.T) {
 		})
 		return values
 	}
-	countBlockReads := func() int64 {
-		metrics := engine.database.Metrics().BlockCache
-		return metrics.Hits + metrics.Misses
-	}
 	// Pebble reads blocks for its statistics in the background.
 	require.Eventually(t, func() bool {
 		tables := engine.database.Metrics().Table
 		return tables.InitialStatsCollectionComplete && tables.PendingStatsCollectionCount == 0
 	}, time.Minute, time.Millisecond)
-	engine.updateRunFilters()
+	engine.updateResidentTables()
 	require.Equal(t, []string{"3", "2", "1"}, readEntries(10))
-	previousCount, previousFilterCounts := countBlockReads(), getFilterCounts(engine)
-	require.Equal(t, []string{"3"}, readEntries(1))
-	require.LessOrEqual(t, countBlockReads()-previousCount, int64(2), "one index block and one data block")
-	require.Equal(t, previousFilterCounts, getFilterCounts(engine))
-
-	// Until the filters are resident, Pebble tests them. Beyond their budget, nothing does.
-	engine.runFilters.updateMutex.Lock()
-	engine.runFilters.current.Store(nil)
-	engine.invalidateViews()
-	require.Equal(t, []string{"3"}, readEntries(1))
-	require.Equal(t, pebbleFilterCounts{previousFilterCounts.rejected + flushCount - 3, previousFilterCounts.matched + 1}, getFilterCounts(engine))
-	engine.options.CacheBytes = 8 << 10
-	engine.runFilters.updateMutex.Unlock()
-	engine.updateRunFilters()
-	residentCount := 0
-	for _, filter := range engine.runFilters.getSet() {
-		residentCount += len(filter.tables)
+	countReads := func() int64 {
+		readCount.Store(0)
+		require.Equal(t, []string{"3"}, readEntries(1))
+		return readCount.Load()
 	}
-	require.Equal(t, 3, residentCount)
+	require.EqualValues(t, 1, countReads())
+
+	// Filters leave memory before indexes do, and nothing reads one that is not resident.
+	engine.LimitRunFilters(8 << 10)
+	engine.updateResidentTables()
+	filterCount := 0
+	for _, r := range listRuns(engine, keyspace.TableAccount) {
+		if r.tables[0].resident.Load().filter != nil {
+			filterCount++
+		}
+	}
+	require.Equal(t, 3, filterCount)
+	require.LessOrEqual(t, countReads(), int64(flushCount-2))
 	require.Equal(t, []string{"3", "2", "1"}, readEntries(10))
 	require.NoError(t, engine.Close())
 }
 
-type pebbleFilterCounts struct{ rejected, matched int64 }
-
-func getFilterCounts(engine *Engine) pebbleFilterCounts {
-	metrics := engine.database.Metrics().Filter
-	return pebbleFilterCounts{metrics.Hits, metrics.Misses}
+func newReadCountingFS(readCount *atomic.Int64) vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	}))
 }
 
 func TestDamageInARunIsLimitedToItsRangeAndBlocksNoLaterMerge(t *testing.T) {
@@ -280,12 +280,25 @@ func TestMergesRespectTheSizeLimit(t *testing.T) {
 			runs = append(runs, added)
 		}
 		var sizes []string
-		if candidates := listCandidates(test.column, runs, 3, 100); len(candidates) > 0 {
+		if candidates := listCandidates(test.column, runs, 3, 3, 100); len(candidates) > 0 {
 			for _, input := range candidates[0] {
 				sizes = append(sizes, fmt.Sprint(input.byteCount))
 			}
 		}
 		require.Equal(t, test.expected, strings.Join(sizes, " "), test.sizes)
+	}
+}
+
+func TestFlushedRunsOfTheArchiveMergeOnlyOnceTheyOverlap(t *testing.T) {
+	for spanCount, expectedCount := range map[int]int{1: 10, 3: 28, 100: maxFlushedFanIn} {
+		runs := []run{{tier: 1, tables: []*runTable{{keys: keyInterval{nil, []byte{0xff}}}}}}
+		for index := range 80 {
+			span := byte(index % spanCount)
+			runs = slices.Insert(runs, 0, run{tables: []*runTable{{keys: keyInterval{[]byte{span}, []byte{span + 1}}}}})
+		}
+		require.Equal(t, expectedCount, countRunsUntilOverlap(runs, 10), "span_count=%d", spanCount)
+		require.Len(t, listCandidates(ColumnData, runs, expectedCount, 10, 100)[0], expectedCount)
+		require.Empty(t, listCandidates(ColumnData, runs[len(runs)-expectedCount:], expectedCount, 10, 100))
 	}
 }
 
@@ -302,9 +315,10 @@ func TestSnapshotIgnoresFiltersOfALaterSetOfTables(t *testing.T) {
 	snapshot := left.NewScanSnapshot(ColumnData, getKey(1, 9), getKey(1, 0))
 	left.ClearColumn(ColumnData)
 	flushRanges(t, engine, nil, left)
-	engine.runFilters.current.Store(nil)
-	engine.invalidateViews()
-	engine.updateRunFilters()
+	listRuns(engine, keyspace.TableAccount)[0].tables[0].isUnlocated.Store(true)
+	right.Set(ColumnData, getKey(0x81, 6), nil)
+	flushRanges(t, engine, nil, right)
+	require.Len(t, listRuns(engine, keyspace.TableAccount)[1].tables, 1)
 	rowCount := 0
 	snapshot.Scan(func(_, _ []byte) bool { rowCount++; return true })
 	require.Equal(t, 1, rowCount)

@@ -50,8 +50,10 @@ func (l layers) scanPrepended(stored *view, column Column, startKey, endKey []by
 		needsMore = value == nil || visit(key, value)
 		return needsMore
 	}
-	isAccountScan := isInOneAccount(startKey, endKey)
-	if isAccountScan {
+	var probe *filterProbe
+	if isInOneAccount(startKey, endKey) {
+		probe = &stored.probe
+		probe.setKey(startKey)
 		preloaded := stored.findPreloaded(column, startKey)
 		runs = runs[min(preloaded.absentCount, len(runs)):]
 		if len(runs) > 0 && bytes.Compare(startKey, preloaded.key) <= 0 && bytes.Compare(preloaded.key, endKey) < 0 {
@@ -59,21 +61,15 @@ func (l layers) scanPrepended(stored *view, column Column, startKey, endKey []by
 		}
 	}
 	for index := 0; needsMore && index <= len(runs) && bytes.Compare(stored.resumeKey, endKey) < 0; index++ {
-		scanned, baseColumn := segment{keyInterval{stored.resumeKey, endKey}, nil}, column
-		if index < len(runs) {
-			scanned.runs, baseColumn = runs[index:index+1], 0
-			stored.pebbleKey = appendRunKey(stored.pebbleKey[:0], runs[index].id, stored.resumeKey)
-			stored.boundKey = appendRunKey(stored.boundKey[:0], runs[index].id, endKey)
-			if isAccountScan && stored.scanAccount(runs[index].id, stored.pebbleKey, stored.boundKey, visitRow) {
-				continue
-			}
+		stored.rowKeys = append(stored.rowKeys[:0], stored.resumeKey...)
+		var rows *source
+		if keys := (keyInterval{stored.rowKeys, endKey}); index < len(runs) {
+			rows = stored.newRunSource(&runs[index], keys, probe, false)
+		} else if stored.mayHaveBaseRow(column, startKey) {
+			rows = stored.newBaseSource(column, keys, false)
 		}
-		rows := stored.openCursor(scanned, baseColumn, false)
-		for rows.isValid() && visitRow(rows.getKey(), rows.readValue()) {
-			rows.advanceRow()
-		}
-		if rows.closeCursor(); rows.err != nil {
-			return rows.err
+		if err := rows.visitRows(visitRow); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -111,7 +107,7 @@ func (l layers) scanSegment(stored *storedCursor, startKey, endKey []byte, isRev
 		}
 
 		if sources == storedSource {
-			value = stored.readValue()
+			value = stored.getValue()
 		} else if sources == 0 || isReverse && bytes.Compare(key, startKey) < 0 || !isReverse && bytes.Compare(key, endKey) >= 0 {
 			return true, nil
 		}

@@ -18,7 +18,7 @@ type Span struct {
 func (e *Engine) ReplaceSpans(spans []Span, metadata []MetadataWrite) error {
 	var writers [columnLimit]tableWriter
 	for index := range writers {
-		writers[index].engine = e
+		writers[index] = e.newTableWriter()
 	}
 	if err := e.ingestSpans(&writers, spans, metadata); err != nil {
 		for index := range writers {

@@ -14,17 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// keyInterval is the Pebble keys in [start, end).
-type keyInterval struct{ start, end []byte }
-
-func getSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
-
 // Table is an sstable. After an excision it is only an interval of its file, whose other blocks
 // may be damaged.
 type Table struct {
 	SizeBytes uint64
 	path      string
-	bounds    keyInterval
+	// bounds includes appendRunKey of each row in its pages.
+	bounds keyInterval
 }
 
 // ListTables returns the current sstables.
@@ -32,7 +28,7 @@ func (e *Engine) ListTables() []Table {
 	levels, _ := e.database.SSTables() // Without options it reads no file and cannot fail.
 	var tables []Table
 	for _, info := range slices.Concat(levels...) {
-		bounds := keyInterval{info.Smallest.UserKey, info.Largest.UserKey}
+		bounds := keyInterval{getPageStart(info.Smallest.UserKey), info.Largest.UserKey}
 		if !info.Largest.IsExclusiveSentinel() {
 			bounds.end = getSuccessor(bounds.end)
 		}
@@ -104,8 +100,8 @@ func isDamage(err error) bool {
 }
 
 // findDamagedInterval reads all of table. If it finds damage, it returns that error and an interval
-// that includes the nearest intact row on each side. An iterator that is bounded outside the interval
-// stops at one of those rows, and so never loads a damaged block.
+// that includes the nearest intact row or page on each side. An iterator that is bounded outside the interval
+// stops at one of those, and so never loads a damaged block.
 func (e *Engine) findDamagedInterval(table Table) (damaged keyInterval, err error) {
 	damaged = keyInterval{bytes.Clone(table.bounds.start), bytes.Clone(table.bounds.end)}
 	yield := newYieldingVisitor(func(_, _ []byte) bool { return true })
@@ -125,6 +121,7 @@ func (e *Engine) findDamagedInterval(table Table) (damaged keyInterval, err erro
 	if reverseErr == nil || bytes.Compare(damaged.start, damaged.end) >= 0 {
 		damaged = table.bounds // The two reads disagree.
 	}
+	damaged.start = getPageStart(damaged.start)
 	return damaged, fmt.Errorf("read path=%q: %w", table.path, err)
 }
 

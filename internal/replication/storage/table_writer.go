@@ -51,11 +51,8 @@ func (w *bufferedWritable) Abort() { _ = w.file.Close() }
 
 // tableWriter stages ascending rows in a sequence of sstables.
 type tableWriter struct {
-	engine *Engine
-	// isRun selects the block sizes of a run.
-	isRun, omitsFilters bool
-	// hasLargeFilters selects largeFilterPolicy.
-	hasLargeFilters bool
+	engine  *Engine
+	options sstable.WriterOptions
 	// isRarelyRead keeps the sstables out of the page cache. There they would displace the runs of
 	// accounts, and make a virtual machine touch new memory at the rate of its writes.
 	isRarelyRead bool
@@ -65,8 +62,12 @@ type tableWriter struct {
 	fileBytes int
 	// writtenBytes is the size of the finished sstables.
 	writtenBytes uint64
-	// These are reused between rows.
-	pebbleKey, pebbleValue []byte
+	// pebbleKey is reused between rows.
+	pebbleKey []byte
+}
+
+func (e *Engine) newTableWriter() tableWriter {
+	return tableWriter{engine: e, options: e.writerOptions}
 }
 
 func (w *tableWriter) ensureFile() error {
@@ -82,16 +83,7 @@ func (w *tableWriter) ensureFile() error {
 	w.paths = append(w.paths, path)
 	// Incremental writeback keeps the final sync from delaying the Raft log's.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
-	writerOptions := w.engine.writerOptions
-	if w.isRun {
-		writerOptions = w.engine.runWriterOptions
-	}
-	if w.omitsFilters {
-		writerOptions.FilterPolicy = nil
-	} else if w.hasLargeFilters {
-		writerOptions.FilterPolicy = largeFilterPolicy
-	}
-	w.file = sstable.NewWriter(newBufferedWritable(file, w.isRarelyRead), writerOptions)
+	w.file = sstable.NewWriter(newBufferedWritable(file, w.isRarelyRead), w.options)
 	return nil
 }
 
@@ -105,12 +97,6 @@ func (w *tableWriter) addRow(pebbleKey, value []byte) error {
 		return w.file.Delete(pebbleKey)
 	}
 	return w.file.Set(pebbleKey, value)
-}
-
-// addRunRow is addRow for a row of a run.
-func (w *tableWriter) addRunRow(runID uint64, key, value []byte) error {
-	w.pebbleKey = appendRunKey(w.pebbleKey[:0], runID, key)
-	return w.addRow(w.pebbleKey, encodeRunValue(&w.pebbleValue, value))
 }
 
 // deleteRange hides the rows of [startKey, endKey) in column that precede the ingestion.

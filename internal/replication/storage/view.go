@@ -18,37 +18,31 @@ const viewSlotCount = 512
 type view struct {
 	iterator *pebble.Iterator
 	runs     *runList
-	// filters were loaded before the view was created. Later ones can omit sstables that it still reads.
-	filters  runFilterSet
 	preloads *atomic.Pointer[preloadTable]
-	// accountBases tells for each column whether its base has rows of the account table, once that is known.
-	accountBases [columnLimit]filterVerdict
+	// hasBaseAccounts tells for each column whether its base has rows of the account table, once isBaseExamined.
+	hasBaseAccounts, isBaseExamined [columnLimit]bool
 	// generation is that of the slot from which the view was acquired.
 	generation uint64
 	// The remaining fields are reused between calls.
-	cursor                                storedCursor
-	scanner                               blockScanner
-	pebbleKey, boundKey, resumeKey, value []byte
+	cursor                                         storedCursor
+	base                                           baseReader
+	probe                                          filterProbe
+	pebbleKey, boundKey, rowKeys, resumeKey, value []byte
 }
 
 // newView relies on a run being ingested before a list names it, and deleted only after a list omits it.
 func (e *Engine) newView() *view {
 	for {
-		filters, runs := e.runFilters.getSet(), e.runs.Load()
+		runs := e.runs.Load()
 		iterator := e.newIterator()
 		if e.runs.Load() == runs {
-			created := &view{iterator: iterator, runs: runs, filters: filters, preloads: &e.preloads}
-			created.scanner.buffers.Init(blockBufferCount)
-			return created
+			return &view{iterator: iterator, runs: runs, preloads: &e.preloads}
 		}
 		closeIterator(iterator)
 	}
 }
 
-func (v *view) closeView() {
-	closeIterator(v.iterator)
-	v.scanner.buffers.Release()
-}
+func (v *view) closeView() { closeIterator(v.iterator) }
 
 // getValue returns nil if the row is absent. The value is valid until the next use of v.
 func (v *view) getValue(column Column, key []byte) ([]byte, error) {
@@ -58,80 +52,61 @@ func (v *view) getValue(column Column, key []byte) ([]byte, error) {
 	if len(runs) > 0 && preloaded.key != nil && bytes.Equal(preloaded.key, key) {
 		return preloaded.value, nil
 	}
-	for _, r := range runs {
-		v.pebbleKey = appendRunKey(v.pebbleKey[:0], r.id, key)
-		if value, found, err := v.getRunValue(r.id); found || err != nil {
+	v.probe.setKey(key)
+	keys := v.copyPointKeys(key)
+	for index := range runs {
+		if value, found, err := v.readFirstValue(v.newRunSource(&runs[index], keys, &v.probe, false)); found || err != nil {
 			return value, err
 		}
 	}
-	verdict := v.testBase(column, key)
-	v.pebbleKey = appendPebbleKey(v.pebbleKey[:0], column, key)
-	value, found, err := v.seekExactly(verdict)
-	if found && value == nil {
-		value = []byte{}
-	}
-	return value, err
+	return v.getBaseValue(column, key)
 }
 
-// getRunValue looks up v.pebbleKey in a run. The value of a tombstone is nil.
-func (v *view) getRunValue(runID uint64) (value []byte, found bool, err error) {
-	v.boundKey = append(append(v.boundKey[:0], v.pebbleKey...), 0)
-	if v.scanAccount(runID, v.pebbleKey, v.boundKey, func(_, stored []byte) bool {
+// copyPointKeys returns the interval that has only key, in v.rowKeys.
+func (v *view) copyPointKeys(key []byte) keyInterval {
+	v.rowKeys = append(append(v.rowKeys[:0], key...), 0)
+	return keyInterval{v.rowKeys[:len(key)], v.rowKeys}
+}
+
+// readFirstValue closes rows, which may be nil. The value of a tombstone is nil.
+func (v *view) readFirstValue(rows *source) (value []byte, found bool, err error) {
+	err = rows.visitRows(func(_, stored []byte) bool {
 		if found = true; stored != nil {
 			v.value = append(slices.Grow(v.value[:0], 1), stored...)
 			value = v.value
 		}
 		return false
-	}) {
-		return value, found, nil
-	}
-	value, found, err = v.seekExactly(v.filters.testAccount(runID, v.pebbleKey))
-	return decodeRunValue(value), found, err
+	})
+	return value, found, err
 }
 
-// testBase yields verdictAbsent for a key of the account table if the base of column has none of its rows, as
+// mayHaveBaseRow is false for a key of the account table if the base of column has none of its rows, as
 // in a store that has received no snapshot. It moves the iterator.
-func (v *view) testBase(column Column, key []byte) filterVerdict {
+func (v *view) mayHaveBaseRow(column Column, key []byte) bool {
 	if region, _ := findRegion(column, key); region != accountRegion {
-		return verdictUnknown
+		return true
 	}
-	if v.accountBases[column] == verdictUnknown {
+	if !v.isBaseExamined[column] {
 		v.iterator.SetBounds(appendPebbleKey(nil, column, regions[accountRegion].start), appendPebbleKey(nil, column, regions[accountRegion].end))
-		if v.accountBases[column] = verdictAbsent; v.iterator.First() || v.iterator.Error() != nil {
-			v.accountBases[column] = verdictRead
-		}
+		v.hasBaseAccounts[column], v.isBaseExamined[column] = v.iterator.First() || v.iterator.Error() != nil, true
 	}
-	if v.accountBases[column] == verdictAbsent {
-		return verdictAbsent
-	}
-	return verdictUnknown
+	return v.hasBaseAccounts[column]
 }
 
-func (v *view) hasBaseRow(column Column, key []byte) (bool, error) {
-	verdict := v.testBase(column, key)
+// getBaseValue returns nil if the row is absent. Unlike DB.Get, a prefix seek uses the Bloom filters of the last level.
+func (v *view) getBaseValue(column Column, key []byte) ([]byte, error) {
+	if !v.mayHaveBaseRow(column, key) {
+		return nil, nil
+	}
 	v.pebbleKey = appendPebbleKey(v.pebbleKey[:0], column, key)
-	_, found, err := v.seekExactly(verdict)
-	return found, err
-}
-
-// seekExactly looks up v.pebbleKey. Unlike DB.Get, a prefix seek uses the Bloom filters of the last level.
-func (v *view) seekExactly(verdict filterVerdict) (value []byte, found bool, err error) {
-	switch verdict {
-	case verdictAbsent:
-		return nil, false, nil
-	case verdictRead:
-		v.boundKey = append(append(v.boundKey[:0], v.pebbleKey...), 0)
-		v.iterator.SetBounds(v.pebbleKey, v.boundKey)
-		found = v.iterator.First()
-	default:
-		v.iterator.SetBounds(nil, nil)
-		found = v.iterator.SeekPrefixGE(v.pebbleKey) && bytes.Equal(v.iterator.Key(), v.pebbleKey)
+	if v.iterator.SetBounds(nil, nil); !v.iterator.SeekPrefixGE(v.pebbleKey) || !bytes.Equal(v.iterator.Key(), v.pebbleKey) {
+		return nil, v.iterator.Error()
 	}
-	if !found {
-		return nil, false, v.iterator.Error()
+	value, err := v.iterator.ValueAndErr()
+	if value == nil && err == nil {
+		value = []byte{}
 	}
-	value, err = v.iterator.ValueAndErr()
-	return value, err == nil, err
+	return value, err
 }
 
 // viewSlot caches one view, which keeps its sstables open between reads. Every change to the set of

@@ -11,8 +11,8 @@ func init() {
 		},
 		{
 			"run_merge_prefers_older_row", storage, "^TestEngineMatchesModel$",
-			"return c.sources[first].rank < c.sources[second].rank",
-			"return c.sources[first].rank > c.sources[second].rank",
+			"return first.rank < second.rank",
+			"return first.rank > second.rank",
 		},
 		{
 			"run_is_removed_during_merge", storage, "^TestSpanThatIsClearedDuringAMergeStaysEmpty$",
