@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -26,7 +27,7 @@ type Settings struct {
 	// PurgeDelay is the least time from the choice of a purged bound to the purge. Attempts that started
 	// below the bound and are still running then retry. Default: 10 s.
 	PurgeDelay time.Duration
-	// PageRowCount is the number of rows that are copied at a time. Default: 4,096.
+	// PageRowCount is the number of rows that are copied at a time. Default: 16,384.
 	PageRowCount int
 	// CheckInterval is the time between two checks of the hot ranges. Default: 1 s.
 	CheckInterval time.Duration
@@ -36,7 +37,7 @@ func (s Settings) applyDefaults() Settings {
 	s.PeriodBytes = cmp.Or(s.PeriodBytes, 32<<20)
 	s.PeriodDuration = cmp.Or(s.PeriodDuration, 24*time.Hour)
 	s.PurgeDelay = cmp.Or(s.PurgeDelay, 10*time.Second)
-	s.PageRowCount = cmp.Or(s.PageRowCount, mvcc.MaxScannedRowCount)
+	s.PageRowCount = cmp.Or(s.PageRowCount, mvcc.MaxPageRowCount)
 	s.CheckInterval = cmp.Or(s.CheckInterval, time.Second)
 	return s
 }
@@ -81,9 +82,10 @@ type Options struct {
 	Timing   protocol.Timing
 	Settings Settings
 	Oracle   Oracle
+	Version  *versions.Tracker
 	// GetRoute returns the cached route of key. It lets a write omit the rows of the following ranges.
 	GetRoute func(key []byte) (protocol.Route, bool)
-	// SendToReplica is that of router.Router. It confirms the pages, once Version allows that.
+	// SendToReplica is that of router.Router. It confirms the pages.
 	SendToReplica func(address string, deadline time.Duration, operation protocol.Operation)
 }
 

@@ -15,14 +15,10 @@ import (
 // slowVoterDelay, before scaling, is the time after which a voter no longer delays a pass that has a majority without it.
 const slowVoterDelay = time.Second
 
-// confirmPage returns nil once a majority of the voters has exactly rows in [p.cursor, endKey), and none has
+// confirmPage returns nil once a majority of the voters has the rows of expected in [p.cursor, endKey), and none has
 // reported others. The purge deletes the rows of all replicas, so a leader that has lost some must not be the only
 // source of the archive. The leader is asked too, because it may have changed since the page was read.
-func (p *pass) confirmPage(rows []mvcc.Row, endKey []byte) error {
-	var expected mvcc.RowDigest
-	for _, row := range rows {
-		expected.AddRow(row.Key, row.Value)
-	}
+func (p *pass) confirmPage(expected mvcc.RowDigest, endKey []byte) error {
 	for deadline := p.getDeadline(); p.Loop.Now() < deadline; p.task.Sleep(p.Timing.Apply(splitPollInterval)) {
 		route, isCached := p.GetRoute(p.cursor)
 		if !isCached || bytes.Compare(route.Descriptor.EndKey, endKey) < 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // Unscaled durations of a pass.
@@ -18,6 +19,8 @@ const (
 	operationTimeout  = 5 * time.Second
 	splitPollInterval = 20 * time.Millisecond
 )
+
+const minLargePageBytes = 8 << 10
 
 // errSuperseded ends a pass whose range has split or has been advanced by another archiver.
 var errSuperseded = errors.New("the range is not at this step of the pass")
@@ -37,6 +40,9 @@ type pass struct {
 	purgeTime time.Duration
 	// slowVoters are the addresses that have exceeded slowVoterDelay.
 	slowVoters []string
+	// rows is the current page.
+	rows        []mvcc.Row
+	isPageLarge bool
 }
 
 func (p *pass) runPass(task *eventloop.Task) {
@@ -108,24 +114,43 @@ func (p *pass) copyPage() error {
 	if err != nil {
 		return err
 	}
-	rows, endKey, err := mvcc.ListRows(payload)
+	var endKey []byte
+	var digest mvcc.RowDigest
+	p.rows = p.rows[:0]
+	p.isPageLarge = len(payload) >= minLargePageBytes
+	p.processPage(func() {
+		endKey, err = mvcc.DecodeRows(payload, func(key, row []byte) error {
+			digest.AddRow(key, row)
+			p.rows = append(p.rows, mvcc.Row{Key: key, Value: row})
+			return nil
+		})
+	})
 	if len(endKey) == 0 {
 		endKey = p.span.EndKey
 	}
 	if err == nil {
-		err = p.confirmPage(rows, endKey)
+		err = p.confirmPage(digest, endKey)
 	}
 	if err == nil {
-		err = p.writeColdRows(rows, keyspace.AppendArchiveKey(nil, p.cursor), keyspace.AppendArchiveKey(nil, endKey))
+		err = p.writeColdRows(p.rows, keyspace.AppendArchiveKey(nil, p.cursor), keyspace.AppendArchiveKey(nil, endKey))
 	}
 	if err == nil {
 		_, err = p.execute(protocol.KindWrite, p.cursor, mvcc.AppendAdvanceCursor(nil, p.cursor, endKey, p.periodID))
 	}
 	if err == nil {
 		p.cursor = endKey
-		p.statistics.CopiedRowCount += uint64(len(rows))
+		p.statistics.CopiedRowCount += uint64(len(p.rows))
 	}
 	return err
+}
+
+// processPage runs work outside the loop, unless it takes less time than a job does.
+func (p *pass) processPage(work func()) {
+	if p.isPageLarge {
+		p.task.RunBlocking(work)
+	} else {
+		work()
+	}
 }
 
 // writeColdRows writes to each cold range in [startKey, endKey), also to one that gets no row.
@@ -134,13 +159,20 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 		count, _ := slices.BinarySearchFunc(rows, keyspace.GetHotKey(archiveKey), func(row mvcc.Row, key []byte) int { return bytes.Compare(row.Key, key) })
 		return count
 	}
+	appendWrite := mvcc.AppendArchiveRows
+	if p.Version.IsActive(versions.Extensions) {
+		appendWrite = mvcc.AppendArchivePages
+	}
 	for bytes.Compare(startKey, endKey) < 0 {
 		writeEndKey := endKey
 		if route, isCached := p.GetRoute(startKey); isCached && bytes.Compare(route.Descriptor.EndKey, endKey) < 0 {
 			writeEndKey = route.Descriptor.EndKey
 		}
-		storedEndKey, err := p.execute(protocol.KindWrite|protocol.KindBackground, startKey,
-			mvcc.AppendArchiveRows(nil, startKey, writeEndKey, p.periodID, rows[:countRowsBelow(writeEndKey)]))
+		var write []byte
+		p.processPage(func() {
+			write = appendWrite(nil, startKey, writeEndKey, p.periodID, rows[:countRowsBelow(writeEndKey)])
+		})
+		storedEndKey, err := p.execute(protocol.KindWrite|protocol.KindBackground, startKey, write)
 		if err != nil {
 			return fmt.Errorf("write to the cold range of key=%x: %w", startKey, err)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc/mvcctest"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/storage"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -38,10 +39,13 @@ type replicatedRange struct {
 	replicas map[string]*mvcctest.Store
 	// isSilent holds the addresses that answer no replica read.
 	isSilent map[string]bool
+	version  *versions.Tracker
+	// coldWriteCode is the first byte of the latest write to the archive.
+	coldWriteCode byte
 }
 
 func startReplicatedRange(t *testing.T, clockOffset time.Duration) *replicatedRange {
-	r := &replicatedRange{world: simworld.New(1), replicas: map[string]*mvcctest.Store{}}
+	r := &replicatedRange{world: simworld.New(1), replicas: map[string]*mvcctest.Store{}, version: versions.NewTracker(versions.Oldest)}
 	r.clock = ledgerClock{r.world.NewProcess("leader"), clockOffset}
 	var voters []protocol.Replica
 	for _, address := range []string{"leader", "second", "third"} {
@@ -52,7 +56,7 @@ func startReplicatedRange(t *testing.T, clockOffset time.Duration) *replicatedRa
 	current.Replicas, current.Generation = voters, 2
 	cached := &protocol.Descriptor{EndKey: []byte{0xff}, Generation: 1, Replicas: voters[:1]}
 	r.archiver = archive.Start(archive.Options{
-		Loop: r.clock.Process, Sender: r, Store: r.replicas["leader"], Logger: slog.New(slog.DiscardHandler), Oracle: r.clock,
+		Loop: r.clock.Process, Sender: r, Store: r.replicas["leader"], Logger: slog.New(slog.DiscardHandler), Oracle: r.clock, Version: r.version,
 		Settings:      archive.Settings{PeriodDuration: 2 * time.Second, PurgeDelay: 1, PageRowCount: 2},
 		GetRoute:      func([]byte) (protocol.Route, bool) { return protocol.Route{Descriptor: cached}, true },
 		SendToReplica: r.sendToReplica,
@@ -67,6 +71,7 @@ func (r *replicatedRange) Send(kind protocol.Kind, _ time.Duration, operation pr
 		case kind == protocol.KindAdmin:
 			operation.Complete(protocol.EncodeJSON(protocol.AdminResponse{IsDone: true}), nil)
 		case keyspace.IsArchiveKey(key):
+			r.coldWriteCode = payload[0]
 			operation.Complete(keyspace.AppendArchiveKey([]byte{byte(mvcc.StatusOK)}, []byte{0xff}), nil)
 		case kind == protocol.KindWrite:
 			operation.Complete(r.applyWrite(key, payload), nil)
@@ -133,4 +138,14 @@ func TestPeriodsAgeWhileLedgerIsAheadOfWallClock(t *testing.T) {
 		r.world.RunFor(5 * time.Second)
 	}
 	require.EqualValues(t, 3, r.archiver.GetStatistics().PurgeCount)
+}
+
+func TestPagesAreSentOnlyOnceTheClusterVersionAllowsThem(t *testing.T) {
+	r := startReplicatedRange(t, 0)
+	for index, expectedWrite := range [][]byte{mvcc.AppendArchiveRows(nil, nil, nil, 1, nil), mvcc.AppendArchivePages(nil, nil, nil, 1, nil)} {
+		r.cancelRequest(mvcc.Digest{byte(index)})
+		r.world.RunFor(5 * time.Second)
+		require.Equal(t, expectedWrite[0], r.coldWriteCode)
+		r.version.ObserveVersion(versions.Extensions)
+	}
 }

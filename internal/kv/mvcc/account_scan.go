@@ -64,7 +64,7 @@ func (t *accountTable) selectEntryRow(s *scanner, key, row []byte) bool {
 	if keyspace.IsInCellShard(key) {
 		return s.skipCells(key)
 	}
-	if row = t.getArchivedRow(key, row); row != nil && getDescending(key) < s.MinTimestamp {
+	if row = t.getArchivedRow(key, row, &s.rowBuffer); row != nil && getDescending(key) < s.MinTimestamp {
 		return s.skipEntry(key)
 	}
 	if s.skippedCount = 0; row != nil && !isHiddenRow(row) {

@@ -1,8 +1,6 @@
 package mvcc
 
 import (
-	"slices"
-
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/replication/storage"
@@ -134,7 +132,7 @@ func (t *accountTable) findStoredHead(accountKey []byte, timestamp uint64) (newe
 }
 
 // getArchivedRow implements archivedTable. It omits account rows, and the profiles of entries.
-func (*accountTable) getArchivedRow(key, row []byte) []byte {
+func (*accountTable) getArchivedRow(key, row []byte, scratch *[]byte) []byte {
 	if keyspace.IsInCellShard(key) {
 		return row
 	} else if isAccountKey(key, 0) {
@@ -142,5 +140,6 @@ func (*accountTable) getArchivedRow(key, row []byte) []byte {
 	}
 	_, tail := decodeStoredEntry(key, row)
 	_, terms := cutTerms(tail)
-	return append(slices.Clip(row[:len(row)-len(tail)]), terms...)
+	*scratch = append(append((*scratch)[:0], row[:len(row)-len(tail)]...), terms...)
+	return *scratch
 }

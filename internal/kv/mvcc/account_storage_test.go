@@ -131,10 +131,10 @@ func TestScanListsEachAccountOnceDuringTheFirstPass(t *testing.T) {
 
 func TestLeaderRetainsWhatItsFollowersRetain(t *testing.T) {
 	for _, pageRowCount := range []int{1, 2, 3, 100} {
-		leader, follower := newUncachedFixture(t), newUncachedFixture(t)
+		leader, voter, follower := newUncachedFixture(t), newUncachedFixture(t), newUncachedFixture(t)
 		span := leader.GetHost(accountKey).GetDescriptor()
 		for period := range uint64(2) {
-			for _, f := range []*fixture{leader, follower} {
+			for _, f := range []*fixture{leader, voter, follower} {
 				for index := range 8 {
 					key, start := keyspace.AppendAccountKey(nil, fmt.Sprint(index)), 100*period+10
 					if period == 0 {
@@ -154,13 +154,16 @@ func TestLeaderRetainsWhatItsFollowersRetain(t *testing.T) {
 				if require.NoError(t, err); len(endKey) == 0 {
 					endKey = span.EndKey
 				}
-				for _, f := range []*fixture{leader, follower} {
+				digestRead := mvcc.AppendDigestFrozenRows(nil, cursor, endKey, period+1)
+				require.Equal(t, leader.requireAnswer(mvcc.StatusOK, leader.startRead(cursor, digestRead)), voter.requireAnswer(mvcc.StatusOK, voter.startRead(cursor, digestRead)))
+				for _, f := range []*fixture{leader, voter, follower} {
 					f.requireStatus(mvcc.StatusOK, cursor, mvcc.AppendAdvanceCursor(nil, cursor, endKey, period+1))
 				}
 				require.Equal(t, follower.Dump(storage.ColumnRetained), leader.Dump(storage.ColumnRetained), "pageRowCount=%d cursor=%x", pageRowCount, cursor)
+				require.Equal(t, follower.Dump(storage.ColumnRetained), voter.Dump(storage.ColumnRetained), "pageRowCount=%d cursor=%x", pageRowCount, cursor)
 				cursor = endKey
 			}
-			for _, f := range []*fixture{leader, follower} {
+			for _, f := range []*fixture{leader, voter, follower} {
 				f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendPurgePeriod(nil, accountKey, period+1, 100*period+50))
 			}
 		}

@@ -24,8 +24,10 @@ type accountTable struct {
 	cellLocks map[string]*lock
 	// overtakenAdds is indexed by account key.
 	overtakenAdds map[string]overtakenAdd
-	// preparedPage is from the latest call of prepareRetention.
-	preparedPage atomic.Pointer[retainedPage]
+	// preparedPages has the results of the latest of the preparedPageCount calls of scanPage. A follower
+	// can be asked for the digest of a page before it has advanced its cursor over the previous ones.
+	preparedPages     [4]atomic.Pointer[retainedPage]
+	preparedPageCount atomic.Uint32
 }
 
 func isAccountKey(key []byte, suffixSize int) bool {

@@ -39,6 +39,17 @@ func AppendArchiveRows(buffer, startKey, endKey []byte, periodID uint64, rows []
 	return buffer
 }
 
+// AppendArchivePages is AppendArchiveRows with the rows in the pages that the range will store. It needs versions.Extensions.
+func AppendArchivePages(buffer, startKey, endKey []byte, periodID uint64, rows []Row) []byte {
+	var encoder storage.PageEncoder
+	var key []byte
+	for _, row := range rows {
+		key = keyspace.AppendArchiveKey(key[:0], row.Key)
+		encoder.AddRow(key, row.Value)
+	}
+	return append(codec.AppendBytes(codec.AppendUvarint(beginOperation(buffer, codeArchivePages, startKey), periodID), endKey), encoder.FinishPages()...)
+}
+
 // AppendReadArchived encodes read, whose key is an archive key, such that it yields StatusRejected unless
 // the range has the periods up to purgedID. read is the output of AppendReadRequest, AppendReadCell, AppendReadEntries or Scan.AppendTo.
 func AppendReadArchived(buffer, read []byte, purgedID uint64) []byte {
@@ -75,6 +86,23 @@ func getArchivedTimestamp(hotKey, row []byte) (timestamp uint64, isValid bool) {
 	return entry.CommitTimestamp, err == nil && keyspace.GetTable(hotKey) == keyspace.TableAccount
 }
 
+// storeRows stores the rows of a write that are inside the span, unless any of its rows is invalid.
+func (t *archiveTable) storeRows(operationCode code, encoded []byte, isValidRow func(key, row []byte) bool) (isStored bool) {
+	if operationCode == codeArchivePages {
+		batch := storage.DecodePages(encoded, isValidRow)
+		if batch != nil {
+			t.rows.SetPages(storage.ColumnData, batch)
+		}
+		return batch != nil
+	}
+	return operationCode == codeArchiveRows && t.visitArchivedRows(encoded, isValidRow) && t.visitArchivedRows(encoded, func(key, row []byte) bool {
+		if t.span.ContainsKey(key) {
+			t.rows.Set(storage.ColumnData, key, row)
+		}
+		return true
+	})
+}
+
 func (t *archiveTable) applyWrite(operationCode code, startKey, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
 	periodID, endKey, rows := reader.ReadUvarint(), reader.ReadBytes(), reader.ReadRest()
@@ -82,16 +110,10 @@ func (t *archiveTable) applyWrite(operationCode code, startKey, arguments, resul
 		_, isValid := getArchivedTimestamp(keyspace.GetHotKey(key), row)
 		return isValid && bytes.Compare(startKey, key) <= 0 && bytes.Compare(key, endKey) < 0
 	}
-	if operationCode != codeArchiveRows || reader.Err() != nil || bytes.Compare(startKey, endKey) >= 0 || !t.visitArchivedRows(rows, isValidRow) {
+	if reader.Err() != nil || bytes.Compare(startKey, endKey) >= 0 || !t.storeRows(operationCode, rows, isValidRow) {
 		return appendStatus(result, StatusMalformed)
 	}
 	endKey = getLowerKey(endKey, t.span.EndKey)
-	t.visitArchivedRows(rows, func(key, row []byte) bool {
-		if t.span.ContainsKey(key) {
-			t.rows.Set(storage.ColumnData, key, row)
-		}
-		return true
-	})
 	t.coverage = t.coverage.raiseID(startKey, endKey, periodID).clipTo(t.span)
 	return append(appendStatus(result, StatusOK), endKey...)
 }

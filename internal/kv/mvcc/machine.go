@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -59,6 +60,7 @@ type Machine struct {
 	deferredCount int
 	detachedScan  func() []byte
 	detachedRows  *storage.Snapshot
+	lastReadPage  atomic.Pointer[readPage]
 	readyReads    []*deferredRead
 	load          loadSampler
 	// predecessor is Cache.closed as of Open, until restoreLocks has run.

@@ -51,6 +51,7 @@ const (
 	codeDigestFrozenRows
 	codeSpillEntries
 	codeNumberSpilledEntries
+	codeArchivePages
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -154,6 +155,7 @@ var operationDescriptions = [256]operationDescription{
 	codeDigestFrozenRows:     {"digest_frozen_rows", classRead, inAccounts | inRequests, 0},
 	codeSpillEntries:         {"spill_entries", classWrite, inAccounts, 0},
 	codeNumberSpilledEntries: {"number_spilled_entries", classWrite, inAccounts, 0},
+	codeArchivePages:         {"archive_pages", classWrite, inJournals, 0},
 }
 
 func (c code) String() string { return operationDescriptions[c].name }

@@ -14,14 +14,15 @@ const mergeBatchSize = 128
 // archivedTable is a table whose history moves to cold ranges (docs/archive.md). It stores its rows with
 // setPeriodRow. A row that is archived must never change.
 type archivedTable interface {
-	// getArchivedRow returns the copy of a frozen row, or nil to omit it. It runs outside the range's own work.
-	getArchivedRow(key, row []byte) []byte
+	// getArchivedRow returns the copy of a frozen row, which aliases row or scratch, or nil to omit it. It runs outside the range's own work.
+	getArchivedRow(key, row []byte, scratch *[]byte) []byte
 	// retainRows runs on every replica, once the archive has the frozen rows in [startKey, endKey). It writes
 	// what must outlive them to storage.ColumnRetained. The spans of one period are ascending and adjacent.
 	retainRows(periodID uint64, startKey, endKey []byte)
-	// prepareRetention may do the reads of the next retainRows. It runs on the leader, outside the range's own
-	// work. frozen has the rows from startKey to the end of the range.
-	prepareRetention(frozen *storage.Snapshot, periodID uint64, startKey, endKey []byte)
+	// scanPage calls visit for the frozen rows from startKey on, until it returns false at the first row of the next page. Meanwhile
+	// it may prepare the retainRows of that page. getEndKey returns the end of the page, or of the range while that is
+	// unknown. It runs on each voter, outside the range's own work. frozen has the rows from startKey to the end of the range.
+	scanPage(frozen *storage.Snapshot, periodID uint64, startKey []byte, getEndKey func() []byte, visit func(key, row []byte) bool)
 }
 
 // Periods is the replicated archive state of a hot range. Both sides of a split inherit it.

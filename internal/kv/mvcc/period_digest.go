@@ -30,6 +30,26 @@ func DecodeRowDigest(payload []byte) (RowDigest, error) {
 	return digest, reader.Finish()
 }
 
+func (d *RowDigest) appendResult(result []byte) []byte {
+	return codec.AppendUint64(codec.AppendUvarint(appendStatus(result, StatusOK), d.RowCount), d.Hash)
+}
+
+// pageID identifies the frozen rows of a period in [startKey, endKey).
+type pageID struct {
+	periodID         uint64
+	startKey, endKey string
+}
+
+func newPageID(periodID uint64, startKey, endKey []byte) pageID {
+	return pageID{periodID, string(startKey), string(endKey)}
+}
+
+// readPage spares the replica that has just returned a page a second scan for its digest.
+type readPage struct {
+	pageID
+	digest RowDigest
+}
+
 func (m *Machine) digestFrozenRows(key, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
 	periodID, endKey := reader.ReadUvarint(), reader.ReadRest()
@@ -40,16 +60,23 @@ func (m *Machine) digestFrozenRows(key, arguments, result []byte) []byte {
 	if !m.periods.isFrozen(periodID) || bytes.Compare(endKey, m.span.EndKey) > 0 {
 		return appendStatus(result, StatusRejected)
 	}
-	frozen := m.rows.NewScanSnapshot(getPeriodColumn(m.periods.PurgedCount), key, endKey)
+	if read := m.lastReadPage.Swap(nil); read != nil && read.pageID == newPageID(periodID, key, endKey) {
+		return read.digest.appendResult(result)
+	}
+	frozen, startKey, endKey := m.rows.NewFrozenSnapshot(getPeriodColumn(m.periods.PurgedCount), key, nil), bytes.Clone(key), bytes.Clone(endKey)
 	m.detachedRows, m.detachedScan = frozen, func() []byte {
 		var digest RowDigest
-		frozen.Scan(func(key, row []byte) bool {
-			if row = archived.getArchivedRow(key, row); row != nil {
+		var scratch []byte
+		archived.scanPage(frozen, periodID, startKey, func() []byte { return endKey }, func(key, row []byte) bool {
+			if bytes.Compare(key, endKey) >= 0 {
+				return false
+			}
+			if row = archived.getArchivedRow(key, row, &scratch); row != nil {
 				digest.AddRow(key, row)
 			}
 			return true
 		})
-		return codec.AppendUint64(codec.AppendUvarint(appendStatus(nil, StatusOK), digest.RowCount), digest.Hash)
+		return digest.appendResult(nil)
 	}
 	return result
 }

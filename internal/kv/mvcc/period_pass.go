@@ -2,12 +2,16 @@ package mvcc
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
 )
 
 // The operations of an archive pass on a hot range, in order. Each names its period, and yields StatusOK,
 // or StatusRejected if the range is not at that step. They are therefore safe to repeat, delay and interleave.
+
+// MaxPageRowCount bounds the rows of one page. After minLargePageRowCount of them, a read allocates the memory for all.
+const MaxPageRowCount, minLargePageRowCount = 16384, 256
 
 // AppendFreezePeriod encodes the write that freezes period, which must be active and follow a purged one.
 // timestamp must be fresh. The payload is for DecodePeriodID, and the later steps name the period by that ID.
@@ -145,22 +149,30 @@ func (m *Machine) readFrozenRows(key, arguments, result []byte) []byte {
 	if !m.periods.isFrozen(periodID) {
 		return appendStatus(result, StatusRejected)
 	}
+	var digest RowDigest
 	s := m.newScanner(Scan{EndKey: endKey}, nil, func(s *scanner, key, row []byte) bool {
-		if row = archived.getArchivedRow(key, row); row != nil {
+		if row = archived.getArchivedRow(key, row, &s.rowBuffer); row != nil {
 			s.addRow(0, key, row)
+			digest.AddRow(key, row)
 		}
 		return true
 	})
-	s.rowLimit = int(min(rowCount, MaxScannedRowCount))
-	frozen, startKey := m.rows.NewScanSnapshot(getPeriodColumn(m.periods.PurgedCount), key, endKey), bytes.Clone(key)
-	m.detachedRows, m.detachedScan = frozen, func() []byte {
-		if frozen.Scan(s.visitRow); bytes.Compare(endKey, m.span.EndKey) >= 0 {
-			pageEndKey := m.span.EndKey
-			if s.resumeKey != nil {
-				pageEndKey = s.resumeKey
-			}
-			archived.prepareRetention(frozen, periodID, startKey, pageEndKey)
+	s.rowLimit, endKey = int(min(rowCount, MaxPageRowCount)), getLowerKey(endKey, m.span.EndKey)
+	getEndKey := func() []byte {
+		if s.resumeKey != nil {
+			return s.resumeKey
 		}
+		return endKey
+	}
+	frozen, startKey := m.rows.NewFrozenSnapshot(getPeriodColumn(m.periods.PurgedCount), key, nil), bytes.Clone(key)
+	m.detachedRows, m.detachedScan = frozen, func() []byte {
+		archived.scanPage(frozen, periodID, startKey, getEndKey, func(key, row []byte) bool {
+			if s.scannedRowCount == minLargePageRowCount {
+				s.result = slices.Grow(s.result, min(len(s.result)*s.rowLimit/minLargePageRowCount, maxScanResultBytes))
+			}
+			return bytes.Compare(key, endKey) < 0 && s.visitRow(key, row)
+		})
+		m.lastReadPage.Store(&readPage{newPageID(periodID, startKey, getEndKey()), digest})
 		return s.finishResult()
 	}
 	return result

@@ -117,12 +117,17 @@ func TestScanMergesPeriods(t *testing.T) {
 }
 
 func TestColdRangeAnswersOnlyForCoveredPeriods(t *testing.T) {
+	t.Run("rows", func(t *testing.T) { checkCoverage(t, mvcc.AppendArchiveRows) })
+	t.Run("pages", func(t *testing.T) { checkCoverage(t, mvcc.AppendArchivePages) })
+}
+
+func checkCoverage(t *testing.T, appendWrite func(buffer, startKey, endKey []byte, periodID uint64, rows []mvcc.Row) []byte) {
 	f := newFixture(t)
 	f.cancelRequests(1, 3, 5)
 	f.requireStatus(mvcc.StatusOK, requestStartKey, mvcc.AppendFreezePeriod(nil, requestStartKey, 0, 50))
 	rows, _, _ := f.listRows(f.requireAnswer(mvcc.StatusOK, f.startRead(requestStartKey, mvcc.AppendReadFrozenRows(nil, requestStartKey, requestEndKey, 50, 10))))
 	startKey, middleKey, endKey := getColdKey(requestStartKey), getColdKey(getRequestKey(4)), getColdKey(requestEndKey)
-	f.requireStatus(mvcc.StatusMalformed, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 50, rows))
+	f.requireStatus(mvcc.StatusMalformed, startKey, appendWrite(nil, startKey, endKey, 50, rows))
 	f.Split(keyspace.GetArchiveStartKey())
 	lookUp := func(expected mvcc.Status, index byte, purgedID uint64) {
 		key := getColdKey(getRequestKey(index))
@@ -131,9 +136,9 @@ func TestColdRangeAnswersOnlyForCoveredPeriods(t *testing.T) {
 	startScan := func(purgedID uint64) *pendingRead {
 		return f.startRead(startKey, mvcc.AppendReadArchived(nil, buildRequestScan(startKey, endKey), purgedID))
 	}
-	f.requireStatus(mvcc.StatusMalformed, startKey, mvcc.AppendArchiveRows(nil, startKey, middleKey, 50, rows))
+	f.requireStatus(mvcc.StatusMalformed, startKey, appendWrite(nil, startKey, middleKey, 50, rows))
 	lookUp(mvcc.StatusRejected, 1, 50)
-	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, middleKey, 50, rows[:2]))
+	f.requireStatus(mvcc.StatusOK, startKey, appendWrite(nil, startKey, middleKey, 50, rows[:2]))
 	lookUp(mvcc.StatusFinal, 3, 50)
 	lookUp(mvcc.StatusNotFound, 2, 50)
 	lookUp(mvcc.StatusRejected, 2, 51)
@@ -141,11 +146,11 @@ func TestColdRangeAnswersOnlyForCoveredPeriods(t *testing.T) {
 	f.requireAnswer(mvcc.StatusRejected, startScan(50))
 
 	f.Split(middleKey)
-	require.Equal(t, middleKey, f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 50, rows)))
+	require.Equal(t, middleKey, f.requireStatus(mvcc.StatusOK, startKey, appendWrite(nil, startKey, endKey, 50, rows)))
 	lookUp(mvcc.StatusRejected, 5, 50)
-	f.requireStatus(mvcc.StatusOK, middleKey, mvcc.AppendArchiveRows(nil, middleKey, endKey, 50, rows[2:]))
-	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 51, nil))
-	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchiveRows(nil, startKey, endKey, 50, rows))
+	f.requireStatus(mvcc.StatusOK, middleKey, appendWrite(nil, middleKey, endKey, 50, rows[2:]))
+	f.requireStatus(mvcc.StatusOK, startKey, appendWrite(nil, startKey, endKey, 51, nil))
+	f.requireStatus(mvcc.StatusOK, startKey, appendWrite(nil, startKey, endKey, 50, rows))
 	f.Reopen(startKey)
 	lookUp(mvcc.StatusFinal, 5, 50)
 	require.Equal(t, []byte{1, 3}, f.listScannedIndexes(startScan(51)))

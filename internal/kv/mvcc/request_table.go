@@ -265,7 +265,7 @@ func selectRequestRow(s *scanner, key, row []byte) bool {
 }
 
 // getArchivedRow omits rollback marks.
-func (*requestTable) getArchivedRow(_, row []byte) []byte {
+func (*requestTable) getArchivedRow(_, row []byte, _ *[]byte) []byte {
 	if !RequestState(row[0]).IsFinal() {
 		return nil
 	}
@@ -274,4 +274,6 @@ func (*requestTable) getArchivedRow(_, row []byte) []byte {
 
 func (*requestTable) retainRows(uint64, []byte, []byte) {}
 
-func (*requestTable) prepareRetention(*storage.Snapshot, uint64, []byte, []byte) {}
+func (*requestTable) scanPage(frozen *storage.Snapshot, _ uint64, _ []byte, _ func() []byte, visit func(key, row []byte) bool) {
+	frozen.Scan(visit)
+}

@@ -28,6 +28,8 @@ type scanner struct {
 	scannedRowCount, skippedCount int
 	// seekKey restarts the scan within this operation; resumeKey ends the operation.
 	seekKey, resumeKey []byte
+	// rowBuffer is reused between rows.
+	rowBuffer []byte
 }
 
 // GetTable returns the table that the kind applies to, or 0 for an invalid kind.

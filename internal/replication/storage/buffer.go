@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 )
@@ -59,6 +60,9 @@ type buffer struct {
 
 	hashTable
 	tree
+	// sharedView is the result of getSharedView, until the next write. ordering is nil unless the buffer is such a view.
+	sharedView *buffer
+	ordering   *sync.Once
 }
 
 func (b *buffer) appendRecord(key, value []byte, isTombstone bool) item {
@@ -119,6 +123,9 @@ func (b *buffer) putRow(key, value []byte, isTombstone bool) {
 		b.items = cloneItems(b.items, max(2*len(b.items), 1)) // append would grow a large slice by a quarter, and copy it five times over.
 	}
 	b.items = append(b.items, b.appendRecord(key, value, isTombstone))
+	if b.sharedView != nil {
+		b.sharedView = nil
+	}
 }
 
 // cloneItems copies in steps. A single copy cannot be preempted, so a garbage collection would stop
@@ -137,6 +144,19 @@ func (b *buffer) newView() *buffer {
 		return nil
 	}
 	return &buffer{chunks: slices.Clip(b.chunks), items: slices.Clip(b.items), byteCount: b.byteCount}
+}
+
+// getSharedView is newView for scans on any goroutines, of which the first sorts the rows. The scans of
+// a frozen period and its flush therefore share one sort, and none happens in the range's own work.
+func (b *buffer) getSharedView() *buffer {
+	if b == nil {
+		return nil
+	}
+	if b.sharedView == nil {
+		b.sharedView = b.newView()
+		b.sharedView.ordering = new(sync.Once)
+	}
+	return b.sharedView
 }
 
 // splitAt returns independent buffers of the rows before key and of the rest. They share the records.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"math/bits"
 	"slices"
@@ -78,10 +79,6 @@ func sortByPrefix(items, scratch []item) {
 func (b *buffer) sortItems() []item {
 	sorted := cloneItems(b.items, len(b.items))
 	sortByPrefix(sorted, make([]item, len(sorted)))
-	compareKeys := func(first, second item) int {
-		key, _ := b.readRecord(second)
-		return b.compareKey(first, key)
-	}
 	keptCount, prefetchedCount := 0, 0
 	for start, end := 0, 0; start < len(sorted); start = end {
 		for end < len(sorted) && sorted[end].comparePrefix(sorted[start]) == 0 {
@@ -92,14 +89,32 @@ func (b *buffer) sortItems() []item {
 			for prefetchedCount = max(prefetchedCount, start); prefetchedCount < min(end+prefetchDistance, len(sorted)); prefetchedCount++ {
 				b.prefetchRecord(sorted[prefetchedCount])
 			}
-			slices.SortFunc(run, func(first, second item) int {
-				return cmp.Or(compareKeys(first, second), cmp.Compare(second.location, first.location))
-			})
-			run = slices.CompactFunc(run, func(first, second item) bool { return compareKeys(first, second) == 0 })
+			run = b.sortByKey(run)
 		}
 		keptCount += copy(sorted[keptCount:], run)
 	}
 	return sorted[:keptCount]
+}
+
+// sortByKey is sortItems of items in write order. They are usually the entries of one account, whose keys descend.
+func (b *buffer) sortByKey(items []item) []item {
+	compareKeys := func(first, second item) int {
+		key, _ := b.readRecord(second)
+		return b.compareKey(first, key)
+	}
+	slices.Reverse(items)
+	previousKey, _ := b.readRecord(items[0])
+	for _, next := range items[1:] {
+		key, _ := b.readRecord(next)
+		if bytes.Compare(previousKey, key) >= 0 {
+			slices.SortFunc(items, func(first, second item) int {
+				return cmp.Or(compareKeys(first, second), cmp.Compare(second.location, first.location))
+			})
+			return slices.CompactFunc(items, func(first, second item) bool { return compareKeys(first, second) == 0 })
+		}
+		previousKey = key
+	}
+	return items
 }
 
 func (b *buffer) prefetchRecord(location item) { prefetch.ForRead(b.getRecordBytes(location), 64) }

@@ -25,6 +25,10 @@ func (b *buffer) isOrdered() bool { return b.orderedCount == len(b.items) }
 
 // updateTree adds the items written since the last call, or rebuilds the tree if they are many.
 func (b *buffer) updateTree() {
+	if b.ordering != nil {
+		b.ordering.Do(func() { b.buildTree(b.sortItems()) })
+		return
+	}
 	if b.isOrdered() {
 		return
 	}
@@ -191,6 +195,12 @@ func (b *buffer) seekCursor(key []byte, isReverse bool) cursor {
 	}
 	result.advanceItem(isReverse)
 	return result
+}
+
+// hasRowIn also counts tombstones.
+func (b *buffer) hasRowIn(keys keyInterval) bool {
+	first := b.seekCursor(keys.start, false)
+	return first.isValid() && b.compareKey(first.getItem(), keys.end) < 0
 }
 
 func (c *cursor) isValid() bool { return c.buffer != nil }

@@ -21,10 +21,12 @@ type frozenBuffer struct {
 	*buffer
 	column           Column
 	startKey, endKey []byte
-	// isCleared means that the rows replace those of the span. Only then can buffer be empty.
+	// isCleared means that the rows replace those of the span.
 	isCleared bool
-	// hasTree means that the buffer's tree was complete, and so immutable, when it was frozen.
+	// hasTree means that the buffer is a shared view, or that its tree was complete, and so immutable, when it was frozen.
 	hasTree bool
+	// pages is older than buffer.
+	pages pageBatches
 }
 
 // BeginFlush freezes the buffers of ranges in O(len(ranges)). Frozen rows stay readable, and new
@@ -42,10 +44,14 @@ func (e *Engine) BeginFlush(ranges []*Range, metadata []MetadataWrite) *Flush {
 		}
 		flush.addRange(source)
 		for index := range source.columns {
-			if old := source.columns[index]; old.active != nil || old.needsClear {
-				source.columns[index] = layers{frozen: old.active, scanCredit: max(old.scanCredit-1, 0), hidesStored: old.needsClear}
+			if old := source.columns[index]; old.active != nil || len(old.activePages) > 0 || old.needsClear {
+				source.columns[index] = layers{frozen: old.active, frozenPages: old.activePages, scanCredit: max(old.scanCredit-1, 0), hidesStored: old.needsClear}
 				rows := cmp.Or(old.active, &buffer{})
-				flush.buffers = append(flush.buffers, frozenBuffer{rows, Column(index), source.startKey, source.endKey, old.needsClear, rows.isOrdered()})
+				hasTree := rows.isOrdered()
+				if !hasTree && rows.sharedView != nil {
+					rows, hasTree = rows.sharedView, true
+				}
+				flush.buffers = append(flush.buffers, frozenBuffer{rows, Column(index), source.startKey, source.endKey, old.needsClear, hasTree, old.activePages})
 			}
 		}
 	}
@@ -66,7 +72,7 @@ func (f *Flush) Finish() {
 		member.flush = nil
 		for index := range member.columns {
 			layers := &member.columns[index]
-			layers.frozen, layers.hidesStored = nil, layers.needsClear
+			layers.frozen, layers.frozenPages, layers.hidesStored = nil, nil, layers.needsClear
 		}
 	}
 	f.ranges, f.buffers, f.metadata = nil, nil, nil

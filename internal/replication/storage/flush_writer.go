@@ -22,7 +22,7 @@ const (
 	tailDivisor = 16
 )
 
-// flushPart is the rows of a frozen buffer in one region, or between regions. Its keys are clipped to that.
+// flushPart is either the rows or the pages of a frozen buffer in one region, or between regions. Its keys are clipped to that.
 type flushPart struct {
 	frozenBuffer
 	// output is nil for the base.
@@ -40,6 +40,7 @@ func (p *flushPart) getRunID() uint64 {
 func (p *flushPart) listItems() []item {
 	var items []item
 	if p.hasTree {
+		p.updateTree()
 		items = p.listOrderedItems()
 	} else {
 		items = p.sortItems()
@@ -74,27 +75,43 @@ type section struct {
 
 var evidenceSection = section{column: ColumnData, table: keyspace.TableEvidence}
 
-// listParts divides the buffers, and returns the new run of each family that they touch.
-func (f *Flush) listParts() (parts []flushPart, outputs map[familyID]*run) {
-	outputs = map[familyID]*run{}
+// flushOutput identifies a new run of a flush. The pages of a family have their own, which is the older one.
+type flushOutput struct {
+	familyID
+	hasPages bool
+}
+
+// listParts divides the buffers, and returns the new runs.
+func (f *Flush) listParts() (parts []flushPart, outputs map[flushOutput]*run) {
+	outputs = map[flushOutput]*run{}
+	addRunPart := func(part flushPart, id flushOutput) {
+		if outputs[id] == nil {
+			for _, hasPages := range [...]bool{true, false} {
+				runID := f.engine.lastRunID.Add(1)
+				outputs[flushOutput{id.familyID, hasPages}] = &run{id: runID, sequence: runID}
+			}
+		}
+		part.output = outputs[id]
+		parts = append(parts, part)
+	}
 	for _, frozen := range f.buffers {
 		for startKey := frozen.startKey; bytes.Compare(startKey, frozen.endKey) < 0; {
 			region, limit := findRegion(frozen.column, startKey)
-			part := flushPart{frozenBuffer: frozen}
-			part.startKey, part.endKey = startKey, limitKey(frozen.endKey, limit)
-			if startKey = part.endKey; region != noRegion && frozen.isCleared {
-				deletion := part
-				deletion.buffer = &buffer{}
-				parts, part.isCleared = append(parts, deletion), false
+			rows := flushPart{frozenBuffer: frozen}
+			rows.startKey, rows.endKey, rows.pages = startKey, limitKey(frozen.endKey, limit), nil
+			if startKey = rows.endKey; region == noRegion {
+				parts = append(parts, rows)
+				continue
 			}
-			if id := (familyID{frozen.column, region}); region != noRegion {
-				if outputs[id] == nil {
-					runID := f.engine.lastRunID.Add(1)
-					outputs[id] = &run{id: runID, sequence: runID}
-				}
-				part.output = outputs[id]
+			addRunPart(rows, flushOutput{familyID{frozen.column, region}, false})
+			rest := rows
+			if rest.buffer = (&buffer{}); frozen.isCleared {
+				parts = append(parts, rest)
 			}
-			parts = append(parts, part)
+			if rest.pages = frozen.pages.findBatches(keyInterval{rest.startKey, rest.endKey}); len(rest.pages) > 0 {
+				rest.buffer = &buffer{byteCount: rest.pages.sumBytes()}
+				addRunPart(rest, flushOutput{familyID{frozen.column, region}, true})
+			}
 		}
 	}
 	slices.SortFunc(parts, func(a, b flushPart) int {
@@ -154,7 +171,7 @@ func (f *Flush) Write() error {
 }
 
 // changeRuns masks the cleared spans, and then adds the new runs.
-func (f *Flush) changeRuns(list *runList, outputs map[familyID]*run) (isChanged bool) {
+func (f *Flush) changeRuns(list *runList, outputs map[flushOutput]*run) (isChanged bool) {
 	for _, frozen := range f.buffers {
 		if frozen.isCleared && list.maskSpan(frozen.column, frozen.startKey, frozen.endKey) {
 			isChanged, f.engine.merger.hasGarbage = true, true
@@ -162,7 +179,7 @@ func (f *Flush) changeRuns(list *runList, outputs map[familyID]*run) (isChanged 
 	}
 	for id, output := range outputs {
 		if output.byteCount > 0 {
-			list.getFamily(id).replaceRuns(nil, *output)
+			list.getFamily(id.familyID).replaceRuns(nil, *output)
 			isChanged = true
 		}
 	}
@@ -208,6 +225,12 @@ func (w groupWriter) writeParts(group []flushPart) error {
 }
 
 func (p *flushPart) writeToRun(writer *runWriter) error {
+	keys := keyInterval{p.startKey, p.endKey}
+	for _, added := range p.pages.listPages(keys) {
+		if err := writer.addPage(added, keys); err != nil {
+			return err
+		}
+	}
 	items := p.listItems()
 	for index, location := range items {
 		p.prefetchRecord(items[min(index+prefetchDistance, len(items)-1)])

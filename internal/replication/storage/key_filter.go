@@ -138,7 +138,7 @@ func (r *Range) retainClearedFilters() {
 
 // recordMiss counts a lookup that found nothing in Pebble, and starts a build once it would pay.
 func (r *Range) recordMiss(column Column) {
-	if r.isReadView || keyspace.GetTable(r.startKey) == keyspace.TableAccount { // Its runs have resident filters.
+	if r.isReadView || keyspace.GetTable(r.startKey) == keyspace.TableAccount || keyspace.IsArchiveKey(r.startKey) { // Their runs have resident filters.
 		return
 	}
 	if r.filters[column] == nil {

@@ -158,6 +158,27 @@ func (m *modelTest) writeRows(column Column) {
 	}
 }
 
+// writePages sets consecutive archived rows, of which some may be beyond the range.
+func (m *modelTest) writePages(column Column) {
+	var keys []string
+	for len(keys) < 300 {
+		if key := m.drawKey(); keyspace.IsArchiveKey(key) {
+			keys = append(keys, string(key))
+		}
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys[m.random.IntN(260):][:1+m.random.IntN(40)])
+	target := m.ranges[m.findRange([]byte(keys[0]))]
+	var encoder PageEncoder
+	for _, key := range keys {
+		value := strings.Repeat(fmt.Sprint(m.random.Uint32()), m.random.IntN(200))
+		if encoder.AddRow([]byte(key), append([]byte{}, value...)); key < string(target.endKey) {
+			m.visible[string(appendPebbleKey(nil, column, []byte(key)))] = value
+		}
+	}
+	target.SetPages(column, DecodePages(encoder.FinishPages(), func(_, _ []byte) bool { return true }))
+}
+
 func (m *modelTest) checkGets(column Column) {
 	for range 20 {
 		key := m.drawKey()
@@ -268,6 +289,8 @@ func (m *modelTest) runStep() {
 		maps.DeleteFunc(m.visible, func(key, _ string) bool {
 			return Column(key[0]) == column && key[1:] >= string(source.startKey) && key[1:] < string(source.endKey)
 		})
+	case choice < 25 && column != ColumnLock:
+		m.writePages(column)
 	case choice < 80:
 		m.writeRows(column)
 	case choice < 110:

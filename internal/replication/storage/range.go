@@ -52,15 +52,15 @@ func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
 	if r.retainClearedFilters(); r.filters[column].isAbsent(key) {
 		return nil, false
 	}
-	layers := r.columns[column]
+	layers := &r.columns[column]
 	if value, found = layers.active.getValue(key); !found {
 		value, found = layers.frozen.getValue(key)
 	}
-	if found || layers.hidesStored {
+	if found || layers.hidesStored && !layers.hasPages() {
 		return value, value != nil
 	}
 	stored := r.getSlot.acquireView(r.engine)
-	value, err := stored.getValue(column, key)
+	value, err := layers.getUnbufferedValue(stored, column, key)
 	if found = value != nil; found {
 		r.storedValue = append(r.storedValue[:0], value...)
 		value = r.storedValue
@@ -183,10 +183,8 @@ func (r *Range) scanRows(column Column, startKey, endKey []byte, mode scanMode, 
 // GetBufferedBytes returns the memory used by rows written since the last BeginFlush.
 func (r *Range) GetBufferedBytes() int {
 	total := 0
-	for _, layers := range r.columns {
-		if layers.active != nil {
-			total += layers.active.byteCount
-		}
+	for index := range r.columns {
+		total += r.columns[index].getActiveBytes()
 	}
 	return total
 }
@@ -201,14 +199,11 @@ func (r *Range) EstimateBytes() (byteCount int64) {
 
 // EstimateColumnBytes is EstimateBytes of one column. The result differs between replicas.
 func (r *Range) EstimateColumnBytes(column Column) (byteCount int64) {
-	layers := r.columns[column]
+	layers := &r.columns[column]
 	if !layers.hidesStored {
 		byteCount = int64(r.engine.estimateColumnBytes(column, r.startKey, r.endKey))
 	}
-	if layers.active != nil {
-		byteCount += int64(layers.active.byteCount)
-	}
-	return byteCount
+	return byteCount + int64(layers.getActiveBytes())
 }
 
 // Split shrinks r to end at key, and returns the rest, with its buffered rows, as a new Range.
@@ -220,6 +215,8 @@ func (r *Range) Split(key []byte) *Range {
 		side := &right.columns[index]
 		side.scanCredit, side.needsClear, side.hidesStored = left.scanCredit, left.needsClear, left.hidesStored
 		left.active, side.active = left.active.splitAt(key)
+		side.activePages, side.frozenPages = left.activePages.findBatches(keyInterval{right.startKey, right.endKey}), left.frozenPages
+		left.activePages = left.activePages.findBatches(keyInterval{r.startKey, r.endKey})
 		if left.frozen != nil && left.frozen.isOrdered() {
 			side.frozen = left.frozen.newOrderedView(key, right.endKey)
 		} else {
@@ -238,7 +235,7 @@ func (r *Range) Split(key []byte) *Range {
 func (r *Range) Fork() *Range {
 	forked := &Range{engine: r.engine, startKey: r.startKey, endKey: r.endKey}
 	for index, source := range r.columns {
-		forked.columns[index] = layers{active: source.active.newView(), needsClear: source.needsClear}
+		forked.columns[index] = layers{active: source.active.newView(), activePages: source.activePages, needsClear: source.needsClear}
 	}
 	return forked
 }

@@ -7,10 +7,11 @@ import (
 
 const maxScanCredit = 2
 
-// layers is the buffers of one column of a range. Rows in active hide those in frozen, which hide
-// those in Pebble.
+// layers is the buffers of one column of a range. Rows in active hide those in frozen. Then follow activePages,
+// frozenPages and the rows in Pebble.
 type layers struct {
-	active, frozen *buffer
+	active, frozen           *buffer
+	activePages, frozenPages pageBatches
 	// scanCredit is the number of further flushes after which active is ordered with each write.
 	// A range that is being scanned would otherwise stall for a large catch-up.
 	scanCredit int
@@ -18,18 +19,48 @@ type layers struct {
 	needsClear, hidesStored bool
 }
 
+func (l *layers) hasPages() bool { return len(l.activePages)+len(l.frozenPages) > 0 }
+
+// getActiveBytes returns the memory of the rows that the next flush writes.
+func (l *layers) getActiveBytes() (byteCount int) {
+	if l.active != nil {
+		byteCount = l.active.byteCount
+	}
+	return byteCount + l.activePages.sumBytes()
+}
+
+// getUnbufferedValue is view.getValue of the pages and of the rows in Pebble.
+func (l *layers) getUnbufferedValue(stored *view, column Column, key []byte) ([]byte, error) {
+	if l.hasPages() {
+		keys := stored.copyPointKeys(key)
+		for _, batches := range [...]pageBatches{l.activePages, l.frozenPages} {
+			if value, found, err := stored.readFirstValue(batches.newSource(keys, false)); found || err != nil {
+				return value, err
+			}
+		}
+	}
+	if l.hidesStored {
+		return nil, nil
+	}
+	return stored.getValue(column, key)
+}
+
 // scanRows merges the layers with stored over [startKey, endKey) of column. stored may be nil.
-func (l layers) scanRows(stored *view, column Column, startKey, endKey []byte, isReverse bool, visit func(key, value []byte) bool) error {
-	if stored == nil || l.hidesStored {
+func (l *layers) scanRows(stored *view, column Column, startKey, endKey []byte, isReverse bool, visit func(key, value []byte) bool) error {
+	if stored == nil {
 		_, err := l.scanSegment(&storedCursor{}, startKey, endKey, isReverse, visit)
 		return err
 	}
 	segments := stored.runs.appendSegments(make([]segment, 0, 2), column, startKey, endKey)
+	if l.hidesStored {
+		segments, column = append(segments[:0], segment{keyInterval: keyInterval{startKey, endKey}}), 0
+	}
 	if isReverse {
 		slices.Reverse(segments)
 	}
 	for _, scanned := range segments {
-		if needsMore, err := l.scanSegment(stored.openCursor(scanned, column, isReverse), scanned.start, scanned.end, isReverse, visit); !needsMore {
+		rows := stored.openCursor(scanned, column, isReverse, l.activePages.newSource(scanned.keyInterval, isReverse), l.frozenPages.newSource(scanned.keyInterval, isReverse))
+		if needsMore, err := l.scanSegment(rows, scanned.start, scanned.end, isReverse, visit); !needsMore {
 			return err
 		}
 	}
@@ -38,9 +69,9 @@ func (l layers) scanRows(stored *view, column Column, startKey, endKey []byte, i
 
 // scanPrepended requires that the buffers have no row in [startKey, endKey). It reads one run at a time,
 // the newest first, and each from beyond the last key of the previous one.
-func (l layers) scanPrepended(stored *view, column Column, startKey, endKey []byte, visit func(key, value []byte) bool) error {
+func (l *layers) scanPrepended(stored *view, column Column, startKey, endKey []byte, visit func(key, value []byte) bool) error {
 	runs, limit := stored.runs.findRuns(column, startKey)
-	if l.hidesStored || len(runs) == 0 || !bytes.Equal(limitKey(endKey, limit), endKey) {
+	if l.hidesStored || l.hasPages() || len(runs) == 0 || !bytes.Equal(limitKey(endKey, limit), endKey) {
 		return l.scanRows(stored, column, startKey, endKey, false, visit)
 	}
 	stored.resumeKey = append(stored.resumeKey[:0], startKey...)
@@ -76,7 +107,7 @@ func (l layers) scanPrepended(stored *view, column Column, startKey, endKey []by
 }
 
 // scanSegment closes stored. needsMore is false if visit has ended the scan, or after an error.
-func (l layers) scanSegment(stored *storedCursor, startKey, endKey []byte, isReverse bool, visit func(key, value []byte) bool) (needsMore bool, err error) {
+func (l *layers) scanSegment(stored *storedCursor, startKey, endKey []byte, isReverse bool, visit func(key, value []byte) bool) (needsMore bool, err error) {
 	defer stored.closeCursor()
 	seekKey, direction := startKey, 1
 	if isReverse {

@@ -41,15 +41,14 @@ func (r *Range) NewScanSnapshot(column Column, startKey, endKey []byte) *Snapsho
 	return r.newSnapshot([]Column{column}, startKey, endKey, func(source *buffer) *buffer { return source.newOrderedView(startKey, endKey) })
 }
 
-// Scan is Range.Scan of all rows in a view from NewScanSnapshot.
-func (s *Snapshot) Scan(visit func(key, value []byte) bool) { s.ScanInOrder(false, visit) }
-
-// ScanFrom is Scan from startKey on, which must not precede the view.
-func (s *Snapshot) ScanFrom(startKey []byte, visit func(key, value []byte) bool) {
-	if err := s.scanRows(s.scanColumn, startKey, visit); err != nil {
-		s.engine.abortRead(err)
-	}
+// NewFrozenSnapshot is NewScanSnapshot for a column that is no longer written. It takes constant time.
+func (r *Range) NewFrozenSnapshot(column Column, startKey, endKey []byte) *Snapshot {
+	startKey, endKey = r.clipBounds(bytes.Clone(startKey), bytes.Clone(endKey))
+	return r.newSnapshot([]Column{column}, startKey, endKey, (*buffer).getSharedView)
 }
+
+// Scan is Range.Scan of all rows in a view of one column.
+func (s *Snapshot) Scan(visit func(key, value []byte) bool) { s.ScanInOrder(false, visit) }
 
 // ScanInOrder is Scan, in descending order if isReverse.
 func (s *Snapshot) ScanInOrder(isReverse bool, visit func(key, value []byte) bool) {
@@ -61,7 +60,7 @@ func (s *Snapshot) ScanInOrder(isReverse bool, visit func(key, value []byte) boo
 // ScanInBackground calls visit for each present row of column, and then finish, on any goroutine.
 // isComplete is false if the rows are damaged.
 func (r *Range) ScanInBackground(column Column, visit func(key, value []byte), finish func(isComplete bool)) {
-	engine, rows := r.engine, r.newSnapshot([]Column{column}, r.startKey, r.endKey, (*buffer).newView)
+	engine, rows := r.engine, r.NewFrozenSnapshot(column, nil, nil)
 	engine.runInBackground(func() {
 		engine.scanSlots <- struct{}{}
 		err := CatchCorruption(func() {
@@ -80,7 +79,9 @@ func (r *Range) newSnapshot(columns []Column, startKey, endKey []byte, newView f
 	snapshot := &Snapshot{engine: r.engine, stored: r.engine.newView(), startKey: startKey, endKey: endKey, scanColumn: columns[0]}
 	for _, column := range columns {
 		source := r.columns[column]
-		snapshot.columns[column] = layers{active: newView(source.active), frozen: newView(source.frozen), hidesStored: source.hidesStored}
+		snapshot.columns[column] = layers{
+			active: newView(source.active), frozen: newView(source.frozen), activePages: source.activePages, frozenPages: source.frozenPages, hidesStored: source.hidesStored,
+		}
 	}
 	r.engine.resources.Store(snapshot, func() {
 		snapshot.stored.closeView()

@@ -160,7 +160,7 @@ func Open(options Options) (*Node, error) {
 	timestamps := oracle.NewClient(options.Loop, n.router)
 	n.Archiver = archive.Start(archive.Options{
 		Loop: options.Loop, Sender: n.router, Store: store, Logger: options.Logger, Timing: options.Timing, Settings: options.Archive,
-		Oracle: timestamps, GetRoute: n.router.GetRoute, SendToReplica: n.router.SendToReplica,
+		Oracle: timestamps, Version: n.Version, GetRoute: n.router.GetRoute, SendToReplica: n.router.SendToReplica,
 	})
 	n.agent = placement.NewAgent(placement.AgentOptions{
 		Loop: options.Loop, Sender: n.router, Logger: options.Logger, Timing: options.Timing, Settings: options.Placement,

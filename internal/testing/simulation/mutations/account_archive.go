@@ -5,13 +5,13 @@ func init() {
 	mutations = append(mutations, []mutation{
 		{
 			"account_retains_older_entry", "internal/kv/mvcc", "node_kill,cluster_kill",
-			"case newest.commitTimestamp == 0:\n\t\t\tentry, tail := decodeStoredEntry(key, row)\n\t\t\tentryProfile, entryTerms := cutTerms(tail)\n",
-			"default:\nentry, tail := decodeStoredEntry(key, row)\nentryProfile, entryTerms := cutTerms(tail)\nif terms = nil; len(profile) > 0 {\nentryProfile = nil\n}\n",
+			"bytes.HasPrefix(key, c.accountKey) {\n",
+			"bytes.HasPrefix(key, c.accountKey) {\nolder, _ := decodeStoredEntry(key, row)\nc.newest = older.getHead()\n",
 		},
 		{
 			"account_retains_rest_of_page", "internal/kv/mvcc", "",
-			"		startKey = getKeyAfterAccount(accountKey)\n",
-			"		_ = accountKey\n",
+			"bytes.Compare(accountKey, c.startKey) < 0 || ",
+			"",
 		},
 		{
 			"account_miss_ignores_frozen_period", "internal/kv/mvcc", "node_kill,cluster_kill",

@@ -10,7 +10,7 @@ func init() {
 		{"hold_is_captured_after_deadline", ledgerDirectory, "", "case hold.State == holdPending && !isDue:", "case hold.State == holdPending: drafted, refusal.MinStartTimestamp = draftPending(hold), math.MaxUint64; case false:"},
 		{"hold_attempt_ignores_deadline", ledgerDirectory, "", "draftPending(hold), hold.id.DueTimestamp", "draftPending(hold), math.MaxUint64"},
 		{"hold_expiry_passes_pending_holds", ledgerDirectory, "", "max(shard.floor, min(end, sealedTimestamp))", "end + uint64(time.Hour)"},
-		{"hold_archive_drops_terms", mvccDirectory, "", "return append(slices.Clip(row[:len(row)-len(tail)]), terms...)", "return append(slices.Clip(row[:len(row)-len(tail)]), terms[:0]...)"},
+		{"hold_archive_drops_terms", mvccDirectory, "", "row[:len(row)-len(tail)]...), terms...)", "row[:len(row)-len(tail)]...), terms[:0]...)"},
 		{"hold_update_ignores_locks", mvccDirectory, "", "case m.IsUpdate() && lockCount > 0:", "case false:"},
 		{"hold_update_lock_admits_adds", mvccDirectory, "", "case sums.updateCount > 0:", "case false:"},
 		{"hold_imports_share_account", mvccDirectory, "", "m.OriginalTime != 0 && lockCount > 0 && (", "false && ("},

@@ -20,6 +20,21 @@ func init() {
 			"return hasRows[r.id]",
 		},
 		{
+			"run_read_ignores_newest_timestamp", storage, "^TestEngineMatchesModel$",
+			"if added.key = lowestKey; c.isReverse {",
+			"if added.key = highestKey; c.isReverse {",
+		},
+		{
+			"damage_omits_start_of_page", storage, "^TestDamageCoversEachRowOfTheExcisedPages$",
+			"damaged.start = getPageStart(damaged.start)",
+			"",
+		},
+		{
+			"page_is_hidden_by_older_row", storage, "^TestEngineMatchesModel$",
+			"layers.active.hasRowIn(keys) || ",
+			"",
+		},
+		{
 			"entry_omits_unchecked_proof", mvcc, "^TestEncodingKeepsEveryChangedOrMissingByte$",
 			"!bytes.Equal(e.proof, stored[1+ed25519.SignatureSize:len(stored)-len(record)])",
 			"len(stored) < len(record)",
