@@ -1,24 +1,65 @@
 package main
 
 import (
+	"fmt"
+	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/server/gateway/admin"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
-func init() {
+func init() { nodeCommand.AddCommand(newTrustDisksCommand(), newAcceptDataLossCommand()) }
+
+func newTrustDisksCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "accept-data-loss NAME [STOPPED_GATEWAY...]", Short: "Recover the ranges that wait for a node without its data", Args: cobra.MinimumNArgs(1),
-		Long: "Recover the ranges that wait for a node without its data.\n\n" +
+		Use: "trust-disks", Short: "Confirm that no rebooted disk was restored from a copy, so that waiting ranges resume", Args: cobra.NoArgs,
+		Long: "Confirm that no rebooted disk was restored from a copy, so that waiting ranges resume.\n\n" +
+			"A rebooted node cannot tell its disk from an older image of it, so its ranges may wait for an absent node. After this command,\n" +
+			"each range that has a majority resumes, and nothing is lost. If a disk was restored from a snapshot or an image, acknowledged\n" +
+			"transfers can be lost. The confirmation covers only the nodes that run now, until their next reboot.",
+	}
+	return newClientCommand(command, func(command *cobra.Command, _ []string, cluster *client.Client) error {
+		response, err := cluster.Admin.TrustDisks(command.Context(), &kaldenv1.TrustDisksRequest{})
+		if err == nil {
+			err = printResult(command, response, func(output io.Writer) { printDiskTrust(output, response.Nodes) })
+		}
+		var refusedNames []string
+		for _, node := range response.GetNodes() {
+			if node.Result == recovery.DiskRefused {
+				refusedNames = append(refusedNames, node.Node)
+			}
+		}
+		if err == nil && len(refusedNames) > 0 {
+			return fmt.Errorf("the data of %s may be a copy, and stays untrusted; `kalden status` shows whether ranges still wait", strings.Join(refusedNames, ", "))
+		}
+		return err
+	})
+}
+
+func printDiskTrust(output io.Writer, nodes []*kaldenv1.DiskTrust) {
+	fmt.Fprintln(output, "NODE\tRESULT\tREASON")
+	for _, node := range nodes {
+		fmt.Fprintf(output, "%s\t%s\t%s\n", node.Node, node.Result, node.Reason)
+	}
+}
+
+func newAcceptDataLossCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "accept-data-loss NAME... [STOPPED_GATEWAY...]", Short: "Recover the ranges that wait for nodes without their data", Args: cobra.MinimumNArgs(1),
+		Long: "Recover the ranges that wait for nodes without their data.\n\n" +
+			"If no disk was restored from a copy, run `kalden node trust-disks` instead, which loses nothing.\n" +
 			"An absent node's store is excluded forever, so start the node instead if its disk still exists. `kalden status` names\n" +
-			"the node. The ranges are completed as by `kalden range recover`, without its audit. After any interruption, repeat the command.",
+			"the nodes, and the command needs all that are absent. The ranges are completed as by `kalden range recover`, without its audit.\n" +
+			"After any interruption, repeat the command.",
 	}
 	r := addRecoveryFlags(addKeyFlag(command))
-	nodeCommand.AddCommand(newClientCommand(command, func(command *cobra.Command, arguments []string, cluster *client.Client) error {
+	return newClientCommand(command, func(command *cobra.Command, arguments []string, cluster *client.Client) error {
 		status, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{})
 		if err != nil {
 			return err
@@ -28,14 +69,16 @@ func init() {
 			return err
 		}
 		return r.recoverRanges(cluster, lostNames)
-	}))
+	})
 }
 
-// selectLostNames omits the node in a repetition, which excludes no further store. The force of the oracle may still need the stopped gateways.
+// selectLostNames omits the nodes in a repetition, which excludes no further store. The force of the oracle may still need the stopped gateways.
 func selectLostNames(waits []*kaldenv1.WaitingRanges, arguments []string) ([]string, error) {
-	_, err := admin.SelectAcceptedWaits(waits, arguments[0])
-	if err != nil && slices.ContainsFunc(waits, func(wait *kaldenv1.WaitingRanges) bool { return wait.Cause == "incomplete" }) {
-		return arguments[1:], nil
+	_, err := admin.SelectAcceptedWaits(waits, arguments)
+	if err == nil || !slices.ContainsFunc(waits, func(wait *kaldenv1.WaitingRanges) bool { return wait.Cause == "incomplete" }) {
+		return arguments, err
 	}
-	return arguments, err
+	return slices.DeleteFunc(slices.Clone(arguments[1:]), func(name string) bool {
+		return slices.ContainsFunc(waits, func(wait *kaldenv1.WaitingRanges) bool { return wait.AwaitedNode == name })
+	}), admin.RequireAbsentNodes(waits, arguments)
 }

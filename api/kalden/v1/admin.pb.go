@@ -806,17 +806,166 @@ func (x *WaitingRanges) GetIsFirstStart() bool {
 	return false
 }
 
+type TrustDisksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustDisksRequest) Reset() {
+	*x = TrustDisksRequest{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDisksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDisksRequest) ProtoMessage() {}
+
+func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
+func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+type TrustDisksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their names.
+	Nodes         []*DiskTrust `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustDisksResponse) Reset() {
+	*x = TrustDisksResponse{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDisksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDisksResponse) ProtoMessage() {}
+
+func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
+func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TrustDisksResponse) GetNodes() []*DiskTrust {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type DiskTrust struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An address replaces an unknown name.
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// "confirmed": the node had rebooted, and its disk is now trusted.
+	// "already_trusted": the node needed no confirmation.
+	// "refused": the node has evidence that its data directory is a copy, and stays untrusted.
+	// "no_answer": the node is down or runs an earlier release. Repeat the call once it has started.
+	Result string `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// With "refused": that evidence.
+	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskTrust) Reset() {
+	*x = DiskTrust{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskTrust) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskTrust) ProtoMessage() {}
+
+func (x *DiskTrust) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskTrust.ProtoReflect.Descriptor instead.
+func (*DiskTrust) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DiskTrust) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DiskTrust) GetResult() string {
+	if x != nil {
+		return x.Result
+	}
+	return ""
+}
+
+func (x *DiskTrust) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type AcceptDataLossRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An awaited_node.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Further awaited nodes. Either field may be empty.
+	Names         []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcceptDataLossRequest) Reset() {
 	*x = AcceptDataLossRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +977,7 @@ func (x *AcceptDataLossRequest) String() string {
 func (*AcceptDataLossRequest) ProtoMessage() {}
 
 func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +990,7 @@ func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptDataLossRequest) GetName() string {
@@ -849,6 +998,13 @@ func (x *AcceptDataLossRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *AcceptDataLossRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 type AcceptDataLossResponse struct {
@@ -860,7 +1016,7 @@ type AcceptDataLossResponse struct {
 
 func (x *AcceptDataLossResponse) Reset() {
 	*x = AcceptDataLossResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1028,7 @@ func (x *AcceptDataLossResponse) String() string {
 func (*AcceptDataLossResponse) ProtoMessage() {}
 
 func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1041,7 @@ func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcceptDataLossResponse) GetEndedWaits() []*WaitingRanges {
@@ -903,7 +1059,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1071,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1084,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 // If status.is_partial is set, nodes have no figures and are live if they answered this gateway, the other
@@ -963,7 +1119,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1131,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1144,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Overview) GetGateway() string {
@@ -1089,7 +1245,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1257,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1270,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1156,7 +1312,7 @@ type OutcomeStatistics struct {
 
 func (x *OutcomeStatistics) Reset() {
 	*x = OutcomeStatistics{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1324,7 @@ func (x *OutcomeStatistics) String() string {
 func (*OutcomeStatistics) ProtoMessage() {}
 
 func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1337,7 @@ func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeStatistics.ProtoReflect.Descriptor instead.
 func (*OutcomeStatistics) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OutcomeStatistics) GetOutcome() Outcome {
@@ -1216,7 +1372,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1384,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1397,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LatencyBucket) GetUpperBoundMs() float64 {
@@ -1270,7 +1426,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1438,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1451,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HotAccount) GetAccountId() string {
@@ -1340,7 +1496,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1508,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1521,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LockInfo) GetNode() string {
@@ -1427,7 +1583,7 @@ type LookUpRequestRequest struct {
 
 func (x *LookUpRequestRequest) Reset() {
 	*x = LookUpRequestRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1595,7 @@ func (x *LookUpRequestRequest) String() string {
 func (*LookUpRequestRequest) ProtoMessage() {}
 
 func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1608,7 @@ func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookUpRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LookUpRequestRequest) GetIdentity() string {
@@ -1480,7 +1636,7 @@ type RangeLeader struct {
 
 func (x *RangeLeader) Reset() {
 	*x = RangeLeader{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1648,7 @@ func (x *RangeLeader) String() string {
 func (*RangeLeader) ProtoMessage() {}
 
 func (x *RangeLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1661,7 @@ func (x *RangeLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLeader.ProtoReflect.Descriptor instead.
 func (*RangeLeader) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RangeLeader) GetRangeId() uint64 {
@@ -1538,7 +1694,7 @@ type RangeSelector struct {
 
 func (x *RangeSelector) Reset() {
 	*x = RangeSelector{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1706,7 @@ func (x *RangeSelector) String() string {
 func (*RangeSelector) ProtoMessage() {}
 
 func (x *RangeSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1719,7 @@ func (x *RangeSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSelector.ProtoReflect.Descriptor instead.
 func (*RangeSelector) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RangeSelector) GetRangeId() uint64 {
@@ -1619,7 +1775,7 @@ type RangeInfo struct {
 
 func (x *RangeInfo) Reset() {
 	*x = RangeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1787,7 @@ func (x *RangeInfo) String() string {
 func (*RangeInfo) ProtoMessage() {}
 
 func (x *RangeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1800,7 @@ func (x *RangeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeInfo.ProtoReflect.Descriptor instead.
 func (*RangeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeInfo) GetRangeId() uint64 {
@@ -1728,7 +1884,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1896,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1909,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRangesRequest) GetPageSize() uint32 {
@@ -1783,7 +1939,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1951,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1964,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeInfo {
@@ -1841,7 +1997,7 @@ type GetRangeRequest struct {
 
 func (x *GetRangeRequest) Reset() {
 	*x = GetRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +2009,7 @@ func (x *GetRangeRequest) String() string {
 func (*GetRangeRequest) ProtoMessage() {}
 
 func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2022,7 @@ func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRangeRequest.ProtoReflect.Descriptor instead.
 func (*GetRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRangeRequest) GetSelector() *RangeSelector {
@@ -1888,7 +2044,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2056,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2069,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SplitRangeRequest) GetSelector() *RangeSelector {
@@ -1940,7 +2096,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2108,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2121,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SplitRangeResponse) GetLeft() *RangeInfo {
@@ -1993,7 +2149,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2161,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2174,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransferLeaderRequest) GetSelector() *RangeSelector {
@@ -2043,7 +2199,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2211,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2224,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type ListGatewaysResponse struct {
@@ -2082,7 +2238,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2250,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2263,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*GatewayInfo {
@@ -2144,7 +2300,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[30]
+	mi := &file_kalden_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2312,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[30]
+	mi := &file_kalden_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2325,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -2229,7 +2385,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[31]
+	mi := &file_kalden_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2397,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[31]
+	mi := &file_kalden_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2410,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type ListNodesResponse struct {
@@ -2266,7 +2422,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[32]
+	mi := &file_kalden_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2434,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[32]
+	mi := &file_kalden_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2447,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -2328,7 +2484,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[33]
+	mi := &file_kalden_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2496,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[33]
+	mi := &file_kalden_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2509,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -2465,7 +2621,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[34]
+	mi := &file_kalden_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2633,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[34]
+	mi := &file_kalden_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2646,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangeNodesRequest) GetNames() []string {
@@ -2525,7 +2681,7 @@ type ChangeNodesResponse struct {
 
 func (x *ChangeNodesResponse) Reset() {
 	*x = ChangeNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[35]
+	mi := &file_kalden_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2693,7 @@ func (x *ChangeNodesResponse) String() string {
 func (*ChangeNodesResponse) ProtoMessage() {}
 
 func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[35]
+	mi := &file_kalden_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2706,7 @@ func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeNodesResponse) GetRefusal() string {
@@ -2665,9 +2821,17 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\vrange_count\x18\x03 \x01(\rR\n" +
 	"rangeCount\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12$\n" +
-	"\x0eis_first_start\x18\x05 \x01(\bR\fisFirstStart\"+\n" +
+	"\x0eis_first_start\x18\x05 \x01(\bR\fisFirstStart\"\x13\n" +
+	"\x11TrustDisksRequest\"@\n" +
+	"\x12TrustDisksResponse\x12*\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x14.kalden.v1.DiskTrustR\x05nodes\"O\n" +
+	"\tDiskTrust\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06result\x18\x02 \x01(\tR\x06result\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"A\n" +
 	"\x15AcceptDataLossRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"S\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"S\n" +
 	"\x16AcceptDataLossResponse\x129\n" +
 	"\vended_waits\x18\x01 \x03(\v2\x18.kalden.v1.WaitingRangesR\n" +
 	"endedWaits\"\x14\n" +
@@ -2810,7 +2974,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
 	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges\x12.\n" +
-	"\x13has_disjoint_ranges\x18\x05 \x01(\bR\x11hasDisjointRanges2\xf3\x0f\n" +
+	"\x13has_disjoint_ranges\x18\x05 \x01(\bR\x11hasDisjointRanges2\xe0\x10\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +
@@ -2832,7 +2996,9 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\rListProcesses\x12\x1f.kalden.v1.ListProcessesRequest\x1a .kalden.v1.ListProcessesResponse\"\x15\x82\xd3\xe4\x93\x02\x0f\x12\r/v1/processes\x12g\n" +
 	"\n" +
 	"DrainNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/nodes:drain\x12u\n" +
-	"\x11DecommissionNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/nodes:decommission\x12|\n" +
+	"\x11DecommissionNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/nodes:decommission\x12k\n" +
+	"\n" +
+	"TrustDisks\x12\x1c.kalden.v1.TrustDisksRequest\x1a\x1d.kalden.v1.TrustDisksResponse\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v1/nodes:trust-disks\x12|\n" +
 	"\x0eAcceptDataLoss\x12 .kalden.v1.AcceptDataLossRequest\x1a!.kalden.v1.AcceptDataLossResponse\"%\x82\xd3\xe4\x93\x02\x1f:\x01*\"\x1a/v1/nodes:accept-data-loss\x12q\n" +
 	"\rRecoverRanges\x12\x1f.kalden.v1.RecoverRangesRequest\x1a .kalden.v1.RecoverRangesResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/ranges:recover\x12k\n" +
 	"\fUndrainNodes\x12\x1d.kalden.v1.ChangeNodesRequest\x1a\x1e.kalden.v1.ChangeNodesResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/nodes:undrainBH\n" +
@@ -2850,7 +3016,7 @@ func file_kalden_v1_admin_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_admin_proto_rawDescData
 }
 
-var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_kalden_v1_admin_proto_goTypes = []any{
 	(*SetEvidenceTailCountRequest)(nil),  // 0: kalden.v1.SetEvidenceTailCountRequest
 	(*SetEvidenceTailCountResponse)(nil), // 1: kalden.v1.SetEvidenceTailCountResponse
@@ -2861,127 +3027,133 @@ var file_kalden_v1_admin_proto_goTypes = []any{
 	(*DegradedNode)(nil),                 // 6: kalden.v1.DegradedNode
 	(*StoppedReplicas)(nil),              // 7: kalden.v1.StoppedReplicas
 	(*WaitingRanges)(nil),                // 8: kalden.v1.WaitingRanges
-	(*AcceptDataLossRequest)(nil),        // 9: kalden.v1.AcceptDataLossRequest
-	(*AcceptDataLossResponse)(nil),       // 10: kalden.v1.AcceptDataLossResponse
-	(*GetOverviewRequest)(nil),           // 11: kalden.v1.GetOverviewRequest
-	(*Overview)(nil),                     // 12: kalden.v1.Overview
-	(*RangeLoad)(nil),                    // 13: kalden.v1.RangeLoad
-	(*OutcomeStatistics)(nil),            // 14: kalden.v1.OutcomeStatistics
-	(*LatencyBucket)(nil),                // 15: kalden.v1.LatencyBucket
-	(*HotAccount)(nil),                   // 16: kalden.v1.HotAccount
-	(*LockInfo)(nil),                     // 17: kalden.v1.LockInfo
-	(*LookUpRequestRequest)(nil),         // 18: kalden.v1.LookUpRequestRequest
-	(*RangeLeader)(nil),                  // 19: kalden.v1.RangeLeader
-	(*RangeSelector)(nil),                // 20: kalden.v1.RangeSelector
-	(*RangeInfo)(nil),                    // 21: kalden.v1.RangeInfo
-	(*ListRangesRequest)(nil),            // 22: kalden.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),           // 23: kalden.v1.ListRangesResponse
-	(*GetRangeRequest)(nil),              // 24: kalden.v1.GetRangeRequest
-	(*SplitRangeRequest)(nil),            // 25: kalden.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),           // 26: kalden.v1.SplitRangeResponse
-	(*TransferLeaderRequest)(nil),        // 27: kalden.v1.TransferLeaderRequest
-	(*ListGatewaysRequest)(nil),          // 28: kalden.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),         // 29: kalden.v1.ListGatewaysResponse
-	(*GatewayInfo)(nil),                  // 30: kalden.v1.GatewayInfo
-	(*ListNodesRequest)(nil),             // 31: kalden.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),            // 32: kalden.v1.ListNodesResponse
-	(*NodeInfo)(nil),                     // 33: kalden.v1.NodeInfo
-	(*ChangeNodesRequest)(nil),           // 34: kalden.v1.ChangeNodesRequest
-	(*ChangeNodesResponse)(nil),          // 35: kalden.v1.ChangeNodesResponse
-	(*Diagnosis)(nil),                    // 36: kalden.v1.Diagnosis
-	(*LedgerClock)(nil),                  // 37: kalden.v1.LedgerClock
-	(*CosigningStatus)(nil),              // 38: kalden.v1.CosigningStatus
-	(*ProcessDifference)(nil),            // 39: kalden.v1.ProcessDifference
-	(Outcome)(0),                         // 40: kalden.v1.Outcome
-	(*ListSlowRequestsRequest)(nil),      // 41: kalden.v1.ListSlowRequestsRequest
-	(*StepClockRequest)(nil),             // 42: kalden.v1.StepClockRequest
-	(*RemoveGatewayRequest)(nil),         // 43: kalden.v1.RemoveGatewayRequest
-	(*ListProcessesRequest)(nil),         // 44: kalden.v1.ListProcessesRequest
-	(*RecoverRangesRequest)(nil),         // 45: kalden.v1.RecoverRangesRequest
-	(*TransferResult)(nil),               // 46: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil),     // 47: kalden.v1.ListSlowRequestsResponse
-	(*RemoveGatewayResponse)(nil),        // 48: kalden.v1.RemoveGatewayResponse
-	(*ListProcessesResponse)(nil),        // 49: kalden.v1.ListProcessesResponse
-	(*RecoverRangesResponse)(nil),        // 50: kalden.v1.RecoverRangesResponse
+	(*TrustDisksRequest)(nil),            // 9: kalden.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),           // 10: kalden.v1.TrustDisksResponse
+	(*DiskTrust)(nil),                    // 11: kalden.v1.DiskTrust
+	(*AcceptDataLossRequest)(nil),        // 12: kalden.v1.AcceptDataLossRequest
+	(*AcceptDataLossResponse)(nil),       // 13: kalden.v1.AcceptDataLossResponse
+	(*GetOverviewRequest)(nil),           // 14: kalden.v1.GetOverviewRequest
+	(*Overview)(nil),                     // 15: kalden.v1.Overview
+	(*RangeLoad)(nil),                    // 16: kalden.v1.RangeLoad
+	(*OutcomeStatistics)(nil),            // 17: kalden.v1.OutcomeStatistics
+	(*LatencyBucket)(nil),                // 18: kalden.v1.LatencyBucket
+	(*HotAccount)(nil),                   // 19: kalden.v1.HotAccount
+	(*LockInfo)(nil),                     // 20: kalden.v1.LockInfo
+	(*LookUpRequestRequest)(nil),         // 21: kalden.v1.LookUpRequestRequest
+	(*RangeLeader)(nil),                  // 22: kalden.v1.RangeLeader
+	(*RangeSelector)(nil),                // 23: kalden.v1.RangeSelector
+	(*RangeInfo)(nil),                    // 24: kalden.v1.RangeInfo
+	(*ListRangesRequest)(nil),            // 25: kalden.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),           // 26: kalden.v1.ListRangesResponse
+	(*GetRangeRequest)(nil),              // 27: kalden.v1.GetRangeRequest
+	(*SplitRangeRequest)(nil),            // 28: kalden.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),           // 29: kalden.v1.SplitRangeResponse
+	(*TransferLeaderRequest)(nil),        // 30: kalden.v1.TransferLeaderRequest
+	(*ListGatewaysRequest)(nil),          // 31: kalden.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),         // 32: kalden.v1.ListGatewaysResponse
+	(*GatewayInfo)(nil),                  // 33: kalden.v1.GatewayInfo
+	(*ListNodesRequest)(nil),             // 34: kalden.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),            // 35: kalden.v1.ListNodesResponse
+	(*NodeInfo)(nil),                     // 36: kalden.v1.NodeInfo
+	(*ChangeNodesRequest)(nil),           // 37: kalden.v1.ChangeNodesRequest
+	(*ChangeNodesResponse)(nil),          // 38: kalden.v1.ChangeNodesResponse
+	(*Diagnosis)(nil),                    // 39: kalden.v1.Diagnosis
+	(*LedgerClock)(nil),                  // 40: kalden.v1.LedgerClock
+	(*CosigningStatus)(nil),              // 41: kalden.v1.CosigningStatus
+	(*ProcessDifference)(nil),            // 42: kalden.v1.ProcessDifference
+	(Outcome)(0),                         // 43: kalden.v1.Outcome
+	(*ListSlowRequestsRequest)(nil),      // 44: kalden.v1.ListSlowRequestsRequest
+	(*StepClockRequest)(nil),             // 45: kalden.v1.StepClockRequest
+	(*RemoveGatewayRequest)(nil),         // 46: kalden.v1.RemoveGatewayRequest
+	(*ListProcessesRequest)(nil),         // 47: kalden.v1.ListProcessesRequest
+	(*RecoverRangesRequest)(nil),         // 48: kalden.v1.RecoverRangesRequest
+	(*TransferResult)(nil),               // 49: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil),     // 50: kalden.v1.ListSlowRequestsResponse
+	(*RemoveGatewayResponse)(nil),        // 51: kalden.v1.RemoveGatewayResponse
+	(*ListProcessesResponse)(nil),        // 52: kalden.v1.ListProcessesResponse
+	(*RecoverRangesResponse)(nil),        // 53: kalden.v1.RecoverRangesResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
-	36, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
-	19, // 1: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
-	19, // 2: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
-	19, // 3: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	37, // 4: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
+	39, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
+	22, // 1: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
+	22, // 2: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
+	22, // 3: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
+	40, // 4: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
 	8,  // 5: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
 	4,  // 6: kalden.v1.ClusterStatus.repair:type_name -> kalden.v1.RepairStatus
-	38, // 7: kalden.v1.ClusterStatus.cosigning:type_name -> kalden.v1.CosigningStatus
+	41, // 7: kalden.v1.ClusterStatus.cosigning:type_name -> kalden.v1.CosigningStatus
 	7,  // 8: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
 	6,  // 9: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
 	5,  // 10: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
-	39, // 11: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
-	8,  // 12: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
-	14, // 13: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	3,  // 14: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	33, // 15: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	21, // 16: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	21, // 17: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	16, // 18: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	17, // 19: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	30, // 20: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
-	13, // 21: kalden.v1.Overview.busiest_ranges:type_name -> kalden.v1.RangeLoad
-	40, // 22: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	15, // 23: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	19, // 24: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	21, // 25: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	20, // 26: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	20, // 27: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	21, // 28: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	21, // 29: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	20, // 30: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	30, // 31: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
-	33, // 32: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	21, // 33: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	2,  // 34: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	11, // 35: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	18, // 36: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	41, // 37: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
-	42, // 38: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	0,  // 39: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
-	22, // 40: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	24, // 41: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	25, // 42: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	27, // 43: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	31, // 44: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	28, // 45: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	43, // 46: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
-	44, // 47: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
-	34, // 48: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	34, // 49: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	9,  // 50: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	45, // 51: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
-	34, // 52: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	3,  // 53: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	12, // 54: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	46, // 55: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	47, // 56: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	37, // 57: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	1,  // 58: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
-	23, // 59: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	21, // 60: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	26, // 61: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	21, // 62: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	32, // 63: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	29, // 64: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	48, // 65: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
-	49, // 66: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
-	35, // 67: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	35, // 68: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	10, // 69: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	50, // 70: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
-	35, // 71: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	53, // [53:72] is the sub-list for method output_type
-	34, // [34:53] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	42, // 11: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
+	11, // 12: kalden.v1.TrustDisksResponse.nodes:type_name -> kalden.v1.DiskTrust
+	8,  // 13: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	17, // 14: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	3,  // 15: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	36, // 16: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	24, // 17: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	24, // 18: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	19, // 19: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	20, // 20: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	33, // 21: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
+	16, // 22: kalden.v1.Overview.busiest_ranges:type_name -> kalden.v1.RangeLoad
+	43, // 23: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	18, // 24: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	22, // 25: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	24, // 26: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	23, // 27: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	23, // 28: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	24, // 29: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	24, // 30: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	23, // 31: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	33, // 32: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	36, // 33: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	24, // 34: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	2,  // 35: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	14, // 36: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	21, // 37: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	44, // 38: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
+	45, // 39: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	0,  // 40: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
+	25, // 41: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	27, // 42: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	28, // 43: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	30, // 44: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	34, // 45: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	31, // 46: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	46, // 47: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
+	47, // 48: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
+	37, // 49: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	37, // 50: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	9,  // 51: kalden.v1.Admin.TrustDisks:input_type -> kalden.v1.TrustDisksRequest
+	12, // 52: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	48, // 53: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
+	37, // 54: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	3,  // 55: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	15, // 56: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	49, // 57: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	50, // 58: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	40, // 59: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	1,  // 60: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
+	26, // 61: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	24, // 62: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	29, // 63: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	24, // 64: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	35, // 65: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	32, // 66: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	51, // 67: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
+	52, // 68: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
+	38, // 69: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	38, // 70: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	10, // 71: kalden.v1.Admin.TrustDisks:output_type -> kalden.v1.TrustDisksResponse
+	13, // 72: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	53, // 73: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
+	38, // 74: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	55, // [55:75] is the sub-list for method output_type
+	35, // [35:55] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -3003,7 +3175,7 @@ func file_kalden_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_admin_proto_rawDesc), len(file_kalden_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

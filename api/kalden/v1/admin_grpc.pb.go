@@ -35,6 +35,7 @@ const (
 	Admin_ListProcesses_FullMethodName        = "/kalden.v1.Admin/ListProcesses"
 	Admin_DrainNodes_FullMethodName           = "/kalden.v1.Admin/DrainNodes"
 	Admin_DecommissionNodes_FullMethodName    = "/kalden.v1.Admin/DecommissionNodes"
+	Admin_TrustDisks_FullMethodName           = "/kalden.v1.Admin/TrustDisks"
 	Admin_AcceptDataLoss_FullMethodName       = "/kalden.v1.Admin/AcceptDataLoss"
 	Admin_RecoverRanges_FullMethodName        = "/kalden.v1.Admin/RecoverRanges"
 	Admin_UndrainNodes_FullMethodName         = "/kalden.v1.Admin/UndrainNodes"
@@ -82,8 +83,12 @@ type AdminClient interface {
 	// Starts to move the leaders and replicas off nodes. It is refused unless three other nodes are
 	// live. ListNodes shows the progress.
 	DecommissionNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesResponse, error)
-	// Lets the ranges in ClusterStatus.waiting_ranges continue without the data of the awaited node.
-	// Acknowledged transfers can be lost. It is refused unless a range waits for that node.
+	// States that the disk of no running node was restored from a copy or an image. The ranges in
+	// ClusterStatus.waiting_ranges that have a majority then resume. If the statement is true, nothing is lost.
+	// It needs no leader, and does not apply to a later reboot.
+	TrustDisks(ctx context.Context, in *TrustDisksRequest, opts ...grpc.CallOption) (*TrustDisksResponse, error)
+	// Lets the ranges in ClusterStatus.waiting_ranges continue without the data of the awaited nodes. Acknowledged
+	// transfers can be lost. It is refused unless a range waits for a named node, and none for another absent node.
 	AcceptDataLoss(ctx context.Context, in *AcceptDataLossRequest, opts ...grpc.CallOption) (*AcceptDataLossResponse, error)
 	// Runs one step of the recovery of ranges that have lost their majority. A step can take minutes.
 	RecoverRanges(ctx context.Context, in *RecoverRangesRequest, opts ...grpc.CallOption) (*RecoverRangesResponse, error)
@@ -259,6 +264,16 @@ func (c *adminClient) DecommissionNodes(ctx context.Context, in *ChangeNodesRequ
 	return out, nil
 }
 
+func (c *adminClient) TrustDisks(ctx context.Context, in *TrustDisksRequest, opts ...grpc.CallOption) (*TrustDisksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrustDisksResponse)
+	err := c.cc.Invoke(ctx, Admin_TrustDisks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) AcceptDataLoss(ctx context.Context, in *AcceptDataLossRequest, opts ...grpc.CallOption) (*AcceptDataLossResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AcceptDataLossResponse)
@@ -331,8 +346,12 @@ type AdminServer interface {
 	// Starts to move the leaders and replicas off nodes. It is refused unless three other nodes are
 	// live. ListNodes shows the progress.
 	DecommissionNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error)
-	// Lets the ranges in ClusterStatus.waiting_ranges continue without the data of the awaited node.
-	// Acknowledged transfers can be lost. It is refused unless a range waits for that node.
+	// States that the disk of no running node was restored from a copy or an image. The ranges in
+	// ClusterStatus.waiting_ranges that have a majority then resume. If the statement is true, nothing is lost.
+	// It needs no leader, and does not apply to a later reboot.
+	TrustDisks(context.Context, *TrustDisksRequest) (*TrustDisksResponse, error)
+	// Lets the ranges in ClusterStatus.waiting_ranges continue without the data of the awaited nodes. Acknowledged
+	// transfers can be lost. It is refused unless a range waits for a named node, and none for another absent node.
 	AcceptDataLoss(context.Context, *AcceptDataLossRequest) (*AcceptDataLossResponse, error)
 	// Runs one step of the recovery of ranges that have lost their majority. A step can take minutes.
 	RecoverRanges(context.Context, *RecoverRangesRequest) (*RecoverRangesResponse, error)
@@ -395,6 +414,9 @@ func (UnimplementedAdminServer) DrainNodes(context.Context, *ChangeNodesRequest)
 }
 func (UnimplementedAdminServer) DecommissionNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DecommissionNodes not implemented")
+}
+func (UnimplementedAdminServer) TrustDisks(context.Context, *TrustDisksRequest) (*TrustDisksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrustDisks not implemented")
 }
 func (UnimplementedAdminServer) AcceptDataLoss(context.Context, *AcceptDataLossRequest) (*AcceptDataLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptDataLoss not implemented")
@@ -714,6 +736,24 @@ func _Admin_DecommissionNodes_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_TrustDisks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrustDisksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).TrustDisks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_TrustDisks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).TrustDisks(ctx, req.(*TrustDisksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_AcceptDataLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AcceptDataLossRequest)
 	if err := dec(in); err != nil {
@@ -838,6 +878,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DecommissionNodes",
 			Handler:    _Admin_DecommissionNodes_Handler,
+		},
+		{
+			MethodName: "TrustDisks",
+			Handler:    _Admin_TrustDisks_Handler,
 		},
 		{
 			MethodName: "AcceptDataLoss",

@@ -48,9 +48,11 @@ type RecoveryQuery struct {
 	AbandonedStores []StoreID `json:"abandoned_stores,omitempty"`
 	// AdoptedStores may convert their directories of storage format 1 without the other hosts of the oracle.
 	AdoptedStores []StoreID `json:"adopted_stores,omitempty"`
+	// TrustedIncarnations are those of the DiskStates that an operator has confirmed.
+	TrustedIncarnations []uint64 `json:"trusted_incarnations,omitempty"`
 	// ForceCommands are executed after AbandonedStores.
 	ForceCommands []ForceCommand `json:"force_commands,omitempty"`
-	// Survey asks for the last five fields of RecoveryAnswer.
+	// Survey asks for the last six fields of RecoveryAnswer.
 	Survey *ReplicaSurvey `json:"survey,omitempty"`
 }
 
@@ -75,4 +77,15 @@ type RecoveryAnswer struct {
 	DamagedReplicas []SurveyedReplica `json:"damaged_replicas,omitempty"`
 	// UnconvertedOracle is the oracle's descriptor in a data directory of storage format 1 that waits for the other hosts.
 	UnconvertedOracle *Descriptor `json:"unconverted_oracle,omitempty"`
+	// Disk is nil in the answer of a node of wire version 4.
+	Disk *DiskState `json:"disk,omitempty"`
+}
+
+// DiskState tells whether a store is known to be current.
+type DiskState struct {
+	// Incarnation identifies the process, so that a confirmation cannot apply to a later boot.
+	Incarnation uint64 `json:"incarnation"`
+	IsTrusted   bool   `json:"is_trusted,omitempty"`
+	// CopyEvidence, unless it is empty, is why no operator can make the store trusted.
+	CopyEvidence string `json:"copy_evidence,omitempty"`
 }

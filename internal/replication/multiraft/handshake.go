@@ -54,7 +54,9 @@ type handshake struct {
 	isNew bool
 	// canWrite is set by step 1, and hasJoined by step 3.
 	canWrite, hasJoined bool
-	// An untrusted store gets isConfirmed from ConfirmRanges, hasCaughtUp from the next sync of its
+	// copyEvidence is empty if nothing but a reboot has made the store untrusted.
+	copyEvidence string
+	// An untrusted store gets isConfirmed from ConfirmRanges or an operator, hasCaughtUp from the next sync of its
 	// log, and isTrusted from that of its anchor.
 	isConfirmed, hasCaughtUp, isTrusted bool
 	unrecognizedTickCount               int
@@ -72,11 +74,20 @@ func (h *handshake) checkStore() error {
 	if err == nil {
 		h.previousFenceOwner, err = dataDirectory{s.options.FS, s.options.Directory}.readFenceOwner()
 	}
-	if reason != "" && reason != provenance.ReasonNotCaughtUp {
+	isInherited := reason == provenance.ReasonNotCaughtUp || reason == provenance.ReasonCopyNotCaughtUp
+	if reason != "" && !isInherited {
 		h.previousFenceOwner.Incarnation = 0 // The process on the original may still run, and release its fences.
 	}
 	// The process may have stopped between the sync of a batch and its record.
 	recorded, found := h.volatileAnchor.ReadCounter(s.id)
+	if recorded > s.logWriter.counter {
+		h.copyEvidence = "the machine's memory has a record of a later write"
+	} else if reason != provenance.ReasonNotCaughtUp {
+		h.copyEvidence = reason
+	}
+	if h.copyEvidence != "" {
+		h.anchor.MarkAsCopy()
+	}
 	if !found || !slices.Contains([]uint64{0, 1, liveness.StartIncrement}, s.logWriter.counter-recorded) {
 		reason = cmp.Or(reason, "the machine's memory has no record of its last write, as after a reboot or an upgrade")
 	}
@@ -84,7 +95,7 @@ func (h *handshake) checkStore() error {
 		s.options.Logger.Info("store is untrusted, so its ranges wait for all their voters", "reason", reason)
 	}
 	h.isConfirmed, h.hasCaughtUp = h.isTrusted, h.isTrusted
-	if h.startIncrement = liveness.StartIncrement; !h.isTrusted && reason != provenance.ReasonNotCaughtUp {
+	if h.startIncrement = liveness.StartIncrement; !h.isTrusted && !isInherited {
 		h.startIncrement = liveness.CopyIncrement
 	}
 	if err == nil && reason == "" {
@@ -231,11 +242,35 @@ func (s *Store) ConfirmRanges(rangeIDs []protocol.RangeID) {
 		}
 	}
 	if s.NeedsRangeList() && s.handshake.hasJoined {
-		// The entries and votes with which the replicas caught up must be durable first.
-		s.handshake.isConfirmed = true
-		s.handshake.syncBatch(func() {
-			s.handshake.hasCaughtUp = true
-			s.handshake.writeAnchor()
-		})
+		s.handshake.beginTrust()
+	}
+}
+
+// beginTrust first syncs the entries and votes with which the replicas caught up.
+func (h *handshake) beginTrust() {
+	h.isConfirmed = true
+	h.syncBatch(func() {
+		h.hasCaughtUp = true
+		h.writeAnchor()
+	})
+}
+
+func (h *handshake) describeDisk() *protocol.DiskState {
+	state := &protocol.DiskState{Incarnation: h.store.monitor.GetIncarnation(), IsTrusted: h.isConfirmed}
+	if h.probeDescriptor != nil {
+		state.CopyEvidence = "it has storage format 1, which has no anchor"
+	} else if !state.IsTrusted {
+		state.CopyEvidence = h.copyEvidence
+	}
+	return state
+}
+
+// trustDisk takes an operator's statement that the disk is current, in place of the volatile anchor. All other evidence
+// keeps its effect: the store still needs its observers to join, retires below their counters, and keeps its durable floors.
+func (h *handshake) trustDisk() {
+	if state := h.describeDisk(); !state.IsTrusted && state.CopyEvidence == "" {
+		h.store.options.Logger.Warn("an operator has confirmed that the disk was not restored from a copy")
+		h.store.ticker.markActive()
+		h.beginTrust()
 	}
 }

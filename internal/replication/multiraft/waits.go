@@ -72,13 +72,16 @@ func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.Recov
 	if s.handshake.probeDescriptor != nil && slices.Contains(query.AdoptedStores, s.id) {
 		s.handshake.adoptDirectory()
 	}
+	if slices.Contains(query.TrustedIncarnations, s.monitor.GetIncarnation()) {
+		s.handshake.trustDisk()
+	}
 	for _, command := range query.ForceCommands {
 		s.forceReplica(command)
 	}
 	answer := protocol.RecoveryAnswer{ID: query.ID}
 	if query.Survey != nil {
 		answer.Store, answer.AbandonedStores, answer.Replicas = s.id, s.monitor.ListAbandonedStores(), s.surveyReplicas(query.Survey)
-		answer.DamagedReplicas, answer.UnconvertedOracle = s.surveyDamagedReplicas(), s.handshake.probeDescriptor
+		answer.DamagedReplicas, answer.UnconvertedOracle, answer.Disk = s.surveyDamagedReplicas(), s.handshake.probeDescriptor, s.handshake.describeDisk()
 	}
 	answer.Reports, answer.SharedAnchorCount = s.handshake.observerGroup.ListWaits()
 	return answer

@@ -19,8 +19,11 @@ const sectorSize = 512
 // ErrOldCopy reports a store whose sync counter is below that of its anchor.
 var ErrOldCopy = errors.New("the data directory is an old copy")
 
-// ReasonNotCaughtUp is the only reason of CheckStore that does not suggest a copy.
-const ReasonNotCaughtUp = "it had not caught up when it stopped"
+// These reasons of CheckStore are inherited from an earlier start. All others suggest that the files have been copied since.
+const (
+	ReasonNotCaughtUp     = "it had not caught up when it stopped"
+	ReasonCopyNotCaughtUp = "it has not caught up since a start that found no valid anchor, or copied files"
+)
 
 // FileID differs between a file and a copy of it, unless the whole block device was copied.
 type FileID struct {
@@ -56,6 +59,8 @@ type record struct {
 	Counter   uint64
 	OwnerFile FileID
 	IsTrusted bool
+	// MayBeCopy keeps the evidence of a copy until the store is trusted.
+	MayBeCopy bool
 }
 
 func (r record) encodeSector() []byte {
@@ -141,11 +146,16 @@ func (a *Anchor) CheckStore(store protocol.StoreID, counter uint64) (distrustRea
 		return "it has no valid anchor in " + a.options.AnchorFile, nil
 	case stored.OwnerFile != a.latest.OwnerFile:
 		return "its files have been copied", nil
+	case stored.MayBeCopy:
+		return ReasonCopyNotCaughtUp, nil
 	case !stored.IsTrusted:
 		return ReasonNotCaughtUp, nil
 	}
 	return "", nil
 }
+
+// MarkAsCopy makes CheckStore return ReasonCopyNotCaughtUp after the next Write, until the store is trusted.
+func (a *Anchor) MarkAsCopy() { a.latest.MayBeCopy = true }
 
 // Write durably records the store of CheckStore. counter must already be durable in its log, or a
 // crash would make an intact store look old.
@@ -155,7 +165,7 @@ func (a *Anchor) Write(counter uint64, isTrusted bool) error {
 			return err
 		}
 	}
-	a.latest.Counter, a.latest.IsTrusted = counter, isTrusted
+	a.latest.Counter, a.latest.IsTrusted, a.latest.MayBeCopy = counter, isTrusted, a.latest.MayBeCopy && !isTrusted
 	if a.options.MirrorFile != "" {
 		// An outdated mirror proves nothing, so its device cannot stop the node.
 		if err := a.writeSector(a.options.MirrorFile); err != nil {

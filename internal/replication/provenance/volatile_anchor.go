@@ -29,13 +29,15 @@ func NewVolatileAnchor(options Options) *VolatileAnchor {
 	return &VolatileAnchor{fs: options.VolatileFS, path: options.VolatileFile, createFile: options.CreateVolatileFile}
 }
 
-// ReadCounter returns the last counter that store has recorded since the machine started, if it was trusted then.
+// ReadCounter returns the last counter that store has recorded since the machine started, or zero. found is set if it was trusted then.
 func (a *VolatileAnchor) ReadCounter(store protocol.StoreID) (counter uint64, found bool) {
 	if a.path == "" {
 		return 0, false
 	}
-	stored := readRecord(a.fs, a.path)
-	return stored.Counter, stored.Store == store && stored.IsTrusted
+	if stored := readRecord(a.fs, a.path); stored.Store == store {
+		return stored.Counter, stored.IsTrusted
+	}
+	return 0, false
 }
 
 // WriteCounter records counter, which must be durable in the log of store.

@@ -34,6 +34,7 @@ var Roles = map[string]config.Role{
 	kaldenv1.Admin_RemoveGateway_FullMethodName:        config.RoleAdmin,
 	kaldenv1.Admin_DrainNodes_FullMethodName:           config.RoleAdmin,
 	kaldenv1.Admin_DecommissionNodes_FullMethodName:    config.RoleAdmin,
+	kaldenv1.Admin_TrustDisks_FullMethodName:           config.RoleAdmin,
 	kaldenv1.Admin_AcceptDataLoss_FullMethodName:       config.RoleAdmin,
 	kaldenv1.Admin_RecoverRanges_FullMethodName:        config.RoleAdmin,
 	kaldenv1.Admin_UndrainNodes_FullMethodName:         config.RoleAdmin,

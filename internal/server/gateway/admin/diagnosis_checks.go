@@ -81,7 +81,8 @@ func (d *diagnosis) checkWaits() {
 				return fmt.Sprintf("%d ranges on %s %s %s", wait.RangeCount, wait.Node, relation, awaited)
 			}))
 		}
-		alternative := fmt.Sprintf(", or run `kalden node accept-data-loss %s`, which can lose acknowledged transfers.", awaited)
+		lostNames := slices.Compact(slices.Sorted(slices.Values(append(listAbsentNodes(d.status.WaitingRanges), awaited))))
+		lastResort := fmt.Sprintf("run `kalden node accept-data-loss %s`, which can lose acknowledged transfers.", strings.Join(lostNames, " "))
 		switch cause {
 		case causeNames[protocol.CauseAbsentVoter]:
 			if !slices.ContainsFunc(waitsByKey[key], func(wait *kaldenv1.WaitingRanges) bool { return !wait.IsFirstStart }) {
@@ -89,9 +90,10 @@ func (d *diagnosis) checkWaits() {
 					"Start "+awaited+" with its original directory, on any server at that address. If `kalden init replace` has moved that directory, it is in `retired`.")
 				continue
 			}
-			d.addProblem(cause, critical, describeWaits("wait for")+", which may have acknowledged entries that their disk lacks.", "Start "+awaited+" with the disk that it had"+alternative)
+			d.addProblem(cause, critical, describeWaits("wait for")+", which may have acknowledged entries that their disk lacks.",
+				"Start "+awaited+" with the disk that it had. Or, if no disk was restored from a copy, run `kalden node trust-disks`, which loses nothing. Otherwise "+lastResort)
 		case causeNames[protocol.CauseLostEntries]:
-			d.addProblem(cause, critical, describeWaits("lack entries that were lost by the disk of")+".", "Restore a backup"+alternative)
+			d.addProblem(cause, critical, describeWaits("lack entries that were lost by the disk of")+".", "Restore a backup, or "+lastResort)
 		case causeNames[protocol.CauseIncomplete]:
 			d.addProblem(cause, critical, fmt.Sprintf("%d ranges on %s are incomplete after the loss of their other replicas.", waitsByKey[key][0].RangeCount, awaited),
 				"Run `kalden range recover` until it has ended.")

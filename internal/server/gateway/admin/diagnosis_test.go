@@ -101,7 +101,7 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 		"old copy": {func(s *survey) {
 			s.status.UnavailableRangeCount, s.hasUnavailableHotRange = 2, true
 			s.status.WaitingRanges = []*kaldenv1.WaitingRanges{{Node: "node-1", AwaitedNode: "node-2", RangeCount: 2, Cause: "absent_voter"}}
-		}, partlyMoving, []string{"absent_voter", "ranges_unavailable"}, "Start node-2 with the disk that it had, or run `kalden node accept-data-loss node-2`"},
+		}, partlyMoving, []string{"absent_voter", "ranges_unavailable"}, "Start node-2 with the disk that it had.*run `kalden node trust-disks`.*run `kalden node accept-data-loss node-2`"},
 		"silent gateway": {func(s *survey) { s.gateways[1] = placement.Gateway{Name: "gateway-2", IsDown: true} }, moving, []string{"gateways_down"}, "500 transfers/s.*silent: gateway-2"},
 		"slow gateway":   {func(s *survey) { s.gateways[1].Problem = "it is slow" }, moving, []string{"gateways_not_ready"}, "gateway-2, because it is slow"},
 		"no ready gateway": {func(s *survey) { s.gateways = []placement.Gateway{{Name: "gateway-1", Problem: "its key is revoked"}} },

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -129,46 +130,85 @@ func convertRecoveryError(step kaldenv1.RecoverRangesRequest_Step, err error) er
 	return status.Errorf(codes.Aborted, "step=%s has not finished, and may be repeated: %v", step, err)
 }
 
-// AcceptDataLoss starts the recovery of the ranges that wait for one node.
+// TrustDisks ends the waits that only reboots have caused.
+func (s *Service) TrustDisks(ctx context.Context, _ *kaldenv1.TrustDisksRequest) (*kaldenv1.TrustDisksResponse, error) {
+	return core.RunTask(ctx, s.core, func(task *eventloop.Task, _ time.Duration) (*kaldenv1.TrustDisksResponse, error) {
+		nodes := recovery.TrustDisks(s.core, task)
+		if !slices.ContainsFunc(nodes, func(node *kaldenv1.DiskTrust) bool { return node.Result != recovery.DiskNoAnswer }) {
+			return nil, status.Errorf(codes.FailedPrecondition, "none of %d nodes has answered; start them, and repeat the call", len(nodes))
+		}
+		return &kaldenv1.TrustDisksResponse{Nodes: nodes}, nil
+	})
+}
+
+// AcceptDataLoss starts the recovery of the ranges that wait for the named nodes.
 func (s *Service) AcceptDataLoss(ctx context.Context, request *kaldenv1.AcceptDataLossRequest) (*kaldenv1.AcceptDataLossResponse, error) {
+	names := request.Names
+	if request.Name != "" {
+		names = append([]string{request.Name}, names...)
+	}
 	return core.RunTask(ctx, s.core, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.AcceptDataLossResponse, error) {
-		return s.EndWaits(task, deadline, request.Name)
+		return s.EndWaits(task, deadline, names...)
 	})
 }
 
 // EndWaits is AcceptDataLoss in a task. The ranges may lack entries, so they become incomplete.
-func (s *Service) EndWaits(task *eventloop.Task, deadline time.Duration, name string) (*kaldenv1.AcceptDataLossResponse, error) {
+func (s *Service) EndWaits(task *eventloop.Task, deadline time.Duration, names ...string) (*kaldenv1.AcceptDataLossResponse, error) {
 	answer, hasMajority := s.queryWaits(task, deadline-s.core.Loop.Now())
 	if !hasMajority {
 		return nil, errNoHostMajority
 	}
-	waits, err := SelectAcceptedWaits(buildWaits(answer, nil), cmp.Or(answer.Names[name], name))
+	waits, err := SelectAcceptedWaits(buildWaits(answer, nil), mapItems(names, func(name string) string { return cmp.Or(answer.Names[name], name) }))
 	if err != nil {
 		return nil, err
 	}
-	if _, err := recovery.RunStep(s.core, task, deadline, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: []string{name}}); err != nil {
+	if _, err := recovery.RunStep(s.core, task, deadline, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: names}); err != nil {
 		return nil, convertRecoveryError(kaldenv1.RecoverRangesRequest_START, err)
 	}
 	return &kaldenv1.AcceptDataLossResponse{EndedWaits: waits}, nil
 }
 
-// SelectAcceptedWaits returns the waits that end without the data of the node name. It fails if there is none, or one that cannot end so.
-func SelectAcceptedWaits(waits []*kaldenv1.WaitingRanges, name string) ([]*kaldenv1.WaitingRanges, error) {
-	waits = slices.DeleteFunc(slices.Clone(waits), func(wait *kaldenv1.WaitingRanges) bool {
-		return wait.Cause == causeNames[protocol.CauseIncomplete] || wait.AwaitedNode != name
+// SelectAcceptedWaits returns the waits that end without the data of the nodes with names. It fails if there is none, if one
+// cannot end so, or as RequireAbsentNodes does.
+func SelectAcceptedWaits(waits []*kaldenv1.WaitingRanges, names []string) ([]*kaldenv1.WaitingRanges, error) {
+	accepted := filterItems(waits, func(wait *kaldenv1.WaitingRanges) bool {
+		return wait.Cause != causeNames[protocol.CauseIncomplete] && slices.Contains(names, wait.AwaitedNode)
 	})
-	for _, wait := range waits {
-		switch wait.Cause {
-		case causeNames[protocol.CauseNoMajority]:
-			return nil, status.Errorf(codes.FailedPrecondition, "%d ranges on %s have no majority without name=%q: start their nodes, or run `kalden range recover`; nothing was changed",
-				wait.RangeCount, wait.Node, name)
-		case causeNames[protocol.CauseConflict]:
+	for _, wait := range accepted {
+		// An operator who names two voters of a range expects it to lack its majority.
+		isForOtherNode := func(other *kaldenv1.WaitingRanges) bool {
+			return other.Node == wait.Node && other.Cause == wait.Cause && other.AwaitedNode != wait.AwaitedNode
+		}
+		switch {
+		case wait.Cause == causeNames[protocol.CauseNoMajority] && !slices.ContainsFunc(accepted, isForOtherNode):
+			return nil, cmp.Or(RequireAbsentNodes(waits, names), status.Errorf(codes.FailedPrecondition,
+				"%d ranges on %s have no majority without name=%q: start their nodes, or run `kalden range recover`; nothing was changed", wait.RangeCount, wait.Node, wait.AwaitedNode))
+		case wait.Cause == causeNames[protocol.CauseConflict]:
 			return nil, status.Errorf(codes.FailedPrecondition, "%d ranges on %s conflict with name=%q, and clients have had answers of both histories: restore a backup; nothing was changed",
-				wait.RangeCount, wait.Node, name)
+				wait.RangeCount, wait.Node, wait.AwaitedNode)
 		}
 	}
-	if len(waits) == 0 {
-		return nil, status.Errorf(codes.FailedPrecondition, "no range waits for name=%.100q; nothing was changed; `kalden range recover` completes incomplete ranges", name)
+	if len(accepted) == 0 {
+		return nil, status.Errorf(codes.FailedPrecondition, "no range waits for name=%.100q; nothing was changed; `kalden range recover` completes incomplete ranges", strings.Join(names, ", "))
 	}
-	return waits, nil
+	return accepted, RequireAbsentNodes(waits, names)
+}
+
+// RequireAbsentNodes fails unless names has every absent node of waits. A recovery reads the other ranges, and would wait for them.
+func RequireAbsentNodes(waits []*kaldenv1.WaitingRanges, names []string) error {
+	missing := filterItems(listAbsentNodes(waits), func(name string) bool { return !slices.Contains(names, name) })
+	if len(missing) == 0 {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "ranges also wait for %s: start each such node, or name it too; nothing was changed", strings.Join(missing, ", "))
+}
+
+func listAbsentNodes(waits []*kaldenv1.WaitingRanges) (names []string) {
+	for _, wait := range waits {
+		if wait.Cause == causeNames[protocol.CauseAbsentVoter] || wait.Cause == causeNames[protocol.CauseNoMajority] {
+			names = append(names, wait.AwaitedNode)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
