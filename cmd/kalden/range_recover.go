@@ -167,9 +167,9 @@ func printRecoveredRanges(output io.Writer, ranges []*kaldenv1.RecoveredRange) {
 		fmt.Fprintln(output, "No range has lost its majority, and none is incomplete.")
 		return
 	}
-	fmt.Fprintln(output, "RANGE\tTABLE\tSURVIVOR")
+	fmt.Fprintln(output, "RANGE\tTABLE\tSURVIVOR\tLOSSLESS")
 	for _, recovered := range ranges {
-		fmt.Fprintf(output, "%d\t%s\t%s\n", recovered.RangeId, recovered.Table, recovered.Survivor)
+		fmt.Fprintf(output, "%d\t%s\t%s\t%t\n", recovered.RangeId, recovered.Table, recovered.Survivor, recovered.IsLossless)
 	}
 }
 

@@ -380,8 +380,10 @@ type RecoveredRange struct {
 	RangeId uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
 	Table   string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
 	// The node whose replica the range continues from. It is empty once the recovery has started.
-	Survivor      string `protobuf:"bytes,3,opt,name=survivor,proto3" json:"survivor,omitempty"`
-	StartKey      []byte `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	Survivor string `protobuf:"bytes,3,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	StartKey []byte `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// With survivor: three of its six voters are known to be current, so the range loses nothing, and does not become incomplete.
+	IsLossless    bool `protobuf:"varint,5,opt,name=is_lossless,json=isLossless,proto3" json:"is_lossless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +444,13 @@ func (x *RecoveredRange) GetStartKey() []byte {
 		return x.StartKey
 	}
 	return nil
+}
+
+func (x *RecoveredRange) GetIsLossless() bool {
+	if x != nil {
+		return x.IsLossless
+	}
+	return false
 }
 
 // What is known of a transfer or another operation. Fields that no table has are not set.
@@ -604,12 +613,14 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\fis_completed\x18\x0e \x01(\bR\visCompleted\x1a>\n" +
 	"\x10GatewayUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"z\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9b\x01\n" +
 	"\x0eRecoveredRange\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1a\n" +
 	"\bsurvivor\x18\x03 \x01(\tR\bsurvivor\x12\x1b\n" +
-	"\tstart_key\x18\x04 \x01(\fR\bstartKey\"\x95\x04\n" +
+	"\tstart_key\x18\x04 \x01(\fR\bstartKey\x12\x1f\n" +
+	"\vis_lossless\x18\x05 \x01(\bR\n" +
+	"isLossless\"\x95\x04\n" +
 	"\x15UnestablishedTransfer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12)\n" +

@@ -53,13 +53,15 @@ type SurveyedReplica struct {
 	CommitIndex uint64      `json:"commit_index"`
 	LastIndex   uint64      `json:"last_index"`
 	LastTerm    uint64      `json:"last_term"`
+	// IsTrusted is set if the log is known to have every committed entry that the replica has acknowledged, and Descriptor every change that it knows to be committed.
+	IsTrusted bool `json:"is_trusted,omitempty"`
 	// Waits is set for a replica without a leader.
 	Waits []Wait `json:"waits,omitempty"`
 	// State is that of a multiraft.StateDescriber.
 	State []byte `json:"state,omitempty"`
 }
 
-// ForceCommand makes a replica the only voter of its range. It has no effect unless the replica is still in
+// ForceCommand makes a replica the only voter of its range, unless Lossless is set. It has no effect unless the replica is still in
 // Term, and the range has no quorum without the abandoned stores and BlockedStores.
 type ForceCommand struct {
 	Store   StoreID `json:"store"`
@@ -78,4 +80,13 @@ type ForceCommand struct {
 	IsWatermark bool   `json:"is_watermark,omitempty"`
 	// Operation, if not empty, is applied to the state machine before the range serves again.
 	Operation []byte `json:"operation,omitempty"`
+	// Lossless is nil unless the range has six voters, which exist from versions.Extensions on.
+	Lossless *LosslessForce `json:"lossless,omitempty"`
+}
+
+// LosslessForce states that a log has every committed entry if it has one of KeptTerm at ForceCommand.KeptIndex.
+// The range then stays complete, and keeps all members but those on LostStores.
+type LosslessForce struct {
+	KeptTerm   uint64    `json:"kept_term"`
+	LostStores []StoreID `json:"lost_stores"`
 }

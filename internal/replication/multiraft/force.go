@@ -74,6 +74,7 @@ func (r *replica) isMachineIdle() bool { return r.applier.job == nil && r.applie
 func (r *replica) describeForSurvey() protocol.SurveyedReplica {
 	last := r.log.getLastPosition()
 	surveyed := protocol.SurveyedReplica{Descriptor: r.descriptor, Term: r.log.term, CommitIndex: r.log.commit, LastIndex: last.Index, LastTerm: last.Term}
+	surveyed.IsTrusted = (r.store.handshake.isConfirmed || r.isTrusted()) && !r.log.isBelowFloor() && !r.hasUnappliedMembershipChange()
 	if r.election.leaderID == 0 {
 		surveyed.Waits = collectWaits(r.visitWaits)
 	}
@@ -109,6 +110,9 @@ func (s *Store) forceReplica(command protocol.ForceCommand) {
 	if senderIndex < 0 || command.Newest.HasQuorum(canVote) || !r.isMachineIdle() || r.raft.HasReady() || r.raft.BasicStatus().GetTerm() != command.Term {
 		return
 	}
+	if command.Lossless != nil && r.log.findTerm(command.KeptIndex) != command.Lossless.KeptTerm {
+		return
+	}
 	if command.Watermark = r.measureWatermark(); r.applier.failure != nil {
 		r.stopForFailure(r.applier.failure)
 		return
@@ -116,7 +120,7 @@ func (s *Store) forceReplica(command protocol.ForceCommand) {
 	command.IsWatermark = s.options.Version.IsActive(versions.Extensions)
 	l := r.log
 	keptIndex, term := min(max(command.KeptIndex, l.commit), l.getLastIndex()), l.term+forcedTermGap
-	s.options.Logger.Warn("an operator makes this replica the only voter", "range_id", r.rangeID, "commit_index", l.commit, "kept_index", keptIndex)
+	s.options.Logger.Warn("an operator continues the range from this replica", "range_id", r.rangeID, "commit_index", l.commit, "kept_index", keptIndex, "is_lossless", command.Lossless != nil)
 	s.clearFloor(l)
 	l.pendingSkipCount = 0
 	entry := &raftpb.Entry{Term: &term, Index: new(keptIndex + 1), Type: raftpb.EntryNormal.Enum(), Data: append([]byte{entryForce}, protocol.EncodeJSON(command)...)}
@@ -133,14 +137,25 @@ func (r *replica) applyForce(data []byte) {
 	if err := json.Unmarshal(data, &command); err != nil {
 		invariant.Failf("decode force command at index=%d: %v", r.applied.Index, err)
 	}
+	if command.Lossless == nil {
+		r.continueAlone(&command)
+	} else {
+		r.membership.setDescriptor(r.removeMembers(command.Store, func(listed protocol.Replica) bool { return slices.Contains(command.Lossless.LostStores, listed.Store) }))
+		r.store.logWriter.recordCommitIndex(r.log)
+	}
+	if command.Store == r.store.id { // The other survivors of a lossless force get the entry from a real leader.
+		_ = r.raft.ForgetLeader() // Step fails only for a nil message or a dropped proposal.
+		r.store.pending.addReplica(r)
+		r.election.restartCampaign(0)
+	}
+}
+
+func (r *replica) continueAlone(command *protocol.ForceCommand) {
 	if len(command.Operation) > 0 {
 		r.machine.Apply(command.Operation, nil)
 	}
-	r.removeOtherMembers()
-	next := r.membership.newNextDescriptor()
-	self, _ := next.FindReplica(r.id)
-	self.Role = quorum.RoleVoter
-	next.Replicas, next.NextReplicaID = []protocol.Replica{self}, max(next.NextReplicaID, command.Newest.NextReplicaID)+forcedCounterGap
+	next := r.removeMembers(r.store.id, func(listed protocol.Replica) bool { return listed.ID != r.id })
+	next.NextReplicaID = max(next.NextReplicaID, command.Newest.NextReplicaID) + forcedCounterGap
 	next.Generation, next.Epoch = max(next.Generation, command.Newest.Generation)+forcedCounterGap, max(next.Epoch, command.Newest.Epoch)+forcedCounterGap
 	if next.IsIncomplete() {
 		next.Recovery.Stage = min(next.Recovery.Stage, protocol.StageMeasured)
@@ -158,25 +173,31 @@ func (r *replica) applyForce(data []byte) {
 	if r.rejoin != nil {
 		r.performRejoinEffects(r.rejoin.HandleForce(next))
 	}
-	_ = r.raft.ForgetLeader() // Step fails only for a nil message or a dropped proposal.
-	r.store.pending.addReplica(r)
-	r.election.restartCampaign(0)
 }
 
-// removeOtherMembers changes the library's configuration by one member at a time, as it requires.
-func (r *replica) removeOtherMembers() {
+// removeMembers returns the next descriptor, in which forcedStore and each remaining voter of a joint configuration are voters.
+// It changes the library's configuration by one member at a time, as that requires.
+func (r *replica) removeMembers(forcedStore protocol.StoreID, isLost func(protocol.Replica) bool) *protocol.Descriptor {
 	if r.descriptor.IsJoint() {
 		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
 	}
 	applyChange := func(changeType raftpb.ConfChangeType, replicaID protocol.ReplicaID) {
 		r.raft.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{newChange(changeType, replicaID)}})
 	}
-	applyChange(raftpb.ConfChangeAddNode, r.id)
+	next := r.membership.newNextDescriptor()
+	next.Replicas = slices.DeleteFunc(next.Replicas, isLost)
+	for index, listed := range next.Replicas {
+		if listed.Role.CanVote() || listed.Store == forcedStore {
+			next.Replicas[index].Role = quorum.RoleVoter
+			applyChange(raftpb.ConfChangeAddNode, listed.ID)
+		}
+	}
 	for _, listed := range r.descriptor.Replicas {
-		if listed.ID != r.id {
+		if isLost(listed) {
 			applyChange(raftpb.ConfChangeRemoveNode, listed.ID)
 		}
 	}
+	return next
 }
 
 // IncompleteRejecter is a StateMachine that rejects most writes while its range is incomplete.

@@ -1,7 +1,7 @@
 // Package recovery brings back the ranges that have lost their majority (docs/range-recovery.md). Those that still have it,
 // and wait only because their nodes have rebooted, need no more than TrustDisks.
 //
-// Command sends four steps to the gateways: start (force.go), supply (supply.go), replay (replay.go) and
+// Command sends four steps to the gateways: start (force.go, lossless.go), supply (supply.go), replay (replay.go) and
 // release (release.go). The replay has four phases, each of which passes only its result to the next:
 // factCollector collects decision.Facts, decision.Decide maps them to a plan, planChecker tests that, and
 // planApplier stores it. queries.go reads the further facts that Decide asks for.

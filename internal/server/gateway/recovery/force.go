@@ -15,13 +15,15 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// survivorForcer makes the survivors the only voters of the lost ranges.
+// survivorForcer continues the lost ranges from their survivors.
 type survivorForcer struct {
 	*recoveryRequest
 	lostNames []string
 	hasForced bool
 	// lacksDirectory reports that placement has failed to answer during the step.
 	lacksDirectory bool
+	// No force that can lose entries precedes lossyStartTime.
+	lossyStartTime time.Duration
 }
 
 func (r *recoveryRequest) planRecovery(lostNames []string) (*kaldenv1.RecoverRangesResponse, error) {
@@ -116,14 +118,12 @@ func (f *survivorForcer) forceSurvivors() (forced []*kaldenv1.RecoveredRange, _ 
 		if f.client.gateway.Loop.Now() >= endTime {
 			return nil, fmt.Errorf("the survivor of range %d has not taken over; see the log of its node, and repeat the command", commands[0].RangeID)
 		}
+		if forced = addForcedRanges(forced, p.ranges); f.forceLosslessRanges(p) {
+			continue
+		}
 		if slices.ContainsFunc(commands, isOracleCommand) {
 			if err := f.requireAllGateways(); err != nil {
 				return nil, err
-			}
-		}
-		for _, planned := range p.ranges {
-			if planned.Survivor != "" && !containsRange(forced, planned) {
-				forced = append(forced, planned)
 			}
 		}
 		// The oracle comes last, because its new state depends on the evidence table.
@@ -158,6 +158,20 @@ func (f *survivorForcer) convertDirectories(stores []protocol.StoreID, endTime t
 		return nil
 	}
 	return fmt.Errorf("stores=%d have not converted their directories of storage format 1; see the logs of their nodes, and repeat the command", stores)
+}
+
+// addForcedRanges keeps the latest plan of each range.
+func addForcedRanges(forced, planned []*kaldenv1.RecoveredRange) []*kaldenv1.RecoveredRange {
+	for _, target := range planned {
+		switch index := slices.IndexFunc(forced, func(other *kaldenv1.RecoveredRange) bool { return other.RangeId == target.RangeId }); {
+		case target.Survivor == "":
+		case index < 0:
+			forced = append(forced, target)
+		default:
+			forced[index] = target
+		}
+	}
+	return forced
 }
 
 func containsRange(ranges []*kaldenv1.RecoveredRange, target *kaldenv1.RecoveredRange) bool {

@@ -14,7 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// planner decides which replicas continue alone.
+// planner decides from which replicas the lost ranges continue.
 type planner struct {
 	*clusterSurvey
 	lostNodes []string
@@ -29,6 +29,8 @@ type planner struct {
 	waitErr                   error
 	commands                  []protocol.ForceCommand
 	lostStores, adoptedStores []protocol.StoreID
+	// needsExclusion is set if a lossless command holds only once a survey shows that all survivors have excluded the lost stores.
+	needsExclusion bool
 	// oracleState is that of the oracle's survivor, if commands has one for it.
 	oracleState []byte
 }
@@ -45,7 +47,8 @@ func (p *planner) planRanges(lacksDirectory, hasLostNames bool) error {
 				return err
 			}
 			p.commands, plannedEndKey = append(p.commands, command), command.EndKey
-			p.ranges = append(p.ranges, convertRange(descriptor, p.getName(survivor.Address)))
+			planned := convertRange(descriptor, p.getName(survivor.Address))
+			planned.IsLossless, p.ranges = command.Lossless != nil, append(p.ranges, planned)
 			if p.addLostStores(slices.Concat(descriptor.Replicas, survivor.Descriptor.Replicas)); isOracleCommand(command) {
 				p.oracleState = survivor.State
 			}
@@ -151,7 +154,9 @@ func (p *planner) planForce(lost *protocol.Descriptor) (command protocol.ForceCo
 	}
 	newest, own := *lost, survivor.Descriptor
 	command.Store, command.RangeID, command.Term, command.EndKey, command.Newest = survivor.Store, own.ID, survivor.Term, own.EndKey, &newest
-	command.BlockedStores = p.listBlockedStores(lost)
+	if command.BlockedStores = p.listBlockedStores(lost); p.planLosslessForce(lost, survivor, &command) {
+		return command, survivor, nil
+	}
 	// Uncommitted entries can have the only copy of an outcome, a record or a registration. Elsewhere those of a deposed leader could number
 	// an entry before one that only the lost replicas had, raise a coverage past a missed period, or add a change of the tails that never applied.
 	if table := keyspace.GetTable(own.StartKey); table == keyspace.TableRequest || table == keyspace.TableEvidence || table == keyspace.TablePlacement {

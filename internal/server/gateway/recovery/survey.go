@@ -26,7 +26,8 @@ type surveyedReplica struct {
 
 // clusterSurvey holds the answers of all nodes that are up.
 type clusterSurvey struct {
-	// stores, disks and names are by address.
+	// stores, disks, exclusions and names are by address.
+	exclusions        map[string][]protocol.StoreID
 	disks             map[string]*protocol.DiskState
 	stores            map[string]protocol.StoreID
 	names             map[string]string
@@ -70,7 +71,9 @@ func newNodeSurveyor(gateway *core.Core, task *eventloop.Task) *nodeSurveyor {
 
 // surveyNodes needs no Raft group. It also asks the nodes that only the answers name.
 func (s *nodeSurveyor) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey {
-	c := &clusterSurvey{disks: map[string]*protocol.DiskState{}, stores: map[string]protocol.StoreID{}, names: map[string]string{}}
+	c := &clusterSurvey{
+		exclusions: map[string][]protocol.StoreID{}, disks: map[string]*protocol.DiskState{}, stores: map[string]protocol.StoreID{}, names: map[string]string{},
+	}
 	query.NeedsRegistry = true
 	isAsked, addresses := map[string]bool{}, s.gateway.Recovery.ListKnownNodes()
 	for len(addresses) > 0 {
@@ -91,6 +94,7 @@ func (s *nodeSurveyor) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey 
 			answer := answers[address]
 			location := protocol.Location{Store: answer.Store, Address: address}
 			c.stores[address], c.disks[address], c.abandoned = answer.Store, answer.Disk, append(c.abandoned, answer.AbandonedStores...)
+			c.exclusions[address] = answer.AbandonedStores
 			var registry placement.Registry
 			_ = json.Unmarshal(answer.Registry, &registry) // Most nodes have none.
 			for _, node := range registry.Nodes {
