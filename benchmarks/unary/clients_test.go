@@ -128,10 +128,14 @@ func (g *gateway) readCPUSeconds(b *testing.B) float64 {
 	return seconds
 }
 
-func (g *gateway) sendHTTP(transport *http.Transport, method, path string, body []byte) ([]byte, error) {
+func (g *gateway) buildHTTPRequest(method, path string, body []byte) *http.Request {
 	request, _ := http.NewRequestWithContext(g.ctx, method, g.options.URLs[0]+path, bytes.NewReader(body))
 	request.Header.Set("Authorization", "Bearer "+g.options.Token)
-	response, err := transport.RoundTrip(request)
+	return request
+}
+
+func (g *gateway) sendHTTP(transport *http.Transport, method, path string, body []byte) ([]byte, error) {
+	response, err := transport.RoundTrip(g.buildHTTPRequest(method, path, body))
 	if err != nil {
 		return nil, err
 	}
@@ -162,25 +166,32 @@ func newLedgerCall(ctx context.Context, batchSize int, ledgers ...kaldenv1.Ledge
 	}
 }
 
-func (g *gateway) newGRPCCall(b *testing.B, address string, batchSize int) call {
-	var ledgers []kaldenv1.LedgerClient
+func (g *gateway) dialConnections(b *testing.B, address string) (ledgers []kaldenv1.LedgerClient) {
 	for range connectionCount {
 		ledgers = append(ledgers, g.dialGRPC(b, address))
 	}
-	return newLedgerCall(g.ctx, batchSize, ledgers...)
+	return ledgers
+}
+
+func (g *gateway) newGRPCCall(b *testing.B, address string, batchSize int) call {
+	return newLedgerCall(g.ctx, batchSize, g.dialConnections(b, address)...)
 }
 
 func (g *gateway) newClientCall(b *testing.B, batchSize int) call {
 	return newLedgerCall(g.ctx, batchSize, g.openClient(b).Ledger)
 }
 
-func (g *gateway) newJSONCall(b *testing.B, isHTTP2 bool, batchSize int) call {
-	var transports []*http.Transport
+func (g *gateway) openTransports(b *testing.B, isHTTP2 bool) (transports []*http.Transport) {
 	for range connectionCount {
 		transport := &http.Transport{TLSClientConfig: g.settings.Clone(), ForceAttemptHTTP2: isHTTP2, MaxIdleConnsPerHost: 40, MaxConnsPerHost: 40}
 		b.Cleanup(transport.CloseIdleConnections)
 		transports = append(transports, transport)
 	}
+	return transports
+}
+
+func (g *gateway) newJSONCall(b *testing.B, isHTTP2 bool, batchSize int) call {
+	transports := g.openTransports(b, isHTTP2)
 	return func() int {
 		batch := buildTransfers(batchSize)
 		path, message := "/v1/transfers:batch", proto.Message(batch)
