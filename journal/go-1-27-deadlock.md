@@ -5,7 +5,12 @@
 **Symptom.** With Go 1.27.0, `TestAPI/gRPC/slow_reader` hung until its timeout. With the tag `http2legacy` it passed in 0.3 s.
 
 **Cause.** Without that tag, `x/net` leaves HTTP/2 to `net/http` and ignores the write scheduler.
+That scheduler let a stream's `WINDOW_UPDATE` overtake its unread results. `net/http` queues it behind them, so a client that sends before it reads stops after one window.
 
-**Fix.** Such a build now fails, with a message that names the tag. `go.mod` can neither set a tag nor bound the toolchain from above.
+**First fix.** Such a build failed, with a message that named the tag. A newcomer's first command then failed too.
 
-**Test.** `TestAPI/gRPC/slow_reader` with `GOTOOLCHAIN=go1.27.0`, which CI does not use.
+**Fix.** The scheduler is deleted. The streams of `net/http` have a window of 1 GiB, so they need no update while their results are unread. The connection's window of 4 MiB,
+whose updates overtake data, still bounds the memory. The price is that one stream which is no longer read can fill that window; it used to take four.
+The documentation of `net/http` names 4 MiB as the largest window, but its source accepts 2 GiB in Go 1.26 and 1.27.
+
+**Test.** `TestAPI/gRPC/slow_reader`, also with `GOTOOLCHAIN=go1.27.3`.

@@ -36,6 +36,13 @@ type ledgerMessage interface {
 	UnmarshalVT(encoded []byte) error
 }
 
+func measureMessage(message proto.Message) int {
+	if generated, isGenerated := message.(ledgerMessage); isGenerated {
+		return generated.SizeVT()
+	}
+	return proto.Size(message)
+}
+
 func marshalMessage(message proto.Message) ([]byte, error) {
 	if generated, isGenerated := message.(ledgerMessage); isGenerated {
 		return generated.MarshalVT()
@@ -56,6 +63,14 @@ func getRequestBody(ctx context.Context) io.Reader {
 		return call.body
 	}
 	return getTransportReader(ctx)
+}
+
+// getMaxUnreadBytes returns the input that the server can buffer while the gRPC call of ctx is not read.
+func getMaxUnreadBytes(ctx context.Context) int {
+	if ctx.Value(httpCallKey{}) != nil {
+		return connectionWindowBytes
+	}
+	return flowControlBytes
 }
 
 // messageHeader precedes each gRPC message.

@@ -86,7 +86,7 @@ func (s *Server) adaptStandardHandler(handler grpc.StreamHandler, hasOneRequest 
 		defer adapted.reservation.Release()
 		byteCount := streamOverheadBytes
 		if !hasOneRequest {
-			byteCount += flowControlBytes // gRPC buffers requests while a response waits for the client.
+			byteCount += getMaxUnreadBytes(stream.Context()) // gRPC buffers requests while a response waits for the client.
 		}
 		// Clients without a credential must not take the memory of those that have one.
 		if socket := getConnection(stream.Context()).socket; !socket.IsAuthenticated() {

@@ -6,6 +6,11 @@ import (
 	"net/http"
 )
 
+// sharedStreamWindowBytes lets a client send the items of maxUnsentCount results without a WINDOW_UPDATE for its stream.
+// net/http queues that frame behind the stream's unread results, so a client that sends before it reads deadlocks
+// after one window. Updates of the connection's window overtake results. net/http accepts values up to math.MaxInt32.
+const sharedStreamWindowBytes = 1 << 30
+
 func newHTTPServer(handler http.Handler) *http.Server {
 	// An apiConnection is already decrypted, so net/http sees its HTTP/2 as unencrypted.
 	var protocols http.Protocols
@@ -24,7 +29,7 @@ func newHTTPServer(handler http.Handler) *http.Server {
 		},
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxCallsPerConnection, MaxReadFrameSize: maxFrameBytes,
-			MaxReceiveBufferPerStream: flowControlBytes, MaxReceiveBufferPerConnection: connectionWindowBytes,
+			MaxReceiveBufferPerStream: sharedStreamWindowBytes, MaxReceiveBufferPerConnection: connectionWindowBytes,
 			SendPingTimeout: pingInterval, PingTimeout: pingTimeout,
 		},
 		Protocols:         &protocols,

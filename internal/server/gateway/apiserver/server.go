@@ -33,9 +33,9 @@ const (
 	// secondaryCommitDelay lets the commits of acknowledged transfers' secondary locks leave before
 	// the process exits, so that no node has to resolve them.
 	secondaryCommitDelay = 50 * time.Millisecond
-	// flowControlBytes is the HTTP/2 window of a gRPC stream. A fixed window disables bandwidth probes.
+	// flowControlBytes is the HTTP/2 window of a stream of grpc-go. A fixed window disables bandwidth probes.
 	flowControlBytes = 1 << 20
-	// connectionWindowBytes is the largest window of a connection that net/http allows.
+	// connectionWindowBytes is the HTTP/2 window of a connection. In net/http it bounds the unread input of all streams.
 	connectionWindowBytes = 4<<20 - 1
 	maxFrameBytes         = 16 << 10
 	// A client holds back the calls beyond maxCallsPerConnection, which costs the gateway nothing. It
@@ -142,9 +142,6 @@ func (s *Server) ServeAPI(ctx context.Context, listener, grpcListener net.Listen
 	}
 	services = append(services, s.listStandardServices(services)...)
 	httpServer, grpcServer := newHTTPServer(s.routeGRPC(services, handler)), s.newGRPCServer(services)
-	if err := installWriteScheduler(httpServer); err != nil {
-		return err
-	}
 
 	// Both servers return only when they are stopped: a connectionQueue has no other error.
 	connections := newAcceptor(listener.Addr(), apiTLS, s.pacer)

@@ -131,10 +131,10 @@ func (t *itemStream) waitForBacklog(ctx context.Context) error {
 		return nil
 	}
 	// While the stream is not read, gRPC buffers its flow-control window.
-	if err := t.reservation.ReserveBytes(flowControlBytes); err != nil {
+	if err := t.reservation.ReserveBytes(getMaxUnreadBytes(ctx)); err != nil {
 		return err
 	}
-	defer t.reservation.AdjustBytes(-flowControlBytes)
+	defer t.reservation.AdjustBytes(-getMaxUnreadBytes(ctx))
 	for t.isBacklogged() {
 		select {
 		case <-t.receiverWakeup:
