@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -23,9 +22,11 @@ func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
 		return appendJSONResult(make([]byte, 0, resultJSONBytes), value), nil
 	case *kaldenv1.BatchPostTransfersResponse:
 		return encodeJSONResults(value.Results), nil
-	case *kaldenv1.ListEntriesResponse, *kaldenv1.ReadBalancesResponse:
+	case *kaldenv1.ListEntriesResponse:
+		return encodeJSONPage(value), nil
+	case *kaldenv1.Account, *kaldenv1.ReadBalancesResponse:
 		message := value.(proto.Message)
-		return appendJSONMessage(make([]byte, 0, jsonExpansion*proto.Size(message)), message.ProtoReflect()), nil
+		return appendJSONMessage(make([]byte, 0, jsonExpansion*measureMessage(message)), message.ProtoReflect()), nil
 	default:
 		return m.JSONPb.Marshal(value)
 	}
@@ -83,11 +84,11 @@ func appendJSONValue(buffer []byte, field protoreflect.FieldDescriptor, value pr
 }
 
 func appendJSONString(buffer []byte, text string) []byte {
-	if strings.ContainsFunc(text, func(character rune) bool {
-		return character < ' ' || character > '~' || character == '"' || character == '\\'
-	}) {
-		quoted, _ := json.Marshal(text) // A string always has an encoding.
-		return append(buffer, quoted...)
+	for _, character := range []byte(text) {
+		if character < ' ' || character > '~' || character == '"' || character == '\\' {
+			quoted, _ := json.Marshal(text) // A string always has an encoding.
+			return append(buffer, quoted...)
+		}
 	}
 	return append(append(append(buffer, '"'), text...), '"')
 }

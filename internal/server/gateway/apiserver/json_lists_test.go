@@ -43,7 +43,7 @@ func drawFields(t *rapid.T, message protoreflect.Message) {
 func TestListResponsesEncodeLikeProtojson(t *testing.T) {
 	marshaler := newJSONMarshaler()
 	rapid.Check(t, func(t *rapid.T) {
-		for _, response := range []proto.Message{&kaldenv1.TransferResult{}, &kaldenv1.BatchPostTransfersResponse{}, &kaldenv1.ListEntriesResponse{}, &kaldenv1.ReadBalancesResponse{}} {
+		for _, response := range []proto.Message{&kaldenv1.Account{}, &kaldenv1.TransferResult{}, &kaldenv1.BatchPostTransfersResponse{}, &kaldenv1.ListEntriesResponse{}, &kaldenv1.ReadBalancesResponse{}} {
 			drawFields(t, response.ProtoReflect())
 			expected, err := marshaler.JSONPb.Marshal(response)
 			require.NoError(t, err)

@@ -88,7 +88,7 @@ func isReadRole(role config.Role) bool { return role == config.RoleRead || role 
 
 // reserveResult raises the reservation of a read from estimatedBytes to what response and its encoding take.
 func (c *unaryCall) reserveResult(response proto.Message, estimatedBytes int) error {
-	byteCount := proto.Size(response)
+	byteCount := measureMessage(response)
 	if c.isJSON {
 		byteCount *= 1 + jsonExpansion
 	}
