@@ -2847,6 +2847,9 @@ type StreamTransfersResponse struct {
 	IsGatewayUnready bool `protobuf:"varint,2,opt,name=is_gateway_unready,json=isGatewayUnready,proto3" json:"is_gateway_unready,omitempty"`
 	// The bytes that the gateway has read from this connection. They grow during a slow upload, and not during a stalled one.
 	ReceivedBytes uint64 `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	// The position of the rack of this gateway among the preferred racks; 0 is the most preferred, and the rank of every gateway if no rack is preferred.
+	// It can change with any response. A client should send new items to the ready gateways of the lowest rank.
+	GatewayRank   uint32 `protobuf:"varint,4,opt,name=gateway_rank,json=gatewayRank,proto3" json:"gateway_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2898,6 +2901,13 @@ func (x *StreamTransfersResponse) GetIsGatewayUnready() bool {
 func (x *StreamTransfersResponse) GetReceivedBytes() uint64 {
 	if x != nil {
 		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *StreamTransfersResponse) GetGatewayRank() uint32 {
+	if x != nil {
+		return x.GatewayRank
 	}
 	return 0
 }
@@ -3320,6 +3330,8 @@ type StreamReadsResponse struct {
 	IsGatewayUnready bool `protobuf:"varint,2,opt,name=is_gateway_unready,json=isGatewayUnready,proto3" json:"is_gateway_unready,omitempty"`
 	// As in StreamTransfersResponse.
 	ReceivedBytes uint64 `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	// As in StreamTransfersResponse.
+	GatewayRank   uint32 `protobuf:"varint,4,opt,name=gateway_rank,json=gatewayRank,proto3" json:"gateway_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3371,6 +3383,13 @@ func (x *StreamReadsResponse) GetIsGatewayUnready() bool {
 func (x *StreamReadsResponse) GetReceivedBytes() uint64 {
 	if x != nil {
 		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *StreamReadsResponse) GetGatewayRank() uint32 {
+	if x != nil {
+		return x.GatewayRank
 	}
 	return 0
 }
@@ -3621,11 +3640,12 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"`\n" +
 	"\x16StreamTransfersRequest\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.kalden.v1.TransferItemR\x05items\x12\x17\n" +
-	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\xa7\x01\n" +
+	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\xca\x01\n" +
 	"\x17StreamTransfersResponse\x127\n" +
 	"\aresults\x18\x01 \x03(\v2\x1d.kalden.v1.TransferItemResultR\aresults\x12,\n" +
 	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\x12%\n" +
-	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\"\x9a\x04\n" +
+	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12!\n" +
+	"\fgateway_rank\x18\x04 \x01(\rR\vgatewayRank\"\x9a\x04\n" +
 	"\bReadItem\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\n" +
@@ -3653,11 +3673,12 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\bresponse\"?\n" +
 	"\x12StreamReadsRequest\x12)\n" +
-	"\x05items\x18\x01 \x03(\v2\x13.kalden.v1.ReadItemR\x05items\"\x9f\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x13.kalden.v1.ReadItemR\x05items\"\xc2\x01\n" +
 	"\x13StreamReadsResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.kalden.v1.ReadItemResultR\aresults\x12,\n" +
 	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\x12%\n" +
-	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes*\x96\x01\n" +
+	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12!\n" +
+	"\fgateway_rank\x18\x04 \x01(\rR\vgatewayRank*\x96\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +

@@ -2208,6 +2208,11 @@ func (m *StreamTransfersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GatewayRank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayRank))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ReceivedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedBytes))
 		i--
@@ -2756,6 +2761,11 @@ func (m *StreamReadsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GatewayRank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayRank))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ReceivedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedBytes))
@@ -3694,6 +3704,9 @@ func (m *StreamTransfersResponse) SizeVT() (n int) {
 	if m.ReceivedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedBytes))
 	}
+	if m.GatewayRank != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayRank))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3976,6 +3989,9 @@ func (m *StreamReadsResponse) SizeVT() (n int) {
 	}
 	if m.ReceivedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedBytes))
+	}
+	if m.GatewayRank != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayRank))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9760,6 +9776,25 @@ func (m *StreamTransfersResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayRank", wireType)
+			}
+			m.GatewayRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayRank |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10739,6 +10774,25 @@ func (m *StreamReadsResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReceivedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayRank", wireType)
+			}
+			m.GatewayRank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayRank |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
