@@ -93,9 +93,17 @@ type BatchTree struct {
 
 // SetRecords computes the tree of records, of which there are 2 to MaxBatchSize.
 func (t *BatchTree) SetRecords(records [][]byte) {
-	tree := slices.Grow(t.hashes[:0], 2*len(records)+bits.Len(uint(len(records))))
-	for _, record := range records {
-		tree = append(tree, hashLeaf(record))
+	t.SetHashes(len(records), func(index int) tlog.Hash { return HashRecord(records[index]) })
+}
+
+// HashRecord returns the hash of record in the tree of its batch.
+func HashRecord(record []byte) tlog.Hash { return hashLeaf(record) }
+
+// SetHashes computes the tree of size records, given the result of HashRecord for each index in ascending order.
+func (t *BatchTree) SetHashes(size int, getHash func(index int) tlog.Hash) {
+	tree := slices.Grow(t.hashes[:0], 2*size+bits.Len(uint(size)))
+	for index := range size {
+		tree = append(tree, getHash(index))
 	}
 	for level := tree; len(level) > 1; level = tree[len(tree)-(len(level)+1)/2:] {
 		for pair := range slices.Chunk(level, 2) {
@@ -106,7 +114,7 @@ func (t *BatchTree) SetRecords(records [][]byte) {
 			}
 		}
 	}
-	t.hashes, t.size = tree, len(records)
+	t.hashes, t.size = tree, size
 }
 
 // AppendProof appends the batch proof of the record at index.

@@ -155,6 +155,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 
 - [The audit printed no report for a missing sealed record](audit-missing-sealed-record.md)
 - [One signature per record, or one per Merkle batch](batch-signatures.md)
+- [One evidence row for 16 records](record-groups.md)
 - [A checksum round took the index of a round that had timed out](checksum-round-takes-earlier-index.md)
 - [Cosigned calls ignored a change of a witness's key](cosigned-receipt-ignores-changed-policy.md)
 - [Cosigned calls failed although the quorum signed before their deadline](cosigned-wait.md)

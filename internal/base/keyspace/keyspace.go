@@ -112,6 +112,20 @@ func AppendEvidenceKey(buffer []byte, tailIndex byte, startTimestamp uint64) []b
 	return binary.BigEndian.AppendUint64(append(buffer, byte(TableEvidence), tailIndex), startTimestamp)
 }
 
+// EvidenceWindowSize is the number of timestamps in a window. Windows start at its multiples. Evidence keys
+// share a stored row only within one, and the table splits only between them.
+const EvidenceWindowSize = 1 << 14
+
+// AlignEvidenceKey returns the start of the window of key, which is in the evidence table.
+func AlignEvidenceKey(key []byte) []byte {
+	var padded [10]byte
+	size := copy(padded[:], key)
+	if timestamp := binary.BigEndian.Uint64(padded[2:]); timestamp%EvidenceWindowSize != 0 {
+		return AppendEvidenceKey(nil, key[1], timestamp-timestamp%EvidenceWindowSize)
+	}
+	return key[:size]
+}
+
 // AppendRequestKey appends the key of the request row with digest.
 func AppendRequestKey(buffer []byte, digest [DigestSize]byte) []byte {
 	return append(append(buffer, byte(TableRequest)), digest[:]...)

@@ -19,3 +19,8 @@ func ForWriteAs[T, Field any](field *Field) {
 		loadExclusive(unsafe.Pointer(field), unsafe.Sizeof(*whole))
 	}
 }
+
+// ForElements is ForWrite of each element.
+func ForElements[T any](values []T) {
+	loadExclusive(unsafe.Pointer(unsafe.SliceData(values)), uintptr(len(values))*unsafe.Sizeof(values[0]))
+}

@@ -115,7 +115,7 @@ func (h *harness) splitTail(gateway *testcluster.Gateway) {
 			return protocol.RangeStatus{}, err
 		}
 		client := placement.Client{Loop: gateway.Process, Task: task, Sender: gateway.Router, Deadline: deadline}
-		return client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: keyspace.AppendEvidenceKey(nil, 0, timestamp)})
+		return client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: keyspace.AlignEvidenceKey(keyspace.AppendEvidenceKey(nil, 0, timestamp))})
 	})
 	require.NoError(h.t, err)
 }

@@ -3,11 +3,9 @@ package mvcc
 import (
 	"bytes"
 	"crypto/ed25519"
-	"encoding/binary"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
 // The first byte of a signed record in the text of an entry gives its form. All forms but recordCopied
@@ -20,12 +18,6 @@ const (
 	// the form recordInBatch. The decoder computes their proofs again.
 	recordFirstOfBatch
 	recordInBatch
-)
-
-// A record has its transfer ID at transferIDOffset, and then its request digest, up to recordCallerOffset.
-const (
-	transferIDOffset   = 10
-	recordCallerOffset = transferIDOffset + timestampSize + keyspace.DigestSize
 )
 
 type recordEncoder struct {
@@ -42,8 +34,7 @@ func parseOwnRecord(o *parsedOperation) (signed evidence.Signed, isOwn bool) {
 		return signed, false
 	}
 	signed, err := evidence.ParseSigned(o.rest)
-	return signed, err == nil && len(signed.Record) >= recordCallerOffset && binary.BigEndian.Uint64(signed.Record[transferIDOffset:]) == o.start &&
-		bytes.Equal(signed.Record[transferIDOffset+timestampSize:recordCallerOffset], o.primary)
+	return signed, err == nil && isRecordOf(signed.Record, o.start, o.primary)
 }
 
 // startsWithBatch reports whether operations start with all records of the batch of first, in order and with correct proofs.

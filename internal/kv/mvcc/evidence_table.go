@@ -4,14 +4,26 @@ import (
 	"bytes"
 
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/replication/storage"
+	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
 // evidenceTable holds the record of each committed attempt, and the copy of each refusal and
 // cancellation, by start timestamp.
 type evidenceTable struct {
 	baseTable
-	recentEvidence timestampFilter
+	attempts evidenceRows
+}
+
+func newEvidenceTable(base baseTable) *evidenceTable {
+	created := &evidenceTable{baseTable: base}
+	created.resetMemory()
+	return created
+}
+
+// resetMemory requires that the range has no lock in memory.
+func (t *evidenceTable) resetMemory() {
+	t.attempts = evidenceRows{stored: t.rows, usedTimestamps: timestampFilter{floor: t.highestEvidence}}
 }
 
 func (t *evidenceTable) applyWrite(operationCode code, key, arguments, result []byte) []byte {
@@ -25,6 +37,10 @@ func (t *evidenceTable) applyWrite(operationCode code, key, arguments, result []
 		return appendStatus(result, StatusMalformed)
 	case operationCode == codePrewriteEvidence:
 		return appendStatus(result, t.prewriteEvidence(key, &reader))
+	case operationCode == codePrewriteGroup:
+		return appendStatus(result, t.prewriteGroup(key, arguments))
+	case operationCode == codeCommitGroup:
+		return appendStatus(result, t.commitGroup(key, &reader))
 	case operationCode == codeRecordUncommitted:
 		return appendStatus(result, t.recordUncommitted(key, &reader))
 	default:
@@ -44,55 +60,145 @@ func (t *evidenceTable) executeQuery(operationCode code, key, arguments, result 
 	}
 }
 
-func (t *evidenceTable) alignSplitKey(key []byte) []byte { return key[:min(len(key), evidenceKeySize)] }
+// alignSplitKey returns the start of the window of key, so that no record group is divided.
+func (t *evidenceTable) alignSplitKey(key []byte) []byte {
+	return keyspace.AlignEvidenceKey(key)
+}
 
-// saveMemory releases the filter of a range without locks, which may now stay idle.
+// saveMemory also releases the memory of a range without locks, which may now stay idle.
 func (t *evidenceTable) saveMemory() {
-	if !t.IsBusy() {
-		t.recentEvidence = timestampFilter{floor: t.highestEvidence}
+	if t.attempts.saveGroups(t.span.StartKey, t.span.EndKey); !t.IsBusy() {
+		t.resetMemory()
+	}
+}
+
+func (t *evidenceTable) restoreMemory(rows []storedRow) {
+	t.baseTable.restoreMemory(rows)
+	for held := t.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		if held.kind != lockGroupMember {
+			continue
+		}
+		if held.group, _ = t.attempts.findOverlap(held.key, held.StartTimestamp); held.group == nil || held.group.lockCount == 0 {
+			invariant.Failf("evidence lock with key=%x has no record group with locks", held.key)
+		}
 	}
 }
 
 func (t *evidenceTable) prewriteEvidence(key []byte, reader *codec.Reader) Status {
 	attempt, value := readAttempt(reader), reader.ReadRest()
-	start := attempt.StartTimestamp
-	if reader.Err() != nil || start != GetEvidenceTimestamp(key) {
+	if reader.Err() != nil || attempt.StartTimestamp != GetEvidenceTimestamp(key) {
 		return StatusMalformed
 	}
-	if t.findSecondaryLock(key, start) != nil {
-		return StatusOK
+	return t.lockRecord(key, attempt, value)
+}
+
+func (t *evidenceTable) isClosed(startTimestamp uint64) bool {
+	return startTimestamp <= t.closedBound
+}
+
+func (t *evidenceTable) lockRecord(key []byte, attempt Attempt, signed []byte) Status {
+	switch {
+	case t.findSecondaryLock(key, attempt.StartTimestamp) != nil:
+	case t.isClosed(attempt.StartTimestamp):
+		return StatusRejected
+	case !t.attempts.hasRow(key):
+		t.createLock(lockContent{Attempt: attempt, kind: lockEvidence}, key, signed, nil)
 	}
-	if start <= t.closedBound {
+	return StatusOK
+}
+
+// prewriteGroup takes no lock if it repeats an applied copy: the attempt of a member that has lost its lock has
+// its outcome, or can never get one. If any other row overlaps the group, each record is locked by itself.
+func (t *evidenceTable) prewriteGroup(key, arguments []byte) Status {
+	added, owner := decodePrewriteGroup(key, arguments)
+	if added == nil {
+		return StatusMalformed
+	}
+	t.extraOperationCount += len(added.members) - 1
+	group, row := t.attempts.findUsed(key, added.getLastTimestamp())
+	switch {
+	case group != nil && group.key == added.key && group.getFirstTimestamp() == added.getFirstTimestamp():
+		return StatusOK
+	case t.isClosed(added.getFirstTimestamp()) || !t.span.ContainsKey(added.key[:]):
 		return StatusRejected
 	}
-	if t.recentEvidence.mayContain(start) {
-		if _, isResolved := t.rows.Get(storage.ColumnData, key); isResolved {
-			return StatusOK
+	memberKey, hasOverlap := added.key, group != nil || row != nil
+	for index := 0; index < len(added.members) && !hasOverlap; index++ {
+		start := added.members[index].startTimestamp
+		hasOverlap = t.findSecondaryLock(keyspace.AppendEvidenceKey(memberKey[:0], key[1], start), start) != nil
+	}
+	for index := range added.members {
+		member := &added.members[index]
+		attempt := Attempt{StartTimestamp: member.startTimestamp, Primary: Digest(member.content[recordDigestOffset:]), Owner: owner}
+		if t.keyBuffer = keyspace.AppendEvidenceKey(t.keyBuffer[:0], key[1], member.startTimestamp); hasOverlap {
+			t.lockRecord(t.keyBuffer, attempt, added.appendSigned(nil, index))
+		} else {
+			t.createLock(lockContent{Attempt: attempt, kind: lockGroupMember}, t.keyBuffer, nil, nil)
+			t.locks.newest.group = added
 		}
 	}
-	t.createLock(lockContent{Attempt: attempt, kind: lockEvidence}, key, value, nil)
+	if !hasOverlap {
+		t.highestEvidence = max(t.highestEvidence, added.getLastTimestamp())
+		t.attempts.addGroup(added)
+	}
+	return StatusOK
+}
+
+func (t *evidenceTable) commitGroup(key []byte, reader *codec.Reader) Status {
+	var commits [MaxGroupSize]struct{ start, commit uint64 }
+	var memberKey [evidenceKeySize]byte
+	first, count := min(GetEvidenceTimestamp(key), maxTimestamp), 0
+	for ; reader.Len() > 0 && count < MaxGroupSize; count++ {
+		commits[count].start = readLaterTimestamp(reader, first)
+		commits[count].commit = readLaterTimestamp(reader, commits[count].start)
+	}
+	if reader.Finish() != nil {
+		return StatusMalformed
+	}
+	t.extraOperationCount += max(count-1, 0)
+	for _, member := range commits[:count] {
+		t.prefetchLock(member.start)
+	}
+	t.prefetchLockedState(commits[0].start)
+	for _, member := range commits[:count] {
+		if held := t.findSecondaryLock(keyspace.AppendEvidenceKey(memberKey[:0], key[1], member.start), member.start); held != nil {
+			t.resolveEvidenceLock(held, member.commit)
+		}
+	}
 	return StatusOK
 }
 
 func (t *evidenceTable) resolveEvidenceLock(held *lock, commit uint64) {
-	if commit > held.StartTimestamp {
-		t.valueBuffer = append(codec.AppendUvarint(t.valueBuffer[:0], commit-held.StartTimestamp), held.value...)
-		t.storeEvidenceRow(held.key, held.StartTimestamp, t.valueBuffer)
+	switch start := held.StartTimestamp; {
+	case held.group != nil && commit > start:
+		held.group.commitMember(start, commit)
+		t.attempts.storeIfUnlocked(held.group)
+	case held.group != nil:
+		t.storeEvidenceRow(held.key, start, nil)
+	case commit > start:
+		t.valueBuffer = append(codec.AppendUvarint(t.valueBuffer[:0], commit-start), held.value...)
+		t.storeEvidenceRow(held.key, start, t.valueBuffer)
 	}
 	t.removeLock(held)
 }
 
 func (t *evidenceTable) storeEvidenceRow(key []byte, start uint64, row []byte) {
 	t.highestEvidence = max(t.highestEvidence, start)
-	t.recentEvidence.addTimestamp(start)
-	t.rows.Set(storage.ColumnData, key, row)
+	t.attempts.setRow(key, row)
 }
 
 func (t *evidenceTable) readEvidence(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
 	if wait.blockOnQueue(t.queue.findPrewrite(key)) || wait.blockOn(t.findSecondaryLock(key, GetEvidenceTimestamp(key))) {
 		return result
 	}
-	return t.readRow(key, reader, result, isUncommittedRow)
+	if reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	row := t.attempts.getRow(key)
+	if len(row) == 0 || isUncommittedRow(row) {
+		return appendStatus(result, StatusNotFound)
+	}
+	return append(appendStatus(result, StatusOK), row...)
 }
 
 func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
@@ -114,13 +220,13 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 		return result
 	}
 	// The sealer reads every record, which would take a third of the tail's only thread.
-	rows := t.rows.NewScanSnapshot(storage.ColumnData, key, scan.EndKey)
-	t.detachedRows, t.detachedScan = rows, func() []byte {
+	rows := t.attempts.newScan(key, scan.EndKey, scan.Kind == ScanUncommitted)
+	t.detachedRows, t.detachedScan = rows.snapshot, func() []byte {
 		if scan.Kind == ScanEvidence || scan.Kind == ScanClosedEvidence {
-			return t.scanLeaves(scan, rows.Scan)
+			return t.scanLeaves(scan, rows.visitRows)
 		}
 		s := t.newScanner(scan, nil, selectEvidenceRow)
-		rows.Scan(s.visitRow)
+		rows.visitRows(s.visitRow)
 		s.addLockedKeys(lockedKeys)
 		return s.finishResult()
 	}

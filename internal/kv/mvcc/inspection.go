@@ -42,6 +42,6 @@ func (m *Machine) inspectRow(operationCode code, key, arguments, result []byte, 
 	case held == nil:
 		return appendStatus(result, StatusNotFound)
 	default:
-		return append(appendStatus(result, StatusLocked), held.value...)
+		return held.appendValue(appendStatus(result, StatusLocked))
 	}
 }

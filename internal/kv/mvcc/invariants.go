@@ -57,7 +57,7 @@ func (a *account) assertNextEntry(entry *Entry) {
 
 // assertStoredLock checks a lock that has been read from storage.
 func (m *Machine) assertStoredLock(stored *lock) {
-	if stored.kind < lockPrimary || stored.kind > lockSpill || (stored.kind == lockSpill) != (stored.StartTimestamp == 0) || stored.StartTimestamp > maxTimestamp ||
+	if stored.kind < lockPrimary || stored.kind > lockGroupMember || (stored.kind == lockSpill) != (stored.StartTimestamp == 0) || stored.StartTimestamp > maxTimestamp ||
 		stored.arrival > m.lastArrival {
 		invariant.Failf("lock key=%x has kind=%d, start_timestamp=%d and arrival=%d, with last_arrival=%d", stored.key, stored.kind, stored.StartTimestamp, stored.arrival, m.lastArrival)
 	}

@@ -25,7 +25,14 @@ func (t *journalTable) executeQuery(operationCode code, key, arguments, result [
 		return appendStatus(result, StatusMalformed)
 	}
 	reader := codec.NewReader(arguments)
-	return t.readRow(key, &reader, result, nil)
+	if reader.Finish() != nil {
+		return appendStatus(result, StatusMalformed)
+	}
+	row, found := t.rows.Get(storage.ColumnData, key)
+	if !found {
+		return appendStatus(result, StatusNotFound)
+	}
+	return append(appendStatus(result, StatusOK), row...)
 }
 
 // alignSplitKey never separates a journal's head from its future items.

@@ -24,6 +24,8 @@ const (
 	lockCell
 	// lockSpill belongs to no attempt. See account_spill.go.
 	lockSpill
+	// lockGroupMember is a lockEvidence whose record is in a recordGroup.
+	lockGroupMember
 )
 
 // scope selects one of the two lists that a lock is on.
@@ -63,6 +65,7 @@ type lock struct {
 
 	links   [2]struct{ older, newer *lock }
 	account *account
+	group   *recordGroup
 	reads   []*deferredRead
 	// isStored means that storage has a row for the lock, and isSaved that the row is current.
 	isStored, isSaved bool
@@ -87,6 +90,15 @@ func (l *lock) getIdentity() lockIdentity { return lockIdentity{l.StartTimestamp
 
 func (l *lock) canBlockReads() bool { return l.kind != lockReservation && !l.isDecided }
 
+// appendValue appends value, or the signed record of a lockGroupMember.
+func (l *lock) appendValue(buffer []byte) []byte {
+	if l.group == nil {
+		return append(buffer, l.value...)
+	}
+	index, _ := l.group.findMember(l.StartTimestamp)
+	return l.group.appendSigned(buffer, index)
+}
+
 // ownerLocks counts the locks of one owner.
 type ownerLocks struct {
 	owner protocol.OwnerID
@@ -99,7 +111,7 @@ var lockBlocks = sync.Pool{New: func() any { return new(arenaBlock[lock]) }}
 const maxRecycledValueBytes = 512
 
 func (l *lock) clearReferences() {
-	l.next, l.account, l.reads, l.value = nil, nil, nil, nil
+	l.next, l.account, l.group, l.reads, l.value = nil, nil, nil, nil, nil
 	if clear(l.links[:]); cap(l.valueBuffer) > maxRecycledValueBytes {
 		l.valueBuffer = nil
 	}

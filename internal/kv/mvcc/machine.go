@@ -63,6 +63,8 @@ type Machine struct {
 	lastReadPage  atomic.Pointer[readPage]
 	readyReads    []*deferredRead
 	load          loadSampler
+	// extraOperationCount is the next result of TakeExtraOperationCount.
+	extraOperationCount int
 	// predecessor is Cache.closed as of Open, until restoreLocks has run.
 	predecessor closedLocks
 	// estimatedBytes is the size that GetPeriods measured at estimateOperationCount.
@@ -187,6 +189,12 @@ func (m *Machine) SetLeader(isLeader bool) {
 		}
 	}
 	m.deferredCount, m.queue = 0, writeQueue{}
+}
+
+// TakeExtraOperationCount implements multiraft.OperationCounter. Each record of a group counts.
+func (m *Machine) TakeExtraOperationCount() (count int) {
+	count, m.extraOperationCount = m.extraOperationCount, 0
+	return count
 }
 
 // IsBusy implements multiraft.StateMachine. A range is busy while it has locks.

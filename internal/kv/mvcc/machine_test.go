@@ -65,13 +65,14 @@ func TestCancelRemovesPrimaryLockAndWakesReader(t *testing.T) {
 func TestClosedBoundIsInheritedAndScanWaitsForLocksBelowIt(t *testing.T) {
 	f := newFixture(t)
 	f.prewriteEvidence(mvcc.StatusOK, 10, "first")
-	f.prewriteEvidence(mvcc.StatusOK, 30, "above the bound")
-	scan := mvcc.Scan{Kind: mvcc.ScanClosedEvidence, StartKey: getEvidenceKey(0), EndKey: getEvidenceKey(21), MaxTimestamp: 20}
+	const splitTimestamp, bound = keyspace.EvidenceWindowSize, keyspace.EvidenceWindowSize + 5
+	f.prewriteEvidence(mvcc.StatusOK, bound+10, "above the bound")
+	scan := mvcc.Scan{Kind: mvcc.ScanClosedEvidence, StartKey: getEvidenceKey(0), EndKey: getEvidenceKey(bound + 1), MaxTimestamp: bound}
 	f.requireAnswer(mvcc.StatusRejected, f.startRead(scan.StartKey, scan.AppendTo(nil)))
-	f.requireStatus(mvcc.StatusOK, scan.StartKey, mvcc.AppendCloseRange(nil, scan.StartKey, 20))
+	f.requireStatus(mvcc.StatusOK, scan.StartKey, mvcc.AppendCloseRange(nil, scan.StartKey, bound))
 	f.requireStatus(mvcc.StatusOK, scan.StartKey, mvcc.AppendCloseRange(nil, scan.StartKey, 5))
-	require.NotNil(t, f.Split(getEvidenceKey(15)))
-	f.prewriteEvidence(mvcc.StatusRejected, 20, "late")
+	require.NotNil(t, f.Split(getEvidenceKey(splitTimestamp)))
+	f.prewriteEvidence(mvcc.StatusRejected, bound, "late")
 	f.prewriteEvidence(mvcc.StatusOK, 10, "first")
 
 	read := f.startRead(scan.StartKey, scan.AppendTo(nil))
@@ -82,7 +83,7 @@ func TestClosedBoundIsInheritedAndScanWaitsForLocksBelowIt(t *testing.T) {
 	require.NoError(t, err)
 	expectedHash := tlog.RecordHash(evidence.AppendLeaf(nil, 25, []byte("first")))
 	require.Equal(t, []mvcc.Leaf{{StartTimestamp: 10, CommitTimestamp: 25, Hash: expectedHash}}, page.Leaves)
-	require.Equal(t, getEvidenceKey(15), resumeKey)
+	require.Equal(t, getEvidenceKey(splitTimestamp), resumeKey)
 	f.requireAnswer(mvcc.StatusOK, pointRead)
 }
 

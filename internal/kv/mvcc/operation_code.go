@@ -52,6 +52,8 @@ const (
 	codeSpillEntries
 	codeNumberSpilledEntries
 	codeArchivePages
+	codePrewriteGroup
+	codeCommitGroup
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -156,6 +158,8 @@ var operationDescriptions = [256]operationDescription{
 	codeSpillEntries:         {"spill_entries", classWrite, inAccounts, 0},
 	codeNumberSpilledEntries: {"number_spilled_entries", classWrite, inAccounts, 0},
 	codeArchivePages:         {"archive_pages", classWrite, inJournals, 0},
+	codePrewriteGroup:        {"prewrite_group", classWrite, inEvidence, takesLock},
+	codeCommitGroup:          {"commit_group", classWrite, inEvidence, 0},
 }
 
 func (c code) String() string { return operationDescriptions[c].name }

@@ -28,3 +28,23 @@ func (m *Machine) Prefetch(operations [][]byte) {
 		}
 	}
 }
+
+// prefetchLock starts to load the first lock in the bucket of lockHash.
+func (m *Machine) prefetchLock(lockHash uint64) {
+	if bucket := m.index.getBucket(lockHash); bucket != nil {
+		prefetch.ForWriteAs[lock](*bucket)
+	}
+}
+
+// prefetchLockedState starts to load what the lock of prefetchLock points to.
+func (m *Machine) prefetchLockedState(lockHash uint64) {
+	bucket := m.index.getBucket(lockHash)
+	if bucket == nil || *bucket == nil {
+		return
+	}
+	held := (*bucket).object
+	prefetch.ForWrite(held.account)
+	if prefetch.ForRead(held.value, uintptr(len(held.value))); held.group != nil {
+		prefetch.ForElements(held.group.members)
+	}
+}

@@ -1,6 +1,9 @@
 package mvcc
 
-import "github.com/kalden/kalden/internal/base/codec"
+import (
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+)
 
 // writeQueue is a leader's view of the prewrites that it has accepted and not applied. It is not
 // replicated. Their attempts may already have commit timestamps, so a read first waits for those of its
@@ -59,7 +62,19 @@ func (m *Machine) ObserveQueued(operation []byte, sequence uint64) {
 		return
 	}
 	reader := codec.NewReader(arguments) // Every prewrite begins with its start timestamp.
-	q, added := &m.queue, queuedPrewrite{keyHash: hashKey(key), sequence: sequence, startTimestamp: reader.ReadUint64(), olderIndex: -1}
+	if operationCode != codePrewriteGroup || len(key) != evidenceKeySize {
+		m.queue.addPrewrite(key, reader.ReadUint64(), sequence)
+	} else if group, _ := decodePrewriteGroup(key, arguments); group != nil {
+		for _, member := range group.members {
+			m.keyBuffer = keyspace.AppendEvidenceKey(m.keyBuffer[:0], key[1], member.startTimestamp)
+			m.queue.addPrewrite(m.keyBuffer, member.startTimestamp, sequence)
+		}
+		recordGroups.Put(group)
+	}
+}
+
+func (q *writeQueue) addPrewrite(key []byte, startTimestamp, sequence uint64) {
+	added := queuedPrewrite{keyHash: hashKey(key), sequence: sequence, startTimestamp: startTimestamp, olderIndex: -1}
 	if index, isQueued := q.newestIndexes[added.keyHash]; isQueued {
 		added.olderIndex = index
 	}

@@ -94,8 +94,8 @@ func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	for held := m.locks.oldest; held != nil && held.kind == lockPrimary && len(survey.PrimaryLocks) < MaxScannedRowCount; held = held.links[scopeRange].newer {
 		survey.PrimaryLocks = append(survey.PrimaryLocks, held.Attempt)
 	}
-	if held := m.findSecondaryLock(key, GetEvidenceTimestamp(key)); held != nil && held.kind == lockEvidence {
-		survey.EvidenceLock = &SurveyedLock{held.Attempt, held.value}
+	if held := m.findSecondaryLock(key, GetEvidenceTimestamp(key)); held != nil && m.tableID == keyspace.TableEvidence {
+		survey.EvidenceLock = &SurveyedLock{held.Attempt, held.appendValue(nil)}
 	}
 	return append(appendStatus(result, StatusOK), protocol.EncodeJSON(survey)...)
 }

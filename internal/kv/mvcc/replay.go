@@ -189,7 +189,7 @@ func (t *requestTable) replayRequest(key, row []byte) Status {
 }
 
 func (t *evidenceTable) replayEvidence(key, row []byte) Status {
-	if _, err := DecodeAttemptRow(key, row); err != nil || len(key) != evidenceKeySize || len(row) == 0 {
+	if _, err := DecodeAttemptRow(key, row); err != nil || len(key) != evidenceKeySize || len(row) == 0 || isGroupRow(row) {
 		return StatusMalformed
 	}
 	start := GetEvidenceTimestamp(key)

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // table is the part of a Machine that depends on the table of its range. An implementation embeds
@@ -36,7 +35,7 @@ func newTable(m *Machine) table {
 	case keyspace.TableAccount:
 		return &accountTable{baseTable: base}
 	case keyspace.TableEvidence:
-		return &evidenceTable{baseTable: base, recentEvidence: timestampFilter{floor: m.highestEvidence}}
+		return newEvidenceTable(base)
 	case keyspace.TableRequest:
 		return &requestTable{base}
 	case keyspace.TableJournal:
@@ -95,17 +94,4 @@ func (t baseTable) closeRange(reader *codec.Reader) Status {
 	}
 	t.closedBound = max(t.closedBound, bound)
 	return StatusOK
-}
-
-// readRow answers an operation that has no arguments besides its key with the row of that key, unless
-// isHidden, which may be nil, selects the row.
-func (t baseTable) readRow(key []byte, reader *codec.Reader, result []byte, isHidden func(row []byte) bool) []byte {
-	if reader.Finish() != nil {
-		return appendStatus(result, StatusMalformed)
-	}
-	row, found := t.rows.Get(storage.ColumnData, key)
-	if !found || isHidden != nil && isHidden(row) {
-		return appendStatus(result, StatusNotFound)
-	}
-	return append(appendStatus(result, StatusOK), row...)
 }

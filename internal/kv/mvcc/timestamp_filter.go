@@ -1,5 +1,7 @@
 package mvcc
 
+import "math"
+
 // maxFilterWordCount bounds a generation of a timestampFilter.
 const maxFilterWordCount = 1 << 12
 
@@ -14,9 +16,15 @@ type timestampFilter struct {
 	}
 }
 
-func (f *timestampFilter) addTimestamp(timestamp uint64) {
+// getWordMask returns the bits of the word at index that belong to the timestamps in [first, last].
+func getWordMask(index, first, last uint64) uint64 {
+	return math.MaxUint64 << (max(first, index*64) % 64) & (math.MaxUint64 >> (63 - min(last, index*64+63)%64))
+}
+
+// addInterval adds the timestamps in [first, last].
+func (f *timestampFilter) addInterval(first, last uint64) {
 	current, previous := &f.generations[0], &f.generations[1]
-	if len(current.words) == maxFilterWordCount {
+	if len(current.words) >= maxFilterWordCount {
 		f.floor = max(f.floor, previous.highest)
 		*current, *previous = *previous, *current
 		clear(current.words)
@@ -24,15 +32,20 @@ func (f *timestampFilter) addTimestamp(timestamp uint64) {
 	if current.words == nil {
 		current.words = make(map[uint64]uint64)
 	}
-	current.words[timestamp/64] |= 1 << (timestamp % 64)
-	current.highest = max(current.highest, timestamp)
+	for index := first / 64; index <= last/64; index++ {
+		current.words[index] |= getWordMask(index, first, last)
+	}
+	current.highest = max(current.highest, last)
 }
 
-func (f *timestampFilter) mayContain(timestamp uint64) bool {
+// mayOverlap reports whether the set may have a timestamp in [first, last].
+func (f *timestampFilter) mayOverlap(first, last uint64) bool {
 	for _, generation := range f.generations {
-		if timestamp <= generation.highest && generation.words[timestamp/64]&(1<<(timestamp%64)) != 0 {
-			return true
+		for index := first / 64; first <= generation.highest && index <= last/64; index++ {
+			if generation.words[index]&getWordMask(index, first, last) != 0 {
+				return true
+			}
 		}
 	}
-	return timestamp <= f.floor
+	return first <= f.floor
 }

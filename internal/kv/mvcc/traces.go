@@ -75,7 +75,13 @@ func (m *Machine) scanTraces(startKey []byte, source TraceSource, reader *codec.
 		m.rows.Scan(storage.ColumnRetained, startKey, page.EndKey, visitRow)
 		return append(appendStatus(result, StatusOK), protocol.EncodeJSON(page)...)
 	}
-	m.scanPeriods(startKey, page.EndKey, visitRow)
+	if t, isEvidence := m.table.(*evidenceTable); isEvidence {
+		scan := t.attempts.newScan(startKey, page.EndKey, true)
+		defer scan.snapshot.Close()
+		scan.visitRows(visitRow)
+	} else {
+		m.scanPeriods(startKey, page.EndKey, visitRow)
+	}
 	switch t := m.table.(type) {
 	case *accountTable:
 		for locked := range t.iterateLockedAccounts {

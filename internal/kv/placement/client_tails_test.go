@@ -27,7 +27,7 @@ func (s outageSender) Send(kind protocol.Kind, deadline time.Duration, operation
 func TestTailWhoseLastRangeIsUnavailableIsNotAdded(t *testing.T) {
 	c := startCluster(t, 3, placement.Settings{})
 	last := callAdmin(c, func(client placement.Client) (protocol.RangeStatus, error) {
-		return client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: keyspace.AppendEvidenceKey(nil, 1, 1)})
+		return client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: keyspace.AppendEvidenceKey(nil, 1, keyspace.EvidenceWindowSize)})
 	})
 	err := callAdmin(c, func(client placement.Client) (prepareErr, _ error) {
 		client.Sender = outageSender{client.Sender, last.Descriptor}

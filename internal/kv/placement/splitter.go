@@ -131,14 +131,14 @@ func (a *Agent) splitBySize(client Client, key []byte) error {
 	return err
 }
 
-// GetTailSplitKey returns the key of timestamp in the evidence range descriptor, or nil if the
+// GetTailSplitKey returns the split key at or just before timestamp in the evidence range descriptor, or nil if the
 // range cannot split there.
 func GetTailSplitKey(descriptor *protocol.Descriptor, timestamp uint64) []byte {
 	var tailIndex byte
 	if len(descriptor.StartKey) > 1 {
 		tailIndex = descriptor.StartKey[1]
 	}
-	key := keyspace.AppendEvidenceKey(nil, tailIndex, timestamp)
+	key := keyspace.AlignEvidenceKey(keyspace.AppendEvidenceKey(nil, tailIndex, timestamp))
 	if !descriptor.ContainsKey(key) || bytes.Equal(key, descriptor.StartKey) {
 		return nil
 	}

@@ -42,7 +42,7 @@ type Options struct {
 	// VerifyTailCount, if set, yields nil only if TailCount is that of the cluster, which it may read through client.
 	// It precedes each report of missing evidence, scan of the tails and cancellation. CanSign must imply it.
 	VerifyTailCount func(client *Client, deadline time.Duration, done func(error))
-	// SignRecords, if set, maps a batch of outputs of Handler.AppendEvidence to the values to store.
+	// SignRecords, if set, maps a batch of outputs of Handler.AppendEvidence to the values to store, which must not alias them.
 	// It can run outside the loop, concurrently with itself.
 	SignRecords func(records [][]byte) [][]byte
 	// SignatureBatchSize is the number of records that SignRecords covers with one signature. Zero means 1.

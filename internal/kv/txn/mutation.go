@@ -28,7 +28,11 @@ type accountMutation interface {
 }
 
 // evidenceMutation stores a signed record.
-type evidenceMutation struct{ record []byte }
+type evidenceMutation struct {
+	record []byte
+	// group is nil unless the record shares its prewrite with others.
+	group *recordGroup
+}
 
 func (e *evidenceMutation) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
 	return mvcc.AppendPrewriteEvidence(buffer, key, &holder.identity, e.record)

@@ -37,3 +37,13 @@ func (s *secondary) prefetchMutation() {
 		prefetch.ForWrite(add)
 	}
 }
+
+// prefetchEvidenceRows returns attempts, after it has started to load what a result of their evidence rows uses.
+func prefetchEvidenceRows(attempts []*attempt) []*attempt {
+	for _, a := range attempts {
+		prefetch.ForWrite(&a.pendingCount)
+		prefetch.ForWrite(&a.secondaries)
+		prefetch.ForWrite(&a.inlineSecondaries[0])
+	}
+	return attempts
+}

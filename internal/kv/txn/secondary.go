@@ -130,7 +130,11 @@ func (s *secondary) resolveLock() {
 		if s == a.getEvidenceRow() {
 			a.rememberRecord(recentCommit)
 		}
-		a.getOptions().Sender.SendLazily(a.getCleanupDeadline(), s)
+		if s == a.getEvidenceRow() && a.evidence.group != nil {
+			a.evidence.group.commitMember(a)
+		} else {
+			a.getOptions().Sender.SendLazily(a.getCleanupDeadline(), s)
+		}
 	} else {
 		s.mayBeReserved = a.state == stateRejected && !a.isRefusalProven && s.isDebit()
 		a.getOptions().Sender.Send(protocol.KindWrite, a.getCleanupDeadline(), s)

@@ -108,6 +108,9 @@ func (a *applier) executeOperations() {
 		applied = advancePosition(applied, write.entry)
 		a.applyWrite(write)
 	}
+	if counter, isCounter := a.replica.machine.(OperationCounter); isCounter {
+		a.executedCount += counter.TakeExtraOperationCount()
+	}
 	a.deliverQueueUpdate()
 	for _, request := range a.reads {
 		a.runReads(request)

@@ -62,6 +62,12 @@ type OperationCodec interface {
 	DecodeOperations(buffer, encoded []byte) ([]byte, error)
 }
 
+// OperationCounter is a StateMachine with operations that count as several in the load of its range.
+type OperationCounter interface {
+	// TakeExtraOperationCount returns the excess over one per operation since its last call. It runs like Apply.
+	TakeExtraOperationCount() int
+}
+
 // ReplicaReader is a StateMachine whose Read may be called on any replica, however far behind, and without a
 // quorum. Other state machines get a protocol.KindReplicaRead as an ordinary read.
 type ReplicaReader interface {

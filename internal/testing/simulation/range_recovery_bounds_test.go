@@ -213,7 +213,7 @@ func TestRecoveryOfFullEvidenceRangeTakesBackupInSecondRun(t *testing.T) {
 	c.killNode(c.survivor, true)
 	c.World.RunFor(time.Second)
 	paid := c.postTransfer("lagged", 7)
-	splitKey := keyspace.AppendEvidenceKey(nil, 0, c.fetchTimestamp())
+	splitKey := keyspace.AlignEvidenceKey(keyspace.AppendEvidenceKey(nil, 0, c.fetchTimestamp()+keyspace.EvidenceWindowSize))
 	require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
 		_, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: splitKey})
 		return err

@@ -350,7 +350,7 @@ func TestSurvivorDropsKeysThatAnotherRangeHas(t *testing.T) {
 	var splitKey []byte
 	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
 		timestamp, err := eventloop.Await(admin.Task, func(done func(uint64, error)) { g.Transactions.GetTimestamp(admin.Deadline, done) })
-		if splitKey = keyspace.AppendEvidenceKey(nil, 0, timestamp); err == nil {
+		if splitKey = keyspace.AlignEvidenceKey(keyspace.AppendEvidenceKey(nil, 0, timestamp+keyspace.EvidenceWindowSize)); err == nil {
 			_, err = admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: splitKey})
 		}
 		return errors.Join(err, moveRange(admin, splitKey, targets))

@@ -201,6 +201,9 @@ func (s *Service) SplitRange(ctx context.Context, request *kaldenv1.SplitRangeRe
 	if len(splitKey) > maxSplitKeySize {
 		return nil, status.Errorf(codes.InvalidArgument, "split_key has size=%d bytes, expected at most %d", len(splitKey), maxSplitKeySize)
 	}
+	if len(splitKey) > 0 && keyspace.GetTable(splitKey) == keyspace.TableEvidence {
+		splitKey = keyspace.AlignEvidenceKey(splitKey)
+	}
 	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.SplitRangeResponse, error) {
 		parent, err := s.describeSelectedRange(client, request.Selector)
 		if err != nil {

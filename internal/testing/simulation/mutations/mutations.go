@@ -123,8 +123,8 @@ var mutations = []mutation{
 	},
 	{
 		"sealer_does_not_close_tail", "internal/kv/mvcc", "gateway_pause,gateway_stall,partial_partition",
-		"if start <= t.closedBound {",
-		"if false {",
+		"return startTimestamp <= t.closedBound",
+		"return false",
 	},
 	{
 		"sealer_drops_carried_records", "internal/domain/sealer", "",

@@ -1,0 +1,92 @@
+package txn
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+var testSigner = evidence.CertifyKey(evidence.DeriveKey("root"), evidence.DeriveKey("gateway"), evidence.PurposeRecords, "gateway")
+
+// signedCall is a testCall whose evidence is a valid record.
+type signedCall struct{ *testCall }
+
+func (c signedCall) AppendEvidence(buffer []byte, startTimestamp uint64) []byte {
+	return evidence.AppendOpening(buffer, &evidence.Header{TransferID: startTimestamp, RequestDigest: c.Digest}, &evidence.Opening{AccountID: "a"})
+}
+
+// startSignedCalls starts calls in one batch of the loop, and so under one signature.
+func (g *gateway) startSignedCalls(calls []*testCall) {
+	g.options.SignatureBatchSize = evidence.MaxBatchSize
+	g.options.SignRecords = func(records [][]byte) [][]byte { return testSigner.SignBatches(records, evidence.MaxBatchSize) }
+	g.process.Post(func() {
+		for _, started := range calls {
+			if started.t, started.Handler = g.cluster.t, (signedCall{started}); started.Deadline == 0 {
+				started.Deadline = g.getDeadline()
+			}
+			g.Execute(&started.Transaction)
+		}
+	})
+}
+
+func newDeposits(count int) (calls []*testCall) {
+	for index := range count {
+		calls = append(calls, newTransfer(fmt.Sprint("deposit ", index), "mint", "b", 1))
+	}
+	return calls
+}
+
+func (g *gateway) requireSignedCommits(calls []*testCall) {
+	for _, committed := range calls {
+		result := g.cluster.requireOutcome(OutcomeCommitted, committed)
+		row := requireCall(g, g.ReadEvidence, result.StartTimestamp)
+		signed, err := evidence.ParseSigned(row.Value)
+		require.NoError(g.cluster.t, err)
+		require.Equal(g.cluster.t, result.Timestamp, row.CommitTimestamp)
+		require.Equal(g.cluster.t, signedCall{committed}.AppendEvidence(nil, result.StartTimestamp), signed.Record)
+		require.True(g.cluster.t, signed.VerifySignature(testSigner.GetCertificate().PublicKey))
+	}
+}
+
+func TestRefusalLeavesItsGroupToCommitAndGroupsNeedTheClusterVersion(t *testing.T) {
+	for version, expectedGroupCount := range map[versions.Version]int{versions.Extensions - 1: 0, versions.Extensions: 3} {
+		c, g := newFundedCluster(t)
+		g.options.Version = versions.NewTracker(version)
+		groups := map[*recordGroup]bool{}
+		c.holdMessages(func(sent message) bool {
+			if group, isGroup := sent.sent.(*recordGroup); isGroup {
+				groups[group] = true
+			}
+			return false
+		})
+		calls := append([]*testCall{newTransfer("refused", "c", "a", 1)}, newDeposits(39)...)
+		g.startSignedCalls(calls)
+		c.requireOutcome(OutcomeRefused, calls[0])
+		g.requireSignedCommits(calls[1:])
+		require.Len(t, groups, expectedGroupCount)
+		require.Len(t, scanAll(g, g.ScanUncommitted, Scan{Timestamp: c.lastTimestamp}), 1)
+		require.Zero(t, c.getLockCount())
+		require.Empty(t, g.recentRecords.encodeResolutions())
+	}
+}
+
+func TestDeadlineOfOneMemberEndsOnlyItsAttempt(t *testing.T) {
+	c, g := newFundedCluster(t)
+	release := c.holdMessages(func(sent message) bool { return sent.key != nil && sent.isForTable(keyspace.TableEvidence) })
+	calls := newDeposits(8)
+	calls[0].Deadline = g.process.Now() + 20*time.Millisecond
+	g.startSignedCalls(calls)
+	c.requireOutcome(OutcomeNotAttempted, calls[0])
+	require.Less(t, g.process.Now(), calls[0].Deadline+5*time.Millisecond)
+	release()
+	g.requireSignedCommits(calls[1:])
+	for _, committed := range calls[1:] {
+		require.Equal(t, committed.first.identity.StartTimestamp, committed.result.StartTimestamp, "the first attempt must commit")
+	}
+}
