@@ -54,14 +54,14 @@ func TestUpdatesOfABusyAccountAreNotStarved(t *testing.T) {
 	require.Less(t, getQuantile(transfers, 1), 6*getQuantile(transfers, 0.5))
 }
 
-// A scan of each shard every second adds 37 frames a second to these 75.
+// A scan of each shard every second adds 37 frames a second to these 93 to 95.
 func TestIdleClusterDoesNotScanForExpiriesEverySecond(t *testing.T) {
 	t.Parallel()
 	bench := startBankBench(t)
 	bench.World.RunFor(20 * time.Second)
 	frameCount := bench.network.gatewayFrameCount
 	bench.World.RunFor(time.Minute)
-	require.Less(t, (bench.network.gatewayFrameCount-frameCount)/60, uint64(95))
+	require.Less(t, (bench.network.gatewayFrameCount-frameCount)/60, uint64(105))
 }
 
 // The holds are due faster than a million in a minute, all on the account that the transfers use.
