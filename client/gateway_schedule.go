@@ -11,8 +11,8 @@ const (
 	ticksPerGateway = 16
 	// A gateway is slow if its latency exceeds the median's by slowGatewayFactor. At least half are not slow, and at least two.
 	slowGatewayFactor = 1.1
-	// Below a median latency of minLatencyTickCount, packets are cheap, and calls finish sooner if gateways share each tick.
-	minLatencyTickCount = 1
+	// No gateway with a latency of up to minSlowTickCount is slow, because one sample per tick cannot resolve it.
+	minSlowTickCount = 1
 	// latencyPeriodCount is about the number of periods that gatewayLatency.mean covers.
 	latencyPeriodCount = 4
 )
@@ -46,7 +46,7 @@ func (g *gatewaySchedule) recordTick(gatewayIndex int, inFlightCount, finishedCo
 	g.latencies[gatewayIndex].finishedCount += finishedCount
 }
 
-// getGatewayIndex returns the gateway of the tick with tickNumber, unless the median latency is low or unknown.
+// getGatewayIndex returns the gateway of the tick with tickNumber, unless the median latency is unknown.
 func (g *gatewaySchedule) getGatewayIndex(tickNumber uint64) (index int, isAssigned bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -75,11 +75,11 @@ func (g *gatewaySchedule) findFastGateways() {
 	slices.Sort(means)
 	median := means[min(max((len(means)-1)/2, 1), len(means)-1)]
 	g.fastIndexes = g.fastIndexes[:0]
-	if median < minLatencyTickCount || math.IsInf(median, 1) {
+	if math.IsInf(median, 1) {
 		return
 	}
 	for index, latency := range g.latencies {
-		if latency.mean <= slowGatewayFactor*median {
+		if latency.mean <= max(slowGatewayFactor*median, minSlowTickCount) {
 			g.fastIndexes = append(g.fastIndexes, index)
 		}
 	}

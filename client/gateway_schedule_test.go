@@ -36,7 +36,8 @@ func TestSlowGatewaysGetOneTickPerPeriod(t *testing.T) {
 		{[]int64{30, 20, 30, 10}, []int{1, 31, 1, 31}},
 		{[]int64{20, 20, 0, 20}, []int{21, 21, 1, 21}},
 		{[]int64{0, 0, 0}, []int{0, 0, 0}},
-		{[]int64{5, 6, 30}, []int{0, 0, 0}},
+		{[]int64{5, 6, 30}, []int{23, 24, 1}},
+		{[]int64{5, 6, 9}, []int{16, 16, 16}},
 	} {
 		schedule := newGatewaySchedule(len(test.latencies))
 		require.Equal(t, test.expectedTickCounts, runPeriods(schedule, 3, test.latencies), "latencies=%v", test.latencies)

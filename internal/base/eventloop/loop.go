@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Loop executes callbacks one at a time. Only Post is safe to call from another goroutine.
+// Loop executes callbacks one at a time. Only Post and the clocks are safe to call from another goroutine.
 type Loop interface {
 	// Now returns the monotonic time since the loop was created. Deadlines use this scale.
 	Now() time.Duration

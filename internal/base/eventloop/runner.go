@@ -37,8 +37,6 @@ type Runner struct {
 	// reservation is nil unless ReserveCPUWhenBusy has enabled it.
 	reservation *cpuReservation
 	pauses      pauseDetector
-	// minBatchInterval belongs to the loop.
-	minBatchInterval time.Duration
 	// idleWorkers hands a job of Go to a goroutine whose stack has already grown.
 	idleWorkers chan func()
 	stopped     chan struct{}
@@ -71,9 +69,6 @@ func (r *Runner) Run(ctx context.Context) {
 	r.waits.canKeepProcessor = runtime.GOMAXPROCS(0) >= minKeepingProcessorCount
 	for batchTime := r.Now(); ctx.Err() == nil; {
 		r.runBatch()
-		if delay := batchTime + r.minBatchInterval - r.Now(); delay > 0 {
-			r.waits.sleepBetweenBatches(delay)
-		}
 		waitTime := r.Now()
 		r.pauses.checkInterval(batchTime, waitTime, true)
 		r.waitForWork(ctx, waitTime)
@@ -142,10 +137,6 @@ func (r *Runner) waitForWork(ctx context.Context, startTime time.Duration) {
 
 // GetBatchCount returns the number of batches that have begun. Any goroutine may call it.
 func (r *Runner) GetBatchCount() uint64 { return r.batchCount.Load() }
-
-// SetMinBatchInterval sets the least time between the starts of two batches of callbacks, which
-// trades latency for fewer and larger messages. Call it on the loop.
-func (r *Runner) SetMinBatchInterval(interval time.Duration) { r.minBatchInterval = interval }
 
 // Now implements Loop.
 func (r *Runner) Now() time.Duration { return time.Since(r.startTime) }

@@ -2,8 +2,4 @@
 
 package eventloop
 
-import "time"
-
-func sleepThread(delay time.Duration) { time.Sleep(delay) }
-
 func yieldThread() {}

@@ -38,15 +38,6 @@ func (p *waitPolicy) shouldKeepProcessor(waitDuration time.Duration) bool {
 // ShareProcessor sets whether the loop gives up its processor whenever it waits. Call it on the loop.
 func (r *Runner) ShareProcessor(isSharing bool) { r.waits.isSharing = isSharing }
 
-func (p *waitPolicy) sleepBetweenBatches(delay time.Duration) {
-	// A sleeping thread keeps its processor until the runtime takes it away, which can take 10 ms.
-	if p.isSharing {
-		time.Sleep(delay)
-	} else {
-		sleepThread(delay)
-	}
-}
-
 // recordCycle reports whether the cycle ends a window.
 func (p *waitPolicy) recordCycle(batchDuration, waitDuration time.Duration) bool {
 	w := &p.window

@@ -57,6 +57,8 @@ type ClusterOptions struct {
 	ExcludesPowerLoss bool
 	// Unless OmitsForwarders is set, even a small cluster has forwarders, so that every fault meets them.
 	OmitsForwarders bool
+	// OmitsCohorts hides the running calls from core.CohortScheduler, so that a latency counts only the round trips of the protocol.
+	OmitsCohorts bool
 	// MaxSealingRoundSize, if small, gives a low rate the concurrent intervals and full rounds of a high one.
 	MaxSealingRoundSize int
 	// MaxTailRate is that of core.Options.
@@ -113,7 +115,9 @@ type Gateway struct {
 	name       string
 	startCount int
 	// bootID, if set, is shared by the processes of one server.
-	bootID string
+	bootID           string
+	cohorts          *core.CohortScheduler
+	runningCallCount int
 }
 
 // NewCluster bootstraps and starts the nodes. It does not advance the simulated time.
@@ -259,11 +263,23 @@ func (c *Cluster) startGateway(g *Gateway) {
 		MaxSealingRoundSize: c.options.MaxSealingRoundSize, MaxTailRate: c.options.MaxTailRate, TailShrinkAfter: c.options.TailShrinkAfter,
 	})
 	g.Process.Handler = g.Core
+	g.runningCallCount, g.cohorts = 0, core.NewCohortScheduler(g.Process, func() int {
+		if c.options.OmitsCohorts {
+			return 0
+		}
+		return g.runningCallCount
+	})
 }
 
 // StartCall runs an API request on the gateway's loop.
 func (g *Gateway) StartCall(caller string, request proto.Message, timeout time.Duration, done func(proto.Message, error)) {
-	g.Process.Post(func() { startCall(g, caller, request, g.Process.Now()+timeout, done) })
+	g.cohorts.ScheduleCalls(1, func() {
+		g.runningCallCount++
+		startCall(g, caller, request, g.Process.Now()+timeout, func(response proto.Message, err error) {
+			g.runningCallCount--
+			done(response, err)
+		})
+	})
 }
 
 // WaitUntilReady runs the world until every gateway accepts transfers.

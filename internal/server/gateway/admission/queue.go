@@ -151,8 +151,8 @@ func (q *Queue[I]) findFlow(class Class) *flow[I] {
 	return found
 }
 
-// GetActiveCost returns the cost of the started items that have not stalled.
-func (q *Queue[I]) GetActiveCost() int { return q.active.total }
+// GetOnlineCost returns the cost of the started online items that have not stalled.
+func (q *Queue[I]) GetOnlineCost() int { return q.active.total - q.activeBulk.total }
 
 // SubmitJob takes ownership of submitted.
 func (q *Queue[I]) SubmitJob(submitted *Job[I]) {

@@ -233,7 +233,7 @@ func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item]
 	submitted.Class = admission.Class{
 		Identity: authentication.GetCaller(ctx).Identity, IsBulk: cost >= minBulkBatchCost || queue == s.reads && cost >= minBulkReadCost,
 	}
-	s.core.Loop.Post(func() { queue.SubmitJob(submitted) })
+	s.cohorts.ScheduleCalls(cost, func() { queue.SubmitJob(submitted) })
 	select {
 	case <-finished:
 	case <-ctx.Done():

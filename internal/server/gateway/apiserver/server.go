@@ -42,11 +42,6 @@ const (
 	// bounds the age of the calls in an unread socket, and the responses that a client has not read.
 	maxCallsPerConnection     = 1024
 	pingInterval, pingTimeout = 30 * time.Second, 20 * time.Second
-	// From busyCost in flight on, the loop's batches are intervalPerCost times that cost apart, up to
-	// maxBatchInterval. Fewer frames then reach the nodes (journal/latency.md).
-	busyCost         = 1024
-	intervalPerCost  = 250 * time.Nanosecond
-	maxBatchInterval = time.Millisecond
 )
 
 // Server is the state that the handlers share.
@@ -56,6 +51,7 @@ type Server struct {
 	metrics     *metrics
 	memory      *admission.MemoryBudget
 	pacer       *pacing.Pacer
+	cohorts     *core.CohortScheduler
 	isDraining  atomic.Bool
 	// isAdmissionClosed is set after drainAdmissionDuration, and drainExpired closed after drainTimeout.
 	isAdmissionClosed atomic.Bool
@@ -101,7 +97,8 @@ func New(options Options) *Server {
 	s.admin = admin.NewService(s.core, options.Settings, s)
 	s.admin.StartAnnouncements(s.checkReadiness)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), s.core.Health)
-	s.adaptBatchInterval(options.Loop)
+	s.cohorts = core.NewCohortScheduler(s.core.Loop, func() int { return s.writes.GetOnlineCost() + s.reads.GetOnlineCost() })
+	eventloop.Repeat(options.Loop, admission.TickInterval, func() { options.Loop.ShareProcessor(s.pacer.SampleLoad(admission.TickInterval)) })
 	s.startTracing(options.Loop)
 	s.publishReadiness(options.Registry)
 	s.publishStateRootMetric(options.Registry)
@@ -111,22 +108,6 @@ func New(options Options) *Server {
 	s.reads.PublishMetrics(options.Registry, "reads")
 	options.Registry.MustRegister(admin.StatusCollector{Service: s.admin, Credentials: s.credentials, CheckReadiness: s.checkReadiness})
 	return s
-}
-
-// adaptBatchInterval spaces the loop's batches while many calls arrive or are in flight.
-func (s *Server) adaptBatchInterval(loop *eventloop.Runner) {
-	eventloop.Repeat(loop, admission.TickInterval, func() {
-		isPaced := s.pacer.SampleLoad(admission.TickInterval)
-		loop.ShareProcessor(isPaced)
-		switch cost := s.writes.GetActiveCost() + s.reads.GetActiveCost(); {
-		case isPaced:
-			loop.SetMinBatchInterval(maxBatchInterval)
-		case cost >= busyCost:
-			loop.SetMinBatchInterval(min(time.Duration(cost)*intervalPerCost, maxBatchInterval))
-		default:
-			loop.SetMinBatchInterval(0)
-		}
-	})
 }
 
 // ServeAPI serves until ctx is done, and lets calls in progress finish. Any connection of listener

@@ -30,6 +30,7 @@ func TestShutdownAnswersABatchThatCannotFinish(t *testing.T) {
 		loop := world.NewProcess("gateway")
 		server.core, server.drainExpired = &core.Core{Loop: loop}, make(chan struct{})
 		server.writes, server.reads = admission.NewQueues[*item](loop, protocol.Timing{}, 1, absentPeers{})
+		server.cohorts = core.NewCohortScheduler(loop, server.writes.GetOnlineCost)
 		items, isAnswered := make([]item, 10_000), false
 		for index := range items {
 			items[index].cost, items[index].call = 128, &blockedQuery{loop: loop, unlockTime: time.Hour}

@@ -103,9 +103,9 @@ func (t *itemStream) reserveJob(items []item, partBytes int) []*item {
 }
 
 func (t *itemStream) submitJob(submitted *admission.Job[*item]) {
-	resultBytes, hasCall := 0, false
+	resultBytes, cost, hasCall := 0, 0, false
 	for _, queued := range submitted.Items {
-		resultBytes += queued.resultBytes
+		resultBytes, cost = resultBytes+queued.resultBytes, cost+queued.cost
 		hasCall = hasCall || queued.call != nil
 	}
 	t.mutex.Lock()
@@ -114,7 +114,7 @@ func (t *itemStream) submitJob(submitted *admission.Job[*item]) {
 	isEnding := t.isEnding
 	t.mutex.Unlock()
 	if hasCall && !isEnding {
-		t.server.core.Loop.Post(func() { t.queue.SubmitJob(submitted) })
+		t.server.cohorts.ScheduleCalls(cost, func() { t.queue.SubmitJob(submitted) })
 		return
 	}
 	// An ending stream answers at once, so that its client can use another gateway while
