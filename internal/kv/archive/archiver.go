@@ -133,6 +133,8 @@ type hotRange struct {
 	// firstRowTime is the time at which the range first had rows, and passTime that at which its latest pass began.
 	firstRowTime, passTime time.Duration
 	isInPass               bool
+	// hasLostPage makes the next pass copy the period from its start.
+	hasLostPage bool
 }
 
 // Start starts an Archiver.
@@ -187,7 +189,7 @@ func (a *Archiver) checkRanges() {
 			return
 		}
 		if allowedCount = max(allowedCount, periodCount); next == nil || hot.passTime < next.hot.passTime {
-			next = &pass{Archiver: a, hot: hot, span: span, period: periods.PurgedCount, cursor: periods.Cursor}
+			next = &pass{Archiver: a, hot: hot, span: span, period: periods.PurgedCount, purgedID: periods.GetPurgedID(), cursor: periods.Cursor}
 		}
 	}, func() {
 		a.ranges, a.status, a.checkTime, a.isChecking = ranges, total, now, false

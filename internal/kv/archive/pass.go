@@ -33,6 +33,8 @@ type pass struct {
 	span   *protocol.Descriptor
 	period uint64
 	cursor []byte
+	// purgedID is that of the previous period, or zero.
+	purgedID uint64
 	// periodID is known from the freeze on.
 	periodID uint64
 	// bound becomes the purged bound, no earlier than purgeTime.
@@ -51,6 +53,7 @@ func (p *pass) runPass(task *eventloop.Task) {
 	if p.copyingCount--; err == nil {
 		p.Loop.Post(p.checkRanges)
 		err = p.purgePeriod()
+		p.hot.hasLostPage = errors.Is(err, errLostPage)
 	}
 	if p.hot.isInPass = false; err != nil && !errors.Is(err, errSuperseded) {
 		p.statistics.FailedPassCount++
@@ -65,7 +68,7 @@ func (p *pass) copyPeriod() error {
 	if err := p.freezePeriod(); err != nil {
 		return fmt.Errorf("freeze: %w", err)
 	}
-	if bytes.Compare(p.cursor, p.span.StartKey) < 0 {
+	if p.hot.hasLostPage || bytes.Compare(p.cursor, p.span.StartKey) < 0 {
 		p.cursor = p.span.StartKey
 	}
 	for bytes.Compare(p.cursor, p.span.EndKey) < 0 {
@@ -159,10 +162,7 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 		count, _ := slices.BinarySearchFunc(rows, keyspace.GetHotKey(archiveKey), func(row mvcc.Row, key []byte) int { return bytes.Compare(row.Key, key) })
 		return count
 	}
-	appendWrite := mvcc.AppendArchiveRows
-	if p.Version.IsActive(versions.Extensions) {
-		appendWrite = mvcc.AppendArchivePages
-	}
+	usesPages := p.Version.IsActive(versions.Extensions)
 	for bytes.Compare(startKey, endKey) < 0 {
 		writeEndKey := endKey
 		if route, isCached := p.GetRoute(startKey); isCached && bytes.Compare(route.Descriptor.EndKey, endKey) < 0 {
@@ -170,9 +170,16 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 		}
 		var write []byte
 		p.processPage(func() {
-			write = appendWrite(nil, startKey, writeEndKey, p.periodID, rows[:countRowsBelow(writeEndKey)])
+			if written := rows[:countRowsBelow(writeEndKey)]; usesPages {
+				write = mvcc.AppendArchivePages(nil, startKey, writeEndKey, p.periodID, p.purgedID, written)
+			} else {
+				write = mvcc.AppendArchiveRows(nil, startKey, writeEndKey, p.periodID, written)
+			}
 		})
 		storedEndKey, err := p.execute(protocol.KindWrite|protocol.KindBackground, startKey, write)
+		if errors.Is(err, errSuperseded) {
+			err = fmt.Errorf("it lacks the purged period with id=%d, so this range cannot purge; restore a backup", p.purgedID)
+		}
 		if err != nil {
 			return fmt.Errorf("write to the cold range of key=%x: %w", startKey, err)
 		}
@@ -184,6 +191,9 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 // purgePeriod leaves the right side of a split to that range's own pass.
 func (p *pass) purgePeriod() error {
 	p.task.Sleep(max(0, p.purgeTime-p.Loop.Now()))
+	if err := p.confirmCoverage(); err != nil {
+		return err
+	}
 	if _, err := p.execute(protocol.KindWrite, p.span.StartKey, mvcc.AppendPurgePeriod(nil, p.span.StartKey, p.periodID, p.bound)); err != nil {
 		return fmt.Errorf("purge: %w", err)
 	}

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,7 +42,9 @@ type replicatedRange struct {
 	isSilent map[string]bool
 	version  *versions.Tracker
 	// coldWriteCode is the first byte of the latest write to the archive.
-	coldWriteCode byte
+	coldWriteCode   byte
+	coldWriteCount  int
+	isColdWriteLost func(address string) bool
 }
 
 func startReplicatedRange(t *testing.T, clockOffset time.Duration) *replicatedRange {
@@ -50,10 +53,13 @@ func startReplicatedRange(t *testing.T, clockOffset time.Duration) *replicatedRa
 	var voters []protocol.Replica
 	for _, address := range []string{"leader", "second", "third"} {
 		r.replicas[address] = mvcctest.NewStore(t, 1<<20)
-		voters = append(voters, protocol.Replica{Location: protocol.Location{Address: address}})
+		r.replicas[address].Split(keyspace.GetArchiveStartKey())
+		voters = append(voters, protocol.Replica{ID: protocol.ReplicaID(len(voters) + 1), Location: protocol.Location{Address: address}})
 	}
 	current := r.replicas["leader"].GetHost(keyspace.TableRequest.GetStartKey()).GetDescriptor()
 	current.Replicas, current.Generation = voters, 2
+	cold := r.replicas["leader"].GetHost(keyspace.GetArchiveStartKey()).GetDescriptor()
+	cold.Replicas, cold.Generation = voters, 2
 	cached := &protocol.Descriptor{EndKey: []byte{0xff}, Generation: 1, Replicas: voters[:1]}
 	r.archiver = archive.Start(archive.Options{
 		Loop: r.clock.Process, Sender: r, Store: r.replicas["leader"], Logger: slog.New(slog.DiscardHandler), Oracle: r.clock, Version: r.version,
@@ -67,13 +73,19 @@ func startReplicatedRange(t *testing.T, clockOffset time.Duration) *replicatedRa
 
 func (r *replicatedRange) Send(kind protocol.Kind, _ time.Duration, operation protocol.Operation) {
 	r.clock.Post(func() {
-		switch key, payload := operation.GetKey(), operation.AppendTo(nil); {
-		case kind == protocol.KindAdmin:
+		switch key, payload := operation.GetKey(), operation.AppendTo(nil); kind {
+		case protocol.KindAdmin:
 			operation.Complete(protocol.EncodeJSON(protocol.AdminResponse{IsDone: true}), nil)
-		case keyspace.IsArchiveKey(key):
-			r.coldWriteCode = payload[0]
-			operation.Complete(keyspace.AppendArchiveKey([]byte{byte(mvcc.StatusOK)}, []byte{0xff}), nil)
-		case kind == protocol.KindWrite:
+		case protocol.KindWrite | protocol.KindBackground:
+			r.coldWriteCode, r.coldWriteCount = payload[0], r.coldWriteCount+1
+			result := keyspace.AppendArchiveKey([]byte{byte(mvcc.StatusOK)}, []byte{0xff})
+			for address, replica := range r.replicas {
+				if r.isColdWriteLost == nil || !r.isColdWriteLost(address) {
+					result = replica.Apply(key, payload)
+				}
+			}
+			operation.Complete(result, nil)
+		case protocol.KindWrite:
 			operation.Complete(r.applyWrite(key, payload), nil)
 		default:
 			r.replicas["leader"].Read(key, payload, func(result []byte) { operation.Complete(result, nil) })
@@ -142,10 +154,48 @@ func TestPeriodsAgeWhileLedgerIsAheadOfWallClock(t *testing.T) {
 
 func TestPagesAreSentOnlyOnceTheClusterVersionAllowsThem(t *testing.T) {
 	r := startReplicatedRange(t, 0)
-	for index, expectedWrite := range [][]byte{mvcc.AppendArchiveRows(nil, nil, nil, 1, nil), mvcc.AppendArchivePages(nil, nil, nil, 1, nil)} {
+	for index, expectedWrite := range [][]byte{mvcc.AppendArchiveRows(nil, nil, nil, 1, nil), mvcc.AppendArchivePages(nil, nil, nil, 1, 0, nil)} {
 		r.cancelRequest(mvcc.Digest{byte(index)})
 		r.world.RunFor(5 * time.Second)
 		require.Equal(t, expectedWrite[0], r.coldWriteCode)
 		r.version.ObserveVersion(versions.Extensions)
 	}
+}
+
+func TestPeriodIsPurgedOnlyOnceAMajorityOfTheColdRangeHasIt(t *testing.T) {
+	const pageCount = 3
+	for name, test := range map[string]struct {
+		// These addresses lose the second page.
+		addresses          []string
+		expectedWriteCount int
+		expectedPurgeCount uint64
+	}{
+		"all replicas":   {[]string{"leader", "second", "third"}, 2 * pageCount, 1},
+		"one follower":   {[]string{"third"}, pageCount, 1},
+		"both followers": {[]string{"second", "third"}, pageCount, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startReplicatedRange(t, 0)
+			r.version.ObserveVersion(versions.Extensions)
+			for index := range byte(2 * pageCount) {
+				r.cancelRequest(mvcc.Digest{index})
+			}
+			r.isColdWriteLost = func(address string) bool { return r.coldWriteCount == 2 && slices.Contains(test.addresses, address) }
+			r.world.RunFor(20 * time.Second)
+			require.Equal(t, test.expectedPurgeCount, r.archiver.GetStatistics().PurgeCount)
+			require.Equal(t, test.expectedWriteCount, r.coldWriteCount)
+		})
+	}
+}
+
+func TestNoPeriodIsPurgedAfterTheArchiveHasLostAnEarlierOne(t *testing.T) {
+	r := startReplicatedRange(t, 0)
+	r.isColdWriteLost = func(string) bool { return r.coldWriteCount == 1 }
+	for index := range byte(2) {
+		r.cancelRequest(mvcc.Digest{index})
+		r.world.RunFor(10 * time.Second)
+		require.EqualValues(t, 1, r.archiver.GetStatistics().PurgeCount)
+		r.version.ObserveVersion(versions.Extensions)
+	}
+	require.Positive(t, r.archiver.GetStatistics().FailedPassCount)
 }

@@ -18,6 +18,19 @@ type coverageStep struct {
 	periodID uint64
 }
 
+// AppendReadCoverage encodes a read of the lowest coverage that a cold range has in [startKey, endKey).
+// Any replica answers it, with a payload for DecodeCoverage. It needs versions.Extensions.
+func AppendReadCoverage(buffer, startKey, endKey []byte) []byte {
+	return append(beginOperation(buffer, codeReadCoverage, startKey), endKey...)
+}
+
+// DecodeCoverage decodes the payload of AppendReadCoverage.
+func DecodeCoverage(payload []byte) (coveredID uint64, descriptor *protocol.Descriptor, err error) {
+	reader := codec.NewReader(payload)
+	coveredID, descriptor = reader.ReadUvarint(), protocol.ReadDescriptor(&reader)
+	return coveredID, descriptor, reader.Finish()
+}
+
 func (c coverage) getID(key []byte) (periodID uint64) {
 	for _, step := range c {
 		if bytes.Compare(step.startKey, key) <= 0 {

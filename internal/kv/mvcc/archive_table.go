@@ -40,14 +40,16 @@ func AppendArchiveRows(buffer, startKey, endKey []byte, periodID uint64, rows []
 }
 
 // AppendArchivePages is AppendArchiveRows with the rows in the pages that the range will store. It needs versions.Extensions.
-func AppendArchivePages(buffer, startKey, endKey []byte, periodID uint64, rows []Row) []byte {
+// It yields StatusRejected unless the range has the preceding period purgedID, whose loss a higher coverage would hide.
+func AppendArchivePages(buffer, startKey, endKey []byte, periodID, purgedID uint64, rows []Row) []byte {
 	var encoder storage.PageEncoder
 	var key []byte
 	for _, row := range rows {
 		key = keyspace.AppendArchiveKey(key[:0], row.Key)
 		encoder.AddRow(key, row.Value)
 	}
-	return append(codec.AppendBytes(codec.AppendUvarint(beginOperation(buffer, codeArchivePages, startKey), periodID), endKey), encoder.FinishPages()...)
+	buffer = codec.AppendBytes(codec.AppendUvarint(beginOperation(buffer, codeArchivePages, startKey), periodID), endKey)
+	return append(codec.AppendUvarint(buffer, purgedID), encoder.FinishPages()...)
 }
 
 // AppendReadArchived encodes read, whose key is an archive key, such that it yields StatusRejected unless
@@ -105,12 +107,15 @@ func (t *archiveTable) storeRows(operationCode code, encoded []byte, isValidRow 
 
 func (t *archiveTable) applyWrite(operationCode code, startKey, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
-	periodID, endKey, rows := reader.ReadUvarint(), reader.ReadBytes(), reader.ReadRest()
+	periodID, endKey := reader.ReadUvarint(), reader.ReadBytes()
+	if operationCode == codeArchivePages && t.coverage.getLowestID(startKey, endKey) < reader.ReadUvarint() {
+		return appendStatus(result, StatusRejected)
+	}
 	isValidRow := func(key, row []byte) bool {
 		_, isValid := getArchivedTimestamp(keyspace.GetHotKey(key), row)
 		return isValid && bytes.Compare(startKey, key) <= 0 && bytes.Compare(key, endKey) < 0
 	}
-	if reader.Err() != nil || bytes.Compare(startKey, endKey) >= 0 || !t.storeRows(operationCode, rows, isValidRow) {
+	if reader.Err() != nil || bytes.Compare(startKey, endKey) >= 0 || !t.storeRows(operationCode, reader.ReadRest(), isValidRow) {
 		return appendStatus(result, StatusMalformed)
 	}
 	endKey = getLowerKey(endKey, t.span.EndKey)
@@ -119,6 +124,9 @@ func (t *archiveTable) applyWrite(operationCode code, startKey, arguments, resul
 }
 
 func (t *archiveTable) executeQuery(operationCode code, key, arguments, result []byte, _ *lockWait) []byte {
+	if operationCode == codeReadCoverage {
+		return t.host.GetDescriptor().AppendTo(codec.AppendUvarint(appendStatus(result, StatusOK), t.coverage.getLowestID(key, arguments)))
+	}
 	reader := codec.NewReader(arguments)
 	purgedID := reader.ReadUvarint()
 	readCode, readKey, readArguments := cutOperation(reader.ReadRest())

@@ -54,6 +54,7 @@ const (
 	codeArchivePages
 	codePrewriteGroup
 	codeCommitGroup
+	codeReadCoverage
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -160,6 +161,7 @@ var operationDescriptions = [256]operationDescription{
 	codeArchivePages:         {"archive_pages", classWrite, inJournals, 0},
 	codePrewriteGroup:        {"prewrite_group", classWrite, inEvidence, takesLock},
 	codeCommitGroup:          {"commit_group", classWrite, inEvidence, 0},
+	codeReadCoverage:         {"read_coverage", classRead, inJournals, 0},
 }
 
 func (c code) String() string { return operationDescriptions[c].name }

@@ -14,7 +14,7 @@ func TestCodesKeepTheirStoredValues(t *testing.T) {
 		read_account read_entries read_evidence read_journal scan read_load cancel_request record_uncommitted read_lock
 		read_without_waiting prewrite_add release_debit drop_reservation await_admission freeze_period read_frozen_rows
 		advance_cursor purge_period archive_rows read_archived prewrite_modified prewrite_cell read_cell put_derived_row
-		commit_in_chain privileged survey replay digest_frozen_rows spill_entries number_spilled_entries archive_pages prewrite_group commit_group`)
+		commit_in_chain privileged survey replay digest_frozen_rows spill_entries number_spilled_entries archive_pages prewrite_group commit_group read_coverage`)
 	for index, expectedName := range expectedNames {
 		require.Equal(t, expectedName, code(index+1).String())
 	}

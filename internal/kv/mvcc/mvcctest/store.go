@@ -87,7 +87,7 @@ func NewStore(t testing.TB, cacheBytes int64) *Store {
 }
 
 func (s *Store) openHost(startKey, endKey []byte, rows *storage.Range, state []byte) *host {
-	opened := &host{store: s, descriptor: &protocol.Descriptor{StartKey: startKey, EndKey: endKey}, rows: rows, reads: map[int]func([]byte){}}
+	opened := &host{store: s, descriptor: &protocol.Descriptor{Replicas: make([]protocol.Replica, 1), StartKey: startKey, EndKey: endKey}, rows: rows, reads: map[int]func([]byte){}}
 	opened.machine = s.cache.Open(opened, state)
 	opened.machine.SetLeader(true)
 	return opened

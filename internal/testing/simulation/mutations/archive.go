@@ -24,6 +24,12 @@ func init() {
 		mutation{"cold_lookup_ignores_coverage", mvcc, "", "if t.coverage.getID(key) < purgedID {", "if false {"},
 		mutation{"cold_scan_ignores_coverage", mvcc, "", "if t.coverage.getLowestID(key, scan.EndKey) < purgedID {", "if t.coverage.getID(key) < purgedID {"},
 	)
+	addTargeted(targetedTest{archive, "^TestNoPeriodIsPurgedAfterTheArchiveHasLostAnEarlierOne$"},
+		mutation{"page_hides_lost_period", mvcc, "", "< reader.ReadUvarint() {\n\t\treturn appendStatus(result, StatusRejected)", "< 0*reader.ReadUvarint() {\nreturn appendStatus(result, StatusRejected)"},
+	)
+	addTargeted(targetedTest{archive, "^TestPeriodIsPurgedOnlyOnceAMajorityOfTheColdRangeHasIt$"},
+		mutation{"purge_ignores_coverage", archive, "", "if err := p.confirmCoverage(); err != nil {", "if err := p.confirmCoverage(); false {"},
+	)
 	addTargeted(targetedTest{mvcc, "^TestPassStepsApplyOnlyInOrder$"},
 		mutation{"purge_precedes_copy", mvcc, "", " || bytes.Compare(p.Cursor, m.span.EndKey) < 0 {", " {"},
 		mutation{"cursor_skips_rows", mvcc, "", " || bytes.Compare(startKey, cursor) > 0 {", " {"},
