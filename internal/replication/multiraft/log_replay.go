@@ -11,6 +11,9 @@ import (
 	"github.com/kalden/kalden/internal/replication/raftlog"
 )
 
+// maxSegmentBytes limits the filler that a new log writes beyond the entries that it keeps.
+const maxSegmentBytes = 64 << 20
+
 // logReplay rebuilds the logs of all replicas from the batches of the shared log.
 //
 // Invariant: after each record, a log is a prefix of the one that wrote the record. A record that is
@@ -93,7 +96,7 @@ func (w *logWriter) replayLog(directory dataDirectory, stored storeMetadata) (er
 	for _, metadata := range s.recovered {
 		replay.flushedIndexes[metadata.descriptor.ID] = metadata.applied.Index
 	}
-	options := raftlog.Options{FS: s.options.FS, Directory: directory.getPath(storeName, logName), SegmentBytes: int64(s.options.BufferBytes)}
+	options := raftlog.Options{FS: s.options.FS, Directory: directory.getPath(storeName, logName), SegmentBytes: int64(min(s.options.BufferBytes, maxSegmentBytes))}
 	if err := raftlog.MigrateFormat1(options, newFormat1Converter()); err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ var ErrCorrupt = errors.New("raft log is corrupt")
 
 const (
 	// maxSpareSegments bounds the released files that are kept for recycling.
-	maxSpareSegments = 4
+	maxSpareSegments = 12
 	// maxGrowthBytes bounds the filler that Append adds to a segment that was not preallocated.
 	maxGrowthBytes = 512 << 10
 	// maxRetainedBufferBytes bounds the write buffer that is kept between batches.

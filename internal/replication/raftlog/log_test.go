@@ -222,16 +222,16 @@ func TestPrepareRecyclesAndRemovesSegments(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, firstBatchOffset+minBatchBytes, info.Size())
 
-	fileSystem, batches := createLog(t, 74, 11)
+	fileSystem, batches := createLog(t, 130, 19)
 	names, err := fileSystem.List(testDirectory)
 	require.NoError(t, err)
 	require.Len(t, names, maxSpareSegments+3) // The marker, the current and the next segment.
 	require.NotContains(t, names, formatName(1, segmentSuffix))
 	log, replayed, err := openLog(fileSystem)
 	require.NoError(t, err)
-	require.Equal(t, batches[70:], replayed)
+	require.Equal(t, batches[126:], replayed)
 	require.False(t, log.NeedsPrepare())
-	recycled := readSegmentFile(t, fileSystem, 12)
+	recycled := readSegmentFile(t, fileSystem, 20)
 	require.Contains(t, string(recycled), "batch 1")
 }
 
