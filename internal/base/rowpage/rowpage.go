@@ -11,6 +11,7 @@
 package rowpage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -99,9 +100,11 @@ type Reader struct {
 	// Key and Value are the current row, and are valid until the next call. Value is nil for a tombstone.
 	Key, Value []byte
 	// rows is the decompressed page, whose next row is at offset.
-	rows        []byte
-	offset      int
-	valueCode   int
+	rows      []byte
+	offset    int
+	valueCode int
+	// valuePrefix is that of the Builder.
+	valuePrefix uint64
 	valueBuffer []byte
 	isMalformed bool
 }
@@ -130,50 +133,75 @@ func (r *Reader) Err() error {
 	return nil
 }
 
-func (r *Reader) readNumber() int {
-	if r.offset < len(r.rows) && r.rows[r.offset] < 0x80 {
-		r.offset++
-		return int(r.rows[r.offset-1])
+// readNumber returns an offset beyond rows if the number is malformed.
+func readNumber(rows []byte, offset int) (number, nextOffset int) {
+	for shift := 0; offset < len(rows) && shift < 35; shift += 7 {
+		digit := rows[offset]
+		if number, offset = number|int(digit&0x7f)<<shift, offset+1; digit < 0x80 {
+			return number, offset
+		}
 	}
-	number, size := binary.Uvarint(r.rows[r.offset:])
-	if size <= 0 || number > maxDecodedBytes {
-		r.isMalformed = true
-		return 0
-	}
-	r.offset += size
-	return int(number)
+	return 0, len(rows) + 1
 }
 
 // ReadRow advances to the next row. It returns false at the end of the page, and at a malformed row.
-func (r *Reader) ReadRow() bool {
-	if r.offset == len(r.rows) {
-		return false
+func (r *Reader) ReadRow() bool { return r.SeekRow(nil) }
+
+// SeekRow is ReadRow that skips the rows below minKey without copying them. Unless minKey is nil, no row must have been read.
+func (r *Reader) SeekRow(minKey []byte) bool {
+	// The previous key starts with knownPrefix. If it was skipped, it has no more in common with minKey.
+	rows, offset, knownPrefix, keyLength := r.rows, r.offset, r.Key, len(r.Key)
+	for offset < len(rows) {
+		var header, sharedValueLength int
+		if header, offset = readNumber(rows, offset); header&flagKeyLength != 0 {
+			keyLength, offset = readNumber(rows, offset)
+		}
+		if header&flagValueLength != 0 {
+			r.valueCode, offset = readNumber(rows, offset)
+		}
+		if header&flagValuePrefix != 0 {
+			sharedValueLength, offset = readNumber(rows, offset)
+		}
+		sharedKeyLength, valueOffset := keyLength-header>>flagBitCount, offset+header>>flagBitCount
+		end := valueOffset + max(r.valueCode-1, 0) - sharedValueLength
+		if sharedKeyLength < 0 || end > len(rows) || sharedValueLength > 0 && (sharedValueLength > min(8, valueOffset) || r.valueCode <= 8) {
+			break
+		}
+		if r.valueCode > 8 {
+			sharedMask := uint64(1)<<(8*uint(sharedValueLength)) - 1
+			r.valuePrefix = r.valuePrefix&sharedMask | binary.LittleEndian.Uint64(rows[valueOffset-sharedValueLength:])&^sharedMask
+		}
+		suffix := rows[offset:valueOffset]
+		if offset = end; minKey != nil {
+			if r.offset = end; sharedKeyLength > len(knownPrefix) {
+				continue
+			}
+			if rest := minKey[sharedKeyLength:]; bytes.Compare(suffix, rest) < 0 {
+				knownPrefix = minKey[:sharedKeyLength+measureSharedPrefix(suffix, rest)]
+				continue
+			}
+			r.Key = append(r.Key[:0], knownPrefix...)
+		}
+		if sharedKeyLength > len(r.Key) {
+			break
+		}
+		r.Key, r.offset = append(r.Key[:sharedKeyLength], suffix...), end
+		r.setValue(sharedValueLength, rows[valueOffset:end:end])
+		return true
 	}
-	header, keyLength, sharedValueLength := r.readNumber(), len(r.Key), 0
-	if header&flagKeyLength != 0 {
-		keyLength = r.readNumber()
-	}
-	if header&flagValueLength != 0 {
-		r.valueCode = r.readNumber()
-	}
-	if header&flagValuePrefix != 0 {
-		sharedValueLength = r.readNumber()
-	}
-	sharedKeyLength, valueOffset := keyLength-header>>flagBitCount, r.offset+header>>flagBitCount
-	end := valueOffset + max(r.valueCode-1, 0) - sharedValueLength
-	if r.isMalformed || uint(sharedKeyLength) > uint(len(r.Key)) || sharedValueLength > len(r.Value) || end < valueOffset || end > len(r.rows) {
-		r.isMalformed = true
-		return false
-	}
-	r.Key, r.offset = append(r.Key[:sharedKeyLength], r.rows[r.offset:valueOffset]...), end
+	r.isMalformed = r.isMalformed || r.offset < len(rows)
+	r.offset = len(rows)
+	return false
+}
+
+func (r *Reader) setValue(sharedLength int, suffix []byte) {
 	switch {
 	case r.valueCode == 0:
 		r.Value = nil
-	case sharedValueLength == 0:
-		r.Value = r.rows[valueOffset:end:end]
+	case sharedLength == 0:
+		r.Value = suffix
 	default:
-		r.valueBuffer = append(append(r.valueBuffer[:0], r.Value[:sharedValueLength]...), r.rows[valueOffset:end]...)
+		r.valueBuffer = append(binary.LittleEndian.AppendUint64(r.valueBuffer[:0], r.valuePrefix)[:sharedLength], suffix...)
 		r.Value = slices.Clip(r.valueBuffer)
 	}
-	return true
 }

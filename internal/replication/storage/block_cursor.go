@@ -27,18 +27,27 @@ type blockCursor struct {
 	isInBlock, hasFailed        bool
 }
 
+// searchIndex returns the first block that can have rows from key on, or the number of blocks.
+func (t *residentTable) searchIndex(key []byte) int {
+	prefix := keyspace.GetKeyPrefix(key)
+	return sort.Search(len(t.index), func(index int) bool { return t.index[index].separator >= prefix })
+}
+
 // openTable prepares the reads of the values that have the rows in keys. lower is the Pebble key of keys.start.
 func (c *blockCursor) openTable(table *residentTable, keys keyInterval, lower []byte) {
 	c.table, c.readAheadIndex, c.readCount, c.storedEndIndex, c.isInBlock, c.hasFailed = table, 0, 0, 0, false, false
 	start, end := keyspace.GetKeyPrefix(keys.start), keyspace.GetKeyPrefix(keys.end)
+	c.nextIndex = table.searchIndex(keys.start)
 	c.endIndex = min(sort.Search(len(table.index), func(index int) bool { return table.index[index].separator > end })+1, len(table.index))
-	// The blocks of an account with many entries have equal separators, so the search reads them.
-	c.nextIndex = sort.Search(c.endIndex, func(index int) bool {
-		if separator := table.index[index].separator; separator != start {
-			return separator > start
-		}
-		return !c.loadBlock(index) || c.values.SeekGE(lower, 0) != nil
-	})
+	// The blocks of an account with many entries have equal separators, so the search reads them. The first has its newest entries.
+	reachesStart := func(offset int) bool {
+		index := c.nextIndex + offset
+		return index >= c.endIndex || table.index[index].separator > start || !c.loadBlock(index) || c.values.SeekGE(lower, 0) != nil
+	}
+	if !reachesStart(0) {
+		c.nextIndex++
+		c.nextIndex += sort.Search(c.endIndex-c.nextIndex, reachesStart)
+	}
 }
 
 // readValue returns the next value, whose key is at least lower. It returns nil at the end, and after a failure.

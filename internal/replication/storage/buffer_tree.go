@@ -213,6 +213,10 @@ func (c *cursor) advanceItem(isReverse bool) {
 	switch {
 	case !isReverse && c.index+1 < len(c.buffer.getLeaf(c.position)):
 		c.index++
+		// Only long scans use a shared view.
+		if leaf := c.buffer.getLeaf(c.position); c.buffer.ordering != nil {
+			c.buffer.prefetchRecord(leaf[min(c.index+prefetchDistance/4, len(leaf)-1)])
+		}
 	case !isReverse && c.position+1 < len(c.buffer.separators):
 		c.position, c.index = c.position+1, 0
 	case isReverse && c.index > 0:

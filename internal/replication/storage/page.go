@@ -2,12 +2,11 @@ package storage
 
 import (
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/rowpage"
 )
 
-// A lookup decodes one page. Those of the archive are larger, because it is read less and its indexes must fit in memory.
-const hotPageBytes, archivePageBytes = 4 << 10, 8 << 10
+// pageBytes is the size of a page before compression. A lookup decodes one page.
+const pageBytes = 4 << 10
 
 // pageSummary is what a run needs to know of the rows of a page.
 type pageSummary struct {
@@ -39,11 +38,8 @@ type page struct {
 
 // isPageFull reports whether nextKey starts a new page. The rows of an account share one, up to twice the usual size.
 func isPageFull(builder *rowpage.Builder, nextKey []byte) bool {
-	size, limit := builder.GetSize(), hotPageBytes
-	if size >= limit && keyspace.IsArchiveKey(nextKey) {
-		limit = archivePageBytes
-	}
-	return size >= limit && (size >= 2*limit || !isInOneAccount(builder.GetLastKey(), nextKey))
+	size := builder.GetSize()
+	return size >= pageBytes && (size >= 2*pageBytes || !isInOneAccount(builder.GetLastKey(), nextKey))
 }
 
 // PageEncoder packs ascending rows into length-prefixed pages, for DecodePages. The zero value is empty.

@@ -3,12 +3,9 @@ package storage
 import (
 	"bytes"
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
 // This file looks up accounts in the runs before their range needs them, and on another thread. The result describes only
@@ -117,9 +114,8 @@ func readFirstRow(target *preloadedColumn, rows *source) (isAbsent bool) {
 	return err == nil && target.key == nil
 }
 
-// prefetchRow asks the kernel for the first block that can have rows from key on.
 func (t *residentTable) prefetchRow(key []byte) {
-	if index := sort.Search(len(t.index), func(index int) bool { return t.index[index].separator >= keyspace.GetKeyPrefix(key) }); index < len(t.index) {
+	if index := t.searchIndex(key); index < len(t.index) {
 		t.reader.prefetchBlocks(t.index[index : index+1])
 	}
 }

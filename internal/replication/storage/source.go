@@ -25,9 +25,9 @@ type source struct {
 	reader     recordReader
 	keys       keyInterval
 	isReverse  bool
-	// hasReachedKeys means that an ascending scan has passed the rows before keys.
-	hasReachedKeys bool
-	page           rowpage.Reader
+	// minKey is keys.start until an ascending scan has reached it.
+	minKey []byte
+	page   rowpage.Reader
 	// A descending scan copies the rows of a page to copiedBytes, and removes them from the end of copiedRows.
 	copiedRows  []record
 	copiedBytes []byte
@@ -41,7 +41,7 @@ var sourcePool = sync.Pool{New: func() any { return new(source) }}
 // newSource retains keys. The caller sets the reader, and must call closeSource.
 func newSource(keys keyInterval, isReverse bool) *source {
 	s := sourcePool.Get().(*source)
-	s.keys, s.isReverse, s.hasReachedKeys = keys, isReverse, false
+	s.keys, s.isReverse, s.minKey = keys, isReverse, keys.start
 	return s
 }
 
@@ -67,11 +67,9 @@ func (s *source) closeSource() {
 // readRow must not be called again after it has returned false.
 func (s *source) readRow() (found bool, err error) {
 	for {
-		for s.page.ReadRow() {
-			if s.hasReachedKeys = s.hasReachedKeys || bytes.Compare(s.page.Key, s.keys.start) >= 0; s.hasReachedKeys {
-				s.key, s.value = s.page.Key, s.page.Value
-				return bytes.Compare(s.key, s.keys.end) < 0, nil
-			}
+		if s.page.SeekRow(s.minKey) {
+			s.key, s.value, s.minKey = s.page.Key, s.page.Value, nil
+			return bytes.Compare(s.key, s.keys.end) < 0, nil
 		}
 		if err := s.page.Err(); err != nil {
 			return false, err
