@@ -83,6 +83,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 ## Archive and key index
 
 - [Periods do not age while the ledger is ahead](archive-age-uses-wall-clock.md)
+- [A later period hid a lost one](archive-gap.md)
 - [Archiving history to cold ranges](archive.md)
 - [The size, spread and repair of cold ranges](cold-ranges.md)
 - [Checking that a request key is new](key-index.md)
