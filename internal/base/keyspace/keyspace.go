@@ -59,10 +59,15 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // AppendAccountKey appends the key of an account row. The hash spreads sequential account IDs
 // evenly over ranges, and lets the first bytes of two keys decide their order. accountID must not contain a zero byte.
 func AppendAccountKey[T ~string | ~[]byte](buffer []byte, accountID T) []byte {
-	buffer = append(buffer, byte(TableAccount), 0, 0, 0, 0)
-	offset := len(buffer)
-	buffer = append(buffer, accountID...)
-	binary.BigEndian.PutUint32(buffer[1+offset-accountPrefixSize:], crc32.Checksum(buffer[offset:], castagnoliTable))
+	return EndAccountKey(append(BeginAccountKey(buffer), accountID...), len(buffer))
+}
+
+// BeginAccountKey starts the key of an account whose ID the caller appends in place.
+func BeginAccountKey(buffer []byte) []byte { return append(buffer, byte(TableAccount), 0, 0, 0, 0) }
+
+// EndAccountKey completes the key that BeginAccountKey has started at offset.
+func EndAccountKey(buffer []byte, offset int) []byte {
+	binary.BigEndian.PutUint32(buffer[offset+1:], crc32.Checksum(buffer[offset+accountPrefixSize:], castagnoliTable))
 	return append(buffer, 0)
 }
 

@@ -149,8 +149,9 @@ func (a *account) detachLock(removed *lock) {
 	}
 }
 
-func (t *accountTable) prewritePut(key []byte, reader *codec.Reader) Status {
-	content := lockContent{Attempt: readAttempt(reader), kind: lockPut, amount: reader.ReadVarint()}
+func (t *accountTable) prewritePut(w *write) Status {
+	key, reader := w.key, codec.NewReader(w.arguments)
+	content := lockContent{Attempt: w.Attempt, kind: lockPut, amount: reader.ReadVarint()}
 	guard := reader.ReadRest()
 	if reader.Err() != nil || content.amount > 0 {
 		return StatusMalformed
@@ -158,7 +159,7 @@ func (t *accountTable) prewritePut(key []byte, reader *codec.Reader) Status {
 	if t.findSecondaryLock(key, content.StartTimestamp) != nil {
 		return StatusOK
 	}
-	target := t.acquirePrewritten(key, true)
+	target := t.acquirePrewritten(w, true)
 	defer t.releaseAccount(target)
 	if target.isPresent() {
 		return StatusExists

@@ -16,20 +16,19 @@ var accountBlocks = sync.Pool{New: func() any { return new(arenaBlock[account]) 
 
 // acquireAccount returns the account of key, which may not exist. Pass it to releaseAccount.
 func (t *accountTable) acquireAccount(key []byte) *account {
-	return t.acquireWithOutcome(key, nil, false)
+	return t.acquireWithOutcome(hashKey(key), key, nil, false)
 }
 
 // acquirePrewritten is acquireAccount for a prewrite, whose outcome it records or uses.
-func (t *accountTable) acquirePrewritten(key []byte, isOpening bool) *account {
-	target := t.acquireWithOutcome(key, t.outcome, isOpening)
+func (t *accountTable) acquirePrewritten(w *write, isOpening bool) *account {
+	target := t.acquireWithOutcome(w.keyHash, w.key, t.outcome, isOpening)
 	if t.isRecording && !target.isIndexed {
 		t.outcome = appendAccountState(t.outcome, target.head, target.row)
 	}
 	return target
 }
 
-func (t *accountTable) acquireWithOutcome(key, outcome []byte, isOpening bool) *account {
-	hash := hashKey(key)
+func (t *accountTable) acquireWithOutcome(hash uint64, key, outcome []byte, isOpening bool) *account {
 	if locked := t.accounts.findObject(hash, key); locked != nil {
 		return locked
 	}

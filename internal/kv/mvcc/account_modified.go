@@ -1,13 +1,11 @@
 package mvcc
 
 import (
-	"errors"
 	"math"
 
 	"github.com/tidwall/btree"
 
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 // This file has the Adds with Modifiers. Their lock has the kind lockModified, the change of the available
@@ -34,24 +32,6 @@ type modifiedLocks struct {
 // can also yield StatusClosed and StatusFrozen, and this one StatusNotEmpty and StatusOutOfOrder.
 func AppendPrewriteModified(buffer, key []byte, attempt *Attempt, amount int64, guard string, priority uint64, modifiers *Modifiers) []byte {
 	return AppendPrewriteWithDetails(buffer, key, attempt, amount, guard, priority, modifiers, nil)
-}
-
-// hasUnknownField reports whether the output of AppendPrewriteWithDetails has a tag of a later release.
-func hasUnknownField(operation []byte) bool {
-	operationCode, _, arguments := cutOperation(operation)
-	reader := codec.NewReader(arguments)
-	_, _ = readAttempt(&reader), reader.ReadVarint()
-	fields := reader.BeginFields()
-	fields.ReadString(tagDetails)
-	rest, err := fields.FinishBlock()
-	if err == nil && operationCode == codePrewriteModified {
-		reader = codec.NewReader(rest)
-		_, _ = reader.ReadUvarint(), reader.ReadUint8()
-		fields = reader.BeginFields()
-		new(Modifiers).readFields(&fields)
-		_, err = fields.FinishBlock()
-	}
-	return errors.Is(err, tagged.ErrUnknownTag)
 }
 
 // readValidModifiers decodes the modifiers of an Add, and turns its amount into the change of the available amount.

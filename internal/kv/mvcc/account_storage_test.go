@@ -94,16 +94,17 @@ func TestReadAheadNeverYieldsAnOutdatedAccount(t *testing.T) {
 func TestFollowerTakesAccountFromOutcome(t *testing.T) {
 	leader := newFundedFixture(t, 100)
 	prewrite := mvcc.AppendPrewriteAdd(nil, accountKey, newAttempt(10), -30, testGuard, 0)
-	_, outcome := leader.GetMachine(accountKey).ApplyRecording(prewrite, nil)
+	var outcome []byte
+	leader.OpenBatch(accountKey, prewrite).ApplyAsLeader(1, nil, &outcome)
 
 	withoutRows := newFixture(t)
-	withoutRows.GetMachine(accountKey).ApplyOutcome(prewrite, outcome)
+	withoutRows.OpenBatch(accountKey, prewrite).ApplyAsFollower(outcome)
 	require.True(t, withoutRows.GetMachine(accountKey).IsMissingCache())
 	withoutRows.resolveLock(accountKey, 10, 11)
 	withoutRows.requireBalance(70, withoutRows.startAccountRead(20))
 
-	require.NotPanics(t, func() { newFundedFixture(t, 100).GetMachine(accountKey).ApplyOutcome(prewrite, outcome) })
-	require.Panics(t, func() { newFundedFixture(t, 99).GetMachine(accountKey).ApplyOutcome(prewrite, outcome) })
+	require.NotPanics(t, func() { newFundedFixture(t, 100).OpenBatch(accountKey, prewrite).ApplyAsFollower(outcome) })
+	require.Panics(t, func() { newFundedFixture(t, 99).OpenBatch(accountKey, prewrite).ApplyAsFollower(outcome) })
 }
 
 func TestScanListsEachAccountOnceDuringTheFirstPass(t *testing.T) {

@@ -35,25 +35,25 @@ func isAccountKey(key []byte, suffixSize int) bool {
 	return ok && len(suffix) == suffixSize && !keyspace.IsInCellShard(key)
 }
 
-func (t *accountTable) applyWrite(operationCode code, key, arguments, result []byte) []byte {
-	reader := codec.NewReader(arguments)
+func (t *accountTable) applyWrite(w *write, result []byte) []byte {
 	switch {
-	case keyspace.IsInCellShard(key):
-		return appendStatus(result, t.applyCellWrite(operationCode, key, &reader))
-	case operationCode == codeResolveLock:
-		return appendStatus(result, t.resolveLock(key, &reader, t.resolveAccountLock))
-	case operationCode == codeReleaseDebit:
-		return appendStatus(result, t.resolveLock(key, &reader, t.releaseDebit))
-	case operationCode == codeDropReservation:
-		return appendStatus(result, t.resolveLock(key, &reader, t.dropReservation))
-	case !isAccountKey(key, 0):
+	case keyspace.IsInCellShard(w.key):
+		return appendStatus(result, t.applyCellWrite(w))
+	case w.code == codeResolveLock:
+		return appendStatus(result, t.resolveLock(w, t.resolveAccountLock))
+	case w.code == codeReleaseDebit:
+		return appendStatus(result, t.resolveLock(w, t.releaseDebit))
+	case w.code == codeDropReservation:
+		return appendStatus(result, t.resolveLock(w, t.dropReservation))
+	case !isAccountKey(w.key, 0):
 		return appendStatus(result, StatusMalformed)
-	case operationCode.hasTrait(addsAmount), operationCode == codePrewriteAddFormat1:
-		return appendStatus(result, t.prewriteAdd(operationCode, key, &reader))
-	case operationCode == codeSpillEntries, operationCode == codeNumberSpilledEntries:
-		return appendStatus(result, t.applySpillWrite(operationCode, key, &reader))
-	case operationCode == codePrewritePut:
-		return appendStatus(result, t.prewritePut(key, &reader))
+	case w.code.hasTrait(addsAmount), w.code == codePrewriteAddFormat1:
+		return appendStatus(result, t.prewriteAdd(w))
+	case w.code == codeSpillEntries, w.code == codeNumberSpilledEntries:
+		reader := codec.NewReader(w.arguments)
+		return appendStatus(result, t.applySpillWrite(w.code, w.key, &reader))
+	case w.code == codePrewritePut:
+		return appendStatus(result, t.prewritePut(w))
 	default:
 		return appendStatus(result, StatusMalformed)
 	}
@@ -80,10 +80,9 @@ func (t *accountTable) executeQuery(operationCode code, key, arguments, result [
 	}
 }
 
-func (t *accountTable) prefetchWrite(operationCode code, key, arguments []byte) uint64 {
-	t.cache.prefetchSlot(getCachePosition(t.id, key))
-	prefetch.ForWrite(t.accounts.getBucket(hashKey(key)))
-	return t.baseTable.prefetchWrite(operationCode, key, arguments)
+func (t *accountTable) prefetchWrite(w *write) {
+	t.cache.prefetchSlot(getCachePosition(t.id, w.key))
+	prefetch.ForWrite(t.accounts.getBucket(w.keyHash))
 }
 
 // alignSplitKey never separates an account row from its locks and its newest numbered entry. It never divides

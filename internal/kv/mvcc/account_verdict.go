@@ -3,8 +3,6 @@ package mvcc
 import (
 	"slices"
 	"sort"
-
-	"github.com/kalden/kalden/internal/base/codec"
 )
 
 // A commit or rollback is sent only once the primary has decided, so reads can use it as soon as it is in
@@ -14,10 +12,9 @@ import (
 // maxDecidedCount bounds the work of each read of an account. Further locks block until they are removed.
 const maxDecidedCount = 512
 
-func (t *accountTable) observeWrite(operationCode code, key, arguments []byte) {
-	if operationCode.hasTrait(decidesLock) {
-		reader := codec.NewReader(arguments)
-		t.resolveLock(key, &reader, t.decideLock)
+func (t *accountTable) observeWrite(w *write) {
+	if w.code.hasTrait(decidesLock) && !w.isMalformed {
+		t.resolveLock(w, t.decideLock)
 	}
 }
 

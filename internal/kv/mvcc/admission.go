@@ -87,23 +87,22 @@ func (f *funds) checkAdmission(amount int64) Status {
 	}
 }
 
-func (t *accountTable) prewriteAdd(operationCode code, key []byte, reader *codec.Reader) Status {
-	content := lockContent{Attempt: readAttempt(reader), kind: lockAdd, amount: reader.ReadVarint()}
-	details := readAddFields(reader)
-	content.priority = reader.ReadUvarint()
+func (t *accountTable) prewriteAdd(w *write) Status {
+	reader := codec.NewReader(w.arguments)
+	content := lockContent{Attempt: w.Attempt, kind: lockAdd, amount: w.amount, priority: reader.ReadUvarint()}
 	var modifiers Modifiers
-	if operationCode == codePrewriteModified {
-		modifiers = readValidModifiers(reader, &content)
+	if w.code == codePrewriteModified {
+		modifiers = readValidModifiers(&reader, &content)
 	}
 	guard := reader.ReadRest()
 	if reader.Err() != nil {
 		return StatusMalformed
 	}
-	own := t.findSecondaryLock(key, content.StartTimestamp)
+	own := t.findSecondaryLock(w.key, content.StartTimestamp)
 	if own != nil && own.kind != lockReservation {
 		return StatusOK
 	}
-	target := t.acquirePrewritten(key, false)
+	target := t.acquirePrewritten(w, false)
 	defer t.releaseAccount(target)
 	switch {
 	case !target.isPresent() && target.locks.oldest == nil:
@@ -112,12 +111,12 @@ func (t *accountTable) prewriteAdd(operationCode code, key []byte, reader *codec
 		return StatusRejected
 	case !bytes.Equal(guard, target.guard) && (len(guard) > 0 || content.kind == lockAdd):
 		return StatusGuardMismatch
-	case operationCode == codePrewriteAddFormat1:
+	case w.code == codePrewriteAddFormat1:
 		return t.admitAddFormat1(target, content, own)
 	case target.countUnnumbered() >= maxUnnumberedCount:
 		return StatusRejected // The coordinator's read waits for the oldest lock.
 	default:
-		return t.admitAdd(target, content, &modifiers, details, own)
+		return t.admitAdd(target, content, &modifiers, w.details, own)
 	}
 }
 

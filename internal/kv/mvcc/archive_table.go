@@ -105,7 +105,8 @@ func (t *archiveTable) storeRows(operationCode code, encoded []byte, isValidRow 
 	})
 }
 
-func (t *archiveTable) applyWrite(operationCode code, startKey, arguments, result []byte) []byte {
+func (t *archiveTable) applyWrite(w *write, result []byte) []byte {
+	operationCode, startKey, arguments := w.code, w.key, w.arguments
 	reader := codec.NewReader(arguments)
 	periodID, endKey := reader.ReadUvarint(), reader.ReadBytes()
 	if operationCode == codeArchivePages && t.coverage.getLowestID(startKey, endKey) < reader.ReadUvarint() {

@@ -57,20 +57,21 @@ func DecodeCell(row []byte) (Cell, error) {
 	return cell, reader.Err()
 }
 
-func (t *accountTable) applyCellWrite(operationCode code, key []byte, reader *codec.Reader) Status {
-	switch _, isValid := keyspace.ParseCellKey(key); {
-	case isValid && operationCode == codePrewriteCell:
-		return t.prewriteCell(key, reader)
-	case isValid && operationCode == codeResolveLock:
-		return t.resolveLock(key, reader, t.resolveCellLock)
+func (t *accountTable) applyCellWrite(w *write) Status {
+	switch _, isValid := keyspace.ParseCellKey(w.key); {
+	case isValid && w.code == codePrewriteCell:
+		return t.prewriteCell(w)
+	case isValid && w.code == codeResolveLock:
+		return t.resolveLock(w, t.resolveCellLock)
 	default:
 		return StatusMalformed
 	}
 }
 
 // prewriteCell rejects a delayed copy after the commit like any other write of an old version.
-func (t *accountTable) prewriteCell(key []byte, reader *codec.Reader) Status {
-	attempt, expectedVersion, absenceBound, value := readAttempt(reader), reader.ReadUint64(), reader.ReadUvarint(), reader.ReadRest()
+func (t *accountTable) prewriteCell(w *write) Status {
+	key, attempt, reader := w.key, w.Attempt, codec.NewReader(w.arguments)
+	expectedVersion, absenceBound, value := reader.ReadUint64(), reader.ReadUvarint(), reader.ReadRest()
 	if reader.Err() != nil || len(value) == 0 {
 		return StatusMalformed
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -14,9 +15,10 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-var entryCodec multiraft.OperationCodec = (*mvcc.Machine)(nil)
+var entryCodec multiraft.BatchMachine = (*mvcc.Machine)(nil)
 
 // listTransferOperations returns the prewrites and then the commits of transferCount transfers, by table.
 func listTransferOperations(transferCount, detailsSize int) map[keyspace.Table][][]byte {
@@ -43,7 +45,7 @@ func listTransferOperations(transferCount, detailsSize int) map[keyspace.Table][
 		header := evidence.Header{KeyID: signer.GetKeyID(), TransferID: start, RequestDigest: attempt.Primary, Caller: "shop"}
 		attempts, records = append(attempts, attempt), append(records, evidence.AppendTransfer(nil, &header, &evidence.Transfer{Postings: []evidence.Posting{posting}}))
 	}
-	for index, stored := range signer.SignBatches(records, 16) {
+	for index, stored := range signer.SignBatches(records, evidence.MaxBatchSize) {
 		start := attempts[index].StartTimestamp
 		key := keyspace.AppendEvidenceKey(nil, 0, start)
 		add(key, mvcc.AppendPrewriteEvidence(nil, key, attempts[index], stored), mvcc.AppendResolveLock(nil, key, start, start+commitDistance))
@@ -61,13 +63,19 @@ func joinOperations(operations [][]byte) (joined []byte) {
 	return joined
 }
 
-// requireRoundTrip returns the encoded size.
+// requireRoundTrip returns the encoded size. Only an unknown operation may change.
 func requireRoundTrip(t *testing.T, operations [][]byte) int {
 	joined := joinOperations(operations)
 	encoded := entryCodec.EncodeOperations([]byte("header"), joined)[len("header"):]
 	decoded, err := entryCodec.DecodeOperations(nil, encoded)
 	require.NoError(t, err)
-	require.Equal(t, joined, decoded)
+	expected := slices.Clone(operations)
+	for index, operation := range expected {
+		if mvcc.IsUnknownWrite(operation) {
+			expected[index] = nil
+		}
+	}
+	require.Equal(t, joinOperations(expected), decoded)
 	return len(encoded)
 }
 
@@ -100,6 +108,39 @@ func TestEncodingKeepsEveryChangedOrMissingByte(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A batch never builds the bytes of its operations, so the round trip does not cover its checks of their fields.
+func TestBatchHasTheResultsAndRowsOfSingleOperations(t *testing.T) {
+	batched, single, random := newFixture(t), newFixture(t), rand.New(rand.NewPCG(1, 1))
+	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableEvidence, keyspace.TableRequest} {
+		key, original := table.GetStartKey(), listTransferOperations(evidence.MaxBatchSize, 3)[table]
+		for _, operation := range original {
+			if accountKey := mvcc.GetOperationKey(operation); table == keyspace.TableAccount {
+				for _, f := range []*fixture{batched, single} {
+					f.Apply(accountKey, mvcc.AppendPrewritePut(nil, accountKey, newAttempt(1), 0, testGuard))
+					f.resolveLock(accountKey, 1, 2)
+				}
+			}
+		}
+		for round := range 60 {
+			operations := slices.Clone(original)
+			for range round {
+				index := random.IntN(len(operations))
+				operations[index] = slices.Clone(operations[index])
+				// An unknown tag, which is only possible further on, would stop Apply.
+				operations[index][2+random.IntN(min(len(operations[index])-2, 40))] ^= 0x80
+			}
+			var expected []byte
+			for _, operation := range operations {
+				expected = codec.AppendBytes(expected, single.GetMachine(key).Apply(operation, nil))
+			}
+			batch := batched.OpenBatch(key, operations...)
+			require.Equal(t, expected, batch.ApplyAsLeader(len(operations)-round, batch.ApplyAsLeader(round, nil, nil), nil))
+			require.NoError(t, batch.Close())
+		}
+	}
+	require.Equal(t, single.Dump(storage.ColumnData, storage.ColumnLock), batched.Dump(storage.ColumnData, storage.ColumnLock))
 }
 
 // FuzzEntryCodec takes its input both as operations, which must round-trip, and as an encoding, which must not panic.

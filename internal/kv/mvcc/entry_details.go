@@ -25,16 +25,6 @@ func appendAddFields(buffer, details []byte) []byte {
 	return tagged.NewWriter(buffer).AddBytes(tagDetails, details).FinishBlock()
 }
 
-func readAddFields(reader *codec.Reader) (details []byte) {
-	fields := reader.BeginFields()
-	if details = fields.ReadString(tagDetails); len(details) > MaxDetailsSize {
-		reader.Fail()
-		return nil
-	}
-	reader.EndFields(&fields)
-	return details
-}
-
 func appendRowDetails(buffer, details []byte) []byte {
 	switch {
 	case len(details) == 0:

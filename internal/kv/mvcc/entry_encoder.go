@@ -10,7 +10,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/base/tagged"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // An encoded entry is the length-prefixed fields, which do not compress, and then an S2 block of the text,
@@ -26,24 +26,23 @@ const (
 	flagSameRest   = 0x80
 )
 
-// operationLayout lists the arguments that follow the start timestamp, in their order. The rest is opaque.
+// operationLayout names an operation whose start timestamp, key and other writeFields are encoded as fields.
 type operationLayout struct {
-	code                                                   code
-	table                                                  keyspace.Table
-	hasPrimary, hasOwner, hasAmount, hasDetails, hasCommit bool
+	code  code
+	table keyspace.Table
 }
 
 // operationLayouts is part of the format of the Raft log: append to it only.
-var operationLayouts = [...]operationLayout{
-	1: {code: codePrewriteRequest, table: keyspace.TableRequest, hasOwner: true},
-	2: {code: codeCommitRequest, table: keyspace.TableRequest, hasCommit: true},
-	3: {code: codePrewriteAdd, table: keyspace.TableAccount, hasPrimary: true, hasOwner: true, hasAmount: true},
-	4: {code: codePrewritePut, table: keyspace.TableAccount, hasPrimary: true, hasOwner: true},
-	5: {code: codeResolveLock, table: keyspace.TableAccount, hasCommit: true},
-	6: {code: codePrewriteEvidence, table: keyspace.TableEvidence, hasPrimary: true, hasOwner: true},
-	7: {code: codeResolveLock, table: keyspace.TableEvidence, hasCommit: true},
+var operationLayouts = [layoutMask + 1]operationLayout{
+	1: {codePrewriteRequest, keyspace.TableRequest},
+	2: {codeCommitRequest, keyspace.TableRequest},
+	3: {codePrewriteAdd, keyspace.TableAccount},
+	4: {codePrewritePut, keyspace.TableAccount},
+	5: {codeResolveLock, keyspace.TableAccount},
+	6: {codePrewriteEvidence, keyspace.TableEvidence},
+	7: {codeResolveLock, keyspace.TableEvidence},
 
-	detailedAddLayout: {code: codePrewriteAdd, table: keyspace.TableAccount, hasPrimary: true, hasOwner: true, hasAmount: true, hasDetails: true},
+	detailedAddLayout: {codePrewriteAdd, keyspace.TableAccount},
 }
 
 // detailedAddLayout has its details in the text, where references that are alike compress.
@@ -51,37 +50,35 @@ const detailedAddLayout = 8
 
 // entryState is the previous value of each field, which the encoder and the decoder both track.
 type entryState struct {
-	start, commit, owner uint64
-	accountID, rest      []byte
-}
-
-// parsedOperation aliases an operation. Only encoded is valid if layoutIndex is zero.
-type parsedOperation struct {
-	layoutIndex                                  byte
-	start, commit, owner                         uint64
-	encoded, key, primary, amount, details, rest []byte
+	start, commit   uint64
+	owner           protocol.OwnerID
+	accountID, rest []byte
 }
 
 type entryEncoder struct {
 	entryState
-	operations   []parsedOperation
 	fields, text []byte
 	records      recordEncoder
 }
 
 var entryEncoders = sync.Pool{New: func() any { return new(entryEncoder) }}
 
-// EncodeOperations implements multiraft.OperationCodec.
+// EncodeOperations implements multiraft.BatchMachine.
 func (*Machine) EncodeOperations(buffer, operations []byte) []byte {
 	e := entryEncoders.Get().(*entryEncoder)
 	defer entryEncoders.Put(e)
-	e.entryState, e.fields, e.text, e.operations = entryState{}, e.fields[:0], e.text[:0], e.operations[:0]
-	for reader := codec.NewReader(operations); reader.Len() > 0; {
-		e.operations = append(e.operations, parsedOperation{encoded: reader.ReadBytes()})
-		e.operations[len(e.operations)-1].parseFields()
-	}
-	for index := range e.operations {
-		e.encodeOperation(e.operations[index:])
+	e.entryState, e.fields, e.text = entryState{}, e.fields[:0], e.text[:0]
+	var w write
+	for remaining := codec.NewReader(operations); remaining.Len() > 0; {
+		operation := remaining.ReadBytes()
+		if w.parseOperation(operation); w.isUnknown {
+			operation = nil
+		}
+		if layoutIndex := w.findLayout(); layoutIndex != 0 {
+			e.encodeFields(&w, layoutIndex, remaining)
+		} else {
+			e.fields, e.text = append(e.fields, 0), codec.AppendBytes(e.text, operation)
+		}
 	}
 	if buffer = codec.AppendBytes(buffer, e.fields); len(e.text) == 0 {
 		return buffer
@@ -90,52 +87,18 @@ func (*Machine) EncodeOperations(buffer, operations []byte) []byte {
 	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], e.text))]
 }
 
-// cutVarint returns the varint at the start of data, or nil if it is truncated.
-func cutVarint(data []byte) (varint, rest []byte) {
-	length := slices.IndexFunc(data, func(value byte) bool { return value < 0x80 }) + 1
-	if length == 0 {
-		return nil, data
+// findLayout returns zero unless the decoder will restore each byte of the operation.
+func (w *write) findLayout() byte {
+	if w.isMalformed || !w.isCanonical || len(w.key) == 0 || w.code == 0 {
+		return 0
 	}
-	return data[:length], data[length:]
-}
-
-// parseFields sets layoutIndex only if the decoder will restore each byte of the operation.
-func (o *parsedOperation) parseFields() {
-	operationCode, key, arguments := cutOperation(o.encoded)
-	if len(key) == 0 || 2+len(key)+len(arguments) != len(o.encoded) {
-		return
-	}
-	index := 1
-	for index < len(operationLayouts) && (operationLayouts[index].code != operationCode || operationLayouts[index].table != keyspace.GetTable(key)) {
-		index++
-	}
-	if index == len(operationLayouts) {
-		return
-	}
-	layout, reader := &operationLayouts[index], codec.NewReader(arguments)
-	if o.key, o.start = key, reader.ReadUint64(); layout.hasPrimary {
-		o.primary = reader.ReadFixed(keyspace.DigestSize)
-	}
-	if layout.hasOwner {
-		o.owner = reader.ReadUint64()
-	}
-	if o.rest = reader.ReadRest(); layout.hasAmount || layout.hasCommit {
-		if o.amount, o.rest = cutVarint(o.rest); o.amount == nil {
-			return
-		}
-	}
-	if operationCode == codePrewriteAdd && tagged.HasBlock(o.rest) {
-		reader = codec.NewReader(o.rest)
-		o.details, o.rest, index = readAddFields(&reader), reader.ReadRest(), detailedAddLayout
-	}
-	if layout.hasCommit {
-		distance, size := binary.Uvarint(o.amount)
-		if o.commit = o.start + distance; size <= 0 || size > 1 && o.amount[size-1] == 0 {
-			return
-		}
-	}
-	if reader.Err() == nil && isRegularKey(key, o.start) {
-		o.layoutIndex = byte(index)
+	switch index := slices.Index(operationLayouts[:detailedAddLayout], operationLayout{w.code, keyspace.GetTable(w.key)}); {
+	case index < 0 || !isRegularKey(w.key, w.StartTimestamp):
+		return 0
+	case w.code == codePrewriteAdd && len(w.details) > 0:
+		return detailedAddLayout
+	default:
+		return byte(index)
 	}
 }
 
@@ -150,64 +113,66 @@ func isRegularKey(key []byte, start uint64) bool {
 	}
 }
 
-// appendDifference returns flag, and appends nothing, if value is the successor of *previous.
-func (e *entryEncoder) appendDifference(value uint64, previous *uint64, flag byte) byte {
+// appendDifference adds flag to *tag, and appends nothing, if value is the successor of *previous.
+func appendDifference(buffer []byte, value uint64, previous *uint64, tag *byte, flag byte) []byte {
 	difference := int64(value - *previous)
 	if *previous = value; difference == 1 {
-		return flag
+		*tag |= flag
+		return buffer
 	}
-	e.fields = binary.AppendVarint(e.fields, difference)
-	return 0
+	return binary.AppendVarint(buffer, difference)
 }
 
-// encodeOperation encodes the first of operations.
-func (e *entryEncoder) encodeOperation(operations []parsedOperation) {
-	o, tagOffset := &operations[0], len(e.fields)
-	if e.fields = append(e.fields, 0); o.layoutIndex == 0 {
-		e.text = codec.AppendBytes(e.text, o.encoded)
-		return
-	}
-	layout := &operationLayouts[o.layoutIndex]
-	tag := o.layoutIndex | e.appendDifference(o.start, &e.start, flagNextStart)
-	switch layout.table {
+// encodeFields encodes w, which precedes the length-prefixed operations in following.
+func (e *entryEncoder) encodeFields(w *write, tag byte, following codec.Reader) {
+	tagOffset, fields := len(e.fields), fieldsByCode[w.code]
+	buffer := appendDifference(append(e.fields, 0), w.StartTimestamp, &e.start, &tag, flagNextStart)
+	switch keyspace.GetTable(w.key) {
 	case keyspace.TableAccount:
-		accountID := keyspace.GetAccountIDBytes(o.key)
-		e.fields, e.accountID = appendAccountID(e.fields, accountID, e.accountID), accountID
+		accountID := keyspace.GetAccountIDBytes(w.key)
+		buffer, e.accountID = appendAccountID(buffer, accountID, e.accountID), accountID
 	case keyspace.TableEvidence:
-		e.text = append(e.text, o.key[1])
+		e.text = append(e.text, w.key[1])
 	default:
-		e.fields = append(e.fields, o.key[1:]...)
+		buffer = append(buffer, w.key[1:]...)
 	}
-	if e.fields = append(e.fields, o.primary...); layout.hasOwner && o.owner == e.owner {
+	if fields&fieldPrimary != 0 {
+		buffer = append(buffer, w.Primary[:]...)
+	}
+	if fields&fieldOwner != 0 && w.Owner == e.owner {
 		tag |= flagSameOwner
-	} else if layout.hasOwner {
-		e.fields, e.owner = codec.AppendUint64(e.fields, o.owner), o.owner
+	} else if fields&fieldOwner != 0 {
+		buffer, e.owner = codec.AppendUint64(buffer, w.Owner), w.Owner
 	}
-	if layout.hasCommit {
-		tag |= e.appendDifference(o.commit, &e.commit, flagNextCommit)
-	} else {
-		e.fields = append(e.fields, o.amount...)
+	hasCommit := fields&fieldCommit != 0
+	if hasCommit {
+		buffer = appendDifference(buffer, w.commit, &e.commit, &tag, flagNextCommit)
+	} else if fields&fieldAmount != 0 {
+		buffer = binary.AppendVarint(buffer, w.amount)
 	}
-	if layout.hasDetails {
-		e.text = codec.AppendBytes(e.text, o.details)
+	if tag&layoutMask == detailedAddLayout {
+		e.text = codec.AppendBytes(e.text, w.details)
 	}
 	switch {
-	case layout.code == codePrewriteEvidence:
-		e.text = e.records.appendRecord(e.text, operations)
-	case layout.hasCommit && len(o.rest) == 0, !layout.hasCommit && bytes.Equal(o.rest, e.rest):
+	case w.code == codePrewriteEvidence:
+		e.text = e.records.appendRecord(e.text, w, following)
+	case hasCommit && len(w.arguments) == 0, !hasCommit && bytes.Equal(w.arguments, e.rest):
 		tag |= flagSameRest // A commit's rest is compared with the empty one.
 	default:
-		if e.fields = codec.AppendBytes(e.fields, o.rest); !layout.hasCommit {
-			e.rest = o.rest
+		if buffer = codec.AppendBytes(buffer, w.arguments); !hasCommit {
+			e.rest = w.arguments
 		}
 	}
-	e.fields[tagOffset] = tag
+	buffer[tagOffset], e.fields = tag, buffer
 }
 
 // appendAccountID appends the length of the prefix that id shares with previous, and the rest. If that has
 // only decimal digits, as most account numbers do, it takes four bits for each.
 func appendAccountID(buffer, id, previous []byte) []byte {
 	sharedLength := 0
+	for sharedLength+8 <= min(len(id), len(previous)) && [8]byte(id[sharedLength:]) == [8]byte(previous[sharedLength:]) {
+		sharedLength += 8
+	}
 	for sharedLength < min(len(id), len(previous)) && id[sharedLength] == previous[sharedLength] {
 		sharedLength++
 	}

@@ -26,23 +26,23 @@ func (t *evidenceTable) resetMemory() {
 	t.attempts = evidenceRows{stored: t.rows, usedTimestamps: timestampFilter{floor: t.highestEvidence}}
 }
 
-func (t *evidenceTable) applyWrite(operationCode code, key, arguments, result []byte) []byte {
-	reader := codec.NewReader(arguments)
+func (t *evidenceTable) applyWrite(w *write, result []byte) []byte {
+	reader := codec.NewReader(w.arguments)
 	switch {
-	case operationCode == codeCloseRange:
+	case w.code == codeCloseRange:
 		return appendStatus(result, t.closeRange(&reader))
-	case operationCode == codeResolveLock:
-		return appendStatus(result, t.resolveLock(key, &reader, t.resolveEvidenceLock))
-	case len(key) != evidenceKeySize:
+	case w.code == codeResolveLock:
+		return appendStatus(result, t.resolveLock(w, t.resolveEvidenceLock))
+	case len(w.key) != evidenceKeySize:
 		return appendStatus(result, StatusMalformed)
-	case operationCode == codePrewriteEvidence:
-		return appendStatus(result, t.prewriteEvidence(key, &reader))
-	case operationCode == codePrewriteGroup:
-		return appendStatus(result, t.prewriteGroup(key, arguments))
-	case operationCode == codeCommitGroup:
-		return appendStatus(result, t.commitGroup(key, &reader))
-	case operationCode == codeRecordUncommitted:
-		return appendStatus(result, t.recordUncommitted(key, &reader))
+	case w.code == codePrewriteEvidence:
+		return appendStatus(result, t.prewriteEvidence(w))
+	case w.code == codePrewriteGroup:
+		return appendStatus(result, t.prewriteGroup(w.key, w.arguments))
+	case w.code == codeCommitGroup:
+		return appendStatus(result, t.commitGroup(w.key, &reader))
+	case w.code == codeRecordUncommitted:
+		return appendStatus(result, t.recordUncommitted(w.key, &reader))
 	default:
 		return appendStatus(result, StatusMalformed)
 	}
@@ -84,12 +84,11 @@ func (t *evidenceTable) restoreMemory(rows []storedRow) {
 	}
 }
 
-func (t *evidenceTable) prewriteEvidence(key []byte, reader *codec.Reader) Status {
-	attempt, value := readAttempt(reader), reader.ReadRest()
-	if reader.Err() != nil || attempt.StartTimestamp != GetEvidenceTimestamp(key) {
+func (t *evidenceTable) prewriteEvidence(w *write) Status {
+	if w.StartTimestamp != GetEvidenceTimestamp(w.key) {
 		return StatusMalformed
 	}
-	return t.lockRecord(key, attempt, value)
+	return t.lockRecord(w.key, w.Attempt, w.arguments)
 }
 
 func (t *evidenceTable) isClosed(startTimestamp uint64) bool {

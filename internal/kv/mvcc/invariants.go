@@ -62,8 +62,3 @@ func (m *Machine) assertStoredLock(stored *lock) {
 		invariant.Failf("lock key=%x has kind=%d, start_timestamp=%d and arrival=%d, with last_arrival=%d", stored.key, stored.kind, stored.StartTimestamp, stored.arrival, m.lastArrival)
 	}
 }
-
-// IsUnknownWrite implements multiraft.OperationChecker.
-func (m *Machine) IsUnknownWrite(operation []byte) bool {
-	return len(operation) > 0 && (code(operation[0]) >= codeLimit || code(operation[0]).hasTrait(addsAmount) && hasUnknownField(operation))
-}

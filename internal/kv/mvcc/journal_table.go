@@ -9,7 +9,8 @@ import (
 // journalTable holds append-only lists: a head row, followed by the items in descending order. It also holds the derived rows.
 type journalTable struct{ baseTable }
 
-func (t *journalTable) applyWrite(operationCode code, key, arguments, result []byte) []byte {
+func (t *journalTable) applyWrite(w *write, result []byte) []byte {
+	operationCode, key, arguments := w.code, w.key, w.arguments
 	if operationCode == codePutDerivedRow && keyspace.IsDerivedKey(key) {
 		return t.putDerivedRow(key, arguments, result)
 	}

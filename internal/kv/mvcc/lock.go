@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -153,16 +152,14 @@ func (m *Machine) findSecondaryLock(key []byte, startTimestamp uint64) *lock {
 	return m.index.findObject(startTimestamp, key)
 }
 
-// resolveLock decodes the commit or rollback of a secondary lock, and calls resolve if the lock is
-// present. For a rollback, commit equals the start timestamp.
-func (m *Machine) resolveLock(key []byte, reader *codec.Reader, resolve func(held *lock, commit uint64)) Status {
-	start := readTimestamp(reader)
-	commit := readLaterTimestamp(reader, start)
-	if reader.Finish() != nil {
+// resolveLock calls resolve if the secondary lock that w commits or rolls back is present.
+// For a rollback, commit equals the start timestamp.
+func (m *Machine) resolveLock(w *write, resolve func(held *lock, commit uint64)) Status {
+	if len(w.arguments) > 0 {
 		return StatusMalformed
 	}
-	if held := m.findSecondaryLock(key, start); held != nil {
-		resolve(held, commit)
+	if held := m.findSecondaryLock(w.key, w.StartTimestamp); held != nil {
+		resolve(held, w.commit)
 	}
 	return StatusOK
 }

@@ -29,6 +29,8 @@ type Machine struct {
 	tableID keyspace.Table
 	table   table
 	cache   *Cache
+	// startPrefix and endPrefix are the keyspace.GetKeyPrefix of the bounds of span.
+	startPrefix, endPrefix uint64
 	// indexedReplica is nil outside the request table.
 	indexedReplica *keyindex.Replica
 	// id separates this machine's cache slots from those of rows that a snapshot has replaced.
@@ -72,7 +74,9 @@ type Machine struct {
 	// wait belongs to the current call of Read. A local variable would escape through table.
 	wait lockWait
 
-	// isKnownToSucceed is set while ApplyOutcome applies an operation that gave StatusOK.
+	// parsed belongs to the current call of Apply or ObserveQueued, for the same reason.
+	parsed write
+	// isKnownToSucceed is set while followOutcome applies an operation that gave StatusOK.
 	isKnownToSucceed bool
 	storageReads
 
@@ -85,7 +89,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 	span := host.GetDescriptor()
 	m := &Machine{
 		host: host, rows: host.GetRows(), span: span, tableID: keyspace.GetTable(span.StartKey),
-		cache: c, id: host.GetRows().GetLineage(),
+		cache: c, id: host.GetRows().GetLineage(), startPrefix: keyspace.GetKeyPrefix(span.StartKey), endPrefix: keyspace.GetKeyPrefix(span.EndKey),
 	}
 	hasLocks, archiveState := false, []byte(nil)
 	if len(state) > 0 {
@@ -117,7 +121,7 @@ func (m *Machine) Save() []byte {
 		m.owners, m.readyReads, m.valueBuffer = nil, nil, nil
 	}
 	if len(m.queue.prewrites) == 0 {
-		m.queue = writeQueue{}
+		m.queue, m.parsed = writeQueue{}, write{}
 	}
 	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
@@ -149,28 +153,45 @@ func appendStatus(result []byte, status Status) []byte { return append(result, b
 
 // Apply implements multiraft.StateMachine.
 func (m *Machine) Apply(operation, result []byte) []byte {
-	if m.IsUnknownWrite(operation) {
-		invariant.Failf("committed operation has unknown code=%d, or an unknown tag", operation[0])
+	m.parsed.parseOperation(operation)
+	m.hashWrite(&m.parsed)
+	return m.executeWrite(&m.parsed, result)
+}
+
+// executeWrite applies every write, of a log entry or of Apply.
+func (m *Machine) executeWrite(w *write, result []byte) []byte {
+	if w.isUnknown {
+		invariant.Failf("committed operation has unknown code=%d, or an unknown tag", w.code)
 	}
-	operationCode, key, arguments, isAdmitted := m.admitOperation(operation)
+	isAdmitted := w.code == codePrivileged
+	if isAdmitted {
+		w.parseOperation(w.arguments)
+		m.hashWrite(w)
+	}
 	switch {
-	case !m.span.ContainsKey(key):
+	case !m.containsKey(w.key):
 		return appendStatus(result, StatusMalformed)
-	case !isAdmitted:
+	case !isAdmitted && m.host.GetDescriptor().IsIncomplete():
 		return appendStatus(result, StatusIncomplete)
-	case !operationCode.belongsTo(classWrite, m.tableID):
+	case w.isMalformed || !w.code.belongsTo(classWrite, m.tableID):
 		return appendStatus(result, StatusMalformed)
-	case operationCode == codeReplay:
-		return m.applyReplay(arguments, result)
-	case operationCode.hasTrait(changesPeriods):
-		return m.applyPassStep(operationCode, key, arguments, result)
+	case w.code == codeReplay:
+		return m.applyReplay(w.arguments, result)
+	case w.code.hasTrait(changesPeriods):
+		return m.applyPassStep(w.code, w.key, w.arguments, result)
 	}
-	m.load.observeKey(key)
-	result = m.table.applyWrite(operationCode, key, arguments, result)
+	m.load.observeKey(w.key)
+	result = m.table.applyWrite(w, result)
 	if len(m.readyReads) > 0 {
 		m.completeReadyReads()
 	}
 	return result
+}
+
+// containsKey is a faster span.ContainsKey.
+func (m *Machine) containsKey(key []byte) bool {
+	prefix := keyspace.GetKeyPrefix(key)
+	return m.startPrefix < prefix && prefix < m.endPrefix || m.span.ContainsKey(key)
 }
 
 // SetLeader implements multiraft.StateMachine.

@@ -3,7 +3,7 @@ package mvcc
 import "github.com/kalden/kalden/internal/base/keyspace"
 
 // code is the first byte of an operation; the key follows. Codes are stored in Raft logs, so a
-// changed encoding needs a new code, or a tagged field that IsUnknownWrite checks.
+// changed encoding needs a new code, or a tagged field that write.parseOperation checks.
 type code byte
 
 const (

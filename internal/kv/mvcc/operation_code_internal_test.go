@@ -36,3 +36,10 @@ func TestEveryCodeHasAConsistentDescription(t *testing.T) {
 		}
 	}
 }
+
+// IsUnknownWrite reports whether operation has a code or a tag of a later release.
+func IsUnknownWrite(operation []byte) bool {
+	var w write
+	w.parseOperation(operation)
+	return w.isUnknown
+}

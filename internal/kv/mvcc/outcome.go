@@ -1,6 +1,9 @@
 package mvcc
 
-import "github.com/kalden/kalden/internal/base/keyspace"
+import (
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+)
 
 // A range counts as missing the cache from a miss until hitsPerMiss hits have followed for each miss, up to maxMissScore.
 const (
@@ -12,7 +15,7 @@ const (
 // The outcome of an operation in the request table is its status. That of an account's prewrite is the
 // account's state, unless the account has locks and so is in memory on every replica.
 type storageReads struct {
-	// outcome belongs to the current call of ApplyRecording, if isRecording, or of ApplyOutcome.
+	// outcome belongs to the current call of recordOutcome, if isRecording, or of followOutcome.
 	outcome       []byte
 	isRecording   bool
 	outcomeBuffer []byte
@@ -33,23 +36,23 @@ func (m *Machine) IsMissingCache() bool { return m.missScore > 0 }
 // ReadAhead implements multiraft.StorageReader.
 func (m *Machine) ReadAhead(batches [][]byte) { m.table.readAhead(batches) }
 
-// UsesOutcomes implements multiraft.OutcomeFollower.
+// UsesOutcomes implements multiraft.BatchMachine.
 func (m *Machine) UsesOutcomes() bool { return m.tableID == keyspace.TableRequest }
 
-// ApplyRecording implements multiraft.OutcomeFollower.
-func (m *Machine) ApplyRecording(operation, result []byte) (extended, outcome []byte) {
+// recordOutcome is executeWrite that also appends the length-prefixed outcome.
+func (m *Machine) recordOutcome(w *write, result, outcomes []byte) (extendedResult, extendedOutcomes []byte) {
 	m.isRecording, m.outcome = true, m.outcomeBuffer[:0]
-	if extended = m.Apply(operation, result); m.UsesOutcomes() {
-		m.outcome = append(m.outcome, extended[len(result)])
+	if extendedResult = m.executeWrite(w, result); m.UsesOutcomes() {
+		m.outcome = append(m.outcome, extendedResult[len(result)])
 	}
 	m.isRecording, m.outcomeBuffer, m.outcome = false, m.outcome, nil
-	return extended, m.outcomeBuffer
+	return extendedResult, codec.AppendBytes(outcomes, m.outcomeBuffer)
 }
 
-// ApplyOutcome implements multiraft.OutcomeFollower. A primary prewrite that succeeded on the leader
+// followOutcome has the effect of executeWrite. A primary prewrite that succeeded on the leader
 // needs no lookup of its row, which is the only read from storage that a transfer always makes.
-func (m *Machine) ApplyOutcome(operation, outcome []byte) {
+func (m *Machine) followOutcome(w *write, outcome []byte) {
 	m.outcome, m.isKnownToSucceed = outcome, m.UsesOutcomes() && len(outcome) > 0 && Status(outcome[0]) == StatusOK
-	m.ignoredResult = m.Apply(operation, m.ignoredResult[:0])
+	m.ignoredResult = m.executeWrite(w, m.ignoredResult[:0])
 	m.outcome, m.isKnownToSucceed = nil, false
 }

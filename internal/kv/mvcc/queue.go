@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
@@ -55,16 +54,15 @@ func (q *writeQueue) getNewestPrewrite() *queuedPrewrite {
 
 // ObserveQueued implements multiraft.QueueObserver.
 func (m *Machine) ObserveQueued(operation []byte, sequence uint64) {
-	operationCode, key, arguments := cutOperation(operation)
-	if !operationCode.hasTrait(takesLock) {
-		m.table.observeWrite(operationCode, key, arguments)
+	w := &m.parsed
+	if w.parseOperation(operation); !w.code.hasTrait(takesLock) {
+		m.table.observeWrite(w)
 		m.completeReadyReads()
 		return
 	}
-	reader := codec.NewReader(arguments) // Every prewrite begins with its start timestamp.
-	if operationCode != codePrewriteGroup || len(key) != evidenceKeySize {
-		m.queue.addPrewrite(key, reader.ReadUint64(), sequence)
-	} else if group, _ := decodePrewriteGroup(key, arguments); group != nil {
+	if key := w.key; w.code != codePrewriteGroup || len(key) != evidenceKeySize {
+		m.queue.addPrewrite(key, w.StartTimestamp, sequence)
+	} else if group, _ := decodePrewriteGroup(key, w.arguments); group != nil {
 		for _, member := range group.members {
 			m.keyBuffer = keyspace.AppendEvidenceKey(m.keyBuffer[:0], key[1], member.startTimestamp)
 			m.queue.addPrewrite(m.keyBuffer, member.startTimestamp, sequence)

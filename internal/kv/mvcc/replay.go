@@ -118,31 +118,35 @@ func (t *accountTable) dropLocks() Status {
 	return StatusOK
 }
 
+// canCommitAt reports whether w is the prewrite of a secondary lock that starts below commit.
+func (w *write) canCommitAt(commit uint64) bool {
+	return !w.isMalformed && fieldsByCode[w.code]&fieldPrimary != 0 && commit > w.StartTimestamp
+}
+
 func (t *accountTable) replayCommit(key, prewrite []byte, commit uint64) Status {
-	operationCode, prewriteKey, arguments := cutOperation(prewrite)
-	reader := codec.NewReader(arguments)
-	attempt := readAttempt(&reader)
-	if reader.Err() != nil || !operationCode.hasTrait(takesLock) || !bytes.Equal(prewriteKey, key) || commit <= attempt.StartTimestamp || t.IsBusy() {
+	var w write
+	if w.parseOperation(prewrite); !w.canCommitAt(commit) || !w.code.hasTrait(takesLock) || !bytes.Equal(w.key, key) || t.IsBusy() {
 		return StatusMalformed
 	}
-	if operationCode == codePrewriteCell {
-		return t.replayCell(key, attempt, &reader, commit)
+	if reader := codec.NewReader(w.arguments); w.code == codePrewriteCell {
+		return t.replayCell(key, w.Attempt, &reader, commit)
 	}
 	if !isAccountKey(key, 0) {
 		return StatusMalformed
 	}
 	target := t.acquireAccount(key)
 	isApplied := target.isPresent() && commit <= max(target.head.commitTimestamp, target.openTimestamp)
-	if t.releaseAccount(target); isApplied && operationCode.hasTrait(addsAmount) && t.lacksEntry(key, commit) {
+	if t.releaseAccount(target); isApplied && w.code.hasTrait(addsAmount) && t.lacksEntry(key, commit) {
 		return StatusNotFound
 	} else if isApplied {
 		return StatusOK
 	}
-	status := Status(t.applyWrite(operationCode, key, arguments, nil)[0])
-	if held := t.findSecondaryLock(key, attempt.StartTimestamp); held != nil && status == StatusOK {
+	t.hashWrite(&w)
+	status := Status(t.applyWrite(&w, nil)[0])
+	if held := t.findSecondaryLock(key, w.StartTimestamp); held != nil && status == StatusOK {
 		t.resolveAccountLock(held, commit)
 	} else if held != nil {
-		t.resolveAccountLock(held, attempt.StartTimestamp)
+		t.resolveAccountLock(held, w.StartTimestamp)
 	}
 	return status
 }
@@ -218,11 +222,11 @@ func (t *archiveTable) findFirstRow(startKey, endKey []byte) (first Row) {
 
 // replayCommit stores the row that the hot range has archived, or will archive. An entry continues the next older row.
 func (t *archiveTable) replayCommit(key, prewrite []byte, commit uint64, previous Row) Status {
-	operationCode, hotKey, arguments := cutOperation(prewrite)
-	reader := codec.NewReader(arguments)
-	start := readAttempt(&reader).StartTimestamp
+	var w write
+	w.parseOperation(prewrite)
+	operationCode, hotKey, start, reader := w.code, w.key, w.StartTimestamp, codec.NewReader(w.arguments)
 	switch {
-	case reader.Err() != nil || commit <= start || !bytes.Equal(key, GetCommittedRowKey(hotKey, commit)):
+	case !w.canCommitAt(commit) || !bytes.Equal(key, GetCommittedRowKey(hotKey, commit)):
 		return StatusMalformed
 	case operationCode == codePrewriteCell:
 		if _, _, value := reader.ReadUint64(), reader.ReadUvarint(), reader.ReadRest(); len(value) > 0 && value[0] != 0 {
@@ -232,7 +236,7 @@ func (t *archiveTable) replayCommit(key, prewrite []byte, commit uint64, previou
 	case !operationCode.hasTrait(addsAmount):
 		return StatusOK
 	}
-	amount, details, _ := reader.ReadVarint(), readAddFields(&reader), reader.ReadUvarint()
+	amount, details, _ := w.amount, w.details, reader.ReadUvarint()
 	var modifiers Modifiers
 	if operationCode == codePrewriteModified {
 		modifiers = readModifiers(&reader)

@@ -6,7 +6,6 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -20,25 +19,25 @@ import (
 // removes it, can make the row final, so one lookup in the archive is valid for as long as the lock is held.
 type requestTable struct{ baseTable }
 
-func (t *requestTable) applyWrite(operationCode code, key, arguments, result []byte) []byte {
-	reader := codec.NewReader(arguments)
+func (t *requestTable) applyWrite(w *write, result []byte) []byte {
+	reader := codec.NewReader(w.arguments)
 	switch {
-	case operationCode == codeCloseRange:
+	case w.code == codeCloseRange:
 		return appendStatus(result, t.closeRange(&reader))
-	case len(key) != requestKeySize:
+	case len(w.key) != requestKeySize:
 		return appendStatus(result, StatusMalformed)
-	case operationCode == codePrewriteRequest:
-		return t.prewriteRequest(key, &reader, result)
-	case operationCode == codeCommitRequest:
-		return t.finishRequest(key, RequestCommitted, &reader, result)
-	case operationCode == codeCommitInChain:
-		return t.commitInChain(key, arguments, result)
-	case operationCode == codeRefuseRequest:
-		return t.finishRequest(key, RequestRefused, &reader, result)
-	case operationCode == codeCheckRequest:
-		return t.checkRequest(key, &reader, result)
-	case operationCode == codeCancelRequest, operationCode == codeCancelWithoutLock:
-		return t.cancelRequest(key, operationCode, &reader, result)
+	case w.code == codePrewriteRequest:
+		return t.prewriteRequest(w, result)
+	case w.code == codeCommitRequest:
+		return t.finishRequest(w, RequestCommitted, w.arguments, result)
+	case w.code == codeCommitInChain:
+		return t.commitInChain(w, result)
+	case w.code == codeRefuseRequest:
+		return t.finishRequest(w, RequestRefused, w.arguments, result)
+	case w.code == codeCheckRequest:
+		return t.checkRequest(w.key, &reader, result)
+	case w.code == codeCancelRequest, w.code == codeCancelWithoutLock:
+		return t.cancelRequest(w.key, w.code, &reader, result)
 	default:
 		return appendStatus(result, StatusMalformed)
 	}
@@ -56,11 +55,10 @@ func (t *requestTable) executeQuery(operationCode code, key, arguments, result [
 	}
 }
 
-func (t *requestTable) prefetchWrite(operationCode code, key, _ []byte) uint64 {
-	if operationCode == codePrewriteRequest {
-		t.rows.PrefetchFilter(key)
+func (t *requestTable) prefetchWrite(w *write) {
+	if w.code == codePrewriteRequest || w.code == codeCommitRequest {
+		t.rows.PrefetchFilter(w.key)
 	}
-	return hashKey(key)
 }
 
 func (t *requestTable) findPrimaryLock(key []byte) *lock {
@@ -98,13 +96,10 @@ func (t *requestTable) appendProvisional(result []byte, status Status) []byte {
 	return appendPurgedID(appendStatus(result, status), t.periods.GetPurgedID())
 }
 
-func (t *requestTable) prewriteRequest(key []byte, reader *codec.Reader, result []byte) []byte {
-	attempt := Attempt{StartTimestamp: readTimestamp(reader), Primary: Digest(key[1:]), Owner: protocol.OwnerID(reader.ReadUint64())}
-	fingerprint := reader.ReadRest()
-	if reader.Err() != nil {
-		return appendStatus(result, StatusMalformed)
-	}
-	if held := t.findPrimaryLock(key); held != nil {
+func (t *requestTable) prewriteRequest(w *write, result []byte) []byte {
+	key, fingerprint := w.key, w.arguments
+	attempt := Attempt{StartTimestamp: w.StartTimestamp, Primary: Digest(key[1:]), Owner: w.Owner}
+	if held := t.index.findObject(w.lockHash, key); held != nil {
 		if held.StartTimestamp == attempt.StartTimestamp {
 			return t.appendProvisional(result, StatusOK)
 		}
@@ -128,13 +123,12 @@ func (t *requestTable) prewriteRequest(key []byte, reader *codec.Reader, result 
 }
 
 // finishRequest stores a commit or a refusal if the attempt holds the primary lock.
-func (t *requestTable) finishRequest(key []byte, state RequestState, reader *codec.Reader, result []byte) []byte {
-	final := Request{State: state, StartTimestamp: readTimestamp(reader)}
-	final.Timestamp, final.Reason = readLaterTimestamp(reader, final.StartTimestamp), reader.ReadRest()
-	if reader.Err() != nil || final.Timestamp == final.StartTimestamp {
+func (t *requestTable) finishRequest(w *write, state RequestState, reason, result []byte) []byte {
+	key, final := w.key, Request{State: state, StartTimestamp: w.StartTimestamp, Timestamp: w.commit, Reason: reason}
+	if final.Timestamp == final.StartTimestamp {
 		return appendStatus(result, StatusMalformed)
 	}
-	held := t.findPrimaryLock(key)
+	held := t.index.findObject(w.lockHash, key)
 	if held == nil || held.StartTimestamp != final.StartTimestamp {
 		return t.rollBackRequest(key, final.StartTimestamp, result)
 	}
@@ -144,19 +138,15 @@ func (t *requestTable) finishRequest(key []byte, state RequestState, reader *cod
 	return appendStatus(result, StatusOK)
 }
 
-func (t *requestTable) commitInChain(key, arguments, result []byte) []byte {
-	reader := codec.NewReader(arguments)
-	start := readTimestamp(&reader)
-	commit, digest := readLaterTimestamp(&reader, start), reader.ReadFixed(keyspace.DigestSize)
-	fingerprint := reader.ReadFixed(reader.Len())
-	if reader.Finish() != nil {
+func (t *requestTable) commitInChain(w *write, result []byte) []byte {
+	if len(w.arguments) < keyspace.DigestSize {
 		return appendStatus(result, StatusMalformed)
 	}
+	digest, fingerprint, commit := w.arguments[:keyspace.DigestSize], w.arguments[keyspace.DigestSize:], w.commit
 	if !t.isKnownToSucceed && !t.hasCommittedBefore(Digest(digest), fingerprint, commit) {
-		return t.rollBackRequest(key, start, result)
+		return t.rollBackRequest(w.key, w.StartTimestamp, result)
 	}
-	reader = codec.NewReader(arguments[:len(arguments)-keyspace.DigestSize-len(fingerprint)])
-	return t.finishRequest(key, RequestCommitted, &reader, result)
+	return t.finishRequest(w, RequestCommitted, nil, result)
 }
 
 func (t *requestTable) hasCommittedBefore(digest Digest, fingerprint []byte, timestamp uint64) bool {

@@ -8,16 +8,16 @@ import (
 // table is the part of a Machine that depends on the table of its range. An implementation embeds
 // baseTable, which gives it the rows, the locks and the waiting reads, and a default for each method.
 // To add a table, implement this interface in a file of its own and list it in newTable. To add an
-// operation, add its code, its row of operationDescriptions and a case to that table's applyWrite or executeQuery.
+// operation, add its code, its row of operationDescriptions, any row of fieldsByCode and a case to that table's applyWrite or executeQuery.
 type table interface {
 	// applyWrite appends the result of a write, or StatusMalformed if the table has no such write.
-	applyWrite(operationCode code, key, arguments, result []byte) []byte
+	applyWrite(w *write, result []byte) []byte
 	// executeQuery is like applyWrite for a read. It appends nothing if it blocks on wait.
 	executeQuery(operationCode code, key, arguments, result []byte, wait *lockWait) []byte
 	// observeWrite shows a leader a write other than a prewrite, which is queued and may never be applied.
-	observeWrite(operationCode code, key, arguments []byte)
-	// prefetchWrite starts to load what a write will use, and returns the hash of its lock.
-	prefetchWrite(operationCode code, key, arguments []byte) (lockHash uint64)
+	observeWrite(w *write)
+	// prefetchWrite starts to load what a write will use besides its lock.
+	prefetchWrite(w *write)
 	// readAhead implements Machine.ReadAhead.
 	readAhead(batches [][]byte)
 	// alignSplitKey returns the valid split key that is closest to key.
@@ -57,7 +57,7 @@ func cutOperation(operation []byte) (operationCode code, key, arguments []byte) 
 // baseTable is a table without operations.
 type baseTable struct{ *Machine }
 
-func (baseTable) applyWrite(_ code, _, _, result []byte) []byte {
+func (baseTable) applyWrite(_ *write, result []byte) []byte {
 	return appendStatus(result, StatusMalformed)
 }
 
@@ -65,13 +65,9 @@ func (baseTable) executeQuery(_ code, _, _, result []byte, _ *lockWait) []byte {
 	return appendStatus(result, StatusMalformed)
 }
 
-func (baseTable) observeWrite(code, []byte, []byte) {}
+func (baseTable) observeWrite(*write) {}
 
-// prefetchWrite relies on the start timestamp being the first argument of a write to a secondary lock.
-func (baseTable) prefetchWrite(_ code, _, arguments []byte) uint64 {
-	reader := codec.NewReader(arguments)
-	return reader.ReadUint64()
-}
+func (baseTable) prefetchWrite(*write) {}
 
 func (baseTable) readAhead([][]byte) {}
 

@@ -25,9 +25,15 @@ func TestModifiersKeepTheirEncoding(t *testing.T) {
 
 func TestUnknownTagMakesAWriteUnknown(t *testing.T) {
 	operation := AppendPrewriteModified(nil, []byte("key"), &Attempt{StartTimestamp: 1}, 1, "EUR", 0, &Modifiers{OriginalTime: 5, MaxSequenceNumber: 7})
-	require.False(t, new(Machine).IsUnknownWrite(operation))
-	require.True(t, new(Machine).IsUnknownWrite(bytes.Replace(operation, []byte("\x01\x07"), []byte("\x01\x07\xc8\x01"), 1)))
+	require.False(t, isClearedByEncoder(operation))
+	require.True(t, isClearedByEncoder(bytes.Replace(operation, []byte("\x01\x07"), []byte("\x01\x07\xc8\x01"), 1)))
 	operation = AppendPrewriteWithDetails(nil, []byte("key"), &Attempt{StartTimestamp: 1}, 1, "EUR", 0, nil, []byte("details"))
-	require.False(t, new(Machine).IsUnknownWrite(operation))
-	require.True(t, new(Machine).IsUnknownWrite(bytes.Replace(operation, []byte("details"), []byte("details\xc8\x01"), 1)))
+	require.False(t, isClearedByEncoder(operation))
+	require.True(t, isClearedByEncoder(bytes.Replace(operation, []byte("details"), []byte("details\xc8\x01"), 1)))
+}
+
+// isClearedByEncoder reports whether a leader would propose an empty operation in place of operation.
+func isClearedByEncoder(operation []byte) bool {
+	var m *Machine
+	return bytes.Equal(m.EncodeOperations(nil, codec.AppendBytes(nil, operation)), m.EncodeOperations(nil, []byte{0}))
 }

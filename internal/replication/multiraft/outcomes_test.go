@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
@@ -24,15 +25,42 @@ func (uncachedKeySet) IsMissingCache() bool  { return true }
 func (k uncachedKeySet) ReadAhead([][]byte)  { k.readAheadCount.Add(1) }
 func (k uncachedKeySet) PrefetchRows([]byte) { k.prefetchCount.Add(1) }
 
-func (k uncachedKeySet) ApplyRecording(key, result []byte) (extended, outcome []byte) {
-	return k.Apply(key, result), key
+func (uncachedKeySet) EncodeOperations(buffer, keys []byte) []byte { return append(buffer, keys...) }
+
+func (uncachedKeySet) DecodeOperations(buffer, keys []byte) ([]byte, error) {
+	return append(buffer, keys...), nil
 }
 
-func (k uncachedKeySet) ApplyOutcome(key, outcome []byte) {
-	if !bytes.Equal(key, outcome) {
-		invariant.Failf("key=%q has outcome=%q", key, outcome)
+func (k uncachedKeySet) OpenBatch(keys []byte) multiraft.Batch {
+	return &keyBatch{k.keySet, codec.NewReader(keys)}
+}
+
+type keyBatch struct {
+	machine keySet
+	keys    codec.Reader
+}
+
+func (b *keyBatch) Close() error { return b.keys.Finish() }
+
+func (b *keyBatch) ApplyAsLeader(count int, results []byte, outcomes *[]byte) []byte {
+	for range count {
+		key := b.keys.ReadBytes()
+		if results = codec.AppendBytes(results, b.machine.Apply(key, nil)); outcomes != nil {
+			*outcomes = codec.AppendBytes(*outcomes, key)
+		}
 	}
-	k.Apply(key, nil)
+	return results
+}
+
+func (b *keyBatch) ApplyAsFollower(outcomes []byte) (count int) {
+	for remaining := codec.NewReader(outcomes); b.keys.Len() > 0; count++ {
+		key := b.keys.ReadBytes()
+		if outcome := remaining.ReadBytes(); len(outcomes) > 0 && !bytes.Equal(key, outcome) {
+			invariant.Failf("key=%q has outcome=%q", key, outcome)
+		}
+		b.machine.Apply(key, nil)
+	}
+	return count
 }
 
 func TestOnlyTheLeaderReadsForWrites(t *testing.T) {

@@ -37,7 +37,7 @@ const (
 	// entrySplit is followed by the two new descriptors.
 	entrySplit
 	entryChecksum
-	// entryEncodedWrite is followed by the epoch, the size of the operations and the output of an OperationCodec.
+	// entryEncodedWrite is followed by the epoch, the size of the operations and the output of a BatchMachine.
 	entryEncodedWrite
 	// entryForce is followed by a protocol.ForceCommand in JSON, and entryRecoveryStage by the new descriptor.
 	entryForce

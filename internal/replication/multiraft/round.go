@@ -13,6 +13,9 @@ import (
 // Rounds share a thread until they cost jobCostBytes. Even the smallest leaves the loop, as it may read from the disk.
 const jobCostBytes = 8 << 10
 
+// typicalResultBytes sizes the buffer for the results of writes, with their length prefixes.
+const typicalResultBytes = 7
+
 // round is one turn of a state machine: some write entries, and then some reads that are due. It is
 // all that runRound may change.
 type round struct {
@@ -43,8 +46,6 @@ type committedWrite struct {
 	requests []*clientRequest
 	// outcomes is nil unless the leader has sent them.
 	outcomes []byte
-	// operations is nil unless readAhead has decoded them.
-	operations *operationReader
 }
 
 // answer is a response that waits for the end of the round.
@@ -123,8 +124,7 @@ func (a *applier) readAhead() {
 	var batches [][]byte
 	for index := range a.writes {
 		if write := &a.writes[index]; write.outcomes == nil && a.isCurrentEntry(write.entry) {
-			write.operations = newOperationReader(write.entry, a.replica.machine)
-			batches = append(batches, write.operations.decoded)
+			batches = append(batches, decodeOperations(write.entry, a.replica.machine))
 		}
 	}
 	for _, request := range a.reads {
@@ -142,53 +142,40 @@ func (a *applier) isCurrentEntry(entry *raftpb.Entry) bool {
 }
 
 func (a *applier) applyWrite(write committedWrite) {
-	r := a.replica
-	isCurrent, operations := a.isCurrentEntry(write.entry), write.operations
-	if operations == nil {
-		operations = newOperationReader(write.entry, r.machine)
-	}
-	defer operations.releaseReader()
-	if write.requests == nil {
-		if isCurrent {
-			a.applyAsFollower(operations, write.outcomes)
+	if !a.isCurrentEntry(write.entry) {
+		for _, request := range write.requests {
+			a.answers = append(a.answers, a.refineAnswer(answer{request: request}))
 		}
 		return
 	}
-	var outcomes []byte
-	outcomeCount := 0
-	follower, usesOutcomes := r.machine.(OutcomeFollower)
-	usesOutcomes = usesOutcomes && (a.areOutcomesRequested || follower.UsesOutcomes())
-	for _, request := range write.requests {
-		var results []byte
-		if isCurrent {
-			a.beginApplying(request)
-			results = a.collectResults(request, func(_ int, results []byte) []byte {
-				if !usesOutcomes {
-					return r.machine.Apply(operations.readOperation(), results)
-				}
-				extended, outcome := follower.ApplyRecording(operations.readOperation(), results)
-				outcomes, outcomeCount = codec.AppendBytes(outcomes, outcome), outcomeCount+1
-				return extended
-			})
-			a.releaseApplied(request)
-		}
-		a.answers = append(a.answers, a.refineAnswer(answer{request: request, results: results}))
+	batch := openBatch(write.entry, a.replica.machine)
+	if write.requests == nil {
+		a.executedCount += batch.ApplyAsFollower(write.outcomes)
+	} else {
+		a.applyRequests(write, batch)
 	}
-	if outcomeCount >= minOutcomeCount || a.areOutcomesRequested {
-		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{position{Index: write.entry.GetIndex(), Term: write.entry.GetTerm()}, outcomes})
-	}
+	assertEntryDecoded(batch.Close(), write.entry)
 }
 
-func (a *applier) applyAsFollower(operations *operationReader, outcomes []byte) {
-	follower, _ := a.replica.machine.(OutcomeFollower)
-	result := make([]byte, 0, 64)
-	for remaining := codec.NewReader(outcomes); operations.hasOperation(); {
-		if remaining.Len() > 0 {
-			follower.ApplyOutcome(operations.readOperation(), remaining.ReadBytes())
-		} else {
-			result = a.replica.machine.Apply(operations.readOperation(), result[:0])
-		}
-		a.executedCount++
+// applyRequests applies an entry that this replica has proposed.
+func (a *applier) applyRequests(write committedWrite, batch Batch) {
+	operationCount := 0
+	for _, request := range write.requests {
+		operationCount += request.operationCount
+	}
+	var outcomes *[]byte
+	if machine, hasBatches := a.replica.machine.(BatchMachine); hasBatches && (a.areOutcomesRequested || machine.UsesOutcomes() && operationCount >= minOutcomeCount) {
+		outcomes = new(make([]byte, 0, 2*operationCount))
+	}
+	results := make([]byte, 0, 16+typicalResultBytes*operationCount)
+	for _, request := range write.requests {
+		a.beginApplying(request)
+		results = batch.ApplyAsLeader(request.operationCount, results[len(results):], outcomes)
+		a.releaseApplied(request)
+		a.answers = append(a.answers, a.refineAnswer(answer{request: request, results: slices.Clip(results)}))
+	}
+	if a.executedCount += operationCount; outcomes != nil {
+		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{position{Index: write.entry.GetIndex(), Term: write.entry.GetTerm()}, *outcomes})
 	}
 }
 
@@ -213,17 +200,6 @@ func (a *applier) runReads(request *clientRequest) {
 	if request.deferredCount > 0 {
 		a.deferred = append(a.deferred, request)
 	}
-}
-
-// collectResults calls appendResult for each operation of request, and length-prefixes the results.
-func (a *applier) collectResults(request *clientRequest, appendResult func(index int, results []byte) []byte) []byte {
-	results := make([]byte, 0, 32+8*request.operationCount)
-	for index := range request.operationCount {
-		extended, offset := codec.BeginBytes(results)
-		results = codec.EndBytes(appendResult(index, extended), offset)
-	}
-	a.executedCount += request.operationCount
-	return results
 }
 
 // finishRound publishes the results of the round, in its shard or on the loop.

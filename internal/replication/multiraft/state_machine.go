@@ -53,13 +53,32 @@ type OperationChecker interface {
 	IsUnknownWrite(operation []byte) bool
 }
 
-// OperationCodec is a StateMachine that encodes the operations of an entry more compactly than S2.
-// Its methods use no state, and their format is part of the log's.
-type OperationCodec interface {
-	// EncodeOperations appends a lossless encoding of length-prefixed operations, which may be malformed.
+// BatchMachine is a StateMachine that encodes the operations of an entry more compactly than S2, and applies them from
+// that form. Its encoding uses no state, and is part of the log's format.
+//
+// The outcome of an operation is what the leader has read for it. A follower that knows it applies the operation more
+// cheaply, with the same effect. Outcomes are only a hint, and may not arrive.
+type BatchMachine interface {
+	// EncodeOperations appends an encoding of length-prefixed operations, which may be malformed. It is lossless,
+	// except that it empties the operations that an OperationChecker would report.
 	EncodeOperations(buffer, operations []byte) []byte
 	// DecodeOperations appends the operations again.
 	DecodeOperations(buffer, encoded []byte) ([]byte, error)
+	// OpenBatch replaces the calls of Apply for the encoded operations.
+	OpenBatch(encoded []byte) Batch
+	// UsesOutcomes reports whether the leader should send outcomes although no follower has asked.
+	UsesOutcomes() bool
+}
+
+// Batch applies the operations of one entry, in order. Its methods run like Apply.
+type Batch interface {
+	// ApplyAsLeader applies the next count operations, and appends their length-prefixed results.
+	// It appends their length-prefixed outcomes to *outcomes, unless outcomes is nil.
+	ApplyAsLeader(count int, results []byte, outcomes *[]byte) []byte
+	// ApplyAsFollower applies all operations, and returns their number. outcomes may be empty.
+	ApplyAsFollower(outcomes []byte) (count int)
+	// Close follows the last operation. It fails if the encoding was malformed.
+	Close() error
 }
 
 // OperationCounter is a StateMachine with operations that count as several in the load of its range.
@@ -75,27 +94,10 @@ type ReplicaReader interface {
 	AllowsReplicaReads(operations []byte) bool
 }
 
-// Prefetcher is a StateMachine that is shown operations shortly before it applies them.
-type Prefetcher interface {
-	// Prefetch must have no visible effect.
-	Prefetch(operations [][]byte)
-}
-
-// OutcomeFollower is a StateMachine that applies an operation more cheaply if it knows its outcome: what
-// the leader read for it. Followers get outcomes only as a hint, and otherwise call Apply.
-type OutcomeFollower interface {
-	// UsesOutcomes reports whether the leader should send them although no follower has asked.
-	UsesOutcomes() bool
-	// ApplyRecording is Apply that also returns the outcome, which is valid until the next call.
-	ApplyRecording(operation, result []byte) (extended, outcome []byte)
-	// ApplyOutcome has the effect of Apply.
-	ApplyOutcome(operation, outcome []byte)
-}
-
-// StorageReader is an OutcomeFollower whose operations read from storage what its cache lacks. While they
+// StorageReader is a BatchMachine whose operations read from storage what its cache lacks. While they
 // do, its rounds never run on the loop, and as a follower it asks for outcomes and waits for them.
 type StorageReader interface {
-	OutcomeFollower
+	BatchMachine
 	// IsMissingCache reports whether recent operations did, or would have without their outcomes.
 	IsMissingCache() bool
 	// ReadAhead is shown the next writes and reads, as batches of length-prefixed operations. It may

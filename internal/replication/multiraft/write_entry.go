@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,12 +10,9 @@ import (
 	"github.com/kalden/kalden/internal/base/invariant"
 )
 
-// prefetchCount is the number of operations whose memory is loaded together.
-const prefetchCount = 32
-
 // appendWriteEntry encodes the operations of a batch, which repeat timestamps, owners and signatures.
 func appendWriteEntry(buffer []byte, epoch uint64, operations []byte, machine StateMachine) []byte {
-	if encoder, hasCodec := machine.(OperationCodec); hasCodec {
+	if encoder, hasCodec := machine.(BatchMachine); hasCodec {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, entryEncodedWrite), epoch), len(operations))
 		return encoder.EncodeOperations(buffer, operations)
 	}
@@ -35,58 +31,60 @@ func cutWriteEntry(entry *raftpb.Entry) (epoch uint64, byteCount int, block []by
 		return reader.ReadUvarint(), int(reader.ReadUvarint()), reader.ReadRest()
 	}
 	epoch, block = reader.ReadUvarint(), reader.ReadRest()
-	byteCount, _ = s2.DecodedLen(block) // newOperationReader reports the error.
+	byteCount, _ = s2.DecodedLen(block) // decodeOperations reports the error.
 	return epoch, byteCount, block
 }
 
-// operationReader reads the operations of an entry, and shows them to prefetcher in advance.
-type operationReader struct {
-	decoded    []byte
-	remaining  codec.Reader
-	prefetcher Prefetcher
-	// prefetched is the unread part of group.
-	prefetched [][]byte
-	group      [prefetchCount][]byte
-}
-
-var operationReaders = sync.Pool{New: func() any { return new(operationReader) }}
-
-func newOperationReader(entry *raftpb.Entry, machine StateMachine) *operationReader {
-	reader := operationReaders.Get().(*operationReader)
-	var err error
-	_, _, block := cutWriteEntry(entry)
-	if decoder, hasCodec := machine.(OperationCodec); hasCodec && entry.GetData()[0] == entryEncodedWrite {
-		reader.decoded, err = decoder.DecodeOperations(reader.decoded[:0], block)
-	} else {
-		reader.decoded, err = s2.Decode(reader.decoded[:cap(reader.decoded)], block)
-	}
+func assertEntryDecoded(err error, entry *raftpb.Entry) {
 	if err != nil {
-		invariant.Failf("decode a committed entry of size=%d: %v", len(block), err)
+		invariant.Failf("decode a committed entry of size=%d: %v", len(entry.GetData()), err)
 	}
-	reader.remaining = codec.NewReader(reader.decoded)
-	reader.prefetcher, _ = machine.(Prefetcher)
-	return reader
 }
 
-func (o *operationReader) releaseReader() {
-	*o = operationReader{decoded: o.decoded}
-	operationReaders.Put(o)
-}
-
-func (o *operationReader) hasOperation() bool { return len(o.prefetched) > 0 || o.remaining.Len() > 0 }
-
-// readOperation requires hasOperation.
-func (o *operationReader) readOperation() []byte {
-	if len(o.prefetched) == 0 {
-		o.prefetched = o.group[:0]
-		for len(o.prefetched) < prefetchCount && o.remaining.Len() > 0 {
-			o.prefetched = append(o.prefetched, o.remaining.ReadBytes())
-		}
-		if o.prefetcher != nil {
-			o.prefetcher.Prefetch(o.prefetched)
-		}
+// decodeOperations returns the length-prefixed operations of entry.
+func decodeOperations(entry *raftpb.Entry, machine StateMachine) (operations []byte) {
+	var err error
+	_, byteCount, block := cutWriteEntry(entry)
+	if decoder, hasCodec := machine.(BatchMachine); hasCodec && entry.GetData()[0] == entryEncodedWrite {
+		operations, err = decoder.DecodeOperations(make([]byte, 0, min(uint(byteCount), maxEntryBytes)), block)
+	} else {
+		operations, err = s2.Decode(nil, block)
 	}
-	operation := o.prefetched[0]
-	o.prefetched = o.prefetched[1:]
-	return operation
+	assertEntryDecoded(err, entry)
+	return operations
 }
+
+func openBatch(entry *raftpb.Entry, machine StateMachine) Batch {
+	opener, hasBatches := machine.(BatchMachine)
+	if !hasBatches {
+		return &plainBatch{machine, codec.NewReader(decodeOperations(entry, machine))}
+	}
+	_, _, block := cutWriteEntry(entry)
+	if entry.GetData()[0] != entryEncodedWrite { // An earlier release has written it.
+		block = opener.EncodeOperations(nil, decodeOperations(entry, machine))
+	}
+	return opener.OpenBatch(block)
+}
+
+// plainBatch is the Batch of a StateMachine that is no BatchMachine.
+type plainBatch struct {
+	machine    StateMachine
+	operations codec.Reader
+}
+
+func (b *plainBatch) ApplyAsLeader(count int, results []byte, _ *[]byte) []byte {
+	for range count {
+		extended, offset := codec.BeginBytes(results)
+		results = codec.EndBytes(b.machine.Apply(b.operations.ReadBytes(), extended), offset)
+	}
+	return results
+}
+
+func (b *plainBatch) ApplyAsFollower([]byte) (count int) {
+	for result := make([]byte, 0, 64); b.operations.Len() > 0; count++ {
+		result = b.machine.Apply(b.operations.ReadBytes(), result[:0])
+	}
+	return count
+}
+
+func (*plainBatch) Close() error { return nil }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -119,10 +120,19 @@ func (s *Store) GetMachine(key []byte) *mvcc.Machine {
 
 // Apply executes a write on the range that contains key.
 func (s *Store) Apply(key, operation []byte) []byte {
-	if s.GetMachine(key).IsUnknownWrite(operation) {
-		operation = nil // As a leader does before it proposes.
+	batch := s.OpenBatch(key, operation)
+	results := codec.NewReader(batch.ApplyAsLeader(1, nil, nil))
+	require.NoError(s.t, batch.Close())
+	return results.ReadBytes()
+}
+
+// OpenBatch encodes operations as a log entry of the range that contains key, and opens that.
+func (s *Store) OpenBatch(key []byte, operations ...[]byte) multiraft.Batch {
+	var joined []byte
+	for _, operation := range operations {
+		joined = codec.AppendBytes(joined, operation)
 	}
-	return s.GetMachine(key).Apply(operation, nil)
+	return s.GetMachine(key).OpenBatch(s.GetMachine(key).EncodeOperations(nil, joined))
 }
 
 // Read executes a query on the range that contains key, and calls done now or later. The result is

@@ -36,8 +36,8 @@ func init() {
 		},
 		{
 			"entry_omits_unchecked_proof", mvcc, "^TestEncodingKeepsEveryChangedOrMissingByte$",
-			"!bytes.Equal(e.proof, stored[1+ed25519.SignatureSize:len(stored)-len(record)])",
-			"len(stored) < len(record)",
+			"!bytes.Equal(e.proof, stored[1+ed25519.SignatureSize:len(stored)-len(e.records[index])])",
+			"len(stored) < len(e.records[index])",
 		},
 	} {
 		mutations = append(mutations, mutation{bug.name, bug.directory, "", bug.original, bug.replacement})
