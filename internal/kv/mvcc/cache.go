@@ -2,10 +2,11 @@ package mvcc
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
+
+	"github.com/dchest/siphash"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/prefetch"
@@ -25,7 +26,7 @@ const (
 type cacheID struct {
 	// position selects the shard and the slot. It is cheap to compute.
 	position uint32
-	// digest is a truncated SHA-256 with a secret salt.
+	// digest is a truncated SipHash-2-4. Its key is secret, and depends on the lineage.
 	digest [12]byte
 }
 
@@ -76,7 +77,7 @@ type Cache struct {
 	loadCount    atomic.Uint64
 	// leaderEpoch counts the terms that leaders of account ranges have ended.
 	leaderEpoch atomic.Uint32
-	salt        uint64
+	secret      [2]uint64
 	closed      closedLocks
 	// keyIndex may be nil.
 	keyIndex *keyindex.Index
@@ -85,9 +86,9 @@ type Cache struct {
 // NewCache returns a cache that uses at most budgetBytes. An account takes 64 bytes, and misses
 // are rare while the cache is at most two thirds full.
 func NewCache(budgetBytes int64) *Cache {
-	var salt [8]byte
-	_, _ = rand.Read(salt[:]) // Documented never to fail. No slot's position depends on the salt.
-	cache := &Cache{salt: binary.LittleEndian.Uint64(salt[:])}
+	var secret [16]byte
+	_, _ = rand.Read(secret[:]) // Documented never to fail. No slot's position depends on the secret.
+	cache := &Cache{secret: [2]uint64{binary.LittleEndian.Uint64(secret[:]), binary.LittleEndian.Uint64(secret[8:])}}
 	cache.maxSlotCount.Store(budgetBytes / cacheSlotBytes >> shardBits)
 	return cache
 }
@@ -132,9 +133,11 @@ func (c *Cache) GetStatistics() CacheStatistics {
 }
 
 func (c *Cache) computeID(lineage uint64, accountKey []byte) cacheID {
-	var buffer [96]byte
-	sum := sha256.Sum256(append(binary.LittleEndian.AppendUint64(buffer[:0], c.salt+lineage), accountKey...))
-	return cacheID{getCachePosition(lineage, accountKey), [12]byte(sum[:])}
+	id := cacheID{position: getCachePosition(lineage, accountKey)}
+	low, high := siphash.Hash128(c.secret[0]+lineage, c.secret[1], accountKey)
+	binary.LittleEndian.PutUint64(id.digest[:], low)
+	binary.LittleEndian.PutUint32(id.digest[8:], uint32(high))
+	return id
 }
 
 func getShardIndex(position uint32) uint32 { return position >> (32 - shardBits) }
