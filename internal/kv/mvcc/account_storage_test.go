@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/mvcc/mvcctest"
+	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -94,17 +95,17 @@ func TestReadAheadNeverYieldsAnOutdatedAccount(t *testing.T) {
 func TestFollowerTakesAccountFromOutcome(t *testing.T) {
 	leader := newFundedFixture(t, 100)
 	prewrite := mvcc.AppendPrewriteAdd(nil, accountKey, newAttempt(10), -30, testGuard, 0)
-	var outcome []byte
-	leader.OpenBatch(accountKey, prewrite).ApplyAsLeader(1, nil, &outcome)
+	outcomes := multiraft.Outcomes{AreRequested: true}
+	leader.OpenBatch(accountKey, prewrite).ApplyAsLeader(1, nil, &outcomes)
 
 	withoutRows := newFixture(t)
-	withoutRows.OpenBatch(accountKey, prewrite).ApplyAsFollower(outcome)
+	withoutRows.OpenBatch(accountKey, prewrite).ApplyAsFollower(outcomes.Encoded)
 	require.True(t, withoutRows.GetMachine(accountKey).IsMissingCache())
 	withoutRows.resolveLock(accountKey, 10, 11)
 	withoutRows.requireBalance(70, withoutRows.startAccountRead(20))
 
-	require.NotPanics(t, func() { newFundedFixture(t, 100).OpenBatch(accountKey, prewrite).ApplyAsFollower(outcome) })
-	require.Panics(t, func() { newFundedFixture(t, 99).OpenBatch(accountKey, prewrite).ApplyAsFollower(outcome) })
+	require.NotPanics(t, func() { newFundedFixture(t, 100).OpenBatch(accountKey, prewrite).ApplyAsFollower(outcomes.Encoded) })
+	require.Panics(t, func() { newFundedFixture(t, 99).OpenBatch(accountKey, prewrite).ApplyAsFollower(outcomes.Encoded) })
 }
 
 func TestScanListsEachAccountOnceDuringTheFirstPass(t *testing.T) {
@@ -169,5 +170,25 @@ func TestLeaderRetainsWhatItsFollowersRetain(t *testing.T) {
 			}
 		}
 		require.Len(t, leader.Dump(storage.ColumnRetained), 8)
+	}
+}
+
+func TestFollowerTakesTheVersionOfACellFromItsOutcome(t *testing.T) {
+	leader, key := newFundedFixture(t, 100), keyspace.AppendCellKey(nil, keyspace.CellID{RecordID: 10})
+	require.False(t, leader.GetMachine(key).UsesOutcomes())
+	leader.requireStatus(mvcc.StatusOK, key, mvcc.AppendPrewriteCell(nil, key, newAttempt(10), &mvcc.CellWrite{}))
+	leader.resolveLock(key, 10, 11)
+	require.True(t, leader.GetMachine(key).UsesOutcomes())
+	for _, version := range []uint64{9, 10} {
+		var outcomes multiraft.Outcomes
+		prewrites := [][]byte{
+			mvcc.AppendPrewriteAdd(nil, accountKey, newAttempt(20+version), -1, testGuard, 0),
+			mvcc.AppendPrewriteCell(nil, key, newAttempt(20+version), &mvcc.CellWrite{ExpectedVersion: version}),
+		}
+		leader.OpenBatch(key, prewrites...).ApplyAsLeader(2, nil, &outcomes)
+		require.Len(t, outcomes.Encoded, 3, "an account's state is sent only on request")
+		withoutRows := newFixture(t)
+		withoutRows.OpenBatch(key, prewrites...).ApplyAsFollower(outcomes.Encoded)
+		require.Equal(t, version == 10, withoutRows.GetMachine(key).IsBusy())
 	}
 }

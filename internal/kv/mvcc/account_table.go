@@ -20,8 +20,6 @@ type accountTable struct {
 	accountArena arena[account]
 	// prepared holds the accounts that readAhead has loaded and no operation has used.
 	prepared hashIndex[account]
-	// cellLocks holds the locks of cells by key.
-	cellLocks map[string]*lock
 	// overtakenAdds is indexed by account key.
 	overtakenAdds map[string]overtakenAdd
 	// preparedPages has the results of the latest of the preparedPageCount calls of scanPage. A follower
@@ -81,6 +79,9 @@ func (t *accountTable) executeQuery(operationCode code, key, arguments, result [
 }
 
 func (t *accountTable) prefetchWrite(w *write) {
+	if keyspace.IsInCellShard(w.key) {
+		return
+	}
 	t.cache.prefetchSlot(getCachePosition(t.id, w.key))
 	prefetch.ForWrite(t.accounts.getBucket(w.keyHash))
 }
@@ -116,7 +117,7 @@ func (t *accountTable) saveMemory() {
 		t.saveUnnumberedEntries(locked)
 	}
 	if t.dropPrepared(); !t.IsBusy() {
-		t.accounts, t.prepared, t.cellLocks = hashIndex[account]{}, hashIndex[account]{}, nil
+		t.accounts, t.prepared = hashIndex[account]{}, hashIndex[account]{}
 	}
 }
 
@@ -154,7 +155,6 @@ func (t *accountTable) restoreMemory(rows []storedRow) {
 	for _, stored := range t.decodeLocks(lockRows) {
 		if stored.kind == lockCell {
 			t.restoreLock(stored, nil)
-			t.indexCellLock(t.locks.newest)
 			continue
 		}
 		locked := t.acquireAccount(stored.key)

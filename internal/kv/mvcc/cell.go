@@ -75,18 +75,18 @@ func (t *accountTable) prewriteCell(w *write) Status {
 	if reader.Err() != nil || len(value) == 0 {
 		return StatusMalformed
 	}
-	if held := t.cellLocks[string(key)]; held != nil {
+	t.cellOutcomeEndCount = t.load.operationCount + cellOutcomeOperationCount
+	if held := t.index.findObject(w.lockHash, key); held != nil {
 		if held.StartTimestamp == attempt.StartTimestamp {
 			return StatusOK
 		}
 		return StatusRejected
 	}
-	if !t.hasCellVersion(key, expectedVersion, absenceBound) {
+	if !t.isKnownToSucceed && !t.hasCellVersion(key, expectedVersion, absenceBound) {
 		return StatusRejected
 	}
 	content := lockContent{Attempt: attempt, kind: lockCell, priority: expectedVersion}
 	t.createLock(content, key, value, nil)
-	t.indexCellLock(t.locks.newest)
 	return StatusOK
 }
 
@@ -96,13 +96,6 @@ func (t *accountTable) hasCellVersion(key []byte, expectedVersion, absenceBound 
 	}
 	_, isFinal := t.getPeriodRow(key)
 	return !isFinal && t.periods.PurgedBound <= absenceBound
-}
-
-func (t *accountTable) indexCellLock(held *lock) {
-	if t.cellLocks == nil {
-		t.cellLocks = map[string]*lock{}
-	}
-	t.cellLocks[string(held.key)] = held
 }
 
 func appendCellRow(buffer []byte, start, commit uint64, value []byte) []byte {
@@ -119,7 +112,6 @@ func (t *accountTable) resolveCellLock(held *lock, commit uint64) {
 			t.rows.Delete(storage.ColumnRetained, held.key)
 		}
 	}
-	delete(t.cellLocks, string(held.key))
 	t.removeLock(held)
 }
 
@@ -128,7 +120,7 @@ func (t *accountTable) readCell(key []byte, reader *codec.Reader, result []byte,
 	if !isValid || reader.Finish() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
-	if wait.blockOnQueue(t.queue.findPrewrite(key)) || wait.blockOn(t.cellLocks[string(key)]) {
+	if wait.blockOnQueue(t.queue.findPrewrite(key)) || wait.blockOn(t.findExclusiveLock(key)) {
 		return result
 	}
 	row, found := t.rows.Get(storage.ColumnRetained, key)
@@ -145,8 +137,8 @@ func (t *accountTable) readCell(key []byte, reader *codec.Reader, result []byte,
 // scanOpenCells runs outside the range's own work, because it steps over the tombstones of final cells.
 func (t *accountTable) scanOpenCells(scan Scan, result []byte) []byte {
 	var lockedRows []storedRow
-	for _, held := range t.cellLocks {
-		if bytes.Compare(scan.StartKey, held.key) <= 0 && bytes.Compare(held.key, scan.EndKey) < 0 {
+	for held := t.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		if held.kind == lockCell && bytes.Compare(scan.StartKey, held.key) <= 0 && bytes.Compare(held.key, scan.EndKey) < 0 {
 			lockedRows = append(lockedRows, storedRow{key: bytes.Clone(held.key)})
 		}
 	}

@@ -16,7 +16,7 @@ type indexLink[T any] struct {
 	key    []byte
 }
 
-// hashIndex is a chained hash table. The hash of a secondary lock is its start timestamp, unmixed:
+// hashIndex is a chained hash table. The hash of an account or evidence lock is its start timestamp, unmixed:
 // a batch has consecutive timestamps, so its buckets share cache lines.
 type hashIndex[T any] struct {
 	buckets []*indexLink[T]

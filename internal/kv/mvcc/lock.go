@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
@@ -149,8 +150,21 @@ func (l *lockList) removeLock(removed *lock, listScope scope) {
 }
 
 func (m *Machine) findSecondaryLock(key []byte, startTimestamp uint64) *lock {
-	return m.index.findObject(startTimestamp, key)
+	if !m.isExclusiveKey(key) {
+		return m.index.findObject(startTimestamp, key)
+	}
+	if held := m.findExclusiveLock(key); held != nil && held.kind == lockCell && held.StartTimestamp == startTimestamp {
+		return held
+	}
+	return nil
 }
+
+// isExclusiveKey is true for a request row and a cell. They have at most one lock, whose hash is that of the key.
+func (m *Machine) isExclusiveKey(key []byte) bool {
+	return m.tableID == keyspace.TableRequest || m.tableID == keyspace.TableAccount && keyspace.IsInCellShard(key)
+}
+
+func (m *Machine) findExclusiveLock(key []byte) *lock { return m.index.findObject(hashKey(key), key) }
 
 // resolveLock calls resolve if the secondary lock that w commits or rolls back is present.
 // For a rollback, commit equals the start timestamp.
@@ -189,7 +203,7 @@ func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccou
 	}
 	m.locks.pushLock(added, scopeRange)
 	m.countLocks(content.Owner, 1)
-	if added.hash = content.StartTimestamp; content.kind == lockPrimary {
+	if added.hash = content.StartTimestamp; m.isExclusiveKey(key) {
 		added.hash = hashKey(key)
 	}
 	m.index.addLink(&added.indexLink)

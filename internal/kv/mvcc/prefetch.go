@@ -1,13 +1,12 @@
 package mvcc
 
 import (
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/prefetch"
 )
 
 // hashWrite completes a decoded write.
 func (m *Machine) hashWrite(w *write) {
-	if w.keyHash, w.lockHash = hashKey(w.key), w.StartTimestamp; m.tableID == keyspace.TableRequest {
+	if w.keyHash, w.lockHash = hashKey(w.key), w.StartTimestamp; m.isExclusiveKey(w.key) {
 		w.lockHash = w.keyHash
 	}
 }

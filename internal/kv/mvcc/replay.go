@@ -180,7 +180,7 @@ func (t *requestTable) replayRequest(key, row []byte) Status {
 	if err != nil || len(key) != requestKeySize || request.State == RequestPending {
 		return StatusMalformed
 	}
-	if held := t.findPrimaryLock(key); held != nil {
+	if held := t.findExclusiveLock(key); held != nil {
 		t.removeLock(held)
 	}
 	if stored, _ := t.getPeriodRow(key); !bytes.Equal(stored, row) {

@@ -61,10 +61,6 @@ func (t *requestTable) prefetchWrite(w *write) {
 	}
 }
 
-func (t *requestTable) findPrimaryLock(key []byte) *lock {
-	return t.index.findObject(hashKey(key), key)
-}
-
 // loadRequest returns the stored row, which is valid until the next use of t.rows.
 func (t *requestTable) loadRequest(key []byte) Request {
 	row, found := t.getPeriodRow(key)
@@ -176,7 +172,7 @@ func (t *requestTable) rollBackRequest(key []byte, start uint64, result []byte) 
 	if start > max(stored.StartTimestamp, t.periods.PurgedBound) {
 		t.storeRequest(key, &Request{StartTimestamp: start})
 	}
-	if held := t.findPrimaryLock(key); held != nil && held.StartTimestamp == start {
+	if held := t.findExclusiveLock(key); held != nil && held.StartTimestamp == start {
 		t.removeLock(held)
 	} else if start <= t.periods.PurgedBound {
 		return t.appendProvisional(result, StatusArchived)
@@ -203,7 +199,7 @@ func (t *requestTable) cancelRequest(key []byte, operationCode code, reader *cod
 		}
 		stored = Request{State: RequestCancelled, StartTimestamp: timestamp, Timestamp: timestamp}
 		t.storeRequest(key, &stored)
-		if held := t.findPrimaryLock(key); held != nil {
+		if held := t.findExclusiveLock(key); held != nil {
 			t.removeLock(held)
 		}
 	}
@@ -215,7 +211,7 @@ func (t *requestTable) readRequest(key []byte, reader *codec.Reader, result []by
 	if reader.Finish() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
-	if held := t.findPrimaryLock(key); held != nil {
+	if held := t.findExclusiveLock(key); held != nil {
 		if shouldWait && wait.blockOn(held) {
 			return result
 		}

@@ -75,7 +75,7 @@ func (b *writeBatch) takeWrite() *write {
 }
 
 // ApplyAsLeader implements multiraft.Batch.
-func (b *writeBatch) ApplyAsLeader(count int, results []byte, outcomes *[]byte) []byte {
+func (b *writeBatch) ApplyAsLeader(count int, results []byte, outcomes *multiraft.Outcomes) []byte {
 	m := b.machine
 	for range count {
 		w := b.takeWrite()
@@ -86,7 +86,7 @@ func (b *writeBatch) ApplyAsLeader(count int, results []byte, outcomes *[]byte) 
 		if outcomes == nil {
 			extended = m.executeWrite(w, extended)
 		} else {
-			extended, *outcomes = m.recordOutcome(w, extended, *outcomes)
+			extended, outcomes.Encoded = m.recordOutcome(w, outcomes.AreRequested, extended, outcomes.Encoded)
 		}
 		results = codec.EndBytes(extended, offset)
 	}

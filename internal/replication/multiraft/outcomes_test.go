@@ -42,11 +42,11 @@ type keyBatch struct {
 
 func (b *keyBatch) Close() error { return b.keys.Finish() }
 
-func (b *keyBatch) ApplyAsLeader(count int, results []byte, outcomes *[]byte) []byte {
+func (b *keyBatch) ApplyAsLeader(count int, results []byte, outcomes *multiraft.Outcomes) []byte {
 	for range count {
 		key := b.keys.ReadBytes()
 		if results = codec.AppendBytes(results, b.machine.Apply(key, nil)); outcomes != nil {
-			*outcomes = codec.AppendBytes(*outcomes, key)
+			outcomes.Encoded = codec.AppendBytes(outcomes.Encoded, key)
 		}
 	}
 	return results

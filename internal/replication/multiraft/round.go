@@ -163,9 +163,9 @@ func (a *applier) applyRequests(write committedWrite, batch Batch) {
 	for _, request := range write.requests {
 		operationCount += request.operationCount
 	}
-	var outcomes *[]byte
+	var outcomes *Outcomes
 	if machine, hasBatches := a.replica.machine.(BatchMachine); hasBatches && (a.areOutcomesRequested || machine.UsesOutcomes() && operationCount >= minOutcomeCount) {
-		outcomes = new(make([]byte, 0, 2*operationCount))
+		outcomes = &Outcomes{Encoded: make([]byte, 0, 2*operationCount), AreRequested: a.areOutcomesRequested}
 	}
 	results := make([]byte, 0, 16+typicalResultBytes*operationCount)
 	for _, request := range write.requests {
@@ -175,7 +175,7 @@ func (a *applier) applyRequests(write committedWrite, batch Batch) {
 		a.answers = append(a.answers, a.refineAnswer(answer{request: request, results: slices.Clip(results)}))
 	}
 	if a.executedCount += operationCount; outcomes != nil {
-		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{position{Index: write.entry.GetIndex(), Term: write.entry.GetTerm()}, *outcomes})
+		a.unsentOutcomes = append(a.unsentOutcomes, entryOutcomes{position{Index: write.entry.GetIndex(), Term: write.entry.GetTerm()}, outcomes.Encoded})
 	}
 }
 

@@ -70,11 +70,19 @@ type BatchMachine interface {
 	UsesOutcomes() bool
 }
 
+// Outcomes collects those of one entry.
+type Outcomes struct {
+	// Encoded has one length-prefixed outcome, which may be empty, for each operation.
+	Encoded []byte
+	// AreRequested means that a follower misses its cache, and so also gains from large outcomes.
+	AreRequested bool
+}
+
 // Batch applies the operations of one entry, in order. Its methods run like Apply.
 type Batch interface {
 	// ApplyAsLeader applies the next count operations, and appends their length-prefixed results.
-	// It appends their length-prefixed outcomes to *outcomes, unless outcomes is nil.
-	ApplyAsLeader(count int, results []byte, outcomes *[]byte) []byte
+	// It adds their outcomes to outcomes, unless that is nil.
+	ApplyAsLeader(count int, results []byte, outcomes *Outcomes) []byte
 	// ApplyAsFollower applies all operations, and returns their number. outcomes may be empty.
 	ApplyAsFollower(outcomes []byte) (count int)
 	// Close follows the last operation. It fails if the encoding was malformed.

@@ -72,7 +72,7 @@ type plainBatch struct {
 	operations codec.Reader
 }
 
-func (b *plainBatch) ApplyAsLeader(count int, results []byte, _ *[]byte) []byte {
+func (b *plainBatch) ApplyAsLeader(count int, results []byte, _ *Outcomes) []byte {
 	for range count {
 		extended, offset := codec.BeginBytes(results)
 		results = codec.EndBytes(b.machine.Apply(b.operations.ReadBytes(), extended), offset)

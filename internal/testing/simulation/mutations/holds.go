@@ -4,7 +4,7 @@ package main
 func init() {
 	const mvccDirectory, ledgerDirectory = "internal/kv/mvcc", "internal/domain/ledger"
 	mutations = append(mutations, []mutation{
-		{"hold_cell_ignores_version", mvccDirectory, "", "if !t.hasCellVersion(key, expectedVersion, absenceBound) {", "if _ = absenceBound; false {"},
+		{"hold_cell_ignores_version", mvccDirectory, "", "if !t.isKnownToSucceed && !t.hasCellVersion(key, expectedVersion, absenceBound) {", "if _ = absenceBound; false {"},
 		{"hold_cell_read_ignores_archive", "internal/kv/txn", "", "if answer.err != nil || purgedID == 0 {", "if true {"},
 		{"hold_is_spendable", mvccDirectory, "", "unheld, minimum := a.balance-a.held, a.terms.GetMinimum(a.minimum)", "unheld, minimum := a.balance, a.terms.GetMinimum(a.minimum)"},
 		{"hold_is_captured_after_deadline", ledgerDirectory, "", "case hold.State == holdPending && !isDue:", "case hold.State == holdPending: drafted, refusal.MinStartTimestamp = draftPending(hold), math.MaxUint64; case false:"},
