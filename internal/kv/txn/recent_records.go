@@ -15,7 +15,7 @@ const (
 	// recentChunkBytes leaves several chunks for each of keyspace.MaxTailCount tails.
 	recentChunkBytes = 32 << 10
 	// maxRecentBytes holds about 120,000 records: more than a backup trails at the peak rate.
-	maxRecentBytes = 32 << 20
+	maxRecentBytes = 40 << 20
 	// maxObservedBytes bounds the rows that the client has only read, so that lookups evict no record.
 	maxObservedBytes = 8 << 20
 	// recentHeaderBytes bounds the kind, the two timestamps and the length of an outcome.

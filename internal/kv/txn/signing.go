@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// signaturesPerJob amortizes the cost of a job, and limits its latency to about 0.25 ms.
-	signaturesPerJob = 8
+	// signaturesPerJob amortizes the cost of a job. With maxJobRecordCount, it limits its latency to about 0.3 ms.
+	signaturesPerJob  = 8
+	maxJobRecordCount = 256
 	// Up to maxInlineSignatureCount signatures take less time on the loop than two thread wake-ups,
 	// and their prewrites then share a frame with those of the other rows.
 	maxInlineSignatureCount = 3
+	maxInlineRecordCount    = 64
 	// typicalRecordSize sizes the buffer of a job.
 	typicalRecordSize = 160
 )
@@ -55,9 +57,9 @@ func (c *Client) startSigning() {
 		tailCount = 0
 	}
 	batchSize := max(c.options.SignatureBatchSize, 1)
-	for part := range slices.Chunk(attempts, signaturesPerJob*batchSize) {
+	for part := range slices.Chunk(attempts, min(signaturesPerJob*batchSize, maxJobRecordCount)) {
 		job := &signingJob{client: c, attempts: part, signRecords: c.options.SignRecords, tailCount: uint64(tailCount)}
-		if len(attempts) <= maxInlineSignatureCount*batchSize {
+		if len(attempts) <= min(maxInlineSignatureCount*batchSize, maxInlineRecordCount) {
 			job.buildEvidence()
 			job.prewriteEvidence()
 		} else {

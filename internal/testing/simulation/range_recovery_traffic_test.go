@@ -45,7 +45,7 @@ func findRequestKey(prefix string, isLost bool) string {
 // evictOutcomes commits records of 17 KB until the first gateway has dropped all earlier ones.
 func (c *rangeLossTest) evictOutcomes() {
 	timestamp := c.fetchTimestamp()
-	for index := range 1200 {
+	for index := range 1500 {
 		request := &kaldenv1.TransferRequest{RequestKey: findRequestKey(fmt.Sprint(index), false), Postings: slices.Repeat([]*kaldenv1.Posting{trafficPosting}, ledger.MaxPostingCount)}
 		require.Equal(c.t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](c.t, c.run, request).Outcome)
 	}

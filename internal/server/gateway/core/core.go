@@ -25,7 +25,7 @@ import (
 )
 
 // defaultSignatureBatchSize balances signing time against proof bytes (journal/batch-signatures.md).
-const defaultSignatureBatchSize = 16
+const defaultSignatureBatchSize = evidence.MaxBatchSize
 
 // defaultCPUCount is that of the simulated gateways.
 const defaultCPUCount = 4
