@@ -41,6 +41,8 @@ type recentRecords struct {
 	// to resolve. resolutions has, by start timestamp, those for which it does not know that yet.
 	unresolved  outcomeLog
 	resolutions map[uint64]pendingResolution
+	// groupCommits has more of them, by the start timestamp of one.
+	groupCommits map[uint64]*groupCommit
 	// lookupTimestamps has the highest final timestamp of the rows that observed has had, by getLookupIndex. It may be nil.
 	lookupTimestamps *[1 << lookupPrefixBits]uint64
 	// reads is nil before the first read.
@@ -61,7 +63,7 @@ type outcomeLog struct {
 func newRecentRecords() recentRecords {
 	return recentRecords{
 		stored: outcomeLog{maxByteCount: maxRecentBytes}, observed: outcomeLog{maxByteCount: maxObservedBytes},
-		unresolved: outcomeLog{maxByteCount: maxUnresolvedBytes}, resolutions: map[uint64]pendingResolution{},
+		unresolved: outcomeLog{maxByteCount: maxUnresolvedBytes}, resolutions: map[uint64]pendingResolution{}, groupCommits: map[uint64]*groupCommit{},
 	}
 }
 

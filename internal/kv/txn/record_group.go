@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ type recordGroup struct {
 	key, prewrite []byte
 	// unanswered holds the attempts that wait for the result of the prewrite.
 	unanswered []*attempt
+	// The member at an index has the start timestamp of key plus index times stride, and that element of the next two.
+	stride           uint64
+	records          [][]byte
+	commitTimestamps [mvcc.MaxGroupSize]uint64
 	// commit is nil unless the sender has an operation that it has not encoded yet.
 	commit *groupCommit
 }
@@ -70,47 +75,64 @@ func (g *recordGroup) Complete(result []byte, err error) {
 
 // commitMember commits the evidence lock of member in the background.
 func (g *recordGroup) commitMember(member *attempt) {
-	commit, isQueued := g.commit, g.commit != nil
-	if !isQueued {
-		commit = &groupCommit{group: g}
-		commit.members, g.commit = commit.inlineMembers[:0], commit
+	start, recent := member.identity.StartTimestamp, &g.client.recentRecords
+	index := (start - mvcc.GetEvidenceTimestamp(g.key)) / g.stride
+	recent.stored.addOutcome(int(g.key[1]), recentCommit, start, member.commitTimestamp, member.evidence.record)
+	if g.commitTimestamps[index] = member.commitTimestamp; g.commit != nil {
+		g.commit.memberBits |= 1 << index
+		return
 	}
-	if commit.members = append(commit.members, committedMember{member.identity.StartTimestamp, member.commitTimestamp}); !isQueued {
-		g.client.options.Sender.SendLazily(g.client.getCleanupDeadline(), commit)
-	}
+	g.commit = &groupCommit{group: g, memberBits: 1 << index, firstStart: start}
+	recent.groupCommits[start] = g.commit
+	g.client.options.Sender.SendLazily(g.client.getCleanupDeadline(), g.commit)
 }
-
-type committedMember struct{ startTimestamp, commitTimestamp uint64 }
 
 // groupCommit is the protocol.Operation that commits some evidence locks of a group.
 type groupCommit struct {
-	group         *recordGroup
-	members       []committedMember
-	inlineMembers [mvcc.MaxGroupSize]committedMember
+	group      *recordGroup
+	memberBits uint64
+	// firstStart is its key in recentRecords.groupCommits.
+	firstStart uint64
+}
+
+// iterateMembers yields the start timestamp and the outcome of each member.
+func (c *groupCommit) iterateMembers(yield func(uint64, pendingResolution) bool) {
+	g, first := c.group, mvcc.GetEvidenceTimestamp(c.group.key)
+	for remaining := c.memberBits; remaining != 0; remaining &= remaining - 1 {
+		index := bits.TrailingZeros64(remaining)
+		if !yield(first+uint64(index)*g.stride, pendingResolution{g.key[1], recentCommit, g.commitTimestamps[index], g.records[index]}) {
+			return
+		}
+	}
+}
+
+// closeMembers makes later members start another operation.
+func (c *groupCommit) closeMembers() {
+	if c.group.commit == c {
+		c.group.commit = nil
+	}
 }
 
 // GetKey implements protocol.Operation.
 func (c *groupCommit) GetKey() []byte { return c.group.key }
 
-// AppendTo implements protocol.Operation. Later members get another operation.
+// AppendTo implements protocol.Operation.
 func (c *groupCommit) AppendTo(buffer []byte) []byte {
-	if c.group.commit == c {
-		c.group.commit = nil
-	}
+	c.closeMembers()
 	buffer = mvcc.AppendCommitGroup(buffer, c.group.key)
-	for _, member := range c.members {
-		buffer = mvcc.AppendCommittedMember(buffer, c.group.key, member.startTimestamp, member.commitTimestamp)
+	for start, outcome := range c.iterateMembers {
+		buffer = mvcc.AppendCommittedMember(buffer, c.group.key, start, outcome.timestamp)
 	}
 	return buffer
 }
 
 // Complete implements protocol.Operation.
 func (c *groupCommit) Complete(result []byte, err error) {
-	if c.group.commit == c {
-		c.group.commit = nil
-	}
-	answer := decodeReply(result, err)
-	for _, member := range c.members {
-		c.group.client.recentRecords.finishResolution(member.startTimestamp, answer)
+	c.closeMembers()
+	recent := &c.group.client.recentRecords
+	if delete(recent.groupCommits, c.firstStart); decodeReply(result, err).status != mvcc.StatusOK {
+		for start, outcome := range c.iterateMembers {
+			recent.keepUnresolved(start, outcome)
+		}
 	}
 }

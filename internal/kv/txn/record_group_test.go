@@ -90,3 +90,23 @@ func TestDeadlineOfOneMemberEndsOnlyItsAttempt(t *testing.T) {
 		require.Equal(t, committed.first.identity.StartTimestamp, committed.result.StartTimestamp, "the first attempt must commit")
 	}
 }
+
+func TestUnacknowledgedCommitsOfAGroupAreKeptForARecovery(t *testing.T) {
+	c, g := newFundedCluster(t)
+	c.holdMessages(func(sent message) bool {
+		_, isCommit := sent.sent.(*groupCommit)
+		return isCommit
+	})
+	calls := newDeposits(8)
+	g.startSignedCalls(calls)
+	var expected []Evidence
+	for _, committed := range calls {
+		result := c.requireOutcome(OutcomeCommitted, committed)
+		expected = append(expected, Evidence{StartTimestamp: result.StartTimestamp, CommitTimestamp: result.Timestamp, Value: committed.first.evidence.record})
+	}
+	g.recentRecords.stored.queues = nil // As if later traffic had evicted them.
+	require.ElementsMatch(t, expected, g.ListRecentOutcomes().Committed)
+	c.world.RunFor(2 * cleanupTimeout)
+	require.Empty(t, g.recentRecords.groupCommits)
+	require.ElementsMatch(t, expected, g.ListRecentOutcomes().Committed)
+}

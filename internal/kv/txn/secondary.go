@@ -126,16 +126,15 @@ func (s *secondary) resolveLock() {
 		return
 	}
 	s.state = secondaryResolving
-	if a := s.attempt; a.commitTimestamp != 0 {
-		if s == a.getEvidenceRow() {
-			a.rememberRecord(recentCommit)
-		}
-		if s == a.getEvidenceRow() && a.evidence.group != nil {
-			a.evidence.group.commitMember(a)
-		} else {
-			a.getOptions().Sender.SendLazily(a.getCleanupDeadline(), s)
-		}
-	} else {
+	switch a := s.attempt; {
+	case a.commitTimestamp != 0 && s != a.getEvidenceRow():
+		a.getOptions().Sender.SendLazily(a.getCleanupDeadline(), s)
+	case a.commitTimestamp != 0 && a.evidence.group != nil && !a.isCommitUnanswered:
+		a.evidence.group.commitMember(a)
+	case a.commitTimestamp != 0:
+		a.rememberRecord(recentCommit)
+		a.getOptions().Sender.SendLazily(a.getCleanupDeadline(), s)
+	default:
 		s.mayBeReserved = a.state == stateRejected && !a.isRefusalProven && s.isDebit()
 		a.getOptions().Sender.Send(protocol.KindWrite, a.getCleanupDeadline(), s)
 	}

@@ -114,6 +114,7 @@ func (j *signingJob) buildGroups(buffer []byte) {
 		if buffer, count = mvcc.AppendPrewriteGroup(buffer, first.getEvidenceRow().key, j.records[index:], getAttempt); count > 0 {
 			j.groups = append(slices.Grow(j.groups, (len(j.attempts)-index)/count), recordGroup{
 				client: j.client, key: first.getEvidenceRow().key, prewrite: buffer[offset:], unanswered: j.attempts[index : index+count],
+				stride: j.tailCount, records: j.records[index : index+count],
 			})
 		}
 	}

@@ -77,10 +77,14 @@ func getBoundaryIndex(key []byte) uint16 {
 func (r *recentRecords) finishResolution(startTimestamp uint64, answer reply) {
 	if answer.status != mvcc.StatusOK {
 		if pending, isPending := r.resolutions[startTimestamp]; isPending {
-			r.unresolved.addOutcome(int(pending.tailIndex), pending.kind, startTimestamp, pending.timestamp, pending.value)
+			r.keepUnresolved(startTimestamp, pending)
 		}
 	}
 	delete(r.resolutions, startTimestamp)
+}
+
+func (r *recentRecords) keepUnresolved(startTimestamp uint64, pending pendingResolution) {
+	r.unresolved.addOutcome(int(pending.tailIndex), pending.kind, startTimestamp, pending.timestamp, pending.value)
 }
 
 // trackResolution returns the write that resolves the evidence lock of holder, given the row of its primary.
@@ -97,8 +101,12 @@ func (r *recentRecords) trackResolution(key []byte, holder *mvcc.Attempt, reques
 
 // encodeResolutions returns the pending ones as the content of a chunk.
 func (r *recentRecords) encodeResolutions() (content []byte) {
-	for _, start := range slices.Sorted(maps.Keys(r.resolutions)) {
-		pending := r.resolutions[start]
+	resolutions := maps.Clone(r.resolutions)
+	for _, commit := range r.groupCommits {
+		maps.Insert(resolutions, commit.iterateMembers)
+	}
+	for _, start := range slices.Sorted(maps.Keys(resolutions)) {
+		pending := resolutions[start]
 		content = appendOutcome(content, pending.kind, start, pending.timestamp, pending.value)
 	}
 	return content
