@@ -69,7 +69,8 @@ type cacheShard struct {
 // Cache holds the rows and heads of recently used accounts for all ranges of a store, in a hash
 // table that grows on demand up to a byte budget. It is safe for concurrent use.
 type Cache struct {
-	shards [1 << shardBits]cacheShard
+	shards     [1 << shardBits]cacheShard
+	pageShards [1 << shardBits]pageShard
 	// tables repeats the slots of each shard for prefetchSlot, which takes no mutex.
 	tables [1 << shardBits]atomic.Pointer[[]cacheSlot]
 	// maxSlotCount is per shard.
@@ -83,7 +84,7 @@ type Cache struct {
 	keyIndex *keyindex.Index
 }
 
-// NewCache returns a cache that uses at most budgetBytes. An account takes 64 bytes, and misses
+// NewCache returns a cache that uses at most budgetBytes, besides its statement pages. An account takes 64 bytes, and misses
 // are rare while the cache is at most two thirds full.
 func NewCache(budgetBytes int64) *Cache {
 	var secret [16]byte

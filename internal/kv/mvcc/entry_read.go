@@ -191,7 +191,9 @@ func (t *accountTable) visitEntries(read *entryRead, target *account, visit func
 	if read.isDescending && target != nil {
 		needsMore = target.visitUnnumbered(read.low, read.high, true, visitUnnumbered) && t.visitSpilled(target, read.low, read.high, true, visitSpilled)
 	}
-	if needsMore {
+	if needsMore && t.isCacheable(read, target) {
+		t.visitNewestEntries(read, target, visit)
+	} else if needsMore {
 		t.scanEntries(t.rows, read.accountKey, read.low, read.high, read.isDescending, func(entry Entry, tail []byte) bool {
 			needsMore = visit(entry, tail)
 			return needsMore
