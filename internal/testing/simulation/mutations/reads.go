@@ -9,6 +9,11 @@ func init() {
 			"",
 		},
 		{
+			"cached_page_hides_new_entries", "internal/kv/mvcc", "",
+			"page.sequenceNumber == newestNumber",
+			"page.sequenceNumber != 0",
+		},
+		{
 			"speculation_ignores_oracle", "internal/kv/txn", "",
 			"c.watch.LatestCommit <= max(c.knownTimestamp, seen.AppliedCommit)",
 			"true",
