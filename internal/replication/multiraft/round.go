@@ -16,6 +16,9 @@ const jobCostBytes = 8 << 10
 // typicalResultBytes sizes the buffer for the results of writes, with their length prefixes.
 const typicalResultBytes = 7
 
+// maxMeanResultBytes is about a short statement page.
+const maxMeanResultBytes = 2 << 10
+
 // round is one turn of a state machine: some write entries, and then some reads that are due. It is
 // all that runRound may change.
 type round struct {
@@ -30,10 +33,12 @@ type round struct {
 	readsAhead, areOutcomesRequested bool
 	queueUpdate
 
-	executedCount  int
-	answers        []answer
-	unsentOutcomes []entryOutcomes
-	detachedReads  []detachedRead
+	// meanResultBytes sizes the results of the next reads, which would otherwise be copied several times as they grow.
+	meanResultBytes int
+	executedCount   int
+	answers         []answer
+	unsentOutcomes  []entryOutcomes
+	detachedReads   []detachedRead
 	// deferred holds the requests with operations that are started and not yet answered. Of the
 	// last unprunedAnswerCount answers, it may also hold the requests.
 	deferred            []*clientRequest
@@ -183,7 +188,7 @@ func (a *applier) applyRequests(write committedWrite, batch Batch) {
 // their operations, and the transport drops a frame above its size limit.
 func (a *applier) runReads(request *clientRequest) {
 	operations := codec.NewReader(request.Operations)
-	part := answer{request: request, results: make([]byte, 0, 32+8*request.operationCount)}
+	part := answer{request: request, results: make([]byte, 0, min(32+(8+a.meanResultBytes*5/4)*request.operationCount, maxFrameBytes))}
 	for index := range request.operationCount {
 		if len(part.results) >= maxFrameBytes {
 			a.answers = append(a.answers, a.refineAnswer(part))
@@ -196,6 +201,7 @@ func (a *applier) runReads(request *clientRequest) {
 		}
 		part.results = codec.EndBytes(extended, offset)
 	}
+	a.meanResultBytes += (min(len(part.results)/max(request.operationCount-part.index, 1), maxMeanResultBytes) - a.meanResultBytes) / 4
 	a.answers, a.executedCount = append(a.answers, a.refineAnswer(part)), a.executedCount+request.operationCount
 	if request.deferredCount > 0 {
 		a.deferred = append(a.deferred, request)
