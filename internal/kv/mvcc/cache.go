@@ -98,7 +98,9 @@ func NewCache(budgetBytes int64) *Cache {
 // copies all slots, so the cache follows a higher budget only after it has been replaced once.
 func (c *Cache) SetBudget(budgetBytes int64) {
 	slotCount := max(budgetBytes/cacheSlotBytes>>shardBits, 1)
-	c.maxSlotCount.Store(slotCount)
+	if slotCount < c.maxSlotCount.Swap(slotCount) {
+		c.evictPages()
+	}
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()

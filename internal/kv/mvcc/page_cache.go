@@ -34,6 +34,20 @@ type pageShard struct {
 	currentBytes      int
 }
 
+func (s *pageShard) startGeneration() {
+	s.current, s.previous, s.currentBytes = map[cacheID]cachedPage{}, s.current, 0
+}
+
+// evictPages frees the older generation.
+func (c *Cache) evictPages() {
+	for index := range c.pageShards {
+		shard := &c.pageShards[index]
+		shard.mutex.Lock()
+		shard.startGeneration()
+		shard.mutex.Unlock()
+	}
+}
+
 // getPage returns the zero value after a miss. The caller keeps a page that is not isCurrent by calling putPage.
 func (c *Cache) getPage(id cacheID) (page cachedPage, isCurrent bool) {
 	shard := &c.pageShards[getShardIndex(id.position)]
@@ -56,7 +70,7 @@ func (c *Cache) putPage(id cacheID, page cachedPage) {
 		shard.currentBytes -= len(replaced.encoded) + cachedPageOverheadBytes
 	}
 	if shard.current == nil || shard.currentBytes+pageBytes > generationBytes {
-		shard.current, shard.previous, shard.currentBytes = map[cacheID]cachedPage{}, shard.current, 0
+		shard.startGeneration()
 	}
 	delete(shard.previous, id)
 	shard.current[id] = page

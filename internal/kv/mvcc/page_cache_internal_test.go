@@ -14,4 +14,6 @@ func TestPagesStayWithinTheirBudget(t *testing.T) {
 	}
 	shard := &cache.pageShards[0]
 	require.InDelta(t, 0.75*shardBytes, (len(shard.current)+len(shard.previous))*pageBytes, 0.25*shardBytes)
+	cache.SetBudget(shardBytes)
+	require.LessOrEqual(t, (len(shard.current)+len(shard.previous))*pageBytes, shardBytes/2)
 }

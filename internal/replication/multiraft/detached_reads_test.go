@@ -89,3 +89,28 @@ func TestFullNodeRefusesReplicaReadsAtOnce(t *testing.T) {
 	}
 	require.Positive(t, leader.store.GetStatistics().DroppedReadCount)
 }
+
+func TestWaitingReplicaReadsShareJobs(t *testing.T) {
+	const readCount, jobDelay = 12 * multiraft.MaxDetachedJobCount, 2 * time.Millisecond
+	computedCount := 0
+	c := startClusterWithOptions(t, 1, clusterOptions{
+		nodeCount: 3, rangeCount: 1, bufferBytes: 16 << 10,
+		openMachine: func(_ *testNode, host multiraft.Host) multiraft.StateMachine {
+			return replicaKeySet{detachingKeySet{keySet{host}, &computedCount}}
+		},
+	})
+	key := c.writeKeys(1)[0]
+	for _, node := range c.nodes {
+		node.process.DrawJobDelay = func() time.Duration { return jobDelay }
+	}
+	for range len(c.nodes) * readCount {
+		c.router.Send(protocol.KindReplicaRead, c.client.Now()+time.Minute, &replicaOperation{protocol.EncodedOperation{Key: key, Payload: key, Done: func([]byte, error) {}}})
+	}
+	maxCountPerDelay := 0
+	for range 7 {
+		previousCount := computedCount
+		c.world.RunFor(jobDelay)
+		maxCountPerDelay = max(maxCountPerDelay, computedCount-previousCount)
+	}
+	require.Greater(t, maxCountPerDelay, 2*len(c.nodes)*multiraft.MaxDetachedJobCount)
+}
