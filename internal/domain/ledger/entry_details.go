@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"strings"
+	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -121,6 +122,9 @@ func appendText(buffer []byte, text string) []byte {
 type detailsDecoder struct {
 	text            strings.Builder
 	counterpartyIDs []string
+	// formatted is the latest result of formatTimestamp, and day its number of days since 1970.
+	formatted [formattedTimeLength]byte
+	day       uint64
 }
 
 // decodeDetails sets the fields of entry from CounterpartyAccountIds on.
@@ -181,10 +185,26 @@ func (d *detailsDecoder) readText(reader *codec.Reader, prefix string) string {
 	return d.text.String()[offset:]
 }
 
+// formatTimestamp is FormatTimestamp. It reuses the date of the previous call.
 func (d *detailsDecoder) formatTimestamp(timestamp uint64) string {
-	offset := d.text.Len()
-	d.text.Write(appendTimestamp(make([]byte, 0, 32), timestamp))
-	return d.text.String()[offset:]
+	const second, secondsPerDay, dateLength = uint64(time.Second), 24 * 60 * 60, len("2006-01-02T")
+	if day := timestamp / second / secondsPerDay; day != d.day || d.formatted[0] == 0 {
+		d.day = day
+		copy(d.formatted[:], appendTimestamp(make([]byte, 0, 32), timestamp))
+	}
+	seconds, clock := timestamp/second%secondsPerDay, d.formatted[dateLength:]
+	putDigits(clock[0:2], seconds/3600)
+	putDigits(clock[3:5], seconds/60%60)
+	putDigits(clock[6:8], seconds%60)
+	putDigits(clock[9:18], timestamp%second)
+	d.text.Write(d.formatted[:])
+	return d.text.String()[d.text.Len()-formattedTimeLength:]
+}
+
+func putDigits(digits []byte, value uint64) {
+	for index := len(digits) - 1; index >= 0; index-- {
+		digits[index], value = '0'+byte(value%10), value/10
+	}
 }
 
 // copyDetails is decodeDetails for an entry without stored details. A substring would keep the whole record in memory.

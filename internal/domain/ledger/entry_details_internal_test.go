@@ -11,6 +11,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 func TestStoredDetailsEqualThoseOfTheRecord(t *testing.T) {
@@ -51,5 +52,30 @@ func TestDetailsKeepTheirEncoding(t *testing.T) {
 func TestMalformedDetailsAreAnError(t *testing.T) {
 	for _, details := range []string{"\x06\x00", "\x00", "\x00\x04a", "\x00\x07\x12", "\xa0\x00\x02a", "\x88\x01", "\x00\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"} {
 		require.Error(t, new(detailsDecoder).decodeDetails(&kaldenv1.Entry{}, "alice", []byte(details)), "details=%x", details)
+	}
+}
+
+func TestDecoderFormatsLikeFormatTimestamp(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var decoder detailsDecoder
+		timestamp := uint64(0)
+		for _, step := range rapid.SliceOf(rapid.Int64()).Draw(t, "steps") {
+			timestamp += uint64(step)
+			require.Equal(t, FormatTimestamp(timestamp), decoder.formatTimestamp(timestamp))
+		}
+	})
+}
+
+func BenchmarkPageResponse(b *testing.B) {
+	request, page := &kaldenv1.ListEntriesRequest{Id: "a1b2c3-000012345"}, txn.StatementPage{}
+	transfer := &evidence.Transfer{Postings: []evidence.Posting{{DebitAccountID: request.Id, CreditAccountID: "a1b2c3-000198765"}}, Reference: strings.Repeat("x", 30)}
+	for index := range uint64(25) {
+		start := 1_800_000_000_000_000_000 + index<<33
+		page.Entries = append(page.Entries, txn.Entry{SequenceNumber: index, StartTimestamp: start, CommitTimestamp: start + 1, Details: appendDetails(nil, request.Id, transfer)})
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := convertStatementPage(request, page)
+		require.NoError(b, err)
 	}
 }
