@@ -43,8 +43,6 @@ func (t *accountTable) applyWrite(w *write, result []byte) []byte {
 		return appendStatus(result, t.resolveLock(w, t.releaseDebit))
 	case w.code == codeDropReservation:
 		return appendStatus(result, t.resolveLock(w, t.dropReservation))
-	case w.code == codeAttachDetails && isAccountKey(w.key, timestampSize):
-		return appendStatus(result, t.attachDetails(w.key, w.arguments))
 	case !isAccountKey(w.key, 0):
 		return appendStatus(result, StatusMalformed)
 	case w.code.hasTrait(addsAmount), w.code == codePrewriteAddFormat1:

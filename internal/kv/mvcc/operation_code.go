@@ -55,7 +55,6 @@ const (
 	codePrewriteGroup
 	codeCommitGroup
 	codeReadCoverage
-	codeAttachDetails
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -157,7 +156,6 @@ var operationDescriptions = [256]operationDescription{
 	codeSurvey:               {"survey", classRead, inAllTables, 0},
 	codeReplay:               {"replay", classWrite, inAllTables, 0},
 	codeDigestFrozenRows:     {"digest_frozen_rows", classRead, inAccounts | inRequests, 0},
-	codeAttachDetails:        {"attach_details", classWrite, inAccounts, 0},
 	codeSpillEntries:         {"spill_entries", classWrite, inAccounts, 0},
 	codeNumberSpilledEntries: {"number_spilled_entries", classWrite, inAccounts, 0},
 	codeArchivePages:         {"archive_pages", classWrite, inJournals, 0},

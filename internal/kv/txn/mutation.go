@@ -40,7 +40,7 @@ func (e *evidenceMutation) appendPrewrite(buffer, key []byte, holder *attempt) [
 
 func (a *Add) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
 	client, details := holder.transaction.client, a.Details
-	if detailsPrototype != "" || client != nil && !client.options.Version.IsActive(versions.Extensions) {
+	if client != nil && !client.options.Version.IsActive(versions.Extensions) {
 		details = nil
 	}
 	if a.Modifiers != nil {

@@ -102,7 +102,6 @@ func (t *Transaction) retryAttempt() {
 func (t *Transaction) finishTransaction(result Result) {
 	t.isFinished = true
 	t.Timeline.EndPhase(t.client.options.Trace, slowtrace.PhaseConflict)
-	t.attachDetailsLater(result)
 	t.Handler.Finish(result)
 }
 
