@@ -53,6 +53,7 @@ type streamProtocol[Request, Result any] interface {
 // gatewayState is what each message of a stream says about its gateway.
 type gatewayState interface {
 	GetIsGatewayUnready() bool
+	GetGatewayRank() uint32
 	GetReceivedBytes() uint64
 }
 
@@ -96,6 +97,8 @@ type dispatcher[Request, Result any] struct {
 	callNumber     atomic.Uint64
 	pendingCount   atomic.Int64
 	silenceTimeout time.Duration
+	// lowestRank is that of the ready streams at the latest tick that had one.
+	lowestRank atomic.Uint32
 	// preferredStream, unless nil, takes the new calls of this tick, which tickCallCount counts.
 	preferredStream        atomic.Pointer[stream[Request, Result]]
 	tickCallCount          atomic.Int64
@@ -202,13 +205,13 @@ func subtractMargin(timeout time.Duration) time.Duration {
 	return timeout - min(timeout/8, max(timeout/50, 2*tickInterval), maxDeadlineMargin)
 }
 
-// selectStream returns an open stream, or nil. It prefers a ready gateway, and then another than
-// avoidedGatewayIndex. If that one is overloaded, it prefers even an unready one to it.
+// selectStream returns an open stream, or nil. It prefers a ready gateway, then another than avoidedGatewayIndex,
+// and then a low rank. If the avoided one is overloaded, it prefers even an unready one to it.
 func (d *dispatcher[Request, Result]) selectStream(avoidedGatewayIndex int, isOverloaded bool) *stream[Request, Result] {
 	for range d.streams {
 		number := d.callNumber.Add(1)
 		s := d.streams[number/runLength%uint64(len(d.streams))]
-		if s.isOpen.Load() && !s.isUnready.Load() && s.gatewayIndex != avoidedGatewayIndex && (avoidedGatewayIndex >= 0 || !d.shouldSkipRun(s, number)) {
+		if s.takesNewCalls() && s.gatewayIndex != avoidedGatewayIndex && (avoidedGatewayIndex >= 0 || !d.shouldSkipRun(s, number)) {
 			return s
 		}
 		// Skipping the rest of the run spreads a dead gateway's share over all the others.
@@ -227,7 +230,7 @@ func (d *dispatcher[Request, Result]) selectStream(avoidedGatewayIndex int, isOv
 				score += 2
 			}
 		}
-		if s.isOpen.Load() && score > bestScore {
+		if s.isOpen.Load() && (score > bestScore || score == bestScore && s.rank.Load() < fallback.rank.Load()) {
 			fallback, bestScore = s, score
 		}
 	}
@@ -253,7 +256,7 @@ func (d *dispatcher[Request, Result]) shouldSkipRun(s *stream[Request, Result], 
 	}
 	var readyCount, totalCount int64
 	for _, other := range d.streams {
-		if other.isOpen.Load() && !other.isUnready.Load() {
+		if other.takesNewCalls() {
 			readyCount, totalCount = readyCount+1, totalCount+other.unansweredCount.Load()
 		}
 	}
@@ -370,6 +373,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+		d.updateLowestRank()
 		if d.maxPreferringCallCount > 0 {
 			d.updatePreferredStream(d.client.getTime())
 		}

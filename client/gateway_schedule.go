@@ -21,6 +21,8 @@ const (
 type gatewaySchedule struct {
 	mutex     sync.Mutex
 	latencies []gatewayLatency
+	// isOutranked marks the gateways whose rank is not the one that takes new calls. They do not count toward the median.
+	isOutranked []bool
 	// fastIndexes lists the gateways that are not slow during periodNumber. It is empty if ticks have no gateway.
 	fastIndexes  []int
 	periodNumber uint64
@@ -35,7 +37,7 @@ type gatewayLatency struct {
 }
 
 func newGatewaySchedule(gatewayCount int) *gatewaySchedule {
-	return &gatewaySchedule{latencies: slices.Repeat([]gatewayLatency{{mean: math.Inf(1)}}, gatewayCount)}
+	return &gatewaySchedule{latencies: slices.Repeat([]gatewayLatency{{mean: math.Inf(1)}}, gatewayCount), isOutranked: make([]bool, gatewayCount)}
 }
 
 // recordTick adds one tick of one stream.
@@ -44,6 +46,12 @@ func (g *gatewaySchedule) recordTick(gatewayIndex int, inFlightCount, finishedCo
 	defer g.mutex.Unlock()
 	g.latencies[gatewayIndex].inFlightSum += inFlightCount
 	g.latencies[gatewayIndex].finishedCount += finishedCount
+}
+
+func (g *gatewaySchedule) setOutranked(gatewayIndex int, isOutranked bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isOutranked[gatewayIndex] = isOutranked
 }
 
 // getGatewayIndex returns the gateway of the tick with tickNumber, unless the median latency is unknown.
@@ -67,14 +75,17 @@ func (g *gatewaySchedule) getGatewayIndex(tickNumber uint64) (index int, isAssig
 }
 
 func (g *gatewaySchedule) findFastGateways() {
-	means := make([]float64, len(g.latencies))
+	means := make([]float64, 0, len(g.latencies))
 	for index := range g.latencies {
-		g.latencies[index].endPeriod()
-		means[index] = g.latencies[index].mean
+		if g.latencies[index].endPeriod(); !g.isOutranked[index] {
+			means = append(means, g.latencies[index].mean)
+		}
+	}
+	if g.fastIndexes = g.fastIndexes[:0]; len(means) == 0 {
+		return
 	}
 	slices.Sort(means)
 	median := means[min(max((len(means)-1)/2, 1), len(means)-1)]
-	g.fastIndexes = g.fastIndexes[:0]
 	if math.IsInf(median, 1) {
 		return
 	}

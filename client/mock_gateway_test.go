@@ -42,6 +42,7 @@ type mockGateway struct {
 	failOpenAccount     func(context.Context) error
 	interceptStream     grpc.StreamServerInterceptor
 	isSilent, isUnready atomic.Bool
+	rank                atomic.Uint32
 	itemCount           atomic.Int64
 	messageCount        atomic.Int64
 	bulkItemCount       atomic.Int64
@@ -107,9 +108,11 @@ func serveMockStream[Request, Response any](g *mockGateway, rpc grpc.BidiStreami
 			return err
 		}
 		if transfers, isTransferStream := any(response).(*kaldenv1.StreamTransfersResponse); isTransferStream {
+			transfers.GatewayRank = g.rank.Load()
 			transfers.IsGatewayUnready, transfers.ReceivedBytes = g.isUnready.Load(), g.receivedBytes.Load()
 		}
 		if reads, isReadStream := any(response).(*kaldenv1.StreamReadsResponse); isReadStream {
+			reads.GatewayRank = g.rank.Load()
 			reads.IsGatewayUnready, reads.ReceivedBytes = g.isUnready.Load(), g.receivedBytes.Load()
 		}
 		if !g.isSilent.Load() {

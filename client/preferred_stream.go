@@ -20,6 +20,7 @@ func (d *dispatcher[Request, Result]) updatePreferredStream(now time.Duration) {
 		inFlightCount := s.inFlight.callCount
 		s.mutex.Unlock()
 		d.client.schedule.recordTick(s.gatewayIndex, int64(inFlightCount), s.finishedCount.Swap(0))
+		d.client.schedule.setOutranked(s.gatewayIndex, s.rank.Load() != d.lowestRank.Load())
 	}
 	var preferred *stream[Request, Result]
 	if callCount := d.tickCallCount.Swap(0); callCount >= minPreferringCallCount && callCount <= d.maxPreferringCallCount {
@@ -35,7 +36,7 @@ func (d *dispatcher[Request, Result]) updatePreferredStream(now time.Duration) {
 // selectStreamForNewCall is selectStream for a call that has no gateway to avoid.
 func (d *dispatcher[Request, Result]) selectStreamForNewCall() *stream[Request, Result] {
 	d.tickCallCount.Add(1)
-	if s := d.preferredStream.Load(); s != nil && s.isOpen.Load() && !s.isUnready.Load() &&
+	if s := d.preferredStream.Load(); s != nil && s.takesNewCalls() &&
 		d.pendingCount.Load() < maxPendingTickCount*d.maxPreferringCallCount {
 		return s
 	}

@@ -197,7 +197,7 @@ func (s *stream[Request, Result]) isDrainOverdue() bool {
 
 func (d *dispatcher[Request, Result]) hasReadyGateway(excludedGatewayIndex int) bool {
 	return slices.ContainsFunc(d.streams, func(s *stream[Request, Result]) bool {
-		return s.gatewayIndex != excludedGatewayIndex && s.isOpen.Load() && !s.isUnready.Load()
+		return s.gatewayIndex != excludedGatewayIndex && s.isReady()
 	})
 }
 

@@ -43,6 +43,8 @@ type stream[Request, Result any] struct {
 	// messageWaitTickCount is silentTickCount without the resets by observeProgress. hasExpiredCall is set if a call has expired in those ticks.
 	messageWaitTickCount atomic.Int64
 	hasExpiredCall       atomic.Bool
+	// rank is the gateway_rank of the latest message.
+	rank atomic.Uint32
 	// isUnready is from the latest message. stuckTickCount counts the ticks for which it has been set,
 	// and calls have been in flight without a final result.
 	isUnready      atomic.Bool
@@ -168,7 +170,7 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 		return
 	}
 	s.openErr.Store(nil)
-	s.isUnready.Store(state.GetIsGatewayUnready())
+	s.recordGatewayState(state)
 	s.session.Store(&session{ctx: ctx, cancel: cancel})
 	s.resetSilence(0)
 	s.unansweredTickCount.Store(0)
@@ -276,7 +278,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		if results, state, err = d.protocol.receiveMessage(rpc, results[:0]); err != nil {
 			return err
 		}
-		s.isUnready.Store(state.GetIsGatewayUnready())
+		s.recordGatewayState(state)
 		s.resetSilence(math.MinInt64) // Time spent in callbacks is not silence.
 		addedBytes := max(state.GetReceivedBytes(), uploadedBytes) - uploadedBytes
 		if s.uploadedBytes.Add(addedBytes); len(results) > 0 || addedBytes > 0 {

@@ -27,6 +27,7 @@ func newLocalClusterFlags(options *devcluster.Options) *pflag.FlagSet {
 	flags.IntVar(&options.EvidenceTailCount, "evidence-tails", 0, "number of evidence tails of a new cluster (0: 1)")
 	flags.IntVar(&options.RangesPerTable, "ranges", 0, "account ranges, and request ranges, of a new cluster (0: about one per node that holds them)")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "delay added to each round trip between processes, clients included")
+	flags.DurationVar(&options.RackRoundTrip, "rack-round-trip", 0, "delay added only between nodes and gateways of different racks, which become sites")
 	return flags
 }
 
@@ -50,6 +51,9 @@ func describeLocalCluster(cluster *devcluster.Cluster) string {
 		len(cluster.Nodes), resources.MemoryMiB, resources.NodeCPUCount, len(cluster.Gateways), resources.GatewayCPUCount, resources.TimeoutScale)
 	if roundTrip := cluster.GetRoundTrip(); roundTrip > 0 {
 		description += ", round trip " + roundTrip.String()
+	}
+	if roundTrip := cluster.GetRackRoundTrip(); roundTrip > 0 {
+		description += ", racks " + roundTrip.String() + " apart"
 	}
 	return description
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/relay"
+	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/testing/faults/instrument"
 )
 
@@ -39,12 +40,16 @@ func newRelayCommand() *cobra.Command {
 	}
 	roundTrip := command.Flags().Duration("round-trip", 0, "sum of the delays of both directions")
 	faultsFile := command.Flags().String("faults-file", "", "`FILE` with the faults of the links")
+	rackRoundTrip := command.Flags().Duration("rack-round-trip", 0, "further delay between the processes of different racks")
+	directory := command.Flags().String("directory", "", "`DIRECTORY` of the cluster, for --rack-round-trip")
 	command.RunE = func(command *cobra.Command, routes []string) error {
 		debug.SetGCPercent(relayGCPercent)
 		group, ctx := errgroup.WithContext(command.Context())
 		go eventloop.AvoidReservedCPUs(ctx)
-		if *faultsFile != "" {
-			instrument.ImpairRelay(ctx, *faultsFile)
+		if *faultsFile != "" || *rackRoundTrip > 0 {
+			if err := instrument.ImpairRelay(ctx, *faultsFile, instrument.NewRackDelay(provision.Layout(*directory), *rackRoundTrip)); err != nil {
+				return err
+			}
 		}
 		for _, route := range routes {
 			group.Go(func() error {

@@ -62,6 +62,7 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		fmt.Fprintf(output, "Nodes\t%d of %d live\n", status.LiveNodeCount, status.NodeCount)
 		fmt.Fprintf(output, "Ranges\t%d: %d unavailable, %d under-replicated, %d moving\n",
 			status.RangeCount, status.UnavailableRangeCount, status.UnderReplicatedRangeCount, status.MovingRangeCount)
+		printPreferredRacks(output, status)
 		fmt.Fprintf(output, "Oracle leader\t%s\n", cmp.Or(status.Oracle.GetLeader(), "none"))
 		fmt.Fprintf(output, "Placement leader\t%s\n", cmp.Or(status.Placement.GetLeader(), "none"))
 		fmt.Fprintf(output, "Evidence tail\trange %d, leader %s\n", status.EvidenceTail.GetRangeId(), cmp.Or(status.EvidenceTail.GetLeader(), "none"))

@@ -39,6 +39,7 @@ func main() {
 	flags.IntVar(&options.TrialCount, "trials", 10, "trials of each scenario")
 	flags.DurationVar(&options.PreloadTime, "preload-time", 0, "length of the load before the first trial on each cluster, besides the warm-up")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "delay added to the round trip of every connection")
+	flags.DurationVar(&options.RackRoundTrip, "rack-round-trip", 0, "further delay between racks, which become sites (0: that of the scenario)")
 	flags.DurationVar(&options.SoakTime, "soak-time", 10*time.Minute, "length of the scenarios steady and overload")
 	flags.Int64Var(&options.MemoryMiB, "memory-mib", 0, "memory of each node's caches and buffers (0: fit the machine)")
 	flags.IntVar(&options.NodeCPUCount, "node-cpus", 0, "GOMAXPROCS of each node (0: fit the machine)")

@@ -111,6 +111,104 @@ func (x *SetEvidenceTailCountResponse) GetTailCount() uint32 {
 	return 0
 }
 
+type PreferRacksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 16 different racks that have a node, the most preferred first. Other racks follow them.
+	Racks []string `protobuf:"bytes,1,rep,name=racks,proto3" json:"racks,omitempty"`
+	// Ends the preference instead, so that leaders spread over all racks. Racks then no longer count as sites.
+	Clear         bool `protobuf:"varint,2,opt,name=clear,proto3" json:"clear,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreferRacksRequest) Reset() {
+	*x = PreferRacksRequest{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreferRacksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreferRacksRequest) ProtoMessage() {}
+
+func (x *PreferRacksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreferRacksRequest.ProtoReflect.Descriptor instead.
+func (*PreferRacksRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PreferRacksRequest) GetRacks() []string {
+	if x != nil {
+		return x.Racks
+	}
+	return nil
+}
+
+func (x *PreferRacksRequest) GetClear() bool {
+	if x != nil {
+		return x.Clear
+	}
+	return false
+}
+
+type PreferRacksResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PreferredRacks []string               `protobuf:"bytes,1,rep,name=preferred_racks,json=preferredRacks,proto3" json:"preferred_racks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PreferRacksResponse) Reset() {
+	*x = PreferRacksResponse{}
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreferRacksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreferRacksResponse) ProtoMessage() {}
+
+func (x *PreferRacksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreferRacksResponse.ProtoReflect.Descriptor instead.
+func (*PreferRacksResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PreferRacksResponse) GetPreferredRacks() []string {
+	if x != nil {
+		return x.PreferredRacks
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -119,7 +217,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -131,7 +229,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[2]
+	mi := &file_kalden_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -144,7 +242,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 type ClusterStatus struct {
@@ -208,6 +306,10 @@ type ClusterStatus struct {
 	DegradedNodes []*DegradedNode `protobuf:"bytes,90,rep,name=degraded_nodes,json=degradedNodes,proto3" json:"degraded_nodes,omitempty"`
 	// Up to 20 links that are worse than the others of both their ends.
 	DegradedLinks []*DegradedLink `protobuf:"bytes,91,rep,name=degraded_links,json=degradedLinks,proto3" json:"degraded_links,omitempty"`
+	// The order in which racks hold the leaders. Empty if none is preferred.
+	PreferredRacks []string `protobuf:"bytes,210,rep,name=preferred_racks,json=preferredRacks,proto3" json:"preferred_racks,omitempty"`
+	// The first of preferred_racks in which at least half of the nodes can lead. Empty if there is none, or the status is partial.
+	LeadingRack string `protobuf:"bytes,211,opt,name=leading_rack,json=leadingRack,proto3" json:"leading_rack,omitempty"`
 	// The highest wire version whose operations this gateway uses.
 	ClusterVersion uint32 `protobuf:"varint,160,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The processes whose version, certificate authorities or settings differ from the others. Empty if is_partial is set.
@@ -218,7 +320,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +332,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[3]
+	mi := &file_kalden_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +345,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClusterStatus) GetDiagnosis() *Diagnosis {
@@ -470,6 +572,20 @@ func (x *ClusterStatus) GetDegradedLinks() []*DegradedLink {
 	return nil
 }
 
+func (x *ClusterStatus) GetPreferredRacks() []string {
+	if x != nil {
+		return x.PreferredRacks
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetLeadingRack() string {
+	if x != nil {
+		return x.LeadingRack
+	}
+	return ""
+}
+
 func (x *ClusterStatus) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
@@ -500,7 +616,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +628,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[4]
+	mi := &file_kalden_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +641,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RepairStatus) GetIsRunning() bool {
@@ -569,7 +685,7 @@ type DegradedLink struct {
 
 func (x *DegradedLink) Reset() {
 	*x = DegradedLink{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +697,7 @@ func (x *DegradedLink) String() string {
 func (*DegradedLink) ProtoMessage() {}
 
 func (x *DegradedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[5]
+	mi := &file_kalden_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +710,7 @@ func (x *DegradedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DegradedLink.ProtoReflect.Descriptor instead.
 func (*DegradedLink) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DegradedLink) GetNode() string {
@@ -629,7 +745,7 @@ type DegradedNode struct {
 
 func (x *DegradedNode) Reset() {
 	*x = DegradedNode{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +757,7 @@ func (x *DegradedNode) String() string {
 func (*DegradedNode) ProtoMessage() {}
 
 func (x *DegradedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[6]
+	mi := &file_kalden_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +770,7 @@ func (x *DegradedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DegradedNode.ProtoReflect.Descriptor instead.
 func (*DegradedNode) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DegradedNode) GetNode() string {
@@ -682,7 +798,7 @@ type StoppedReplicas struct {
 
 func (x *StoppedReplicas) Reset() {
 	*x = StoppedReplicas{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +810,7 @@ func (x *StoppedReplicas) String() string {
 func (*StoppedReplicas) ProtoMessage() {}
 
 func (x *StoppedReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[7]
+	mi := &file_kalden_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +823,7 @@ func (x *StoppedReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplicas.ProtoReflect.Descriptor instead.
 func (*StoppedReplicas) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoppedReplicas) GetNode() string {
@@ -743,7 +859,7 @@ type WaitingRanges struct {
 
 func (x *WaitingRanges) Reset() {
 	*x = WaitingRanges{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +871,7 @@ func (x *WaitingRanges) String() string {
 func (*WaitingRanges) ProtoMessage() {}
 
 func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[8]
+	mi := &file_kalden_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +884,7 @@ func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRanges.ProtoReflect.Descriptor instead.
 func (*WaitingRanges) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WaitingRanges) GetNode() string {
@@ -814,7 +930,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +942,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[9]
+	mi := &file_kalden_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +955,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type TrustDisksResponse struct {
@@ -852,7 +968,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +980,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[10]
+	mi := &file_kalden_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +993,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TrustDisksResponse) GetNodes() []*DiskTrust {
@@ -904,7 +1020,7 @@ type DiskTrust struct {
 
 func (x *DiskTrust) Reset() {
 	*x = DiskTrust{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1032,7 @@ func (x *DiskTrust) String() string {
 func (*DiskTrust) ProtoMessage() {}
 
 func (x *DiskTrust) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[11]
+	mi := &file_kalden_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1045,7 @@ func (x *DiskTrust) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskTrust.ProtoReflect.Descriptor instead.
 func (*DiskTrust) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiskTrust) GetNode() string {
@@ -965,7 +1081,7 @@ type AcceptDataLossRequest struct {
 
 func (x *AcceptDataLossRequest) Reset() {
 	*x = AcceptDataLossRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1093,7 @@ func (x *AcceptDataLossRequest) String() string {
 func (*AcceptDataLossRequest) ProtoMessage() {}
 
 func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[12]
+	mi := &file_kalden_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1106,7 @@ func (x *AcceptDataLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptDataLossRequest) GetName() string {
@@ -1016,7 +1132,7 @@ type AcceptDataLossResponse struct {
 
 func (x *AcceptDataLossResponse) Reset() {
 	*x = AcceptDataLossResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1144,7 @@ func (x *AcceptDataLossResponse) String() string {
 func (*AcceptDataLossResponse) ProtoMessage() {}
 
 func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[13]
+	mi := &file_kalden_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1157,7 @@ func (x *AcceptDataLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDataLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptDataLossResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcceptDataLossResponse) GetEndedWaits() []*WaitingRanges {
@@ -1059,7 +1175,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1187,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[14]
+	mi := &file_kalden_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1200,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 // If status.is_partial is set, nodes have no figures and are live if they answered this gateway, the other
@@ -1119,7 +1235,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1247,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[15]
+	mi := &file_kalden_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1260,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Overview) GetGateway() string {
@@ -1245,7 +1361,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1373,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[16]
+	mi := &file_kalden_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1386,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1312,7 +1428,7 @@ type OutcomeStatistics struct {
 
 func (x *OutcomeStatistics) Reset() {
 	*x = OutcomeStatistics{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1440,7 @@ func (x *OutcomeStatistics) String() string {
 func (*OutcomeStatistics) ProtoMessage() {}
 
 func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[17]
+	mi := &file_kalden_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1453,7 @@ func (x *OutcomeStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeStatistics.ProtoReflect.Descriptor instead.
 func (*OutcomeStatistics) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutcomeStatistics) GetOutcome() Outcome {
@@ -1372,7 +1488,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1500,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[18]
+	mi := &file_kalden_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1513,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LatencyBucket) GetUpperBoundMs() float64 {
@@ -1426,7 +1542,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1554,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[19]
+	mi := &file_kalden_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1567,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HotAccount) GetAccountId() string {
@@ -1496,7 +1612,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1624,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[20]
+	mi := &file_kalden_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1637,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LockInfo) GetNode() string {
@@ -1583,7 +1699,7 @@ type LookUpRequestRequest struct {
 
 func (x *LookUpRequestRequest) Reset() {
 	*x = LookUpRequestRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1711,7 @@ func (x *LookUpRequestRequest) String() string {
 func (*LookUpRequestRequest) ProtoMessage() {}
 
 func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[21]
+	mi := &file_kalden_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1724,7 @@ func (x *LookUpRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookUpRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookUpRequestRequest) GetIdentity() string {
@@ -1636,7 +1752,7 @@ type RangeLeader struct {
 
 func (x *RangeLeader) Reset() {
 	*x = RangeLeader{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1764,7 @@ func (x *RangeLeader) String() string {
 func (*RangeLeader) ProtoMessage() {}
 
 func (x *RangeLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[22]
+	mi := &file_kalden_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1777,7 @@ func (x *RangeLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLeader.ProtoReflect.Descriptor instead.
 func (*RangeLeader) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeLeader) GetRangeId() uint64 {
@@ -1694,7 +1810,7 @@ type RangeSelector struct {
 
 func (x *RangeSelector) Reset() {
 	*x = RangeSelector{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1822,7 @@ func (x *RangeSelector) String() string {
 func (*RangeSelector) ProtoMessage() {}
 
 func (x *RangeSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[23]
+	mi := &file_kalden_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1835,7 @@ func (x *RangeSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSelector.ProtoReflect.Descriptor instead.
 func (*RangeSelector) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RangeSelector) GetRangeId() uint64 {
@@ -1775,7 +1891,7 @@ type RangeInfo struct {
 
 func (x *RangeInfo) Reset() {
 	*x = RangeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1903,7 @@ func (x *RangeInfo) String() string {
 func (*RangeInfo) ProtoMessage() {}
 
 func (x *RangeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[24]
+	mi := &file_kalden_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1916,7 @@ func (x *RangeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeInfo.ProtoReflect.Descriptor instead.
 func (*RangeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RangeInfo) GetRangeId() uint64 {
@@ -1884,7 +2000,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2012,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[25]
+	mi := &file_kalden_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2025,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRangesRequest) GetPageSize() uint32 {
@@ -1939,7 +2055,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2067,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[26]
+	mi := &file_kalden_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2080,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeInfo {
@@ -1997,7 +2113,7 @@ type GetRangeRequest struct {
 
 func (x *GetRangeRequest) Reset() {
 	*x = GetRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2125,7 @@ func (x *GetRangeRequest) String() string {
 func (*GetRangeRequest) ProtoMessage() {}
 
 func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[27]
+	mi := &file_kalden_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2138,7 @@ func (x *GetRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRangeRequest.ProtoReflect.Descriptor instead.
 func (*GetRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRangeRequest) GetSelector() *RangeSelector {
@@ -2044,7 +2160,7 @@ type SplitRangeRequest struct {
 
 func (x *SplitRangeRequest) Reset() {
 	*x = SplitRangeRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2172,7 @@ func (x *SplitRangeRequest) String() string {
 func (*SplitRangeRequest) ProtoMessage() {}
 
 func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[28]
+	mi := &file_kalden_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2185,7 @@ func (x *SplitRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeRequest.ProtoReflect.Descriptor instead.
 func (*SplitRangeRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SplitRangeRequest) GetSelector() *RangeSelector {
@@ -2096,7 +2212,7 @@ type SplitRangeResponse struct {
 
 func (x *SplitRangeResponse) Reset() {
 	*x = SplitRangeResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2224,7 @@ func (x *SplitRangeResponse) String() string {
 func (*SplitRangeResponse) ProtoMessage() {}
 
 func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[29]
+	mi := &file_kalden_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2237,7 @@ func (x *SplitRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRangeResponse.ProtoReflect.Descriptor instead.
 func (*SplitRangeResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SplitRangeResponse) GetLeft() *RangeInfo {
@@ -2149,7 +2265,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[30]
+	mi := &file_kalden_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2277,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[30]
+	mi := &file_kalden_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2290,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransferLeaderRequest) GetSelector() *RangeSelector {
@@ -2199,7 +2315,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[31]
+	mi := &file_kalden_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2327,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[31]
+	mi := &file_kalden_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2340,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type ListGatewaysResponse struct {
@@ -2238,7 +2354,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[32]
+	mi := &file_kalden_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2366,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[32]
+	mi := &file_kalden_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2379,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*GatewayInfo {
@@ -2283,6 +2399,8 @@ func (x *ListGatewaysResponse) GetIsPartial() bool {
 type GatewayInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty if its configuration names no rack, or it is down.
+	Rack string `protobuf:"bytes,20,opt,name=rack,proto3" json:"rack,omitempty"`
 	// Results per second over the last second: COMMITTED, and NOT_ATTEMPTED or UNKNOWN.
 	CommittedRate uint32 `protobuf:"varint,10,opt,name=committed_rate,json=committedRate,proto3" json:"committed_rate,omitempty"`
 	RetryRate     uint32 `protobuf:"varint,11,opt,name=retry_rate,json=retryRate,proto3" json:"retry_rate,omitempty"`
@@ -2300,7 +2418,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[33]
+	mi := &file_kalden_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2430,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[33]
+	mi := &file_kalden_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,12 +2443,19 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GatewayInfo) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *GatewayInfo) GetRack() string {
+	if x != nil {
+		return x.Rack
 	}
 	return ""
 }
@@ -2385,7 +2510,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[34]
+	mi := &file_kalden_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2522,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[34]
+	mi := &file_kalden_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2535,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type ListNodesResponse struct {
@@ -2422,7 +2547,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[35]
+	mi := &file_kalden_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2559,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[35]
+	mi := &file_kalden_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2572,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -2484,7 +2609,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[36]
+	mi := &file_kalden_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2621,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[36]
+	mi := &file_kalden_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2634,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -2621,7 +2746,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[37]
+	mi := &file_kalden_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2758,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[37]
+	mi := &file_kalden_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2771,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ChangeNodesRequest) GetNames() []string {
@@ -2681,7 +2806,7 @@ type ChangeNodesResponse struct {
 
 func (x *ChangeNodesResponse) Reset() {
 	*x = ChangeNodesResponse{}
-	mi := &file_kalden_v1_admin_proto_msgTypes[38]
+	mi := &file_kalden_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2818,7 @@ func (x *ChangeNodesResponse) String() string {
 func (*ChangeNodesResponse) ProtoMessage() {}
 
 func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_admin_proto_msgTypes[38]
+	mi := &file_kalden_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2831,7 @@ func (x *ChangeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_kalden_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChangeNodesResponse) GetRefusal() string {
@@ -2754,8 +2879,13 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"tail_count\x18\x01 \x01(\rR\ttailCount\"=\n" +
 	"\x1cSetEvidenceTailCountResponse\x12\x1d\n" +
 	"\n" +
-	"tail_count\x18\x01 \x01(\rR\ttailCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xc0\r\n" +
+	"tail_count\x18\x01 \x01(\rR\ttailCount\"@\n" +
+	"\x12PreferRacksRequest\x12\x14\n" +
+	"\x05racks\x18\x01 \x03(\tR\x05racks\x12\x14\n" +
+	"\x05clear\x18\x02 \x01(\bR\x05clear\">\n" +
+	"\x13PreferRacksResponse\x12'\n" +
+	"\x0fpreferred_racks\x18\x01 \x03(\tR\x0epreferredRacks\"\x12\n" +
+	"\x10GetStatusRequest\"\x8e\x0e\n" +
 	"\rClusterStatus\x123\n" +
 	"\tdiagnosis\x18\x96\x01 \x01(\v2\x14.kalden.v1.DiagnosisR\tdiagnosis\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
@@ -2794,6 +2924,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x10stopped_replicas\x18F \x03(\v2\x1a.kalden.v1.StoppedReplicasR\x0fstoppedReplicas\x12>\n" +
 	"\x0edegraded_nodes\x18Z \x03(\v2\x17.kalden.v1.DegradedNodeR\rdegradedNodes\x12>\n" +
 	"\x0edegraded_links\x18[ \x03(\v2\x17.kalden.v1.DegradedLinkR\rdegradedLinks\x12(\n" +
+	"\x0fpreferred_racks\x18\xd2\x01 \x03(\tR\x0epreferredRacks\x12\"\n" +
+	"\fleading_rack\x18\xd3\x01 \x01(\tR\vleadingRack\x12(\n" +
 	"\x0fcluster_version\x18\xa0\x01 \x01(\rR\x0eclusterVersion\x12?\n" +
 	"\vdifferences\x18\xa1\x01 \x03(\v2\x1c.kalden.v1.ProcessDifferenceR\vdifferencesB\x15\n" +
 	"\x13_is_backup_attached\"\x9e\x01\n" +
@@ -2933,9 +3065,10 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x14ListGatewaysResponse\x122\n" +
 	"\bgateways\x18\x01 \x03(\v2\x16.kalden.v1.GatewayInfoR\bgateways\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x02 \x01(\bR\tisPartial\"\xcb\x01\n" +
+	"is_partial\x18\x02 \x01(\bR\tisPartial\"\xdf\x01\n" +
 	"\vGatewayInfo\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04rack\x18\x14 \x01(\tR\x04rack\x12%\n" +
 	"\x0ecommitted_rate\x18\n" +
 	" \x01(\rR\rcommittedRate\x12\x1d\n" +
 	"\n" +
@@ -2974,7 +3107,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
 	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges\x12.\n" +
-	"\x13has_disjoint_ranges\x18\x05 \x01(\bR\x11hasDisjointRanges2\xe0\x10\n" +
+	"\x13has_disjoint_ranges\x18\x05 \x01(\bR\x11hasDisjointRanges2\xcb\x11\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +
@@ -2982,7 +3115,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\rLookUpRequest\x12\x1f.kalden.v1.LookUpRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1c\x82\xd3\xe4\x93\x02\x16\x12\x14/v1/requests:look-up\x12v\n" +
 	"\x10ListSlowRequests\x12\".kalden.v1.ListSlowRequestsRequest\x1a#.kalden.v1.ListSlowRequestsResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/slow-requests\x12[\n" +
 	"\tStepClock\x12\x1b.kalden.v1.StepClockRequest\x1a\x16.kalden.v1.LedgerClock\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/clock:step\x12\x8a\x01\n" +
-	"\x14SetEvidenceTailCount\x12&.kalden.v1.SetEvidenceTailCountRequest\x1a'.kalden.v1.SetEvidenceTailCountResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/evidence:set-tails\x12]\n" +
+	"\x14SetEvidenceTailCount\x12&.kalden.v1.SetEvidenceTailCountRequest\x1a'.kalden.v1.SetEvidenceTailCountResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/evidence:set-tails\x12i\n" +
+	"\vPreferRacks\x12\x1d.kalden.v1.PreferRacksRequest\x1a\x1e.kalden.v1.PreferRacksResponse\"\x1b\x82\xd3\xe4\x93\x02\x15:\x01*\"\x10/v1/racks:prefer\x12]\n" +
 	"\n" +
 	"ListRanges\x12\x1c.kalden.v1.ListRangesRequest\x1a\x1d.kalden.v1.ListRangesResponse\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/ranges\x12U\n" +
@@ -3016,141 +3150,145 @@ func file_kalden_v1_admin_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_admin_proto_rawDescData
 }
 
-var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_kalden_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_kalden_v1_admin_proto_goTypes = []any{
 	(*SetEvidenceTailCountRequest)(nil),  // 0: kalden.v1.SetEvidenceTailCountRequest
 	(*SetEvidenceTailCountResponse)(nil), // 1: kalden.v1.SetEvidenceTailCountResponse
-	(*GetStatusRequest)(nil),             // 2: kalden.v1.GetStatusRequest
-	(*ClusterStatus)(nil),                // 3: kalden.v1.ClusterStatus
-	(*RepairStatus)(nil),                 // 4: kalden.v1.RepairStatus
-	(*DegradedLink)(nil),                 // 5: kalden.v1.DegradedLink
-	(*DegradedNode)(nil),                 // 6: kalden.v1.DegradedNode
-	(*StoppedReplicas)(nil),              // 7: kalden.v1.StoppedReplicas
-	(*WaitingRanges)(nil),                // 8: kalden.v1.WaitingRanges
-	(*TrustDisksRequest)(nil),            // 9: kalden.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),           // 10: kalden.v1.TrustDisksResponse
-	(*DiskTrust)(nil),                    // 11: kalden.v1.DiskTrust
-	(*AcceptDataLossRequest)(nil),        // 12: kalden.v1.AcceptDataLossRequest
-	(*AcceptDataLossResponse)(nil),       // 13: kalden.v1.AcceptDataLossResponse
-	(*GetOverviewRequest)(nil),           // 14: kalden.v1.GetOverviewRequest
-	(*Overview)(nil),                     // 15: kalden.v1.Overview
-	(*RangeLoad)(nil),                    // 16: kalden.v1.RangeLoad
-	(*OutcomeStatistics)(nil),            // 17: kalden.v1.OutcomeStatistics
-	(*LatencyBucket)(nil),                // 18: kalden.v1.LatencyBucket
-	(*HotAccount)(nil),                   // 19: kalden.v1.HotAccount
-	(*LockInfo)(nil),                     // 20: kalden.v1.LockInfo
-	(*LookUpRequestRequest)(nil),         // 21: kalden.v1.LookUpRequestRequest
-	(*RangeLeader)(nil),                  // 22: kalden.v1.RangeLeader
-	(*RangeSelector)(nil),                // 23: kalden.v1.RangeSelector
-	(*RangeInfo)(nil),                    // 24: kalden.v1.RangeInfo
-	(*ListRangesRequest)(nil),            // 25: kalden.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),           // 26: kalden.v1.ListRangesResponse
-	(*GetRangeRequest)(nil),              // 27: kalden.v1.GetRangeRequest
-	(*SplitRangeRequest)(nil),            // 28: kalden.v1.SplitRangeRequest
-	(*SplitRangeResponse)(nil),           // 29: kalden.v1.SplitRangeResponse
-	(*TransferLeaderRequest)(nil),        // 30: kalden.v1.TransferLeaderRequest
-	(*ListGatewaysRequest)(nil),          // 31: kalden.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),         // 32: kalden.v1.ListGatewaysResponse
-	(*GatewayInfo)(nil),                  // 33: kalden.v1.GatewayInfo
-	(*ListNodesRequest)(nil),             // 34: kalden.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),            // 35: kalden.v1.ListNodesResponse
-	(*NodeInfo)(nil),                     // 36: kalden.v1.NodeInfo
-	(*ChangeNodesRequest)(nil),           // 37: kalden.v1.ChangeNodesRequest
-	(*ChangeNodesResponse)(nil),          // 38: kalden.v1.ChangeNodesResponse
-	(*Diagnosis)(nil),                    // 39: kalden.v1.Diagnosis
-	(*LedgerClock)(nil),                  // 40: kalden.v1.LedgerClock
-	(*CosigningStatus)(nil),              // 41: kalden.v1.CosigningStatus
-	(*ProcessDifference)(nil),            // 42: kalden.v1.ProcessDifference
-	(Outcome)(0),                         // 43: kalden.v1.Outcome
-	(*ListSlowRequestsRequest)(nil),      // 44: kalden.v1.ListSlowRequestsRequest
-	(*StepClockRequest)(nil),             // 45: kalden.v1.StepClockRequest
-	(*RemoveGatewayRequest)(nil),         // 46: kalden.v1.RemoveGatewayRequest
-	(*ListProcessesRequest)(nil),         // 47: kalden.v1.ListProcessesRequest
-	(*RecoverRangesRequest)(nil),         // 48: kalden.v1.RecoverRangesRequest
-	(*TransferResult)(nil),               // 49: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil),     // 50: kalden.v1.ListSlowRequestsResponse
-	(*RemoveGatewayResponse)(nil),        // 51: kalden.v1.RemoveGatewayResponse
-	(*ListProcessesResponse)(nil),        // 52: kalden.v1.ListProcessesResponse
-	(*RecoverRangesResponse)(nil),        // 53: kalden.v1.RecoverRangesResponse
+	(*PreferRacksRequest)(nil),           // 2: kalden.v1.PreferRacksRequest
+	(*PreferRacksResponse)(nil),          // 3: kalden.v1.PreferRacksResponse
+	(*GetStatusRequest)(nil),             // 4: kalden.v1.GetStatusRequest
+	(*ClusterStatus)(nil),                // 5: kalden.v1.ClusterStatus
+	(*RepairStatus)(nil),                 // 6: kalden.v1.RepairStatus
+	(*DegradedLink)(nil),                 // 7: kalden.v1.DegradedLink
+	(*DegradedNode)(nil),                 // 8: kalden.v1.DegradedNode
+	(*StoppedReplicas)(nil),              // 9: kalden.v1.StoppedReplicas
+	(*WaitingRanges)(nil),                // 10: kalden.v1.WaitingRanges
+	(*TrustDisksRequest)(nil),            // 11: kalden.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),           // 12: kalden.v1.TrustDisksResponse
+	(*DiskTrust)(nil),                    // 13: kalden.v1.DiskTrust
+	(*AcceptDataLossRequest)(nil),        // 14: kalden.v1.AcceptDataLossRequest
+	(*AcceptDataLossResponse)(nil),       // 15: kalden.v1.AcceptDataLossResponse
+	(*GetOverviewRequest)(nil),           // 16: kalden.v1.GetOverviewRequest
+	(*Overview)(nil),                     // 17: kalden.v1.Overview
+	(*RangeLoad)(nil),                    // 18: kalden.v1.RangeLoad
+	(*OutcomeStatistics)(nil),            // 19: kalden.v1.OutcomeStatistics
+	(*LatencyBucket)(nil),                // 20: kalden.v1.LatencyBucket
+	(*HotAccount)(nil),                   // 21: kalden.v1.HotAccount
+	(*LockInfo)(nil),                     // 22: kalden.v1.LockInfo
+	(*LookUpRequestRequest)(nil),         // 23: kalden.v1.LookUpRequestRequest
+	(*RangeLeader)(nil),                  // 24: kalden.v1.RangeLeader
+	(*RangeSelector)(nil),                // 25: kalden.v1.RangeSelector
+	(*RangeInfo)(nil),                    // 26: kalden.v1.RangeInfo
+	(*ListRangesRequest)(nil),            // 27: kalden.v1.ListRangesRequest
+	(*ListRangesResponse)(nil),           // 28: kalden.v1.ListRangesResponse
+	(*GetRangeRequest)(nil),              // 29: kalden.v1.GetRangeRequest
+	(*SplitRangeRequest)(nil),            // 30: kalden.v1.SplitRangeRequest
+	(*SplitRangeResponse)(nil),           // 31: kalden.v1.SplitRangeResponse
+	(*TransferLeaderRequest)(nil),        // 32: kalden.v1.TransferLeaderRequest
+	(*ListGatewaysRequest)(nil),          // 33: kalden.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),         // 34: kalden.v1.ListGatewaysResponse
+	(*GatewayInfo)(nil),                  // 35: kalden.v1.GatewayInfo
+	(*ListNodesRequest)(nil),             // 36: kalden.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),            // 37: kalden.v1.ListNodesResponse
+	(*NodeInfo)(nil),                     // 38: kalden.v1.NodeInfo
+	(*ChangeNodesRequest)(nil),           // 39: kalden.v1.ChangeNodesRequest
+	(*ChangeNodesResponse)(nil),          // 40: kalden.v1.ChangeNodesResponse
+	(*Diagnosis)(nil),                    // 41: kalden.v1.Diagnosis
+	(*LedgerClock)(nil),                  // 42: kalden.v1.LedgerClock
+	(*CosigningStatus)(nil),              // 43: kalden.v1.CosigningStatus
+	(*ProcessDifference)(nil),            // 44: kalden.v1.ProcessDifference
+	(Outcome)(0),                         // 45: kalden.v1.Outcome
+	(*ListSlowRequestsRequest)(nil),      // 46: kalden.v1.ListSlowRequestsRequest
+	(*StepClockRequest)(nil),             // 47: kalden.v1.StepClockRequest
+	(*RemoveGatewayRequest)(nil),         // 48: kalden.v1.RemoveGatewayRequest
+	(*ListProcessesRequest)(nil),         // 49: kalden.v1.ListProcessesRequest
+	(*RecoverRangesRequest)(nil),         // 50: kalden.v1.RecoverRangesRequest
+	(*TransferResult)(nil),               // 51: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil),     // 52: kalden.v1.ListSlowRequestsResponse
+	(*RemoveGatewayResponse)(nil),        // 53: kalden.v1.RemoveGatewayResponse
+	(*ListProcessesResponse)(nil),        // 54: kalden.v1.ListProcessesResponse
+	(*RecoverRangesResponse)(nil),        // 55: kalden.v1.RecoverRangesResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
-	39, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
-	22, // 1: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
-	22, // 2: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
-	22, // 3: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
-	40, // 4: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
-	8,  // 5: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
-	4,  // 6: kalden.v1.ClusterStatus.repair:type_name -> kalden.v1.RepairStatus
-	41, // 7: kalden.v1.ClusterStatus.cosigning:type_name -> kalden.v1.CosigningStatus
-	7,  // 8: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
-	6,  // 9: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
-	5,  // 10: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
-	42, // 11: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
-	11, // 12: kalden.v1.TrustDisksResponse.nodes:type_name -> kalden.v1.DiskTrust
-	8,  // 13: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
-	17, // 14: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	3,  // 15: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	36, // 16: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	24, // 17: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	24, // 18: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	19, // 19: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	20, // 20: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	33, // 21: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
-	16, // 22: kalden.v1.Overview.busiest_ranges:type_name -> kalden.v1.RangeLoad
-	43, // 23: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	18, // 24: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	22, // 25: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	24, // 26: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	23, // 27: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	23, // 28: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	24, // 29: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	24, // 30: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	23, // 31: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	33, // 32: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
-	36, // 33: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	24, // 34: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	2,  // 35: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	14, // 36: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	21, // 37: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	44, // 38: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
-	45, // 39: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	41, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
+	24, // 1: kalden.v1.ClusterStatus.oracle:type_name -> kalden.v1.RangeLeader
+	24, // 2: kalden.v1.ClusterStatus.placement:type_name -> kalden.v1.RangeLeader
+	24, // 3: kalden.v1.ClusterStatus.evidence_tail:type_name -> kalden.v1.RangeLeader
+	42, // 4: kalden.v1.ClusterStatus.clock:type_name -> kalden.v1.LedgerClock
+	10, // 5: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
+	6,  // 6: kalden.v1.ClusterStatus.repair:type_name -> kalden.v1.RepairStatus
+	43, // 7: kalden.v1.ClusterStatus.cosigning:type_name -> kalden.v1.CosigningStatus
+	9,  // 8: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
+	8,  // 9: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
+	7,  // 10: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
+	44, // 11: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
+	13, // 12: kalden.v1.TrustDisksResponse.nodes:type_name -> kalden.v1.DiskTrust
+	10, // 13: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	19, // 14: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	5,  // 15: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	38, // 16: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	26, // 17: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	26, // 18: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	21, // 19: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	22, // 20: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	35, // 21: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
+	18, // 22: kalden.v1.Overview.busiest_ranges:type_name -> kalden.v1.RangeLoad
+	45, // 23: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	20, // 24: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	24, // 25: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	26, // 26: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	25, // 27: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	25, // 28: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	26, // 29: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	26, // 30: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	25, // 31: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	35, // 32: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	38, // 33: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	26, // 34: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	4,  // 35: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	16, // 36: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	23, // 37: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	46, // 38: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
+	47, // 39: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
 	0,  // 40: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
-	25, // 41: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	27, // 42: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	28, // 43: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	30, // 44: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	34, // 45: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	31, // 46: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	46, // 47: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
-	47, // 48: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
-	37, // 49: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	37, // 50: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	9,  // 51: kalden.v1.Admin.TrustDisks:input_type -> kalden.v1.TrustDisksRequest
-	12, // 52: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	48, // 53: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
-	37, // 54: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	3,  // 55: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	15, // 56: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	49, // 57: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	50, // 58: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	40, // 59: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	1,  // 60: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
-	26, // 61: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	24, // 62: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	29, // 63: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	24, // 64: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	35, // 65: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	32, // 66: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	51, // 67: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
-	52, // 68: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
-	38, // 69: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	38, // 70: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	10, // 71: kalden.v1.Admin.TrustDisks:output_type -> kalden.v1.TrustDisksResponse
-	13, // 72: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	53, // 73: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
-	38, // 74: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	55, // [55:75] is the sub-list for method output_type
-	35, // [35:55] is the sub-list for method input_type
+	2,  // 41: kalden.v1.Admin.PreferRacks:input_type -> kalden.v1.PreferRacksRequest
+	27, // 42: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	29, // 43: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	30, // 44: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	32, // 45: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	36, // 46: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	33, // 47: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	48, // 48: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
+	49, // 49: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
+	39, // 50: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	39, // 51: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	11, // 52: kalden.v1.Admin.TrustDisks:input_type -> kalden.v1.TrustDisksRequest
+	14, // 53: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	50, // 54: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
+	39, // 55: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	5,  // 56: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	17, // 57: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	51, // 58: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	52, // 59: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	42, // 60: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	1,  // 61: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
+	3,  // 62: kalden.v1.Admin.PreferRacks:output_type -> kalden.v1.PreferRacksResponse
+	28, // 63: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	26, // 64: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	31, // 65: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	26, // 66: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	37, // 67: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	34, // 68: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	53, // 69: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
+	54, // 70: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
+	40, // 71: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	40, // 72: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	12, // 73: kalden.v1.Admin.TrustDisks:output_type -> kalden.v1.TrustDisksResponse
+	15, // 74: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	55, // 75: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
+	40, // 76: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	56, // [56:77] is the sub-list for method output_type
+	35, // [35:56] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -3168,14 +3306,14 @@ func file_kalden_v1_admin_proto_init() {
 	file_kalden_v1_processes_proto_init()
 	file_kalden_v1_recovery_proto_init()
 	file_kalden_v1_trace_proto_init()
-	file_kalden_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
+	file_kalden_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_admin_proto_rawDesc), len(file_kalden_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Admin_ListSlowRequests_FullMethodName     = "/kalden.v1.Admin/ListSlowRequests"
 	Admin_StepClock_FullMethodName            = "/kalden.v1.Admin/StepClock"
 	Admin_SetEvidenceTailCount_FullMethodName = "/kalden.v1.Admin/SetEvidenceTailCount"
+	Admin_PreferRacks_FullMethodName          = "/kalden.v1.Admin/PreferRacks"
 	Admin_ListRanges_FullMethodName           = "/kalden.v1.Admin/ListRanges"
 	Admin_GetRange_FullMethodName             = "/kalden.v1.Admin/GetRange"
 	Admin_SplitRange_FullMethodName           = "/kalden.v1.Admin/SplitRange"
@@ -60,6 +61,9 @@ type AdminClient interface {
 	StepClock(ctx context.Context, in *StepClockRequest, opts ...grpc.CallOption) (*LedgerClock, error)
 	// Changes the number of evidence tails, and returns once new transfer IDs use it. It takes about 3 s.
 	SetEvidenceTailCount(ctx context.Context, in *SetEvidenceTailCountRequest, opts ...grpc.CallOption) (*SetEvidenceTailCountResponse, error)
+	// Replaces the order in which racks, or sites, hold the leaders and take the calls of clients. It returns once the order is
+	// replicated, and the leaders then move; ListNodes shows their progress.
+	PreferRacks(ctx context.Context, in *PreferRacksRequest, opts ...grpc.CallOption) (*PreferRacksResponse, error)
 	// Reads one page of the ranges, in key order.
 	ListRanges(ctx context.Context, in *ListRangesRequest, opts ...grpc.CallOption) (*ListRangesResponse, error)
 	// Describes one range.
@@ -158,6 +162,16 @@ func (c *adminClient) SetEvidenceTailCount(ctx context.Context, in *SetEvidenceT
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetEvidenceTailCountResponse)
 	err := c.cc.Invoke(ctx, Admin_SetEvidenceTailCount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) PreferRacks(ctx context.Context, in *PreferRacksRequest, opts ...grpc.CallOption) (*PreferRacksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PreferRacksResponse)
+	err := c.cc.Invoke(ctx, Admin_PreferRacks_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -323,6 +337,9 @@ type AdminServer interface {
 	StepClock(context.Context, *StepClockRequest) (*LedgerClock, error)
 	// Changes the number of evidence tails, and returns once new transfer IDs use it. It takes about 3 s.
 	SetEvidenceTailCount(context.Context, *SetEvidenceTailCountRequest) (*SetEvidenceTailCountResponse, error)
+	// Replaces the order in which racks, or sites, hold the leaders and take the calls of clients. It returns once the order is
+	// replicated, and the leaders then move; ListNodes shows their progress.
+	PreferRacks(context.Context, *PreferRacksRequest) (*PreferRacksResponse, error)
 	// Reads one page of the ranges, in key order.
 	ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error)
 	// Describes one range.
@@ -384,6 +401,9 @@ func (UnimplementedAdminServer) StepClock(context.Context, *StepClockRequest) (*
 }
 func (UnimplementedAdminServer) SetEvidenceTailCount(context.Context, *SetEvidenceTailCountRequest) (*SetEvidenceTailCountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetEvidenceTailCount not implemented")
+}
+func (UnimplementedAdminServer) PreferRacks(context.Context, *PreferRacksRequest) (*PreferRacksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PreferRacks not implemented")
 }
 func (UnimplementedAdminServer) ListRanges(context.Context, *ListRangesRequest) (*ListRangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRanges not implemented")
@@ -552,6 +572,24 @@ func _Admin_SetEvidenceTailCount_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).SetEvidenceTailCount(ctx, req.(*SetEvidenceTailCountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_PreferRacks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PreferRacksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).PreferRacks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_PreferRacks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).PreferRacks(ctx, req.(*PreferRacksRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -838,6 +876,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetEvidenceTailCount",
 			Handler:    _Admin_SetEvidenceTailCount_Handler,
+		},
+		{
+			MethodName: "PreferRacks",
+			Handler:    _Admin_PreferRacks_Handler,
 		},
 		{
 			MethodName: "ListRanges",

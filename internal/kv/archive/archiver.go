@@ -85,6 +85,8 @@ type Options struct {
 	Version  *versions.Tracker
 	// GetRoute returns the cached route of key. It lets a write omit the rows of the following ranges.
 	GetRoute func(key []byte) (protocol.Route, bool)
+	// SpansSites, if set, reports whether a purge must wait for copies in two sites.
+	SpansSites func() bool
 	// SendToReplica is that of router.Router. It confirms the pages.
 	SendToReplica func(address string, deadline time.Duration, operation protocol.Operation)
 }

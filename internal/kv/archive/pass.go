@@ -194,6 +194,9 @@ func (p *pass) purgePeriod() error {
 	if err := p.confirmCoverage(); err != nil {
 		return err
 	}
+	if err := p.waitForTwoSites(); err != nil {
+		return err
+	}
 	if _, err := p.execute(protocol.KindWrite, p.span.StartKey, mvcc.AppendPurgePeriod(nil, p.span.StartKey, p.periodID, p.bound)); err != nil {
 		return fmt.Errorf("purge: %w", err)
 	}

@@ -32,6 +32,7 @@ type LocalStore interface {
 	NeedsRangeList() bool
 	ConfirmRanges(rangeIDs []protocol.RangeID)
 	SetSlow(isSlow bool)
+	SetSites(sites multiraft.Sites)
 	VisitRanges(visit func(protocol.RangeStatus))
 	TakeChangedRanges() []protocol.RangeStatus
 	TakeActiveRanges() []protocol.RangeStatus
@@ -98,6 +99,10 @@ type Agent struct {
 	isIdle        bool
 	health        health.Status
 	degradedLinks map[string]health.Cause
+	// hasSites is that of the latest feedback, and before the first follows the settings.
+	hasSites bool
+	// isInOneSite is set once placement has reported that no peer is in another site.
+	isInOneSite bool
 	// load is that of the latest report.
 	load float64
 }
@@ -105,7 +110,7 @@ type Agent struct {
 // NewAgent returns an agent that is idle until Start.
 func NewAgent(options AgentOptions) *Agent {
 	options.CPUCount = cmp.Or(options.CPUCount, maxUsefulCPUCount)
-	return &Agent{options: options, environment: environment{
+	return &Agent{options: options, hasSites: len(options.Settings.PreferredRacks) > 0, environment: environment{
 		loop: options.Loop, sender: options.Sender, timing: options.Timing, settings: options.Settings.applyDefaults(),
 		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), processID: options.ProcessID, checkAddress: options.CheckAddress,
 	}}
@@ -206,6 +211,7 @@ func (a *Agent) handleFeedback(feedback reportFeedback, reported []*protocol.Des
 	}
 	a.feedback = feedback
 	a.updateCampaignOrder()
+	a.applyRanking(&feedback)
 	a.ranges.confirmReported(reported, feedback.Confirmed)
 	for _, descriptor := range feedback.Newer {
 		a.store.ObserveDescriptor(descriptor)

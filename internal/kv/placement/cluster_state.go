@@ -17,6 +17,8 @@ type clusterState struct {
 	runningMoves []*move
 	repair       *RepairStatus
 	newTails     []newTail
+	// preferredRacks is empty unless racks count as sites.
+	preferredRacks []string
 	// announcedTails is the latest count that a gateway has announced to this leader.
 	announcedTails TailCount
 	// clock is that of the leader, and the intervals are scaled by its timing.
@@ -64,6 +66,8 @@ type storeState struct {
 	acceptsTails bool
 	// isAvoided is set while the loop delay of the store is too high or it is degraded, and for some time after either.
 	isOverloaded, isAvoided bool
+	// leaderRank orders stores by the preference for their racks. A lower one leads.
+	leaderRank int
 	// staysDegraded is set after degradedReplaceAfter.
 	staysDegraded bool
 	// loopDelay is that of the report, and at least minSignificantDelay.

@@ -32,6 +32,8 @@ const (
 	rowOutages byte = 'o'
 	// rowProcess maps a name to a processEntry.
 	rowProcess byte = 'p'
+	// rowRackPreference is the rackPreference.
+	rowRackPreference byte = 'r'
 	// rowStore maps a store ID to a registration.
 	rowStore byte = 's'
 	// rowVersion is the header of the processTable.

@@ -46,6 +46,9 @@ func (l *leader) planStep() []*move {
 	result := planMoves(state)
 	l.trackRepair(result.isRepairing)
 	l.recordOutages(state)
+	if state.isLivenessKnown {
+		l.ranking = state.buildRanking()
+	}
 	l.newTails, l.meanLoad, l.weightLimits = nil, result.meanLoad, state.getWeightLimits()
 	l.loadHistory, l.dataHistory, l.leaderHistory, l.cacheHistory = state.loadHistory, state.dataHistory, state.leaderHistory, state.cacheHistory
 	l.loadTrend = state.loadTrend

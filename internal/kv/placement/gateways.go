@@ -20,6 +20,7 @@ const (
 // Gateway describes the current state of a gateway, which only the leader's memory holds.
 type Gateway struct {
 	Name string `json:"name"`
+	Rack string `json:"rack,omitempty"`
 	// URL and IsDown are set by the leader.
 	URL    string `json:"url,omitempty"`
 	IsDown bool   `json:"is_down,omitempty"`
@@ -59,10 +60,11 @@ type announcement struct {
 	expiryTime time.Duration
 }
 
-// AnnounceGateway tells the placement leader that gateway is running.
-func (c Client) AnnounceGateway(gateway Gateway) error {
-	_, err := c.executeRequest(protocol.KindRead, request{Action: actionAnnounceGateway, Gateway: gateway})
-	return err
+// AnnounceGateway tells the placement leader that gateway is running. It returns the number of preferred racks
+// that can lead and precede that of gateway, or nil if that is unknown.
+func (c Client) AnnounceGateway(gateway Gateway) (rank *int, err error) {
+	result, err := c.executeRequest(protocol.KindRead, request{Action: actionAnnounceGateway, Gateway: gateway})
+	return result.GatewayRank, err
 }
 
 // ListGateways returns the gateways of the cluster.

@@ -129,7 +129,7 @@ func (h *hotCopyset) chooseLeader(index int) *storeState {
 	// Members are in rack order, so the rotation spreads the leaders of new copysets over the racks.
 	return slices.MaxFunc(rotateSlice(h.stores, index), func(a, b *storeState) int {
 		return cmp.Or(compareBool(a.canTakeLeader() && a.State == StateActive, b.canTakeLeader() && b.State == StateActive),
-			cmp.Compare(a.getHashedLoad(), b.getHashedLoad()), a.report.LeaderCount-b.report.LeaderCount)
+			b.leaderRank-a.leaderRank, cmp.Compare(a.getHashedLoad(), b.getHashedLoad()), a.report.LeaderCount-b.report.LeaderCount)
 	})
 }
 

@@ -71,6 +71,8 @@ type leader struct {
 	repair *repairProgress
 
 	outageRecorder outageRecorder
+	// ranking is nil until the liveness of all stores is known.
+	ranking *siteRanking
 
 	checkCount      int
 	checkCountReset time.Duration
@@ -140,6 +142,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 	if entry, found := l.registry.stores.Get(node.Store); found {
 		feedback.IsDraining = entry.State != StateActive
 	}
+	l.addRanking(feedback, node.Store)
 	feedback.HasSurplusVoters = observed.hasSurplusVoters
 	feedback.DescriptorLimit = descriptorCheckLimit / max(l.registry.byName.Len(), len(l.observations))
 	if nodeReport.NeedsRangeList && l.directory.isComplete() {
@@ -207,6 +210,7 @@ func (l *leader) getClusterState() *clusterState {
 		settings:          l.settings,
 		version:           l.processes.header.Version,
 		directory:         l.directory,
+		preferredRacks:    l.getPreferredRacks(),
 		runningMoves:      l.runningMoves.Values(),
 		repair:            l.getRepairStatus(),
 		newTails:          l.newTails,
@@ -280,6 +284,7 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 	case !entry.IsSuperseded && l.clock < l.timing.Apply(silenceTimeout):
 		state.isLivenessKnown = false
 	}
+	l.rankStore(store)
 	state.stores = append(state.stores, store)
 	state.storesByID[entry.Store] = store
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
 // formatVersion is the version of placement's operations.
@@ -26,7 +27,8 @@ const (
 	actionDescribeProcess action = "describe_process"
 	actionRemoveGateway   action = "remove_gateway"
 	actionRaiseVersion    action = "raise_version"
-	// actionRecordOutages needs the cluster version versions.Extensions.
+	// actionRecordOutages and actionPreferRacks need the cluster version versions.Extensions.
+	actionPreferRacks   action = "prefer_racks"
 	actionRecordOutages action = "record_outages"
 	// actionSetNodeState occurs only in the logs of storage format 1.
 	actionSetNodeState action = "set_node_state"
@@ -46,6 +48,7 @@ const (
 	actionListGateways    action = "list_gateways"
 	actionCheckIn         action = "check_in"
 	actionListProcesses   action = "list_processes"
+	actionCheckRacks      action = "check_racks"
 )
 
 // request is an operation of the placement group. Each action uses some of the fields.
@@ -69,6 +72,8 @@ type request struct {
 	Process  processChange      `json:"process,omitzero"`
 	Tails    []announcedTail    `json:"tails,omitempty"`
 	Outages  outageTable        `json:"outages,omitempty"`
+	// RackPreference accompanies actionCheckRacks and actionPreferRacks.
+	RackPreference rackPreference `json:"rack_preference,omitzero"`
 	// ServerGeneration accompanies actionRegister.
 	ServerGeneration uint64 `json:"server_generation,omitempty"`
 	// Descriptors is a sequence of binary descriptors.
@@ -91,6 +96,9 @@ type response struct {
 
 	CheckIn   checkInAnswer `json:"check_in,omitzero"`
 	Processes ProcessList   `json:"processes,omitzero"`
+	// RackPreference answers actionCheckRacks, and GatewayRank actionAnnounceGateway.
+	RackPreference rackPreference `json:"rack_preference,omitzero"`
+	GatewayRank    *int           `json:"gateway_rank,omitempty"`
 	// IsCheckOutdated stands for ErrCheckOutdated.
 	IsCheckOutdated bool `json:"is_check_outdated,omitempty"`
 }
@@ -173,6 +181,9 @@ type reportFeedback struct {
 	HasSurplusVoters bool `json:"has_surplus_voters,omitempty"`
 	// IsDraining is set unless the node is in StateActive.
 	IsDraining bool `json:"is_draining,omitempty"`
+	// HasSites is set while some racks are preferred. Sites is then the entry of siteRanking.sites, if that is known.
+	HasSites bool            `json:"has_sites,omitempty"`
+	Sites    multiraft.Sites `json:"sites,omitzero"`
 	// AvoidDuration is the rest of overloadAvoidDuration.
 	AvoidDuration time.Duration `json:"avoid_duration,omitempty"`
 	// DescriptorLimit is the node's share of the descriptors that the leader checks per interval.
@@ -242,6 +253,9 @@ type Summary struct {
 	DegradedNodes   map[string]health.Cause       `json:"degraded_nodes,omitempty"`
 	DegradedLinks   []DegradedLink                `json:"degraded_links,omitempty"`
 	Differences     []Difference                  `json:"differences,omitempty"`
+	// LeadingRack is the first of PreferredRacks that can lead, or empty.
+	PreferredRacks []string `json:"preferred_racks,omitempty"`
+	LeadingRack    string   `json:"leading_rack,omitempty"`
 	// Repair is nil if the leader's term has had none.
 	Repair *RepairStatus `json:"repair,omitempty"`
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -84,6 +85,7 @@ func (s *clusterState) buildSummary() *Summary {
 		summary.LockCount += store.report.Locks.Count
 		summary.OldestLockAge = max(summary.OldestLockAge, store.report.Locks.OldestAge)
 	}
+	summary.PreferredRacks, summary.LeadingRack = s.preferredRacks, cmp.Or(s.listLiveRacks()...)
 	if s.hotSet.SpansCluster {
 		summary.MinTailCount = copysetCapacity * len(s.hotCopysets)
 	}

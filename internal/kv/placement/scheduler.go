@@ -45,6 +45,8 @@ const (
 	reasonLeaders    moveReason = "leader balance"
 	reasonLoad       moveReason = "load balance"
 	reasonOverload   moveReason = "overload"
+
+	reasonRackPreference moveReason = "rack preference"
 )
 
 // move changes the voters of one range, its leader, or the first and then the second.
@@ -76,7 +78,9 @@ type newTail struct {
 type storePlan struct {
 	// needsReplacement is set if the replicas of the store have to be rebuilt elsewhere.
 	needsReplacement bool
-	// isLost is set if that holds for the ranges that transfers write.
+	// keepsHistory exempts history from that. The whole site of the store is down, and holds a third of all data.
+	keepsHistory bool
+	// isLost is set if needsReplacement holds for the ranges that transfers write.
 	isLost       bool
 	isFull       bool
 	isNearlyFull bool
@@ -156,6 +160,7 @@ func planMoves(state *clusterState) schedule {
 		}
 		s.planCopysetLimit()
 	}
+	s.planRackPreference()
 	s.planLeaders()
 	return s.schedule
 }
@@ -190,6 +195,7 @@ func (s *scheduler) classifyStores() {
 		// The nodes of a rack return one by one, so the others get ReplaceAfter from the first.
 		if memberCounts[store.Rack] > 1 && store.outage.RackUptime < replaceAfter {
 			replaceAfter = s.settings.ReplaceRackAfter
+			store.keepsHistory = len(s.preferredRacks) > 0 && !store.IsSuperseded && store.State != StateDecommissioning
 		}
 		store.needsReplacement = store.IsSuperseded || store.State == StateDecommissioning || !store.isLive && store.outage.Downtime >= replaceAfter
 		if store.needsReplacement {

@@ -57,7 +57,7 @@ func (s *scheduler) spreadAccounts(store *storeState) (isMoved bool) {
 	}
 	ownWeight := s.sumAccountShares(store)
 	for _, target := range store.hotCopyset.stores {
-		if target == store || target.isHeld || !target.canTakeLeader() || target.State != StateActive || target.report.Health.IsDegraded() {
+		if target == store || target.isHeld || !target.canTakeLeaderOf(store) || target.State != StateActive || target.report.Health.IsDegraded() {
 			continue
 		}
 		difference := ownWeight - s.sumAccountShares(target) - ownWeight/weightToleranceDivisor

@@ -56,9 +56,14 @@ func isEvidenceKey(key []byte) bool {
 
 func (s *storeState) canTakeLeader() bool { return s.isStable && !s.isAvoided }
 
+// canTakeLeaderOf reports whether balancing may move a leader from source to the store.
+func (s *storeState) canTakeLeaderOf(source *storeState) bool {
+	return s.canTakeLeader() && s.leaderRank <= source.leaderRank
+}
+
 // compareAsLeaders orders stores by preference for a further leader.
 func compareAsLeaders(a, b *storeState) int {
-	return cmp.Or(cmp.Compare(a.report.Health.Severity, b.report.Health.Severity), compareBool(a.isAvoided, b.isAvoided),
+	return cmp.Or(cmp.Compare(a.report.Health.Severity, b.report.Health.Severity), compareBool(a.isAvoided, b.isAvoided), a.leaderRank-b.leaderRank,
 		compareBool(a.role == RoleHotFollower, b.role == RoleHotFollower), cmp.Compare(a.leaderWeight, b.leaderWeight))
 }
 
@@ -80,7 +85,7 @@ func (s *scheduler) improvesBalance(from, to *storeState, load float64) bool {
 		lastingWeight, marginFraction = from.leaderWeight, spanningMarginFraction
 	}
 	margin := max(minLeaderMargin, marginFraction*lastingWeight)
-	return to != nil && to.canTakeLeader() && to.role != RoleHotFollower && lastingWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
+	return to != nil && to.canTakeLeaderOf(from) && to.role != RoleHotFollower && lastingWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
 }
 
 // hasTooManyLeaders reports whether store has a much higher leader weight than a store that could take one of its leaders.
@@ -153,7 +158,7 @@ func (s *scheduler) separateSystemLeaders(store *storeState) {
 	if set == nil {
 		return
 	}
-	if target := findLightestLeader(set.listVoters(), store.Store); target != nil && target.canTakeLeader() {
+	if target := findLightestLeader(set.listVoters(), store.Store); target != nil && target.canTakeLeaderOf(store) {
 		s.moveLeader(&move{reason: reasonLeaders, descriptor: descriptor}, store, target, 0)
 	}
 }
@@ -170,7 +175,7 @@ func (s *scheduler) spreadTails(store *storeState) bool {
 			continue
 		}
 		target := findLightestLeader(slices.DeleteFunc(slices.Clone(set.stores), func(other *storeState) bool {
-			return !other.canTakeLeader() || store.tailLoad-other.tailLoad <= tailSurplusFactor*led.Load
+			return !other.canTakeLeaderOf(store) || store.tailLoad-other.tailLoad <= tailSurplusFactor*led.Load
 		}), store.Store)
 		if target == nil {
 			continue
@@ -196,7 +201,7 @@ func (s *scheduler) relieveFollower(store *storeState) (isLeading bool) {
 			continue
 		}
 		target := findLightestLeader(set.stores, store.Store)
-		if target == nil || target.role != RoleHotLeader || !target.canTakeLeader() {
+		if target == nil || target.role != RoleHotLeader || !target.canTakeLeaderOf(store) {
 			continue
 		}
 		if isLeading = true; !store.isHeld && !target.isHeld && store.imbalancedRunCount >= imbalanceRunCount {

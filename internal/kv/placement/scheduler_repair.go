@@ -82,7 +82,7 @@ func (s *scheduler) addSecondReceiver(set *copysetState, voters []*storeState) {
 }
 
 func (c *copysetState) mustVacate(store *storeState) bool {
-	return store.needsReplacement || store.isLost && c.class.isWrittenByTransfers()
+	return store.needsReplacement && (!store.keepsHistory || !c.class.isHistory()) || store.isLost && c.class.isWrittenByTransfers()
 }
 
 // getVoterCount returns the number of voters that a repair gives set. It never shrinks below three, and leaves

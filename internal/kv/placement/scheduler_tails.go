@@ -105,7 +105,7 @@ func (s *scheduler) findHotCopysetForTail(source *copysetState, compare func(a, 
 // findTailLeader returns the voter that should take a new tail from oldLeader, or nil if it should stay.
 // Every transfer waits for the tail, so it does not leave a healthy store for a slow or restarted one.
 func findTailLeader(voters []*storeState, oldLeader protocol.StoreID) *storeState {
-	healthy := slices.DeleteFunc(slices.Clone(voters), func(store *storeState) bool { return !store.canTakeLeader() })
+	healthy := selectBestRanked(slices.DeleteFunc(slices.Clone(voters), func(store *storeState) bool { return !store.canTakeLeader() }))
 	if len(healthy) == 0 {
 		return findLightestLeader(voters, oldLeader)
 	}

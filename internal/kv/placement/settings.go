@@ -40,6 +40,8 @@ type Settings struct {
 	ShrinkAfter time.Duration
 	// HotVoterCount, which is 3 or 6, is the voter count of the ranges that still change, where the racks allow it. Default: 6.
 	HotVoterCount int
+	// PreferredRacks is the order in which racks hold the leaders, until Client.PreferRacks replaces it. Default: none.
+	PreferredRacks []string
 }
 
 func (s Settings) applyDefaults() Settings {

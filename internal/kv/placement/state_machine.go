@@ -54,6 +54,8 @@ type stateMachine struct {
 	directory *directory
 	hotSet    hotSet
 	outages   outageTable
+	// rackPreference is read through getPreferredRacks.
+	rackPreference rackPreference
 	// initialVersion is the cluster version at the creation of the cluster, or zero before storage format 4.
 	initialVersion versions.Version
 	// holdDeadlines suspends leader balancing per store. It is a hint that is not saved.
@@ -93,7 +95,7 @@ func (m *stateMachine) loadRows(state []byte) {
 	}
 	m.registry, m.processes = openRegistry(rows), openProcessTable(rows, m.initialVersion)
 	m.directory, m.hotSet = openDirectory(rows, boundaryHash), readHotSet(rows)
-	m.outages = readOutages(rows)
+	m.outages, m.rackPreference = readOutages(rows), readRackPreference(rows)
 	m.isLoaded.Store(true)
 }
 
@@ -133,7 +135,7 @@ func (*stateMachine) IsUnknownWrite(operation []byte) bool {
 // writeActions are the cases of applyWrite.
 var writeActions = []action{
 	actionChangeNodes, actionRegister, actionSetNodeState, actionRecordRanges, actionHoldLeaders, actionSetHotSet,
-	actionDescribeProcess, actionRemoveGateway, actionRaiseVersion, actionRecordOutages,
+	actionDescribeProcess, actionRemoveGateway, actionRaiseVersion, actionRecordOutages, actionPreferRacks,
 }
 
 func (m *stateMachine) applyWrite(write request) (response, error) {
@@ -153,6 +155,9 @@ func (m *stateMachine) applyWrite(write request) (response, error) {
 		return response{}, m.processes.applyChange(write.Action, write.Process, write.Revision)
 	case write.Action == actionRecordOutages:
 		m.writeOutages(write.Outages)
+		return response{}, nil
+	case write.Action == actionPreferRacks:
+		m.writeRackPreference(write.RackPreference)
 		return response{}, nil
 	case write.Action == actionHoldLeaders:
 		for _, store := range write.Stores {
@@ -201,7 +206,9 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 		return response{Feedback: feedback}, err
 	case actionAnnounceGateway:
 		m.leader.handleAnnouncement(read.Gateway)
-		return response{}, nil
+		return response{GatewayRank: m.leader.getGatewayRank(read.Gateway.Rack)}, nil
+	case actionCheckRacks:
+		return m.checkRackPreference(read.RackPreference.Racks)
 	case actionAnnounceTails:
 		for _, tail := range read.Tails {
 			m.leader.addNewTail(tail.Descriptor, tail.Leader)

@@ -62,6 +62,7 @@ type GatewayMonitor struct {
 	maxWriteCost uint64
 	// isolatedTickCount counts the consecutive ticks at which every active node was silent.
 	isolatedTickCount int
+	siteIsolation     siteIsolation
 	// saturation is degraded while this gateway has no room.
 	saturation hysteresis
 	// normal is from the latest period in which another gateway was busy.
@@ -100,11 +101,15 @@ func (m *GatewayMonitor) GetCause() Cause {
 }
 
 // isIsolated has no hold time, because the whole cluster may have been down.
-func (m *GatewayMonitor) isIsolated() bool { return m.isolatedTickCount >= minSilentTickCount }
+func (m *GatewayMonitor) isIsolated() bool {
+	return m.isolatedTickCount >= minSilentTickCount || m.siteIsolation.isCutOff()
+}
 
 // CheckHealth returns GetCause as an error, or nil.
 func (m *GatewayMonitor) CheckHealth() error {
-	if m.isIsolated() {
+	if m.siteIsolation.isCutOff() {
+		return errors.New("no node of another site answers the gateway")
+	} else if m.isIsolated() {
 		return errors.New("no node answers the gateway")
 	} else if cause := m.GetCause(); cause != "" {
 		return fmt.Errorf("the gateway is worse than the other gateways: cause=%s", cause)
@@ -128,8 +133,8 @@ func (m *GatewayMonitor) HandleFrame(sender string, frame []byte) {
 		answer := m.describeGateway()
 		answer.isAnswer, answer.probeTime = true, probe.probeTime
 		m.sendMessage(sender, answer)
-	} else {
-		m.receiveMessage(sender, frame)
+	} else if peer := m.receiveMessage(sender, frame); peer != nil {
+		m.siteIsolation.recordMessage(sender, peer.latest.site, m.getSite())
 	}
 }
 
@@ -159,8 +164,9 @@ func (m *GatewayMonitor) handleTick() {
 	}
 	probe := m.describeGateway()
 	probe.probeTime, probe.silentNodes = m.Loop.Now(), silent
-	for _, address := range live {
-		if m.isProbeDue(address) || len(silent) > 0 {
+	m.siteIsolation.countTick()
+	for _, address := range m.siteIsolation.addContacts(live) {
+		if m.isProbeDue(address) || len(silent) > 0 || m.siteIsolation.isSuspected() {
 			m.sendMessage(address, probe)
 		}
 	}

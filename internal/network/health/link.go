@@ -39,9 +39,13 @@ type link struct {
 
 func (l *link) addRoundTrip(sample time.Duration) { l.samples = append(l.samples, sample) }
 
-func (l *link) endPeriod() {
+// endPeriod subtracts distance from each round trip. The results stay positive, because zero means that a link is unmeasured.
+func (l *link) endPeriod(distance time.Duration) {
 	if len(l.samples) == 0 {
 		return
+	}
+	for index, sample := range l.samples {
+		l.samples[index] = max(sample-distance, min(sample, 1))
 	}
 	transmissionTime := time.Duration(float64(slices.Max(l.periodByteCounts[:])) / minBurstRate * float64(time.Second))
 	l.peakDelay = max(slices.Max(l.samples)-transmissionTime, 0)

@@ -48,10 +48,13 @@ type message struct {
 	// can send its clients away. otherGateway then has the medians of the busy ones.
 	hasHealthyGateway bool
 	otherGateway      measurements
-	// hasPaused and blocked are encoded only if they are set.
+	// The remaining fields are encoded up to the last one that is set.
 	// hasPaused is set after a recent pause of the sender itself. Its peakDelay also rises with those of its peers.
 	hasPaused bool
 	blocked   blockedDegradation
+	// site is that of the sender, and siteRoundTrip its least round trip to any node of the recipient's site, or zero.
+	site          string
+	siteRoundTrip time.Duration
 }
 
 func (m *measurements) appendTo(frame []byte) []byte {
@@ -97,11 +100,14 @@ func (m *message) encodeFrame() []byte {
 	}
 	frame = codec.AppendUvarint(codec.AppendUvarint(frame, m.onlineMask), m.maxWriteCost)
 	frame = appendPeers(appendPeers(m.otherGateway.appendTo(m.appendTo(frame)), m.silentNodes), m.cutGateways)
-	if m.hasPaused || m.blocked.delay > 0 {
+	if m.hasPaused || m.blocked.delay > 0 || m.site != "" {
 		frame = codec.AppendBool(frame, m.hasPaused)
 	}
-	if m.blocked.delay > 0 {
+	if m.blocked.delay > 0 || m.site != "" {
 		frame = codec.AppendUvarint(codec.AppendBool(codec.AppendBool(frame, m.blocked.isStarved), m.blocked.hadOwnFault), uint64(m.blocked.delay))
+	}
+	if m.site != "" {
+		frame = codec.AppendUvarint(codec.AppendBytes(frame, []byte(m.site)), uint64(m.siteRoundTrip))
 	}
 	return frame
 }
@@ -117,6 +123,9 @@ func decodeFrame(frame []byte) (m message, err error) {
 	m.hasPaused = reader.Len() > 0 && reader.ReadBool()
 	if reader.Len() > 0 {
 		m.blocked = blockedDegradation{isStarved: reader.ReadBool(), hadOwnFault: reader.ReadBool(), delay: readDuration(&reader)}
+	}
+	if reader.Len() > 0 {
+		m.site, m.siteRoundTrip = string(reader.ReadBytes()), readDuration(&reader)
 	}
 	return m, reader.Err()
 }

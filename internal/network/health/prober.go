@@ -29,6 +29,8 @@ type Environment struct {
 	Network transport.Network
 	Timing  protocol.Timing
 	Logger  *slog.Logger
+	// GetSite, if set, returns the rack of the process while racks count as sites, and otherwise "".
+	GetSite func() string
 }
 
 // prober measures the links of a node or gateway.
@@ -40,6 +42,8 @@ type prober struct {
 	unloaded   pathQuality
 	hysteresis hysteresis
 	isGateway  bool
+	// siteRoundTrips has the least round trip of the latest period to any node of each site.
+	siteRoundTrips map[string]time.Duration
 	// periodStartTime and tickCount describe the current period.
 	periodStartTime time.Duration
 	tickCount       int
@@ -49,7 +53,7 @@ type prober struct {
 
 func newProber(environment Environment, cutCause Cause) prober {
 	return prober{
-		Environment: environment, links: make(map[string]*link),
+		Environment: environment, links: make(map[string]*link), siteRoundTrips: make(map[string]time.Duration),
 		hysteresis: hysteresis{timing: environment.Timing, cutCause: cutCause}, periodStartTime: environment.Loop.Now(),
 	}
 }
@@ -88,10 +92,10 @@ func (p *prober) isProbeDue(address string) bool {
 // sendMessage adds the measurements to outgoing.
 func (p *prober) sendMessage(address string, outgoing message) {
 	outgoing.measurements, outgoing.severity = p.own, max(outgoing.severity, p.GetStatus().Severity)
-	outgoing.hasPaused = p.getRecentPause() > 0
+	outgoing.hasPaused, outgoing.site = p.getRecentPause() > 0, p.getSite()
 	if peer := p.links[address]; peer != nil {
 		outgoing.linkRoundTrip, outgoing.linkMinRoundTrip, outgoing.linkPeakDelay = peer.roundTrip, peer.minRoundTrip, peer.peakDelay
-		outgoing.sentLossPPM = peer.loss.getLossPPM()
+		outgoing.sentLossPPM, outgoing.siteRoundTrip = peer.loss.getLossPPM(), p.siteRoundTrips[peer.latest.site]
 	}
 	p.Network.Send(address, outgoing.encodeFrame())
 }
@@ -123,10 +127,11 @@ func (p *prober) measureLinks() (busyNodes []*link, elapsed, timerDelay time.Dur
 	p.periodStartTime, p.tickCount = now, 0
 	maps.DeleteFunc(p.links, func(_ string, peer *link) bool { return !p.isRecent(peer.arrivalTime, maxMessageAge) })
 	p.measureTraffic(elapsed)
+	p.measureSites()
 	var roundTrips, peakDelays, unloadedRoundTrips []time.Duration
 	var losses, unloadedLosses []uint32
 	for address, peer := range p.links {
-		if peer.endPeriod(); !peer.latest.isBusy || peer.roundTrip == 0 || !transport.IsNode(address) {
+		if peer.endPeriod(p.getDistance(peer)); !peer.latest.isBusy || peer.roundTrip == 0 || !transport.IsNode(address) {
 			continue
 		}
 		busyNodes, roundTrips = append(busyNodes, peer), append(roundTrips, max(peer.roundTrip, peer.latest.linkRoundTrip))

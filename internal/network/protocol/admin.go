@@ -15,6 +15,8 @@ type AdminAction string
 const (
 	// ActionDescribe only returns the status of the range.
 	ActionDescribe AdminAction = "describe"
+	// ActionDescribeSites also returns AppliedIndex and TwoSiteIndex. It needs versions.Extensions.
+	ActionDescribeSites AdminAction = "describe_sites"
 	// ActionFindSizeSplitKey returns the valid split key nearest to the middle of the stored bytes,
 	// and ActionFindLoadSplitKey that nearest to the middle of recent operations. The response has
 	// no SplitKey if there is none.
@@ -53,6 +55,9 @@ type AdminResponse struct {
 	Status    RangeStatus        `json:"status"`
 	SplitKey  []byte             `json:"split_key,omitempty"`
 	Checksums map[StoreID]string `json:"checksums,omitempty"`
+	// AppliedIndex is that of the leader. Voters in two sites have synced the log up to TwoSiteIndex.
+	AppliedIndex uint64 `json:"applied_index,omitempty"`
+	TwoSiteIndex uint64 `json:"two_site_index,omitempty"`
 }
 
 // RangeStatus is one replica's view of its range.

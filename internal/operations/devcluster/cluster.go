@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"slices"
 	"sync"
@@ -49,6 +50,9 @@ type Options struct {
 	// RoundTrip is added to the round trip of every connection to a node or gateway. A reopened cluster
 	// accepts one only if it was created with one.
 	RoundTrip time.Duration
+	// RackRoundTrip adds to that between nodes and gateways of different racks, which makes the racks sites: gateways
+	// get racks too, and the racks are preferred in the order of their names.
+	RackRoundTrip time.Duration
 	// IsInstrumented runs the relay, also without a RoundTrip, and makes it and the nodes follow GetFaultsFile.
 	IsInstrumented bool
 	// OnExit, if set, is called from any goroutine when a process ends other than by Kill or Stop.
@@ -140,7 +144,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (isNew bool, err error) 
 	}
 	settings := provision.Settings{
 		MemoryMiB: c.Resources.MemoryMiB, NodeCPUCount: c.Resources.NodeCPUCount, GatewayCPUCount: c.Resources.GatewayCPUCount,
-		TimeoutScale: c.Resources.TimeoutScale, Placement: cmp.Or(c.options.Placement, topology.Settings.Placement),
+		TimeoutScale: c.Resources.TimeoutScale, Placement: c.resolvePlacement(topology.Settings.Placement),
 		Archive: cmp.Or(c.options.Archive, topology.Settings.Archive), IsPinningDisabled: c.options.IsPinningDisabled || topology.Settings.IsPinningDisabled,
 	}
 	if isNew {
@@ -164,6 +168,21 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (isNew bool, err error) 
 	}
 	c.addProcesses(nodes, gateways)
 	return isNew, err
+}
+
+// resolvePlacement returns the settings of the options, or else the existing ones.
+func (c *Cluster) resolvePlacement(existing config.Placement) config.Placement {
+	settings := c.options.Placement
+	if reflect.ValueOf(settings).IsZero() {
+		settings = existing
+	}
+	if settings.PreferredRacks == nil {
+		settings.PreferredRacks = existing.PreferredRacks
+	}
+	if settings.PreferredRacks == nil && c.options.RackRoundTrip > 0 {
+		settings.PreferredRacks = racks[:min(len(racks), c.options.NodeCount)]
+	}
+	return settings
 }
 
 // resolveOptions applies the defaults. existing is empty for a new cluster.
@@ -200,6 +219,9 @@ func (c *Cluster) planMembers(nodeCount, gatewayCount int) (nodes, gateways []pr
 	}
 	for index := len(c.Gateways); index < gatewayCount && err == nil; index++ {
 		member := provision.Member{Name: fmt.Sprint("gateway-", index+1)}
+		if c.options.RackRoundTrip > 0 {
+			member.Rack = racks[index%len(racks)]
+		}
 		if err = c.assignAddresses(&member); err == nil {
 			member.GRPCListenAddress, err = c.ports.reserveFreeAddress()
 		}

@@ -3,6 +3,7 @@ package devcluster
 import (
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/kalden/kalden/internal/operations/provision"
@@ -22,6 +23,12 @@ func (c *Cluster) resolveRelay(existing provision.Topology) error {
 	if roundTrip < 0 || roundTrip > maxRoundTrip {
 		return fmt.Errorf("round trip=%s must be from 0 to %s", roundTrip, maxRoundTrip)
 	}
+	if rackRoundTrip := c.options.RackRoundTrip; rackRoundTrip < 0 || rackRoundTrip > maxRoundTrip-roundTrip {
+		return fmt.Errorf("rack round trip=%s must be from 0 to %s", rackRoundTrip, maxRoundTrip-roundTrip)
+	} else if rackRoundTrip > 0 && runtime.GOOS != "linux" {
+		return fmt.Errorf("rack round trip=%s needs Linux", rackRoundTrip)
+	}
+	roundTrip += c.options.RackRoundTrip
 	if c.isRelayed = roundTrip > 0 || c.options.IsInstrumented; len(existing.Nodes) == 0 {
 		return nil
 	}
@@ -37,6 +44,9 @@ func (c *Cluster) addRelay(members []provision.Member) {
 		return
 	}
 	command := []string{c.options.Binary, "relay", "--round-trip", c.options.RoundTrip.String(), "--faults-file", c.GetFaultsFile()}
+	if c.options.RackRoundTrip > 0 {
+		command = append(command, "--rack-round-trip", c.options.RackRoundTrip.String(), "--directory", string(c.layout))
+	}
 	for _, member := range members {
 		command = append(command, member.Address+"="+member.ListenAddress)
 	}
@@ -57,6 +67,9 @@ func (c *Cluster) startRelays() error {
 
 // GetRoundTrip returns the delay that the cluster adds to each round trip.
 func (c *Cluster) GetRoundTrip() time.Duration { return c.options.RoundTrip }
+
+// GetRackRoundTrip returns the further delay between racks.
+func (c *Cluster) GetRackRoundTrip() time.Duration { return c.options.RackRoundTrip }
 
 // GetFaultsFile returns the path of the instrument.State of an instrumented cluster, and otherwise "".
 func (c *Cluster) GetFaultsFile() string {

@@ -57,7 +57,7 @@ func planResources(options Options, coreCount int, machineMiB int64) (Resources,
 	}
 	// A process waits for a core in proportion to the number of processes that share it.
 	if plan.TimeoutScale == 0 {
-		plan.TimeoutScale = math.Ceil(max(float64(processCount)/float64(coreCount)/1.5, float64(options.RoundTrip)/float64(roundTripPerScale)))
+		plan.TimeoutScale = math.Ceil(max(float64(processCount)/float64(coreCount)/1.5, float64(options.RoundTrip+options.RackRoundTrip)/float64(roundTripPerScale)))
 	}
 	return plan, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -34,7 +35,7 @@ func forEachMember(members []Member, visit func(index int, member Member) error)
 
 // ApplySettings rewrites the configuration file of every process, if settings are not the current ones.
 func (d *Directory) ApplySettings(settings Settings) error {
-	if settings == d.topology.Settings {
+	if reflect.DeepEqual(settings, d.topology.Settings) {
 		return nil
 	}
 	d.topology.Settings = settings

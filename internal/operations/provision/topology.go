@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/kalden/kalden/internal/server/config"
@@ -17,7 +18,7 @@ const DefaultMemoryMiB = 4096
 // Member is a node or a gateway.
 type Member struct {
 	Name string `json:"name"`
-	// Rack is empty for a gateway.
+	// Rack is optional for a gateway.
 	Rack string `json:"rack,omitempty"`
 	// Machine names the server of a node. Default: the host of Address.
 	Machine string `json:"machine,omitempty"`
@@ -79,19 +80,30 @@ func (t *Topology) validateFields() error {
 	}
 	// Two spellings of one rack would count as two failure domains.
 	rackSpellings := map[string]string{}
-	for _, member := range t.Nodes {
-		problem, foldedRack := t.newNodeConfig(member).Validate(), strings.ToLower(member.Rack)
-		if spelling, isKnown := rackSpellings[foldedRack]; !isKnown {
-			rackSpellings[foldedRack] = member.Rack
-		} else if spelling != member.Rack {
-			problem = errors.Join(problem, fmt.Errorf("rack=%q differs from rack=%q only in letter case", member.Rack, spelling))
+	checkSpelling := func(rack string) error {
+		if spelling, isKnown := rackSpellings[strings.ToLower(rack)]; isKnown && spelling != rack {
+			return fmt.Errorf("rack=%q differs from rack=%q only in letter case", rack, spelling)
 		}
-		check(member, problem)
+		rackSpellings[strings.ToLower(rack)] = rack
+		return nil
+	}
+	for _, member := range t.Nodes {
+		check(member, errors.Join(t.newNodeConfig(member).Validate(), checkSpelling(member.Rack)))
 	}
 	for _, member := range t.Gateways {
-		check(member, t.newGatewayConfig(member).Validate())
+		check(member, errors.Join(t.newGatewayConfig(member).Validate(), checkSpelling(member.Rack)))
 	}
 	return cmp.Or(problems...)
+}
+
+// validatePreferredRacks applies only to a new cluster, because the last node of a preferred rack may leave later.
+func (t *Topology) validatePreferredRacks() error {
+	for index, rack := range t.Settings.Placement.PreferredRacks {
+		if !slices.ContainsFunc(t.Nodes, func(member Member) bool { return member.Rack == rack }) {
+			return fmt.Errorf("settings.placement.preferred_racks[%d]=%q is the rack of no node", index, rack)
+		}
+	}
+	return nil
 }
 
 func (t *Topology) newProcessConfig(member Member, cpuCount int) config.Process {
@@ -120,6 +132,7 @@ func (t *Topology) newGatewayConfig(member Member) *config.Gateway {
 		Process:           t.newProcessConfig(member, t.Settings.GatewayCPUCount),
 		EvidenceTailCount: cmp.Or(t.EvidenceTailCount, 1),
 		Address:           member.Address,
+		Rack:              member.Rack,
 		GRPCListenAddress: member.getGRPCListenAddress(),
 		APITLS:            config.TLSFiles{CAFile: apiCAFile, CertificateFile: apiKeyPairFile, KeyFile: apiKeyPairFile},
 		CredentialsFile:   credentialsFile,

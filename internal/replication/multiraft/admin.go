@@ -44,7 +44,7 @@ func (r *replica) runAdminOperation(ticket ReadTicket, operation []byte) error {
 	if err := json.Unmarshal(operation, &request); err != nil {
 		return fmt.Errorf("decode admin request: %w", err)
 	}
-	if request.Action != protocol.ActionDescribe {
+	if request.Action != protocol.ActionDescribe && request.Action != protocol.ActionDescribeSites {
 		r.store.ticker.markActive()
 	}
 	var response protocol.AdminResponse
@@ -52,6 +52,8 @@ func (r *replica) runAdminOperation(ticket ReadTicket, operation []byte) error {
 	switch request.Action {
 	case protocol.ActionDescribe:
 		response.IsDone = true
+	case protocol.ActionDescribeSites:
+		response.IsDone, response.AppliedIndex, response.TwoSiteIndex = true, r.applied.Index, r.getTwoSiteIndex()
 	case protocol.ActionFindLoadSplitKey:
 		var candidate []byte
 		r.applier.runGuarded(func() { candidate = r.machine.GetLoadMedianKey() })

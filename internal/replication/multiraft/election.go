@@ -12,8 +12,8 @@ import (
 	"github.com/kalden/kalden/internal/network/quorum"
 )
 
-// Election delays, before scaling. Voters campaign in descriptor order, one stagger apart, so that
-// they do not split the vote.
+// Election delays, before scaling. Voters campaign in the order of Sites.RankedStores and then of the descriptor,
+// one stagger apart, so that they do not split the vote.
 const (
 	failoverStagger    = 10 * time.Millisecond
 	startupStagger     = 150 * time.Millisecond
@@ -150,11 +150,11 @@ func (e *election) scheduleFirstCampaign(delay time.Duration) {
 }
 
 func (e *election) getRank(isCounted func(protocol.Replica) bool) (rank int) {
-	for _, listed := range e.replica.descriptor.Replicas {
-		if listed.ID == e.replica.id {
-			break
-		}
-		if listed.Role.CanVote() && isCounted(listed) {
+	r, isListedEarlier := e.replica, true
+	for _, listed := range r.descriptor.Replicas {
+		isListedEarlier = isListedEarlier && listed.ID != r.id
+		order := r.store.sites.compareStores(listed.Store, r.store.GetID())
+		if (order < 0 || order == 0 && isListedEarlier) && listed.Role.CanVote() && isCounted(listed) {
 			rank++
 		}
 	}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -71,7 +72,7 @@ func (e *election) isFirstElection() bool {
 }
 
 // competesWith reports whether the replica drops a pre-vote request of m to campaign itself. The longer
-// log wins, and between equal logs of two candidates the lower ID, so that they do not split the vote.
+// log wins, and between equal logs of two candidates the lower rank and then ID, so that they do not split the vote.
 func (e *election) competesWith(m *member, message *raftpb.Message) bool {
 	r := e.replica
 	if message.GetType() != raftpb.MsgPreVote || !e.isFirstElection() || message.GetTerm() != e.failedTerm+1 {
@@ -82,7 +83,7 @@ func (e *election) competesWith(m *member, message *raftpb.Message) bool {
 	if theirs.IsBefore(ours) && !hasCampaigned && e.isPreferred {
 		e.scheduleCampaign(0)
 	}
-	return theirs == ours && hasCampaigned && r.id < m.ID
+	return theirs == ours && hasCampaigned && cmp.Or(r.store.sites.compareStores(r.store.GetID(), m.Store), cmp.Compare(r.id, m.ID)) < 0
 }
 
 // addWaiter makes the replica send its route to address if it learns of a leader soon.

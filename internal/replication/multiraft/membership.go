@@ -138,7 +138,10 @@ func (ms *membership) leaveJointConfiguration() {
 	}
 	if ms.getRole() != quorum.RoleOutgoing {
 		ms.proposeMembership(next, raftpb.ConfChangeTransitionAuto)
-	} else if index := slices.IndexFunc(next.Replicas, func(member protocol.Replica) bool {
+		return
+	}
+	slices.SortStableFunc(next.Replicas, func(a, b protocol.Replica) int { return r.store.sites.compareStores(a.Store, b.Store) })
+	if index := slices.IndexFunc(next.Replicas, func(member protocol.Replica) bool {
 		return member.Role == quorum.RoleVoter && r.replicator.isCaughtUp(member.ID)
 	}); index >= 0 && r.raft.BasicStatus().LeadTransferee == 0 {
 		ms.transferLeader(next.Replicas[index].ID)

@@ -114,6 +114,7 @@ type Store struct {
 	onBusyLeader       func()
 	onTick             func()
 	isSlow             bool
+	sites              Sites
 	// mayHaveIncompleteRange is set with each incomplete descriptor, and cleared by listWaits.
 	mayHaveIncompleteRange bool
 	// mayHaveSilentMember is set with each descriptor and change of a peer, and cleared by listSilentStores.

@@ -33,6 +33,7 @@ type Placement struct {
 	NodeOperationRate  float64  `json:"node_operation_rate,omitempty"`
 	ShrinkAfter        Duration `json:"shrink_after,omitempty"`
 	HotVoterCount      int      `json:"hot_voter_count,omitempty"`
+	PreferredRacks     []string `json:"preferred_racks,omitempty"`
 }
 
 // GetSettings converts the file form.
@@ -47,6 +48,7 @@ func (p Placement) GetSettings() placement.Settings {
 		NodeOperationRate:  p.NodeOperationRate,
 		ShrinkAfter:        time.Duration(p.ShrinkAfter),
 		HotVoterCount:      p.HotVoterCount,
+		PreferredRacks:     p.PreferredRacks,
 	}
 }
 
@@ -55,8 +57,12 @@ func (p Placement) validateFields() error {
 	if p.HotVoterCount != 0 && p.HotVoterCount != quorum.MinVoterCount && p.HotVoterCount != quorum.MaxVoterCount {
 		voterCountErr = fmt.Errorf("placement.hot_voter_count=%d must be %d or %d", p.HotVoterCount, quorum.MinVoterCount, quorum.MaxVoterCount)
 	}
+	racksErr := placement.ValidatePreferredRacks("placement.preferred_racks", p.PreferredRacks)
+	for index, rack := range p.PreferredRacks {
+		racksErr = errors.Join(racksErr, ValidateName(fmt.Sprintf("placement.preferred_racks[%d]", index), rack))
+	}
 	return errors.Join(
-		voterCountErr,
+		voterCountErr, racksErr,
 		validateMinimum("placement.replace_after", time.Duration(p.ReplaceAfter), 0),
 		validateMinimum("placement.replace_rack_after", time.Duration(p.ReplaceRackAfter), 0),
 		validateMiB("placement.max_range_mib", p.MaxRangeMiB),

@@ -69,6 +69,8 @@ type Node struct {
 // Gateway is the configuration file of `kalden gateway`.
 type Gateway struct {
 	Process
+	// Rack, if set, is the rack or site of the gateway. Clients prefer the gateways of the rack that holds the leaders.
+	Rack string `json:"rack,omitempty"`
 	// Address is the host:port at which clients reach the API. Default: ListenAddress.
 	Address string `json:"address,omitempty"`
 	// GRPCListenAddress, if set, is a further host:port that serves only gRPC, with less CPU time per call.
@@ -173,8 +175,12 @@ func (g *Gateway) Validate() error {
 	if g.Address != "" {
 		addressErr = errors.Join(addressErr, ValidateAddress("address", g.Address))
 	}
+	var rackErr error
+	if g.Rack != "" {
+		rackErr = ValidateName("rack", g.Rack)
+	}
 	return errors.Join(
-		g.validateFields(), addressErr, g.APITLS.validateFields("api_tls"),
+		g.validateFields(), addressErr, rackErr, g.APITLS.validateFields("api_tls"),
 		validateMinimum("evidence_tail_count", g.EvidenceTailCount, 1),
 		validateMinimum("max_tail_rate", g.MaxTailRate, 0),
 		validateMinimum("tail_shrink_after", time.Duration(g.TailShrinkAfter), 0),

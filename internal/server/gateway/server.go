@@ -100,7 +100,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 // newCore completes options from settings.
 func newCore(settings *config.Gateway, clusterTLS *tls.Config, options core.Options) (*transport.TLSNetwork, *core.Core) {
 	options.Timing, options.Seeds, options.CPUCount = settings.GetTiming(), settings.Seeds, runtime.GOMAXPROCS(0)
-	options.TailCount, options.SignatureBatchSize = settings.EvidenceTailCount, settings.SignatureBatchSize
+	options.Rack, options.TailCount, options.SignatureBatchSize = settings.Rack, settings.EvidenceTailCount, settings.SignatureBatchSize
 	options.MaxTailRate, options.TailShrinkAfter = settings.MaxTailRate, time.Duration(settings.TailShrinkAfter)
 	options.Address, options.BootID = strings.TrimPrefix(settings.GetURL(), "https://"), config.ReadBootID()
 	network := transport.New(transport.Options{

@@ -8,7 +8,7 @@ import (
 // startHealthMonitor takes the network without forwarding, because a probe must measure the link itself.
 func (n *Node) startHealthMonitor(options Options, direct transport.Network) {
 	n.Health = health.NewMonitor(health.Options{
-		Environment: health.Environment{Loop: options.Loop, Network: direct, Timing: options.Timing, Logger: options.Logger},
+		Environment: health.Environment{Loop: options.Loop, Network: direct, Timing: options.Timing, Logger: options.Logger, GetSite: n.agent.GetSite},
 		Store:       n.Store, IsLoadHigh: n.agent.IsLoadHigh, MeasureCPUTime: options.MeasureCPUTime,
 		MaxWriteCost: uint64(max(options.MemoryBytes, minBoundedBytes) / lockDivisor / lockBytesPerCost),
 		OnPeriod: func(status health.Status) {

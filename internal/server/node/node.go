@@ -161,6 +161,7 @@ func Open(options Options) (*Node, error) {
 	n.Archiver = archive.Start(archive.Options{
 		Loop: options.Loop, Sender: n.router, Store: store, Logger: options.Logger, Timing: options.Timing, Settings: options.Archive,
 		Oracle: timestamps, Version: n.Version, GetRoute: n.router.GetRoute, SendToReplica: n.router.SendToReplica,
+		SpansSites: func() bool { return n.agent.SpansSites() },
 	})
 	n.agent = placement.NewAgent(placement.AgentOptions{
 		Loop: options.Loop, Sender: n.router, Logger: options.Logger, Timing: options.Timing, Settings: options.Placement,

@@ -28,6 +28,7 @@ var groups = [][]fault{{
 	{"node_pause", hasCapability[Processes], (*Injector).DrawNode, (*Injector).pauseNode},
 }, {
 	{"rack_pause", hasCapability[Processes], (*Injector).DrawNode, (*Injector).pauseRack},
+	{"site_loss", hasCapability[Processes], (*Injector).DrawNode, (*Injector).loseSite},
 	{"cluster_kill", hasCapability[Processes], selectCluster, (*Injector).killCluster},
 	{"gateway_pause", hasCapability[Processes], (*Injector).drawGateway, (*Injector).pauseGateway},
 	{"gateway_crash", hasCapability[Processes], (*Injector).drawGateway, (*Injector).crashGateway},
@@ -65,6 +66,7 @@ var groups = [][]fault{{
 	{"split", hasCapability[Administration], (*Injector).DrawNode, (*Injector).splitRange},
 	{"tail_count", hasCapability[Administration], selectCluster, (*Injector).changeTailCount},
 	{"leader_transfer", hasCapability[Administration], (*Injector).DrawNode, (*Injector).transferLeader},
+	{"rack_preference", hasCapability[Administration], (*Injector).DrawNode, (*Injector).changeRackPreference},
 	{"replica_move", hasCapability[Internals], (*Injector).DrawNode, (*Injector).moveReplicas},
 }, {
 	{"new_node", hasCapability[Administration], selectCluster, (*Injector).addNode},

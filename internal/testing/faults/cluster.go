@@ -36,7 +36,8 @@ const (
 type Processes interface {
 	ListNodes() []string
 	ListGateways() []string
-	GetRack(node string) string
+	// GetRack returns "" for a gateway without a rack.
+	GetRack(process string) string
 	// FindLeader returns the node that leads the last range of table, or "" if that is unknown.
 	FindLeader(table keyspace.Table) string
 	// IsRunning is also true for a paused process.
@@ -93,6 +94,8 @@ type Administration interface {
 	SplitRange(node string) bool
 	TransferLeader(node string) bool
 	SetTailCount(tailCount int)
+	// PreferRacks ends the preference if racks is empty.
+	PreferRacks(racks []string)
 	AddNode()
 	// RemoveNode stops node permanently.
 	RemoveNode(node string)

@@ -44,6 +44,8 @@ type client struct {
 	network      *network
 	gateways     []*gatewayStreams
 	pendingCount int
+	// fixedGateway, if set, takes all calls.
+	fixedGateway *gatewayStreams
 }
 
 func (c *client) addGateway(gateway *simulation.Gateway) {
@@ -55,6 +57,9 @@ func (c *client) addGateway(gateway *simulation.Gateway) {
 }
 
 func (c *client) selectGateway() *gatewayStreams {
+	if c.fixedGateway != nil {
+		return c.fixedGateway
+	}
 	random := c.network.world.GetRandom()
 	target := c.gateways[random.IntN(len(c.gateways))]
 	isUnready := func(streams *gatewayStreams) bool { return streams.gateway.CheckReadiness() != nil }

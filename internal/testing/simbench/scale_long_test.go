@@ -118,7 +118,8 @@ func TestTailsAndHotSetShrinkAfterAPeak(t *testing.T) {
 		for ; ; task.Sleep(placement.AnnouncementInterval) {
 			schedule := gateway.Transactions.GetTailSchedule()
 			tails := placement.TailCount{Count: schedule.GetLatestCount(), ChangeCount: len(schedule.Changes)}
-			assert.NoError(t, newClient(task).AnnounceGateway(placement.Gateway{Name: "gateway", Tails: tails}))
+			_, err := newClient(task).AnnounceGateway(placement.Gateway{Name: "gateway", Tails: tails})
+			assert.NoError(t, err)
 		}
 	})
 	requireCounts := func(rate float64, duration time.Duration, tailCount, hashedNodeCount int) {

@@ -111,6 +111,7 @@ type Gateway struct {
 	*core.Core
 	Process      *simworld.Process
 	RecordSigner *evidence.Signer
+	Rack         string
 
 	name       string
 	startCount int
@@ -158,10 +159,13 @@ func (o *ClusterOptions) writeStore(files vfs.FS, manifest multiraft.Manifest) e
 	return multiraft.WriteManifest(files, dataDirectory, manifest)
 }
 
+// GetRackName returns the rack of the node or gateway at index.
+func GetRackName(index int) string { return fmt.Sprintf("rack-%d", index%rackCount+1) }
+
 // addNode returns a stopped node with an empty disk.
 func (c *Cluster) addNode() *Node {
 	name := fmt.Sprintf("node-%d", len(c.Nodes)+1)
-	added := &Node{Node: placement.Node{Name: name, Rack: fmt.Sprintf("rack-%d", len(c.Nodes)%rackCount+1), Address: name + ":7400"}, disk: newDisk()}
+	added := &Node{Node: placement.Node{Name: name, Rack: GetRackName(len(c.Nodes)), Address: name + ":7400"}, disk: newDisk()}
 	if c.options.ExcludesPowerLoss {
 		added.disk.files = vfs.NewMem()
 	}
@@ -247,7 +251,7 @@ func (n *Node) killProcess(closesConnections bool) (err error) {
 // AddGateway starts a gateway with a new signing key. It does not advance the simulated time.
 func (c *Cluster) AddGateway() *Gateway {
 	name := fmt.Sprintf("gateway-%d", len(c.Gateways)+1)
-	added := &Gateway{name: name, RecordSigner: evidence.CertifyKey(c.RootKey, evidence.DeriveKey(name), evidence.PurposeRecords, name)}
+	added := &Gateway{name: name, Rack: GetRackName(len(c.Gateways)), RecordSigner: evidence.CertifyKey(c.RootKey, evidence.DeriveKey(name), evidence.PurposeRecords, name)}
 	c.Gateways = append(c.Gateways, added)
 	c.startGateway(added)
 	return added
@@ -259,7 +263,7 @@ func (c *Cluster) startGateway(g *Gateway) {
 	g.Core = core.New(core.Options{
 		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds,
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
-		HasPredecessor: g.startCount > 1, BootID: g.bootID,
+		HasPredecessor: g.startCount > 1, BootID: g.bootID, Rack: g.Rack,
 		MaxSealingRoundSize: c.options.MaxSealingRoundSize, MaxTailRate: c.options.MaxTailRate, TailShrinkAfter: c.options.TailShrinkAfter,
 	})
 	g.Process.Handler = g.Core

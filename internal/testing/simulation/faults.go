@@ -91,7 +91,14 @@ func (t faultTarget) ListGateways() (names []string) {
 	return names
 }
 
-func (t faultTarget) GetRack(node string) string { return t.findNode(node).Rack }
+func (t faultTarget) GetRack(process string) string {
+	for _, g := range t.Gateways {
+		if g.name == process {
+			return g.Rack
+		}
+	}
+	return t.findNode(process).Rack
+}
 
 func (t faultTarget) FindLeader(table keyspace.Table) (leader string) {
 	t.visitReplicas(func(n *Node, status protocol.RangeStatus) {

@@ -52,6 +52,10 @@ func (t faultTarget) SetNodeState(node string, state placement.NodeState) {
 	})
 }
 
+func (t faultTarget) PreferRacks(racks []string) {
+	t.changeNode(func(admin placement.Client) { _ = admin.PreferRacks(racks) }) // Placement may have no leader.
+}
+
 func (t faultTarget) DrainNode(node string, onAccepted func()) {
 	t.changeNode(func(admin placement.Client) {
 		if check, err := admin.ChangeNodes(placement.NodeChange{Names: []string{node}, State: placement.StateDraining}); err == nil && check.Refusal == "" {

@@ -74,6 +74,9 @@ func drawScenario(random *rand.Rand) Scenario {
 	scenario.Cluster.TailShrinkAfter = 5 * time.Second
 	scenario.OperationRate = faults.DrawElement(random, 0, 0.05, 0.2, 0.3)
 	drawVoterCounts(random, &scenario.Cluster)
+	for index := range faults.DrawElement(random, 0, 0, 0, 0, 1, rackCount) {
+		scenario.Cluster.Placement.PreferredRacks = append(scenario.Cluster.Placement.PreferredRacks, GetRackName(index))
+	}
 	return scenario
 }
 

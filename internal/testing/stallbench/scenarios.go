@@ -1,6 +1,7 @@
 package stallbench
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/operations/devcluster"
@@ -51,7 +52,7 @@ func ListScenarios() []Scenario {
 	recovery, split := Metrics{metricRecovery: recoveryLimit}, Metrics{metricStall: 100, metricErrors: 0}
 	deadline := Metrics{metricMaxLatency: deadlineLimit, metricMaxReadLatency: deadlineLimit}
 	background := Metrics{metricP99Percent: 125, metricErrors: 0}
-	return append([]Scenario{
+	return slices.Concat([]Scenario{
 		{Name: "oracle-killed", cluster: five, runTrial: failLeader(selectOracle, kill), targets: Metrics{metricStall: killedStallLimit, metricRecovery: recoveryLimit}},
 		{Name: "oracle-silent", cluster: five, runTrial: failLeader(selectOracle, pause), targets: Metrics{metricStall: silentStallLimit, metricRecovery: recoveryLimit}},
 		{Name: "tail-killed", cluster: five, runTrial: failLeader(selectTail, kill), targets: Metrics{metricStall: killedStallLimit, metricRecovery: recoveryLimit}},
@@ -100,5 +101,5 @@ func ListScenarios() []Scenario {
 				metricReadGoodputLoss: goodputLossLimit, finalPrefix + metricReadGoodputLoss: goodputLossLimit,
 			},
 		},
-	}, listDegradationScenarios()...)
+	}, listSiteScenarios(), listDegradationScenarios())
 }

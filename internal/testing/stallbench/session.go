@@ -45,6 +45,8 @@ type Options struct {
 	Rate float64
 	// RoundTrip is devcluster.Options.RoundTrip.
 	RoundTrip time.Duration
+	// RackRoundTrip, if set, replaces devcluster.Options.RackRoundTrip of the scenario.
+	RackRoundTrip time.Duration
 	// LoadPercent, if set, replaces Rate by this share of the highest rate that the cluster sustains.
 	LoadPercent              int
 	AccountCount, TrialCount int
@@ -116,6 +118,7 @@ func (s *Scenario) runOnCluster(ctx context.Context, options Options, directory 
 	current, shape := &session{ctx: ctx, options: options}, s.cluster
 	shape.Directory, shape.Binary, shape.Resources = directory, options.Binary, options.Resources
 	shape.NodeCount, shape.RoundTrip = report.NodeCount, options.RoundTrip
+	shape.RackRoundTrip = cmp.Or(options.RackRoundTrip, shape.RackRoundTrip)
 	shape.OnExit = func(_ *devcluster.Process, cause error) { abort(cause) }
 	if current.cluster, err = devcluster.Start(ctx, shape); err != nil {
 		return err

@@ -44,6 +44,7 @@ export function createOverview(step) {
     gateway: "gateway-7", gateway_time: String(time),
     transfer_statistics: [createStatistics("COMMITTED", 1), createStatistics("NOT_ATTEMPTED", 0.02), createStatistics("UNKNOWN", 0.01)],
     status: {
+      preferred_racks: ["a", "b", "c"], leading_rack: "a",
       oracle: { range_id: "2", leader: "node-14" }, placement: { range_id: "1", leader: "node-3" }, evidence_tail: { range_id: "99012", leader: "node-640" },
       node_count: 1000, live_node_count: 990, range_count: 100_000, unavailable_range_count: 12, under_replicated_range_count: 3012, moving_range_count: 40,
       lock_count: 8211, oldest_lock_age_ms: 41_500, is_partial: false, degraded_nodes: [{ node: "node-500", cause: "slow_disk" }],

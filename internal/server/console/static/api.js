@@ -9,7 +9,7 @@
  *   oracle: RangeLeader, placement: RangeLeader, evidence_tail: RangeLeader, node_count: number, live_node_count: number,
  *   range_count: number, unavailable_range_count: number, under_replicated_range_count: number, moving_range_count: number,
  *   lock_count: number, oldest_lock_age_ms: number, is_partial: boolean,
- *   degraded_nodes: {node: string, cause: string}[],
+ *   degraded_nodes: {node: string, cause: string}[], preferred_racks: string[], leading_rack: string,
  *   sealed_record_count: string, sealed_timestamp: string, sealing_lag_ms: number, diagnosis: Diagnosis,
  * }} ClusterStatus
  * @typedef {{

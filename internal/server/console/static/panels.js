@@ -25,6 +25,12 @@ function createLeaderTile(title, range) {
 }
 
 /** @param {ClusterStatus} status */
+function createRackTile(status) {
+  const className = status.leading_rack === status.preferred_racks[0] ? "" : "warning";
+  return createTile("Leading rack", status.leading_rack || (status.is_partial ? "Unknown" : "None"), `preferred: ${status.preferred_racks.join(", ")}`, className);
+}
+
+/** @param {ClusterStatus} status */
 export function renderTiles(status) {
   /** @type {(kind: string) => string} */
   const getClassName = (kind) => (status.diagnosis.problems.some((problem) => problem.kind === kind) ? "warning" : "");
@@ -39,6 +45,7 @@ export function renderTiles(status) {
   setChildren("tiles",
     createTile("Live nodes", `${formatCount(status.live_node_count)} / ${formatCount(status.node_count)}`, nodeDetail, downCount || degradedCount ? "warning" : ""),
     rangeTile,
+    ...(status.preferred_racks.length ? [createRackTile(status)] : []),
     createLeaderTile("Oracle", status.oracle),
     createLeaderTile("Placement", status.placement),
     createLeaderTile("Evidence tail", status.evidence_tail),

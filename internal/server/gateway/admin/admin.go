@@ -4,6 +4,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -24,6 +25,7 @@ var Roles = map[string]config.Role{
 	kaldenv1.Admin_ListSlowRequests_FullMethodName:     config.RoleMonitor,
 	kaldenv1.Admin_StepClock_FullMethodName:            config.RoleAdmin,
 	kaldenv1.Admin_SetEvidenceTailCount_FullMethodName: config.RoleAdmin,
+	kaldenv1.Admin_PreferRacks_FullMethodName:          config.RoleAdmin,
 	kaldenv1.Admin_ListRanges_FullMethodName:           config.RoleAdmin,
 	kaldenv1.Admin_GetRange_FullMethodName:             config.RoleAdmin,
 	kaldenv1.Admin_SplitRange_FullMethodName:           config.RoleAdmin,
@@ -60,6 +62,8 @@ type Service struct {
 	checkReadiness func() error
 	// startTime is that of placement.Gateway.
 	startTime uint64
+	// gatewayRank is the latest answer to an announcement.
+	gatewayRank atomic.Uint32
 
 	// These fields hold the last answers of placement, and are used only on the loop.
 	nodesByStore map[protocol.StoreID]placement.NodeStatus

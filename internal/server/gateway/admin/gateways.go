@@ -16,11 +16,14 @@ func (s *Service) StartAnnouncements(checkReadiness func() error) {
 	announce := func(gateway placement.Gateway) {
 		eventloop.Spawn(loop, func(task *eventloop.Task) {
 			client := placement.Client{Loop: loop, Task: task, Sender: s.core.Router, Timing: s.core.Timing, Deadline: loop.Now() + interval}
-			_ = client.AnnounceGateway(gateway) // The next announcement is the retry.
+			// After an error, the next announcement is the retry.
+			if rank, _ := client.AnnounceGateway(gateway); rank != nil {
+				s.gatewayRank.Store(uint32(*rank))
+			}
 		})
 	}
 	// No gateway is ready at its start, which is not a problem to report.
-	loop.Post(func() { announce(placement.Gateway{Name: s.settings.Name}) })
+	loop.Post(func() { announce(placement.Gateway{Name: s.settings.Name, Rack: s.settings.Rack}) })
 	eventloop.Repeat(loop, interval, func() { announce(s.describeGateway()) })
 }
 
@@ -28,7 +31,7 @@ func (s *Service) StartAnnouncements(checkReadiness func() error) {
 func (s *Service) SetTransferRates(rates placement.TransferRates) { s.transferRates = rates }
 
 func (s *Service) describeGateway() placement.Gateway {
-	gateway := placement.Gateway{Name: s.settings.Name, StartTime: s.startTime, Rates: s.transferRates}
+	gateway := placement.Gateway{Name: s.settings.Name, Rack: s.settings.Rack, StartTime: s.startTime, Rates: s.transferRates}
 	if schedule := s.core.Transactions.GetTailSchedule(); len(schedule.Changes) > 0 {
 		gateway.Tails = placement.TailCount{Count: schedule.GetLatestCount(), ChangeCount: len(schedule.Changes)}
 	}
@@ -60,7 +63,7 @@ func (s *Service) ListGateways(ctx context.Context, _ *kaldenv1.ListGatewaysRequ
 func buildGatewayInfos(gateways []placement.Gateway) (infos []*kaldenv1.GatewayInfo) {
 	for _, gateway := range gateways {
 		infos = append(infos, &kaldenv1.GatewayInfo{
-			Name: gateway.Name, Problem: gateway.Problem, Url: gateway.URL, IsLive: !gateway.IsDown, StartTime: gateway.StartTime,
+			Name: gateway.Name, Rack: gateway.Rack, Problem: gateway.Problem, Url: gateway.URL, IsLive: !gateway.IsDown, StartTime: gateway.StartTime,
 			CommittedRate: uint32(gateway.Rates.Committed), RetryRate: uint32(gateway.Rates.Retry),
 		})
 	}

@@ -83,6 +83,8 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		StoppedReplicas:           listStoppedReplicas(summary.StoppedReplicas),
 		DegradedNodes:             listDegradedNodes(summary.DegradedNodes),
 		DegradedLinks:             listDegradedLinks(summary.DegradedLinks),
+		PreferredRacks:            summary.PreferredRacks,
+		LeadingRack:               summary.LeadingRack,
 		ClusterVersion:            uint32(s.core.Version.GetActive()),
 		Differences:               listDifferences(summary.Differences),
 		LockCount:                 uint32(summary.LockCount),
@@ -162,7 +164,7 @@ func (s *Service) probeRange(client placement.Client, key []byte) protocol.Range
 
 // estimateSummary derives what it can from the ranges whose leaders answered, and from the router.
 func (s *Service) estimateSummary(answered []protocol.RangeStatus) *placement.Summary {
-	summary := &placement.Summary{NodeCount: s.lastSummary.NodeCount, RangeCount: s.lastSummary.RangeCount}
+	summary := &placement.Summary{NodeCount: s.lastSummary.NodeCount, RangeCount: s.lastSummary.RangeCount, PreferredRacks: s.lastSummary.PreferredRacks}
 	liveStores := make(map[protocol.StoreID]bool)
 	for _, described := range answered {
 		for _, replica := range described.Descriptor.Replicas {

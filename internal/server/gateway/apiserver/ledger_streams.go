@@ -36,7 +36,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 	stream.buildResponse = func(items []*item) ledgerMessage {
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.TransferItemResult, len(items))
-		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items)), IsGatewayUnready: l.isUnready.Load()}
+		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items)), IsGatewayUnready: l.isUnready.Load(), GatewayRank: l.gatewayRank.Load()}
 		message.ReceivedBytes = getConnection(rpc.Context()).receivedBytes.Load()
 		for index, finished := range items {
 			result, err := getResult[*kaldenv1.TransferResult](finished)
@@ -75,7 +75,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 	stream.buildResponse = func(items []*item) ledgerMessage {
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.ReadItemResult, len(items))
-		message := &kaldenv1.StreamReadsResponse{Results: make([]*kaldenv1.ReadItemResult, len(items)), IsGatewayUnready: l.isUnready.Load()}
+		message := &kaldenv1.StreamReadsResponse{Results: make([]*kaldenv1.ReadItemResult, len(items)), IsGatewayUnready: l.isUnready.Load(), GatewayRank: l.gatewayRank.Load()}
 		message.ReceivedBytes = getConnection(rpc.Context()).receivedBytes.Load()
 		for index, finished := range items {
 			err := setReadResponse(&results[index], finished)

@@ -71,6 +71,7 @@ func (s *Server) publishReadiness(registry *prometheus.Registry) {
 	var latestCause atomic.Value
 	eventloop.Repeat(s.core.Loop, heartbeatInterval, func() {
 		s.isUnready.Store(s.checkReadiness() != nil)
+		s.gatewayRank.Store(s.admin.GetGatewayRank())
 		latestCause.Store(s.core.Health.GetCause())
 	})
 	for _, cause := range health.GatewayCauses {

@@ -58,7 +58,9 @@ type Server struct {
 	drainExpired      chan struct{}
 	// isUnready is the result of checkReadiness at the latest sample.
 	isUnready atomic.Bool
-	admin     *admin.Service
+	// gatewayRank is from the same sample.
+	gatewayRank atomic.Uint32
+	admin       *admin.Service
 
 	// These fields are used only on the loop. Writes and reads are admitted separately: reads wait
 	// for locks and are cheaper, so neither says anything about the capacity for the other.

@@ -42,6 +42,8 @@ type Options struct {
 	ClusterID string
 	// Address is the host:port of the API, or empty if the configuration names no host.
 	Address string
+	// Rack is that of the gateway's configuration, or empty.
+	Rack string
 	// BootID is that of config.ReadBootID, or empty.
 	BootID string
 	// Seeds are the addresses of nodes that are asked for routes when no other node is known.
@@ -133,7 +135,7 @@ func New(options Options) *Core {
 		Transactions: core.Transactions, PacedTransactions: core.Transactions.NewRandomReadClient(pacer),
 	})
 	core.Health = health.StartGatewayMonitor(health.GatewayOptions{
-		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger},
+		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger, GetSite: func() string { return options.Rack }},
 		Router:      core.Router, CPUCount: cmp.Or(options.CPUCount, defaultCPUCount), CanServe: func() bool { return core.checkService() == nil },
 	})
 	loop.Post(func() { eventloop.Spawn(loop, func(task *eventloop.Task) { core.runTailSizing(task, options) }) })

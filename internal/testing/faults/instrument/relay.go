@@ -2,37 +2,54 @@ package instrument
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/kalden/kalden/internal/network/relay"
 )
 
-// ImpairRelay makes the relays of this process follow the State in path, until ctx is done. It needs Linux.
-func ImpairRelay(ctx context.Context, path string) {
-	watchState(ctx, path, func(state *State) error { return relay.SetImpairments((&linkSelector{state: state}).selectImpairments) })
+// ImpairRelay makes the relays of this process delay connections by racks, and follow the State in path until ctx is done.
+// path may be empty. It needs Linux.
+func ImpairRelay(ctx context.Context, path string, racks *RackDelay) error {
+	applyState := func(state *State) error {
+		selector := &linkSelector{state: state, sources: sourceFinder{listProcesses: state.listProcesses}}
+		return relay.SetImpairments(func(connection relay.Connection) (sent, received relay.Impairment) {
+			sent, received = selector.selectImpairments(connection)
+			delay, err := racks.findDelay(connection)
+			if err != nil {
+				slog.Error("cannot identify the racks of a connection", "error", err)
+			}
+			sent.Delay, received.Delay = sent.Delay+delay, received.Delay+delay
+			return sent, received
+		})
+	}
+	if err := applyState(new(State)); err != nil || path == "" {
+		return err
+	}
+	watchState(ctx, path, applyState)
+	return nil
+}
+
+func (s *State) listProcesses() (map[int]string, error) {
+	names := make(map[int]string)
+	for name, pid := range s.PIDs {
+		names[pid] = name
+	}
+	return names, nil
 }
 
 type linkSelector struct {
-	state *State
-	// sources has, as of readTime, the process that owns each connection, by its local port and remote address.
-	sources  map[string]string
-	readTime time.Time
+	state   *State
+	sources sourceFinder
 }
 
 func (s *linkSelector) selectImpairments(connection relay.Connection) (sent, received relay.Impairment) {
 	if len(s.state.Links) == 0 {
 		return sent, received
 	}
-	if connection.OpenTime.After(s.readTime) {
-		if err := s.readSources(); err != nil {
-			slog.Error("cannot identify the source of a connection", "error", err)
-		}
+	source, err := s.sources.findSource(connection)
+	if err != nil {
+		slog.Error("cannot identify the source of a connection", "error", err)
 	}
-	source := s.sources[fmt.Sprint(connection.SourcePort, " ", connection.ListenAddress)]
 	target := s.state.Addresses[connection.ListenAddress]
 	for _, fault := range s.state.Links {
 		switch {
@@ -44,30 +61,4 @@ func (s *linkSelector) selectImpairments(connection relay.Connection) (sent, rec
 		}
 	}
 	return sent, received
-}
-
-// readSources asks the kernel, because TLS hides the certificate of a connection's source.
-func (s *linkSelector) readSources() error {
-	s.sources, s.readTime = map[string]string{}, time.Now()
-	files, err := procfs.NewDefaultFS()
-	if err != nil {
-		return err
-	}
-	owners := map[string]string{}
-	for name, pid := range s.state.PIDs {
-		// A process that has exited has no connections.
-		if process, err := files.Proc(pid); err == nil {
-			targets, _ := process.FileDescriptorTargets()
-			for _, target := range targets {
-				owners[target] = name
-			}
-		}
-	}
-	sockets, err := files.NetTCP() //nolint:staticcheck // Netlink is faster, but this runs only when a fault or a connection begins.
-	for _, socket := range sockets {
-		if name := owners[fmt.Sprintf("socket:[%d]", socket.Inode)]; name != "" {
-			s.sources[fmt.Sprintf("%d %s:%d", socket.LocalPort, socket.RemAddr, socket.RemPort)] = name
-		}
-	}
-	return err
 }

@@ -67,6 +67,16 @@ func (c *Cluster) SetTailCount(tailCount int) {
 	})
 }
 
+// PreferRacks implements faults.Administration.
+func (c *Cluster) PreferRacks(racks []string) {
+	c.startCall(maxFaultDuration, func(ctx context.Context) func() {
+		if _, err := c.client.Admin.PreferRacks(ctx, &kaldenv1.PreferRacksRequest{Racks: racks, Clear: len(racks) == 0}); err != nil {
+			return nil
+		}
+		return func() { c.options.OnStep("prefer_racks", fmt.Sprint(racks)) }
+	})
+}
+
 // TransferLeader implements faults.Administration. The tail moves to any of its followers.
 func (c *Cluster) TransferLeader(node string) bool {
 	return c.changeRange(node, "transfer_leader", func(ctx context.Context, selector *kaldenv1.RangeSelector) (*kaldenv1.RangeInfo, error) {

@@ -113,7 +113,7 @@ func (c *Cluster) ListNodes() []string { return c.listNames(c.local.Nodes) }
 func (c *Cluster) ListGateways() []string { return c.listNames(c.local.Gateways) }
 
 // GetRack implements faults.Processes.
-func (c *Cluster) GetRack(node string) string { return c.local.FindProcess(node).Rack }
+func (c *Cluster) GetRack(process string) string { return c.local.FindProcess(process).Rack }
 
 // IsRunning implements faults.Processes.
 func (c *Cluster) IsRunning(process string) bool { return c.local.FindProcess(process).IsRunning() }
