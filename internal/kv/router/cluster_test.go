@@ -268,6 +268,6 @@ func (c *fakeCluster) requireIdle(t *testing.T) {
 	c.world.RunFor(time.Minute)
 	require.Equal(t, eventCount, c.world.GetEventCount())
 	require.Empty(t, c.router.transmissions)
-	require.Empty(t, c.router.missesByGap)
+	require.Empty(t, c.router.routes.missesByGap)
 	require.Empty(t, c.router.blockedRanges)
 }

@@ -57,7 +57,7 @@ func (c *confirmation) isQuorum(replicaBits uint64) bool {
 func (r *Router) beginConfirmation(batch *request, now time.Duration) (claim protocol.Claim, isProvisional bool) {
 	entry := batch.entry
 	descriptor := entry.route.Descriptor
-	if batch.kind&^protocol.KindBackground != protocol.KindRead || r.isBackground || now < entry.nextProvisionalTime ||
+	if batch.kind&^protocol.KindBackground != protocol.KindRead || r.nodes.isBackground || now < entry.nextProvisionalTime ||
 		len(descriptor.Replicas) > maxConfirmedReplicaCount || keyspace.GetTable(descriptor.StartKey) == keyspace.TablePlacement {
 		return claim, false
 	}
@@ -65,7 +65,7 @@ func (r *Router) beginConfirmation(batch *request, now time.Duration) (claim pro
 		// A result shows who leads, but not in which term.
 		if entry.leader == batch.target {
 			entry.nextProvisionalTime = now + r.timing.Apply(provisionalReadBackoff)
-			r.sendLocate(batch.target, descriptor.StartKey)
+			r.nodes.sendLocate(batch.target, descriptor.StartKey)
 		}
 		return claim, false
 	}
@@ -75,7 +75,7 @@ func (r *Router) beginConfirmation(batch *request, now time.Duration) (claim pro
 	state.confirmed = state.getBit(entry.route.Leader)
 	for index, voter := range entry.replicaNodes {
 		if voter.isDown {
-			r.markUsed(voter)
+			r.nodes.markUsed(voter)
 		}
 		if voter.isDown || voter == batch.target || descriptor.Replicas[index].Role == quorum.RoleLearner {
 			state.refused |= 1 << index &^ state.confirmed
@@ -104,7 +104,7 @@ func (r *Router) handleProvisionalResponse(sent transmission, source *node, resp
 		}
 		batch.entry.nextBareQuorumTime = now + r.timing.Apply(provisionalReadBackoff)
 		if state.isQuorum(state.confirmed | ^state.refused) {
-			r.askRemainingVoters(state, now)
+			r.confirmer.askRemainingVoters(state, now)
 		} else {
 			r.fallBackToLeader(batch, now)
 		}

@@ -119,7 +119,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 	const nodeCount = 6
 	cluster := newFakeCluster(t, seed, nodeCount)
 	world, random := cluster.world, cluster.world.GetRandom()
-	cluster.router.cache.capacity = 4
+	cluster.router.routes.cache.capacity = 4
 	world.PreserveOrder = false
 	reliableRoute := world.Route
 	world.Route = func(_, _ string, _ []byte) (delays []time.Duration) {

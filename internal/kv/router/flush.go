@@ -59,12 +59,12 @@ func (r *Router) flushOperations() {
 	if r.postponeFlush(now) {
 		return
 	}
-	if r.hasNewLeaders {
-		r.hasNewLeaders = false
+	if r.routes.hasNewLeaders {
+		r.routes.hasNewLeaders = false
 		r.rerouteLateRequests(now)
 	}
-	if r.hasNewRanges {
-		r.hasNewRanges = false
+	if r.routes.hasNewRanges {
+		r.routes.hasNewRanges = false
 		r.resolveMisses()
 	}
 	// A Directory call can append to dirtyRanges.
@@ -74,12 +74,9 @@ func (r *Router) flushOperations() {
 		r.flushRange(entry, now)
 	}
 	r.dirtyRanges = resetSlice(r.dirtyRanges)
-	r.askQuorums(now)
-	r.pacer.recordFlush(now, len(r.framedNodes))
-	for _, target := range r.framedNodes {
-		r.sendFrame(target)
-	}
-	r.framedNodes = resetSlice(r.framedNodes)
+	r.confirmer.askQuorums(now)
+	r.pacer.recordFlush(now, len(r.nodes.framed))
+	r.nodes.sendFrames()
 }
 
 func (r *Router) flushRange(entry *cachedRange, now time.Duration) {
@@ -133,7 +130,7 @@ func (r *Router) searchLeader(entry *cachedRange, now time.Duration) {
 		search.nextRefreshTime = now + r.getLookupInterval(elapsed)
 		r.queryDirectory(key, now, func() {})
 		r.queryDirectoryReplicas(key)
-		r.queryKnownNodes(key, elapsed)
+		r.nodes.queryKnownNodes(key, elapsed)
 	}
 }
 
@@ -144,7 +141,7 @@ func (r *Router) chooseReplica(entry *cachedRange) (target *node, liveCount int)
 	for offset := range entry.replicaNodes {
 		candidate := entry.replicaNodes[(firstIndex+offset)%len(entry.replicaNodes)]
 		if candidate.isDown {
-			r.markUsed(candidate)
+			r.nodes.markUsed(candidate)
 			continue
 		}
 		liveCount++
@@ -190,25 +187,4 @@ func recycleOperations(operations []pendingOperation) []pendingOperation {
 		return nil
 	}
 	return resetSlice(operations)
-}
-
-// appendRequest adds a request with a new ID to the unsent frame of target, and returns the ID.
-func (r *Router) appendRequest(target *node, encoded protocol.Request) uint64 {
-	r.lastRequestID++
-	encoded.ID = r.lastRequestID
-	r.appendToFrame(target, &encoded)
-	return encoded.ID
-}
-
-func (r *Router) appendToFrame(target *node, encoded *protocol.Request) {
-	if len(target.frame) >= maxFrameBytes {
-		r.sendFrame(target)
-	}
-	if len(target.frame) == 0 {
-		target.frame = protocol.BeginRequestFrame(target.frame, r.owner)
-		r.framedNodes = append(r.framedNodes, target)
-		r.markUsed(target)
-		r.scheduleFlush()
-	}
-	target.frame = encoded.AppendTo(target.frame)
 }

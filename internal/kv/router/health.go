@@ -6,7 +6,7 @@ import "slices"
 
 // ListActiveNodes returns the addresses of the nodes under heartbeats.
 func (r *Router) ListActiveNodes() (live, silent []string) {
-	for _, target := range r.activeNodes {
+	for _, target := range r.nodes.active {
 		if target.isDown {
 			silent = append(silent, target.address)
 		} else {
@@ -18,8 +18,8 @@ func (r *Router) ListActiveNodes() (live, silent []string) {
 
 // KeepNodesActive continues the current heartbeats although the router has no work. Call it in each interval.
 func (r *Router) KeepNodesActive() {
-	r.busyCount = idleHeartbeatLimit
-	for _, target := range r.activeNodes {
+	r.nodes.busyCount = idleHeartbeatLimit
+	for _, target := range r.nodes.active {
 		target.idleCount = 0
 	}
 }

@@ -38,26 +38,9 @@ type miss struct {
 	isFinished        bool
 }
 
-// findNeighbor returns the last cached range before key in the table of key, or nil.
-func (r *Router) findNeighbor(key []byte) *cachedRange {
-	neighbor := r.cache.findFloor(key)
-	if neighbor == nil || !bytes.HasPrefix(neighbor.route.Descriptor.StartKey, key[:min(len(key), 1)]) {
-		return nil
-	}
-	return neighbor
-}
-
-// findGap returns miss.gap for a key without a route.
-func (r *Router) findGap(key []byte) []byte {
-	if neighbor := r.findNeighbor(key); neighbor != nil {
-		return neighbor.route.Descriptor.EndKey
-	}
-	return key[:min(len(key), 1)]
-}
-
 // getLookupDuration returns how long the route of key has been sought, or 0. Another key of its gap may have a range that answers.
 func (r *Router) getLookupDuration(key []byte) time.Duration {
-	if lookup := r.missesByGap[string(r.findGap(key))]; lookup != nil && bytes.Equal(lookup.key, key) {
+	if lookup := r.routes.missesByGap[string(r.routes.findGap(key))]; lookup != nil && bytes.Equal(lookup.key, key) {
 		return r.loop.Now() - lookup.startTime
 	}
 	return 0
@@ -65,12 +48,12 @@ func (r *Router) getLookupDuration(key []byte) time.Duration {
 
 func (r *Router) addMiss(kind protocol.Kind, pending pendingOperation) {
 	key := pending.operation.GetKey()
-	gap := r.findGap(key)
-	lookup := r.missesByGap[string(gap)]
+	gap := r.routes.findGap(key)
+	lookup := r.routes.missesByGap[string(gap)]
 	if lookup == nil {
 		lookup = &miss{gap: string(gap), key: bytes.Clone(key), startTime: r.loop.Now()}
-		r.missesByGap[lookup.gap] = lookup
-		r.misses = append(r.misses, lookup)
+		r.routes.missesByGap[lookup.gap] = lookup
+		r.routes.misses = append(r.routes.misses, lookup)
 		r.loop.Defer(func() { r.lookUpMiss(lookup, true) })
 		r.scheduleSweep()
 	}
@@ -89,7 +72,7 @@ func (r *Router) lookUpMiss(lookup *miss, isFirstAttempt bool) {
 	now := r.loop.Now()
 	elapsed := now - lookup.startTime
 	r.loop.After(r.getLookupInterval(elapsed), func() { r.lookUpMiss(lookup, false) })
-	hasDirectory := r.hasDirectory(lookup.key)
+	hasDirectory := r.routes.hasDirectory(lookup.key)
 	if hasDirectory && !lookup.isAskingDirectory {
 		lookup.isAskingDirectory = true
 		r.queryDirectory(lookup.key, now, func() { lookup.isAskingDirectory, lookup.hasAskedDirectory = false, true })
@@ -98,15 +81,15 @@ func (r *Router) lookUpMiss(lookup *miss, isFirstAttempt bool) {
 		return
 	}
 	// The replicas of the preceding range hold the key if a split created the gap.
-	if neighbor := r.findNeighbor(lookup.key); neighbor != nil {
+	if neighbor := r.routes.findNeighbor(lookup.key); neighbor != nil {
 		for _, target := range neighbor.replicaNodes {
-			r.sendLocate(target, lookup.key)
+			r.nodes.sendLocate(target, lookup.key)
 		}
 	}
 	r.queryDirectoryReplicas(lookup.key)
 	// If every node searched whenever the directory is busy, each would connect to all the others.
-	if !r.isBackground || !hasDirectory || lookup.hasAskedDirectory {
-		r.queryKnownNodes(lookup.key, elapsed)
+	if !r.nodes.isBackground || !hasDirectory || lookup.hasAskedDirectory {
+		r.nodes.queryKnownNodes(lookup.key, elapsed)
 	}
 }
 
@@ -114,7 +97,9 @@ func (r *Router) lookUpMiss(lookup *miss, isFirstAttempt bool) {
 // the others. It returns false if there is no operation, or if one has a route by now.
 func (r *Router) chooseLookupKey(lookup *miss) bool {
 	operations := slices.Concat(lookup.queues[:]...)
-	hasRoute := func(pending pendingOperation) bool { return r.cache.findRange(pending.operation.GetKey()) != nil }
+	hasRoute := func(pending pendingOperation) bool {
+		return r.routes.cache.findRange(pending.operation.GetKey()) != nil
+	}
 	if len(operations) == 0 || slices.ContainsFunc(operations, hasRoute) {
 		return false
 	}
@@ -123,15 +108,15 @@ func (r *Router) chooseLookupKey(lookup *miss) bool {
 }
 
 func (r *Router) resolveMisses() {
-	r.finishMisses(func(lookup *miss) bool { return r.cache.findRange(lookup.key) != nil })
+	r.finishMisses(func(lookup *miss) bool { return r.routes.cache.findRange(lookup.key) != nil })
 }
 
 // finishMisses removes the misses that match, and routes their operations again.
 func (r *Router) finishMisses(matches func(*miss) bool) {
 	var finished []*miss
-	r.misses = slices.DeleteFunc(r.misses, func(lookup *miss) bool {
+	r.routes.misses = slices.DeleteFunc(r.routes.misses, func(lookup *miss) bool {
 		if lookup.isFinished = matches(lookup); lookup.isFinished {
-			delete(r.missesByGap, lookup.gap)
+			delete(r.routes.missesByGap, lookup.gap)
 			finished = append(finished, lookup)
 		}
 		return lookup.isFinished
@@ -147,15 +132,11 @@ func (r *Router) getLookupInterval(elapsed time.Duration) time.Duration {
 	return min(max(elapsed/2, r.timing.Apply(minLookupInterval)), r.timing.Apply(maxLookupInterval))
 }
 
-func (r *Router) hasDirectory(key []byte) bool {
-	return r.directory != nil && len(key) > 0 && !keyspace.GetTable(key).IsSystem()
-}
-
 // queryDirectory does nothing unless hasDirectory(key). A failure needs no handling, because the
 // caller repeats the lookup while operations wait.
 func (r *Router) queryDirectory(key []byte, now time.Duration, done func()) {
-	if r.hasDirectory(key) {
-		r.directory(bytes.Clone(key), now+r.timing.Apply(directoryTimeout), func(routes []protocol.Route, _ error) {
+	if r.routes.hasDirectory(key) {
+		r.routes.directory(bytes.Clone(key), now+r.timing.Apply(directoryTimeout), func(routes []protocol.Route, _ error) {
 			r.AddRoutes(routes)
 			done()
 		})
@@ -164,27 +145,10 @@ func (r *Router) queryDirectory(key []byte, now time.Duration, done func()) {
 
 // queryDirectoryReplicas asks the replicas of placement while it does not answer. Each has the directory.
 func (r *Router) queryDirectoryReplicas(key []byte) {
-	entry := r.cache.findRange(keyspace.TablePlacement.GetStartKey())
-	if r.hasDirectory(key) && entry != nil && entry.getUnansweredDuration() >= r.timing.Apply(leaderPollInterval) {
+	entry := r.routes.cache.findRange(keyspace.TablePlacement.GetStartKey())
+	if r.routes.hasDirectory(key) && entry != nil && entry.getUnansweredDuration() >= r.timing.Apply(leaderPollInterval) {
 		for _, target := range entry.replicaNodes {
-			r.sendLocate(target, key)
+			r.nodes.sendLocate(target, key)
 		}
 	}
-}
-
-// queryKnownNodes sends KindLocate to the next known nodes in rotation.
-func (r *Router) queryKnownNodes(key []byte, elapsed time.Duration) {
-	fanout := min(minLocateFanout+int(elapsed/r.timing.Apply(minLookupInterval)), maxLocateFanout, len(r.knownNodes))
-	if r.isBackground {
-		fanout = min(fanout, backgroundLocateFanout)
-	}
-	for range fanout {
-		r.locateCursor = (r.locateCursor + 1) % len(r.knownNodes)
-		r.sendLocate(r.knownNodes[r.locateCursor], key)
-	}
-}
-
-// sendLocate keeps no state, because HandleFrame adopts the routes of every response.
-func (r *Router) sendLocate(target *node, key []byte) {
-	r.appendRequest(target, protocol.Request{Kind: protocol.KindLocate, Operations: key})
 }

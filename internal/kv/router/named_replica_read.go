@@ -13,26 +13,26 @@ const namedReadResendInterval = time.Second
 // SendToReplica executes operation as a background KindReplicaRead on the node at address. It fails with
 // protocol.ErrNoReplica if that node is down or refuses the read, or if no route is cached.
 func (r *Router) SendToReplica(address string, deadline time.Duration, operation protocol.Operation) {
-	r.lastRequestID++
-	requestID := r.lastRequestID
-	r.namedReplicaReads[requestID] = operation
-	r.transmitNamedReplicaRead(requestID, r.getNode(address))
+	r.nodes.lastRequestID++
+	requestID := r.nodes.lastRequestID
+	r.replicaReads.named[requestID] = operation
+	r.transmitNamedReplicaRead(requestID, r.nodes.getNode(address))
 	r.loop.After(deadline-r.loop.Now(), func() { r.completeNamedReplicaRead(requestID, nil, protocol.ErrDeadlineExceeded) })
 }
 
 func (r *Router) transmitNamedReplicaRead(requestID uint64, target *node) {
-	operation, isPending := r.namedReplicaReads[requestID]
+	operation, isPending := r.replicaReads.named[requestID]
 	if !isPending {
 		return
 	}
-	r.markUsed(target) // Heartbeats then reveal its recovery.
-	entry := r.cache.findRange(operation.GetKey())
+	r.nodes.markUsed(target) // Heartbeats then reveal its recovery.
+	entry := r.routes.cache.findRange(operation.GetKey())
 	if entry == nil || target.isDown {
 		r.loop.Post(func() { r.completeNamedReplicaRead(requestID, nil, protocol.ErrNoReplica) })
 		return
 	}
 	descriptor := entry.route.Descriptor
-	r.appendToFrame(target, &protocol.Request{
+	r.nodes.appendToFrame(target, &protocol.Request{
 		ID: requestID, RangeID: descriptor.ID, Epoch: descriptor.Epoch, Kind: protocol.KindReplicaRead, IsBackground: true, Operations: appendOperation(nil, operation),
 	})
 	r.loop.After(r.timing.Apply(namedReadResendInterval), func() { r.transmitNamedReplicaRead(requestID, target) })
@@ -48,8 +48,8 @@ func (r *Router) handleNamedReplicaResponse(response *protocol.Response) {
 }
 
 func (r *Router) completeNamedReplicaRead(requestID uint64, result []byte, err error) {
-	if operation, isPending := r.namedReplicaReads[requestID]; isPending {
-		delete(r.namedReplicaReads, requestID)
+	if operation, isPending := r.replicaReads.named[requestID]; isPending {
+		delete(r.replicaReads.named, requestID)
 		operation.Complete(result, err)
 	}
 }

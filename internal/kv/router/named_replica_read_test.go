@@ -23,9 +23,9 @@ func (c *fakeCluster) requireNamedReplicaRead(t *testing.T, limit time.Duration,
 
 func TestHeartbeatBeforeFlushKeepsNamedReplicaRead(t *testing.T) {
 	cluster := newCachedCluster(t)
-	cluster.router.isBackground = true
+	cluster.router.nodes.isBackground = true
 	cluster.nodes[2].answerReplicaReads("ok:")
-	cluster.requireNamedReplicaRead(t, time.Millisecond, cluster.router.checkNodes)
+	cluster.requireNamedReplicaRead(t, time.Millisecond, cluster.router.nodes.checkNodes)
 }
 
 func TestLostNamedReplicaReadIsRepeated(t *testing.T) {

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
 )
 
 const (
@@ -39,117 +41,189 @@ type node struct {
 	replicaLoad       replicaLoad
 }
 
-func (r *Router) getNode(address string) *node {
-	target := r.nodesByAddress[address]
+// nodeObserver is the part of the Router that a nodeSet calls.
+type nodeObserver interface {
+	handleNodeUp(source *node)
+	// handleNodeDown must empty target.requests.
+	handleNodeDown(target *node)
+	// hasBlockedOperations reports whether operations wait for a route or a leader.
+	hasBlockedOperations() bool
+}
+
+// nodeSet holds the known nodes. It builds their frames, exchanges heartbeats with them, and decides which are down.
+type nodeSet struct {
+	loop     eventloop.Loop
+	network  transport.Network
+	timing   protocol.Timing
+	trace    *slowtrace.Trace
+	observer nodeObserver
+	owner    protocol.OwnerID
+
+	isBackground bool
+
+	byAddress map[string]*node
+	// known is in order of discovery, and locateCursor rotates through it.
+	known        []*node
+	locateCursor int
+	// active nodes exchange heartbeats. framed nodes have an unsent frame.
+	active, framed []*node
+	// busyCount rises with each heartbeat interval in which the router had work, and falls with others.
+	busyCount     int
+	lastRequestID uint64
+
+	// scheduleFlush leads to a call of sendFrames.
+	scheduleFlush, scheduleHeartbeat func()
+}
+
+func (s *nodeSet) getNode(address string) *node {
+	target := s.byAddress[address]
 	if target == nil {
-		target = &node{address: address, traceID: r.trace.RegisterNode(address)}
-		r.nodesByAddress[address] = target
-		r.knownNodes = append(r.knownNodes, target)
+		target = &node{address: address, traceID: s.trace.RegisterNode(address)}
+		s.byAddress[address] = target
+		s.known = append(s.known, target)
 	}
 	return target
 }
 
-func (r *Router) sendFrame(target *node) {
+func (s *nodeSet) sendFrame(target *node) {
 	if len(target.frame) == 0 {
 		return
 	}
 	target.hasSent = true
 	if cap(target.frame) > maxRetainedFrameBytes {
-		r.network.Send(target.address, target.frame)
+		s.network.Send(target.address, target.frame)
 		target.frame = nil
 		return
 	}
-	r.network.Send(target.address, bytes.Clone(target.frame))
+	s.network.Send(target.address, bytes.Clone(target.frame))
 	target.frame = target.frame[:0]
 }
 
-func (r *Router) sendHeartbeat(target *node) {
-	r.network.Send(target.address, protocol.BeginRequestFrame(nil, r.owner))
+func (s *nodeSet) sendHeartbeat(target *node) {
+	s.network.Send(target.address, protocol.BeginRequestFrame(nil, s.owner))
 }
 
 // markUsed keeps target under heartbeats for idleHeartbeatLimit more intervals.
-func (r *Router) markUsed(target *node) {
+func (s *nodeSet) markUsed(target *node) {
 	target.idleCount = 0
 	if target.isActive {
 		return
 	}
 	// The current interval is partial, so it does not count as silent.
 	target.isActive, target.silentCount = true, -1
-	r.activeNodes = append(r.activeNodes, target)
-	r.scheduleHeartbeat()
+	s.active = append(s.active, target)
+	s.scheduleHeartbeat()
 	if target.isDown {
-		r.sendHeartbeat(target)
+		s.sendHeartbeat(target)
 	}
 }
 
-func (r *Router) recordResponse(source *node) {
+func (s *nodeSet) recordResponse(source *node) {
 	source.hasReceived = true
 	if !source.isDown {
 		return
 	}
 	source.isDown = false
-	for _, entry := range r.blockedRanges {
-		if entry.leader == source {
-			r.releaseQueues(entry)
-		}
-	}
+	s.observer.handleNodeUp(source)
 }
 
-func (r *Router) markDown(target *node) {
+func (s *nodeSet) markDown(target *node) {
 	target.isDown, target.latency = true, latencyEstimate{}
-	for len(target.requests) > 0 {
-		r.finishRequest(target.requests[0])
-	}
+	s.observer.handleNodeDown(target)
 }
 
-// HandleDisconnect implements transport.Handler.
-func (r *Router) HandleDisconnect(peer string) {
+func (s *nodeSet) handleDisconnect(peer string) {
 	// The transport closes idle connections, which says nothing about the node.
-	target := r.nodesByAddress[peer]
+	target := s.byAddress[peer]
 	if target == nil || !target.isActive {
 		return
 	}
 	if !target.isDown {
 		// Only the connection may have failed. The response to this heartbeat then ends the outage.
-		r.sendHeartbeat(target)
+		s.sendHeartbeat(target)
 	}
-	r.markDown(target)
+	s.markDown(target)
 }
 
 // checkNodes runs once per heartbeat interval while any node is active. A transaction that holds locks
 // always has work in the router, so heartbeats outlast the work only by as long as it lasted.
-func (r *Router) checkNodes() {
-	if len(r.blockedRanges)+len(r.misses) > 0 || slices.ContainsFunc(r.activeNodes, func(target *node) bool { return target.hasSent || len(target.requests) > 0 }) {
-		r.busyCount = min(r.busyCount+1, idleHeartbeatLimit)
+func (s *nodeSet) checkNodes() {
+	if s.observer.hasBlockedOperations() || slices.ContainsFunc(s.active, func(target *node) bool { return target.hasSent || len(target.requests) > 0 }) {
+		s.busyCount = min(s.busyCount+1, idleHeartbeatLimit)
 	} else {
-		r.busyCount = max(r.busyCount-1, 0)
+		s.busyCount = max(s.busyCount-1, 0)
 	}
-	r.activeNodes = slices.DeleteFunc(r.activeNodes, func(target *node) bool {
-		r.checkNode(target)
+	s.active = slices.DeleteFunc(s.active, func(target *node) bool {
+		s.checkNode(target)
 		return !target.isActive
 	})
-	if len(r.activeNodes) > 0 {
-		r.scheduleHeartbeat()
+	if len(s.active) > 0 {
+		s.scheduleHeartbeat()
 	}
 }
 
-func (r *Router) checkNode(target *node) {
+func (s *nodeSet) checkNode(target *node) {
 	target.silentCount++
 	if target.hasReceived {
 		target.silentCount = 0
 	}
 	if target.silentCount >= protocol.SilentHeartbeatLimit {
-		r.markDown(target)
+		s.markDown(target)
 	}
 	target.idleCount++
 	if len(target.requests) > 0 {
 		target.idleCount = 0
 	}
-	isIdle := target.idleCount > idleHeartbeatLimit || r.busyCount == 0 || r.isBackground && target.idleCount > 0
+	isIdle := target.idleCount > idleHeartbeatLimit || s.busyCount == 0 || s.isBackground && target.idleCount > 0
 	if isIdle && len(target.frame) == 0 {
 		target.isActive, target.frame, target.latency = false, nil, latencyEstimate{}
 	} else if !target.hasSent || !target.hasReceived {
-		r.sendHeartbeat(target)
+		s.sendHeartbeat(target)
 	}
 	target.hasSent, target.hasReceived, target.rationedPollCount = false, false, 0
+}
+
+// appendRequest adds a request with a new ID to the unsent frame of target, and returns the ID.
+func (s *nodeSet) appendRequest(target *node, encoded protocol.Request) uint64 {
+	s.lastRequestID++
+	encoded.ID = s.lastRequestID
+	s.appendToFrame(target, &encoded)
+	return encoded.ID
+}
+
+func (s *nodeSet) appendToFrame(target *node, encoded *protocol.Request) {
+	if len(target.frame) >= maxFrameBytes {
+		s.sendFrame(target)
+	}
+	if len(target.frame) == 0 {
+		target.frame = protocol.BeginRequestFrame(target.frame, s.owner)
+		s.framed = append(s.framed, target)
+		s.markUsed(target)
+		s.scheduleFlush()
+	}
+	target.frame = encoded.AppendTo(target.frame)
+}
+
+func (s *nodeSet) sendFrames() {
+	for _, target := range s.framed {
+		s.sendFrame(target)
+	}
+	s.framed = resetSlice(s.framed)
+}
+
+// queryKnownNodes sends KindLocate to the next known nodes in rotation.
+func (s *nodeSet) queryKnownNodes(key []byte, elapsed time.Duration) {
+	fanout := min(minLocateFanout+int(elapsed/s.timing.Apply(minLookupInterval)), maxLocateFanout, len(s.known))
+	if s.isBackground {
+		fanout = min(fanout, backgroundLocateFanout)
+	}
+	for range fanout {
+		s.locateCursor = (s.locateCursor + 1) % len(s.known)
+		s.sendLocate(s.known[s.locateCursor], key)
+	}
+}
+
+// sendLocate keeps no state, because HandleFrame adopts the routes of every response.
+func (s *nodeSet) sendLocate(target *node, key []byte) {
+	s.appendRequest(target, protocol.Request{Kind: protocol.KindLocate, Operations: key})
 }

@@ -16,17 +16,17 @@ type Reachability struct {
 
 // MeasureReachability visits every cached range.
 func (r *Router) MeasureReachability() (reachability Reachability) {
-	reachability.RangeCount = r.cache.tree.Len()
-	for _, target := range r.activeNodes {
+	reachability.RangeCount = r.routes.cache.tree.Len()
+	for _, target := range r.nodes.active {
 		if !target.isDown {
 			reachability.LiveNodeCount++
 		}
 	}
 	isDown := func(replica protocol.Replica) bool {
-		target := r.nodesByAddress[replica.Address]
+		target := r.nodes.byAddress[replica.Address]
 		return target != nil && target.isActive && target.isDown
 	}
-	r.cache.tree.Scan(func(item cacheItem) bool {
+	r.routes.cache.tree.Scan(func(item cacheItem) bool {
 		descriptor := item.entry.route.Descriptor
 		if !descriptor.HasQuorum(func(replica protocol.Replica) bool { return !isDown(replica) }) {
 			reachability.UnavailableRangeCount++
@@ -40,7 +40,7 @@ func (r *Router) MeasureReachability() (reachability Reachability) {
 
 // ListCachedRanges returns the descriptors of the cached ranges, in key order.
 func (r *Router) ListCachedRanges() (descriptors []*protocol.Descriptor) {
-	r.cache.tree.Scan(func(item cacheItem) bool {
+	r.routes.cache.tree.Scan(func(item cacheItem) bool {
 		descriptors = append(descriptors, item.entry.route.Descriptor)
 		return true
 	})

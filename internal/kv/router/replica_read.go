@@ -72,11 +72,20 @@ type replicaRead struct {
 }
 
 // startReplicaRead sends a background read to the leader first, because that path is paced.
+// replicaReads holds the unanswered reads of protocol.KindReplicaRead, by request ID.
+type replicaReads struct {
+	byRequestID map[uint64]*replicaRead
+	// named holds the calls of SendToReplica.
+	named map[uint64]protocol.Operation
+	// hedgeDebt is the number of replica reads that must start to pay for the past hedges.
+	hedgeDebt int
+}
+
 func (r *Router) startReplicaRead(flags protocol.Kind, deadline time.Duration, operation protocol.ReplicaOperation) {
 	read := &replicaRead{operation: operation, router: r, flags: flags, deadline: deadline, hedgeDelay: r.timing.Apply(minHedgeDelay)}
 	read.Key, read.Payload = bytes.Clone(operation.GetKey()), operation.AppendTo(nil)
-	r.hedgeDebt = max(r.hedgeDebt-1, 0)
-	entry, now := r.cache.findRange(read.Key), r.loop.Now()
+	r.replicaReads.hedgeDebt = max(r.replicaReads.hedgeDebt-1, 0)
+	entry, now := r.routes.cache.findRange(read.Key), r.loop.Now()
 	if flags != 0 {
 		read.hedgeDelay = r.timing.Apply(maxHedgeDelay)
 	} else if target, _ := read.selectReplica(entry); target != nil && now < deadline {
@@ -106,7 +115,7 @@ func (read *replicaRead) selectReplica(entry *cachedRange) (best *node, bestAskC
 	now := read.router.loop.Now()
 	for _, candidate := range entry.replicaNodes {
 		if candidate.isDown {
-			read.router.markUsed(candidate)
+			read.router.nodes.markUsed(candidate)
 			continue
 		}
 		askCount := 0
@@ -128,12 +137,12 @@ func (read *replicaRead) selectReplica(entry *cachedRange) (best *node, bestAskC
 func (read *replicaRead) askReplica(entry *cachedRange, target *node) {
 	r, descriptor := read.router, entry.route.Descriptor
 	r.encodeBuffer = appendOperation(r.encodeBuffer[:0], read)
-	id := r.appendRequest(target, protocol.Request{
+	id := r.nodes.appendRequest(target, protocol.Request{
 		RangeID: descriptor.ID, Epoch: descriptor.Epoch, Kind: protocol.KindReplicaRead, IsBackground: read.flags != 0, Operations: r.encodeBuffer,
 	})
 	r.operationCount++
 	target.replicaLoad.pendingCount++
-	r.replicaReads[id], read.attempts = read, append(read.attempts, replicaAttempt{target, id, r.loop.Now()})
+	r.replicaReads.byRequestID[id], read.attempts = read, append(read.attempts, replicaAttempt{target, id, r.loop.Now()})
 }
 
 func (read *replicaRead) askLeader() {
@@ -162,10 +171,10 @@ func (read *replicaRead) takeHedge(entry *cachedRange) bool {
 		r.loop.Now()-max(last.sendTime, last.target.replicaLoad.answerTime) >= r.timing.Apply(leaderPollInterval) {
 		return true
 	}
-	if r.hedgeDebt >= readsPerHedge*maxHedgeBurst {
+	if r.replicaReads.hedgeDebt >= readsPerHedge*maxHedgeBurst {
 		return false
 	}
-	r.hedgeDebt += readsPerHedge
+	r.replicaReads.hedgeDebt += readsPerHedge
 	return true
 }
 
@@ -174,7 +183,7 @@ func (read *replicaRead) sendHedge() {
 		return
 	}
 	r := read.router
-	entry := r.cache.findRange(read.Key)
+	entry := r.routes.cache.findRange(read.Key)
 	target, askCount := read.selectReplica(entry)
 	switch {
 	case r.loop.Now() >= read.deadline:
@@ -198,7 +207,7 @@ func (read *replicaRead) endAttempt(attempt *replicaAttempt, minSample time.Dura
 	if load.pendingCount--; read.flags == 0 {
 		load.recordLatency(now, min(max(now-attempt.sendTime, minSample), read.router.timing.Apply(maxHedgeDelay)))
 	}
-	delete(read.router.replicaReads, attempt.requestID)
+	delete(read.router.replicaReads.byRequestID, attempt.requestID)
 	attempt.requestID = 0
 }
 
@@ -231,7 +240,7 @@ func (read *replicaRead) handleResponse(response *protocol.Response) {
 		return
 	}
 	read.endAttempt(attempt, attempt.target.replicaLoad.getLatency(r.loop.Now())+r.timing.Apply(minHedgeDelay))
-	entry := r.cache.findRange(read.Key)
+	entry := r.routes.cache.findRange(read.Key)
 	if target, askCount := read.selectReplica(entry); target != nil && askCount == 0 {
 		read.askReplica(entry, target)
 	} else {

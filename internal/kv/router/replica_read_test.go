@@ -40,7 +40,7 @@ func TestReplicaReadSkipsSilentLeaderAndLaggingFollower(t *testing.T) {
 	cluster.requireSuccess(t, 3*minHedgeDelay, cluster.sendOperation(protocol.KindReplicaRead, time.Second, makeKey(1)))
 	require.Len(t, cluster.nodes[1].requests, 1)
 	cluster.requireIdle(t)
-	require.Empty(t, cluster.router.replicaReads)
+	require.Empty(t, cluster.router.replicaReads.byRequestID)
 }
 
 func TestReplicaReadFailsAtOnceWithoutLiveReplica(t *testing.T) {
@@ -122,7 +122,7 @@ func TestRefusedReplicaReadsMoveAtOnce(t *testing.T) {
 		}
 		cluster.requireSuccess(t, minHedgeDelay/2, reads...)
 		cluster.requireIdle(t)
-		for _, target := range cluster.router.knownNodes {
+		for _, target := range cluster.router.nodes.known {
 			require.Zero(t, target.replicaLoad.pendingCount, target.address)
 		}
 	}
@@ -135,5 +135,5 @@ func TestUnansweredReplicaReadEndsAtItsDeadline(t *testing.T) {
 	read := cluster.sendOperation(protocol.KindReplicaRead, timeout, makeKey(1))
 	require.True(t, cluster.world.RunUntil(timeout+time.Millisecond, func() bool { return read.isComplete }))
 	require.ErrorIs(t, read.err, protocol.ErrDeadlineExceeded)
-	require.Empty(t, cluster.router.replicaReads)
+	require.Empty(t, cluster.router.replicaReads.byRequestID)
 }

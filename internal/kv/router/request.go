@@ -120,8 +120,8 @@ func (r *Router) transmitRequest(sent transmission, encoded []byte, now time.Dur
 			message.Kind = protocol.KindLazyWrite
 		}
 	}
-	if message.ID = r.appendRequest(batch.target, message); sent.isProvisional {
-		r.queueConfirmation(batch, message)
+	if message.ID = r.nodes.appendRequest(batch.target, message); sent.isProvisional {
+		r.confirmer.queueConfirmation(batch, message)
 	}
 	r.encodeBuffer = encoded
 	r.transmissions[message.ID] = sent
@@ -169,12 +169,12 @@ func (r *Router) finishRequest(batch *request) {
 // HandleFrame implements transport.Handler. It ignores frames of other types than FrameResponse,
 // frames from peers that the router never addressed, and everything after a malformed response.
 func (r *Router) HandleFrame(peer string, frame []byte) {
-	source := r.nodesByAddress[peer]
+	source := r.nodes.byAddress[peer]
 	reader := codec.NewReader(frame)
 	if source == nil || reader.ReadUint8() != protocol.FrameResponse {
 		return
 	}
-	r.recordResponse(source)
+	r.nodes.recordResponse(source)
 	now := r.loop.Now()
 	r.trace.SetSource(now, source.traceID)
 	for reader.Len() > 0 {
@@ -188,7 +188,7 @@ func (r *Router) HandleFrame(peer string, frame []byte) {
 			r.handleProvisionalResponse(sent, source, &response, now)
 		} else if isInFlight && sent.request.target == source {
 			r.handleResponse(sent, &response)
-		} else if read := r.replicaReads[response.RequestID]; read != nil {
+		} else if read := r.replicaReads.byRequestID[response.RequestID]; read != nil {
 			read.handleResponse(&response)
 		} else {
 			r.handleNamedReplicaResponse(&response)
@@ -199,7 +199,7 @@ func (r *Router) HandleFrame(peer string, frame []byte) {
 func (r *Router) handleResponse(sent transmission, response *protocol.Response) {
 	batch := sent.request
 	entry := batch.entry
-	if r.isExcluded(entry.route.Descriptor) {
+	if r.routes.isExcluded(entry.route.Descriptor) {
 		r.finishRequest(batch) // The recovery may already have decided otherwise.
 		return
 	}

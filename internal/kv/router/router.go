@@ -49,92 +49,64 @@ type Options struct {
 
 // Router implements protocol.QueueingSender, and transport.Handler for FrameResponse.
 type Router struct {
-	loop      eventloop.Loop
-	network   transport.Network
-	timing    protocol.Timing
-	directory Directory
-	owner     protocol.OwnerID
-	cache     *rangeCache
-
-	excludedStores []protocol.StoreID
-
-	isBackground    bool
+	loop            eventloop.Loop
+	timing          protocol.Timing
 	backgroundPacer *background.Pacer
+
+	routes       routeTable
+	nodes        nodeSet
+	confirmer    readConfirmer
+	replicaReads replicaReads
+	pacer        pacer
+	trace        slowtrace.Trace
 
 	// dirtyRanges are flushed at the end of the loop's batch, and lazyRanges after lazyDelay.
 	// blockedRanges had operations left in their queues after a flush.
 	dirtyRanges, lazyRanges, blockedRanges []*cachedRange
-	misses                                 []*miss
-	missesByGap                            map[string]*miss
-	hasNewRanges, hasNewLeaders            bool
 	expired                                []protocol.Operation
+	operationCount                         uint64
 
-	nodesByAddress map[string]*node
-	// knownNodes is in order of discovery, and locateCursor rotates through it.
-	knownNodes   []*node
-	locateCursor int
-	// activeNodes exchange heartbeats. framedNodes have an unsent frame.
-	activeNodes, framedNodes []*node
-
-	// busyCount rises with each heartbeat interval in which the router had work, and falls with others.
-	busyCount      int
-	operationCount uint64
-
-	// unaskedReads holds the provisional reads of the current flush. unhedgedReads holds the request IDs
-	// of those that have asked only a bare quorum, and is visited at nextHedgeTime.
-	unaskedReads  []*request
-	unhedgedReads []uint64
-	nextHedgeTime time.Duration
-	pacer         pacer
-
-	lastRequestID uint64
 	transmissions map[uint64]transmission
-	replicaReads  map[uint64]*replicaRead
-	// namedReplicaReads holds the unanswered calls of SendToReplica.
-	namedReplicaReads map[uint64]protocol.Operation
-	// hedgeDebt is the number of replica reads that must start to pay for the past hedges.
-	hedgeDebt    int
-	freeRequests []*request
-	encodeBuffer []byte
-	trace        slowtrace.Trace
+	freeRequests  []*request
+	encodeBuffer  []byte
 
-	scheduleFlush, scheduleLazyFlush, scheduleSweep, scheduleHeartbeat func()
+	scheduleFlush, scheduleLazyFlush, scheduleSweep func()
 }
 
 // New returns a Router with an empty cache. It sends nothing and sets no timer while idle.
 func New(options Options) *Router {
 	loop := options.Loop
 	r := &Router{
-		loop:              loop,
-		network:           options.Network,
-		timing:            options.Timing,
-		directory:         options.Directory,
-		isBackground:      options.IsBackground,
-		backgroundPacer:   options.Pacer,
-		owner:             protocol.OwnerID(loop.GetRandom().Uint64() | 1),
-		lastRequestID:     loop.GetRandom().Uint64(),
-		cache:             newRangeCache(maxCachedRanges),
-		missesByGap:       make(map[string]*miss),
-		nodesByAddress:    make(map[string]*node),
-		transmissions:     make(map[uint64]transmission),
-		replicaReads:      make(map[uint64]*replicaRead),
-		namedReplicaReads: make(map[uint64]protocol.Operation),
+		loop:            loop,
+		timing:          options.Timing,
+		backgroundPacer: options.Pacer,
+		routes:          routeTable{cache: newRangeCache(maxCachedRanges), directory: options.Directory, missesByGap: make(map[string]*miss)},
+		replicaReads:    replicaReads{byRequestID: make(map[uint64]*replicaRead), named: make(map[uint64]protocol.Operation)},
+		transmissions:   make(map[uint64]transmission),
 	}
 	r.scheduleFlush = eventloop.NewTrigger(loop, r.flushOperations)
 	r.scheduleLazyFlush = eventloop.NewDelayedTrigger(loop, r.timing.Apply(lazyDelay), r.releaseLazyWrites)
 	r.scheduleSweep = eventloop.NewDelayedTrigger(loop, sweepInterval, r.sweepOperations)
-	r.scheduleHeartbeat = eventloop.NewDelayedTrigger(loop, r.timing.GetHeartbeatInterval(), r.checkNodes)
+	r.nodes = nodeSet{
+		loop: loop, network: options.Network, timing: r.timing, trace: &r.trace, observer: r, isBackground: options.IsBackground,
+		owner:             protocol.OwnerID(loop.GetRandom().Uint64() | 1),
+		lastRequestID:     loop.GetRandom().Uint64(),
+		byAddress:         make(map[string]*node),
+		scheduleFlush:     r.scheduleFlush,
+		scheduleHeartbeat: eventloop.NewDelayedTrigger(loop, r.timing.GetHeartbeatInterval(), r.nodes.checkNodes),
+	}
+	r.confirmer = readConfirmer{loop: loop, nodes: &r.nodes, transmissions: r.transmissions}
 	for _, address := range options.Seeds {
-		r.getNode(address)
+		r.nodes.getNode(address)
 	}
 	return r
 }
 
 // SetDirectory replaces Options.Directory, for a directory that sends through this router.
-func (r *Router) SetDirectory(directory Directory) { r.directory = directory }
+func (r *Router) SetDirectory(directory Directory) { r.routes.directory = directory }
 
 // GetOwner implements protocol.Sender.
-func (r *Router) GetOwner() protocol.OwnerID { return r.owner }
+func (r *Router) GetOwner() protocol.OwnerID { return r.nodes.owner }
 
 // Send implements protocol.Sender. kind is one of queueKinds, or KindReplicaRead.
 func (r *Router) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
@@ -157,7 +129,7 @@ func (r *Router) SendQueued(deadline time.Duration, minSequence uint64, operatio
 // SendLazily implements protocol.Sender.
 func (r *Router) SendLazily(deadline time.Duration, operation protocol.Operation) {
 	pending := pendingOperation{operation: operation, deadline: deadline}
-	entry := r.cache.findRange(operation.GetKey())
+	entry := r.routes.cache.findRange(operation.GetKey())
 	if entry == nil {
 		r.addMiss(protocol.KindWrite, pending)
 		return
@@ -173,7 +145,7 @@ func (r *Router) SendLazily(deadline time.Duration, operation protocol.Operation
 
 // IsUnavailable implements protocol.Sender. A true result also keeps a probe of the range in flight.
 func (r *Router) IsUnavailable(key []byte) bool {
-	entry := r.cache.findRange(key)
+	entry := r.routes.cache.findRange(key)
 	limit := r.timing.Apply(unavailableAfter)
 	if entry == nil {
 		return r.getLookupDuration(key) >= limit
@@ -191,7 +163,7 @@ func (r *Router) IsUnavailable(key []byte) bool {
 // GetRoute returns the cached route of the range that contains key. Its Leader is the replica that
 // receives operations, which can be newer than Term because a result does not carry a term.
 func (r *Router) GetRoute(key []byte) (protocol.Route, bool) {
-	entry := r.cache.findRange(key)
+	entry := r.routes.cache.findRange(key)
 	if entry == nil {
 		return protocol.Route{}, false
 	}
@@ -213,19 +185,19 @@ func (r *Router) AddRoutes(routes []protocol.Route) {
 }
 
 func (r *Router) addRoute(route protocol.Route) {
-	if r.isExcluded(route.Descriptor) {
+	if r.routes.isExcluded(route.Descriptor) {
 		return
 	}
-	entry, superseded := r.cache.insertRange(route.Descriptor)
+	entry, superseded := r.routes.cache.insertRange(route.Descriptor)
 	if entry == nil {
 		return
 	}
 	isChanged := entry.replicaNodes == nil
 	if isChanged {
 		for _, replica := range entry.route.Descriptor.Replicas {
-			entry.replicaNodes = append(entry.replicaNodes, r.getNode(replica.Address))
+			entry.replicaNodes = append(entry.replicaNodes, r.nodes.getNode(replica.Address))
 		}
-		r.hasNewRanges = true
+		r.routes.hasNewRanges = true
 		r.scheduleFlush()
 	}
 	// A term names at most one leader. Accepting it only once prevents a redirect loop between a
@@ -239,7 +211,7 @@ func (r *Router) addRoute(route protocol.Route) {
 	if isChanged {
 		previous := entry.leader
 		if entry.leader = entry.findHintedLeader(); entry.leader != nil && entry.leader != previous && entry.isUnanswered {
-			r.hasNewLeaders = true
+			r.routes.hasNewLeaders = true
 			r.scheduleFlush()
 		}
 		r.releaseQueues(entry)
@@ -261,7 +233,7 @@ func (r *Router) rerouteQueues(removed []*cachedRange) {
 // enqueueOperation routes pending by its key and schedules its transmission.
 func (r *Router) enqueueOperation(kind protocol.Kind, pending pendingOperation) {
 	r.operationCount++
-	entry := r.cache.findRange(pending.operation.GetKey())
+	entry := r.routes.cache.findRange(pending.operation.GetKey())
 	if entry == nil {
 		r.addMiss(kind, pending)
 		return
@@ -295,3 +267,22 @@ func (r *Router) probeRange(entry *cachedRange, now time.Duration) {
 		Done: func([]byte, error) { entry.isProbing = false },
 	})
 }
+
+// HandleDisconnect implements transport.Handler.
+func (r *Router) HandleDisconnect(peer string) { r.nodes.handleDisconnect(peer) }
+
+func (r *Router) handleNodeUp(source *node) {
+	for _, entry := range r.blockedRanges {
+		if entry.leader == source {
+			r.releaseQueues(entry)
+		}
+	}
+}
+
+func (r *Router) handleNodeDown(target *node) {
+	for len(target.requests) > 0 {
+		r.finishRequest(target.requests[0])
+	}
+}
+
+func (r *Router) hasBlockedOperations() bool { return len(r.blockedRanges)+len(r.routes.misses) > 0 }

@@ -260,7 +260,7 @@ func FuzzHandleFrame(f *testing.F) {
 
 func TestBackgroundRouterSendsHeartbeatsOnlyWhileItWaits(t *testing.T) {
 	cluster := newCachedCluster(t)
-	cluster.router.isBackground = true
+	cluster.router.nodes.isBackground = true
 	cluster.requireSuccess(t, time.Millisecond, cluster.sendWrites(1)...)
 	cluster.world.RunFor(time.Second)
 	require.Zero(t, cluster.nodes[0].heartbeatCount)
@@ -273,7 +273,7 @@ func TestBackgroundRouterSendsHeartbeatsOnlyWhileItWaits(t *testing.T) {
 
 func TestBackgroundRouterSearchesOnlyAfterDirectoryFails(t *testing.T) {
 	cluster := newFakeCluster(t, 1, 40)
-	cluster.router.isBackground = true
+	cluster.router.nodes.isBackground = true
 	cluster.router.SetDirectory(func(_ []byte, deadline time.Duration, done func([]protocol.Route, error)) {
 		cluster.gateway.After(deadline-cluster.gateway.Now(), func() { done(nil, protocol.ErrDeadlineExceeded) })
 	})

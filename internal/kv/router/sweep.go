@@ -32,7 +32,7 @@ const maxRationedPollCount = 4
 func (r *Router) sweepOperations() {
 	now := r.loop.Now()
 	r.trace.SetSource(now, 0)
-	for _, target := range r.activeNodes {
+	for _, target := range r.nodes.active {
 		// Descending order tolerates the removal of the current request.
 		for _, batch := range slices.Backward(target.requests) {
 			r.sweepRequest(batch, now)
@@ -48,12 +48,12 @@ func (r *Router) sweepOperations() {
 		}
 		return !entry.isBlocked
 	})
-	for _, lookup := range r.misses {
+	for _, lookup := range r.routes.misses {
 		for index, operations := range lookup.queues {
 			lookup.queues[index] = r.removeExpired(operations, now)
 		}
 	}
-	if len(r.transmissions) > 0 || len(r.blockedRanges) > 0 || len(r.misses) > 0 {
+	if len(r.transmissions) > 0 || len(r.blockedRanges) > 0 || len(r.routes.misses) > 0 {
 		r.scheduleSweep()
 	}
 	expired := r.expired
@@ -65,7 +65,7 @@ func (r *Router) sweepOperations() {
 
 // rerouteLateRequests moves the requests to a silent leader's successor without waiting for the next sweep.
 func (r *Router) rerouteLateRequests(now time.Duration) {
-	for _, target := range r.activeNodes {
+	for _, target := range r.nodes.active {
 		for index := 0; index < len(target.requests); {
 			if batch := target.requests[index]; r.hasOtherLeader(batch, now) {
 				r.finishRequest(batch)
@@ -160,7 +160,7 @@ func (r *Router) pollLeader(entry *cachedRange, unresponsive *node, now time.Dur
 	entry.nextLeaderPollTime = now + r.timing.Apply(leaderPollInterval)
 	for _, target := range entry.replicaNodes {
 		if target != unresponsive {
-			r.sendLocate(target, entry.route.Descriptor.StartKey)
+			r.nodes.sendLocate(target, entry.route.Descriptor.StartKey)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -17,22 +18,35 @@ const (
 	extraFrameDivisor = 4
 )
 
-// queueConfirmation leaves the choice to the end of the flush, when it is known which nodes get a frame anyway.
-func (r *Router) queueConfirmation(batch *request, read protocol.Request) {
-	read.Kind, read.Operations = protocol.KindConfirm, nil
-	batch.confirmation.query = read
-	r.unaskedReads = append(r.unaskedReads, batch)
+// readConfirmer asks the voters of the provisional reads.
+type readConfirmer struct {
+	loop  eventloop.Loop
+	nodes *nodeSet
+	// transmissions is the Router's, and is only read here.
+	transmissions map[uint64]transmission
+	// unaskedReads holds the provisional reads of the current flush. unhedgedReads holds the request IDs
+	// of those that have asked only a bare quorum, and is visited at nextHedgeTime.
+	unaskedReads  []*request
+	unhedgedReads []uint64
+	nextHedgeTime time.Duration
 }
 
-func (r *Router) askQuorums(now time.Duration) {
-	for _, batch := range r.unaskedReads {
-		r.askQuorum(batch, now)
+// queueConfirmation leaves the choice to the end of the flush, when it is known which nodes get a frame anyway.
+func (c *readConfirmer) queueConfirmation(batch *request, read protocol.Request) {
+	read.Kind, read.Operations = protocol.KindConfirm, nil
+	batch.confirmation.query = read
+	c.unaskedReads = append(c.unaskedReads, batch)
+}
+
+func (c *readConfirmer) askQuorums(now time.Duration) {
+	for _, batch := range c.unaskedReads {
+		c.askQuorum(batch, now)
 	}
-	r.unaskedReads = resetSlice(r.unaskedReads)
+	c.unaskedReads = resetSlice(c.unaskedReads)
 }
 
 // askQuorum asks voters, the fastest first, until the responsive ones among them complete a quorum.
-func (r *Router) askQuorum(batch *request, now time.Duration) {
+func (c *readConfirmer) askQuorum(batch *request, now time.Duration) {
 	state := &batch.confirmation
 	var timeout time.Duration
 	for expected := state.confirmed; !state.isQuorum(expected) || now < batch.entry.nextBareQuorumTime; {
@@ -43,16 +57,16 @@ func (r *Router) askQuorum(batch *request, now time.Duration) {
 		if latency := &state.voters[index].latency; latency.isResponsive(now) {
 			expected, timeout = expected|1<<index, max(timeout, latency.getTimeout())
 		}
-		r.askVoter(state, index, now)
+		c.askVoter(state, index, now)
 	}
 	for index, voter := range state.voters {
 		if state.canAsk(index) && voter.latency.needsSample(now) {
-			r.askVoter(state, index, now)
+			c.askVoter(state, index, now)
 		}
 	}
 	state.hedgeTime = now + timeout
-	r.unhedgedReads = append(r.unhedgedReads, state.query.ID)
-	r.scheduleHedge(now, state.hedgeTime)
+	c.unhedgedReads = append(c.unhedgedReads, state.query.ID)
+	c.scheduleHedge(now, state.hedgeTime)
 }
 
 func (c *confirmation) canAsk(index int) bool { return (c.asked|c.confirmed|c.refused)&(1<<index) == 0 }
@@ -72,44 +86,44 @@ func (c *confirmation) chooseVoter() int {
 	return bestIndex
 }
 
-func (r *Router) askVoter(state *confirmation, index int, now time.Duration) {
+func (c *readConfirmer) askVoter(state *confirmation, index int, now time.Duration) {
 	state.asked |= 1 << index
 	state.voters[index].latency.recordQuery(state.query.ID, now)
-	r.appendToFrame(state.voters[index], &state.query)
+	c.nodes.appendToFrame(state.voters[index], &state.query)
 }
 
-func (r *Router) askRemainingVoters(state *confirmation, now time.Duration) {
+func (c *readConfirmer) askRemainingVoters(state *confirmation, now time.Duration) {
 	for index := range state.voters {
 		if state.canAsk(index) {
 			state.askedLater |= 1 << index
-			r.askVoter(state, index, now)
+			c.askVoter(state, index, now)
 		}
 	}
 }
 
 // scheduleHedge makes hedgeReads run no later than hedgeResolution after dueTime.
-func (r *Router) scheduleHedge(now, dueTime time.Duration) {
-	if r.nextHedgeTime <= now || dueTime+hedgeResolution < r.nextHedgeTime {
-		r.nextHedgeTime = max(dueTime, now+hedgeResolution)
-		r.loop.After(r.nextHedgeTime-now, r.hedgeReads)
+func (c *readConfirmer) scheduleHedge(now, dueTime time.Duration) {
+	if c.nextHedgeTime <= now || dueTime+hedgeResolution < c.nextHedgeTime {
+		c.nextHedgeTime = max(dueTime, now+hedgeResolution)
+		c.loop.After(c.nextHedgeTime-now, c.hedgeReads)
 	}
 }
 
 // hedgeReads asks the remaining voters of each read whose quorum is late.
-func (r *Router) hedgeReads() {
-	now := r.loop.Now()
-	r.unhedgedReads = slices.DeleteFunc(r.unhedgedReads, func(id uint64) bool {
-		sent, isInFlight := r.transmissions[id]
+func (c *readConfirmer) hedgeReads() {
+	now := c.loop.Now()
+	c.unhedgedReads = slices.DeleteFunc(c.unhedgedReads, func(id uint64) bool {
+		sent, isInFlight := c.transmissions[id]
 		if !isInFlight {
 			return true
 		}
 		state := &sent.request.confirmation
 		if now < state.hedgeTime {
-			r.scheduleHedge(now, state.hedgeTime)
+			c.scheduleHedge(now, state.hedgeTime)
 			return false
 		}
 		if !state.isQuorum(state.confirmed) {
-			r.askRemainingVoters(state, now)
+			c.askRemainingVoters(state, now)
 		}
 		return true
 	})
