@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/versions"
 )
 
@@ -109,4 +110,37 @@ func TestUnacknowledgedCommitsOfAGroupAreKeptForARecovery(t *testing.T) {
 	c.world.RunFor(2 * cleanupTimeout)
 	require.Empty(t, g.recentRecords.groupCommits)
 	require.ElementsMatch(t, expected, g.ListRecentOutcomes().Committed)
+}
+
+// A change of the tail count applies only to later timestamps, so the distance of a run cannot come from the latest count.
+func TestRecordsShareSignaturesWhateverTheirTimestamps(t *testing.T) {
+	for name, test := range map[string]struct {
+		getStart                                   func(index uint64) uint64
+		expectedSignatureCount, expectedGroupCount int
+	}{
+		"one tail":    {func(index uint64) uint64 { return 1 + index }, 1, 2},
+		"three tails": {func(index uint64) uint64 { return 3 + 3*index }, 1, 2},
+		"two windows": {func(index uint64) uint64 { return keyspace.EvidenceWindowSize - 8 + index }, 2, 3},
+		"irregular":   {func(index uint64) uint64 { return 1 + index*index }, 1, 0},
+		"descending":  {func(index uint64) uint64 { return 100 - index }, 1, 0},
+	} {
+		job := signingJob{allowsGroups: true, signRecords: func(records [][]byte) [][]byte { return testSigner.SignBatches(records, evidence.MaxBatchSize) }}
+		for index, created := range newDeposits(32) {
+			a, start := &created.first, test.getStart(uint64(index))
+			created.Handler, a.transaction, a.identity = signedCall{created}, &created.Transaction, mvcc.Attempt{StartTimestamp: start, Primary: created.Digest}
+			a.buildSecondaries()
+			a.getEvidenceRow().key = keyspace.AppendEvidenceKey(nil, 0, start)
+			job.attempts = append(job.attempts, a)
+		}
+		job.buildEvidence()
+		signatures := map[string]bool{}
+		for index, stored := range job.records {
+			signed, record, err := evidence.ParseStored(stored)
+			require.NoError(t, err, name)
+			require.Equal(t, test.getStart(uint64(index)), record.TransferID, name)
+			signatures[string(signed.Signature)] = true
+		}
+		require.Len(t, signatures, test.expectedSignatureCount, name)
+		require.Len(t, job.groups, test.expectedGroupCount, name)
+	}
 }

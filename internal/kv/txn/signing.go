@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -17,6 +16,8 @@ const (
 	// and their prewrites then share a frame with those of the other rows.
 	maxInlineSignatureCount = 3
 	maxInlineRecordCount    = 64
+	// minRunLength records with adjacent keys get signatures of their own, and form groups. All others of a job share theirs.
+	minRunLength = 4
 	// typicalRecordSize sizes the buffer of a job.
 	typicalRecordSize = 160
 )
@@ -27,9 +28,8 @@ type signingJob struct {
 	attempts []*attempt
 	// signRecords may be nil.
 	signRecords func(records [][]byte) [][]byte
-	// tailCount is the distance between the consecutive start timestamps of a tail, or zero if the cluster
-	// version has no record groups.
-	tailCount uint64
+	// allowsGroups means that the cluster version has record groups.
+	allowsGroups bool
 	// records parallels attempts. groups covers disjoint parts of it, in order.
 	records [][]byte
 	groups  []recordGroup
@@ -47,18 +47,15 @@ func (c *Client) enqueueSigning(unsigned *attempt) {
 }
 
 func (c *Client) startSigning() {
-	attempts, tailCount := c.unsigned, c.GetTailSchedule().GetLatestCount()
+	attempts := c.unsigned
 	c.unsigned = make([]*attempt, 0, len(attempts))
-	if tailCount > 1 {
+	if slices.ContainsFunc(attempts, func(a *attempt) bool { return a.getTailIndex() != 0 }) {
 		// The records of a batch share bytes only if they are stored together.
-		slices.SortStableFunc(attempts, func(left, right *attempt) int { return cmp.Compare(left.getTailIndex(), right.getTailIndex()) })
-	}
-	if !c.options.Version.IsActive(versions.Extensions) {
-		tailCount = 0
+		attempts = sortByTail(attempts)
 	}
 	batchSize := max(c.options.SignatureBatchSize, 1)
 	for part := range slices.Chunk(attempts, min(signaturesPerJob*batchSize, maxJobRecordCount)) {
-		job := &signingJob{client: c, attempts: part, signRecords: c.options.SignRecords, tailCount: uint64(tailCount)}
+		job := &signingJob{client: c, attempts: part, signRecords: c.options.SignRecords, allowsGroups: c.options.Version.IsActive(versions.Extensions)}
 		if len(attempts) <= min(maxInlineSignatureCount*batchSize, maxInlineRecordCount) {
 			job.buildEvidence()
 			job.prewriteEvidence()
@@ -69,6 +66,23 @@ func (c *Client) startSigning() {
 }
 
 func (a *attempt) getTailIndex() byte { return a.getEvidenceRow().key[1] }
+
+// sortByTail is a stable counting sort.
+func sortByTail(attempts []*attempt) []*attempt {
+	var offsets [keyspace.MaxTailCount + 1]int32
+	for _, a := range attempts {
+		offsets[int(a.getTailIndex())+1]++
+	}
+	for index := range keyspace.MaxTailCount {
+		offsets[index+1] += offsets[index]
+	}
+	sorted := make([]*attempt, len(attempts))
+	for _, a := range attempts {
+		sorted[offsets[a.getTailIndex()]] = a
+		offsets[a.getTailIndex()]++
+	}
+	return sorted
+}
 
 // buildEvidence may run outside the loop.
 func (j *signingJob) buildEvidence() {
@@ -82,40 +96,50 @@ func (j *signingJob) buildEvidence() {
 	if j.signRecords == nil {
 		return
 	}
-	for index := 0; index < len(j.records); {
-		index += copy(j.records[index:], j.signRecords(j.records[index:j.findRunEnd(index)]))
+	var otherIndexes []int
+	var others [][]byte
+	for index, endIndex := 0, 0; index < len(j.records); index = endIndex {
+		if endIndex = j.findRunEnd(index); endIndex-index >= minRunLength {
+			copy(j.records[index:], j.signRecords(j.records[index:endIndex]))
+			j.buildGroups(j.attempts[index:endIndex], j.records[index:endIndex])
+		} else {
+			otherIndexes, others, endIndex = append(otherIndexes, index), append(others, j.records[index]), index+1
+		}
 	}
-	if j.tailCount > 0 {
-		j.buildGroups(buffer[:0])
+	if len(others) > 0 {
+		for index, signed := range j.signRecords(others) {
+			j.records[otherIndexes[index]] = signed
+		}
 	}
 }
 
-// findRunEnd returns the end of the attempts from index on that may share signatures. Their evidence keys must
-// be adjacent and in one window, as those of a record group.
-func (j *signingJob) findRunEnd(index int) int {
-	if j.tailCount == 0 {
-		return len(j.attempts)
-	}
-	for index++; index < len(j.attempts); index++ {
-		previous, next := j.attempts[index-1], j.attempts[index]
-		if start := next.identity.StartTimestamp; start != previous.identity.StartTimestamp+j.tailCount ||
-			start%keyspace.EvidenceWindowSize < j.tailCount || previous.getTailIndex() != next.getTailIndex() {
+// findRunEnd returns the end of the attempts from firstIndex on that can form groups. Their evidence keys are in one
+// window, and equally far apart, as those of a tail whose count was in force at their timestamps.
+func (j *signingJob) findRunEnd(firstIndex int) (endIndex int) {
+	first := j.attempts[firstIndex]
+	for endIndex = firstIndex + 1; j.allowsGroups && endIndex < len(j.attempts); endIndex++ {
+		next, stride := j.attempts[endIndex], getStride(j.attempts[endIndex-1:])
+		if stride > keyspace.MaxTailCount || stride != getStride(j.attempts[firstIndex:]) || next.getTailIndex() != first.getTailIndex() ||
+			next.identity.StartTimestamp/keyspace.EvidenceWindowSize != first.identity.StartTimestamp/keyspace.EvidenceWindowSize {
 			break
 		}
 	}
-	return index
+	return endIndex
 }
 
-// buildGroups encodes the prewrites of the groups into buffer.
-func (j *signingJob) buildGroups(buffer []byte) {
-	for index, count := 0, 0; index < len(j.attempts); index += max(count, 1) {
-		first, offset := j.attempts[index], len(buffer)
-		getAttempt := func(memberIndex int) *mvcc.Attempt { return &j.attempts[index+memberIndex].identity }
-		if buffer, count = mvcc.AppendPrewriteGroup(buffer, first.getEvidenceRow().key, j.records[index:], getAttempt); count > 0 {
-			j.groups = append(slices.Grow(j.groups, (len(j.attempts)-index)/count), recordGroup{
-				client: j.client, key: first.getEvidenceRow().key, prewrite: buffer[offset:], unanswered: j.attempts[index : index+count],
-				stride: j.tailCount, records: j.records[index : index+count],
-			})
+// getStride returns the distance between the first two start timestamps of attempts.
+func getStride(attempts []*attempt) uint64 {
+	return attempts[1].identity.StartTimestamp - attempts[0].identity.StartTimestamp
+}
+
+// buildGroups adds the groups of one run.
+func (j *signingJob) buildGroups(attempts []*attempt, records [][]byte) {
+	buffer, stride := make([]byte, 0, len(attempts)*typicalRecordSize), getStride(attempts)
+	j.groups = slices.Grow(j.groups, len(attempts)/mvcc.MaxGroupSize+2)
+	for count := 0; len(attempts) > 0; attempts, records = attempts[max(count, 1):], records[max(count, 1):] {
+		key, offset := attempts[0].getEvidenceRow().key, len(buffer)
+		if buffer, count = mvcc.AppendPrewriteGroup(buffer, key, records, func(index int) *mvcc.Attempt { return &attempts[index].identity }); count > 0 {
+			j.groups = append(j.groups, recordGroup{client: j.client, key: key, prewrite: buffer[offset:], unanswered: attempts[:count], stride: stride, records: records[:count]})
 		}
 	}
 }
