@@ -1,12 +1,13 @@
 package mvcc_test
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/mvcc/mvcctest"
@@ -60,35 +61,58 @@ func BenchmarkHotAccount(b *testing.B) {
 	}
 }
 
-// BenchmarkTransfer applies the eight operations of a transfer between two of 200,000 accounts. It
+// encodeTransfers returns the operations of evidence.MaxBatchSize transfers by table, first the prewrites and then the commits.
+func encodeTransfers(firstTimestamp uint64, accountKeys [][]byte, random *rand.Rand) (phases [2]map[keyspace.Table][]byte) {
+	phases = [2]map[keyspace.Table][]byte{{}, {}}
+	add := func(table keyspace.Table, prewrite, commit []byte) {
+		phases[0][table], phases[1][table] = codec.AppendBytes(phases[0][table], prewrite), codec.AppendBytes(phases[1][table], commit)
+	}
+	for _, group := range signGroups(firstTimestamp, 1, evidence.MaxBatchSize) {
+		groupCommit := mvcc.AppendCommitGroup(nil, group.key)
+		for _, attempt := range group.attempts {
+			start, commit, key := attempt.StartTimestamp, attempt.StartTimestamp+evidence.MaxBatchSize, keyspace.AppendRequestKey(nil, attempt.Primary)
+			add(keyspace.TableRequest, mvcc.AppendPrewriteRequest(nil, key, attempt, key[1:]), mvcc.AppendCommitRequest(nil, key, start, commit))
+			for side, amount := range []int64{-5, 5} {
+				key = accountKeys[2*random.IntN(len(accountKeys)/2)+side]
+				add(keyspace.TableAccount, mvcc.AppendPrewriteWithDetails(nil, key, attempt, amount, testGuard, 0, nil, key[:5]), mvcc.AppendResolveLock(nil, key, start, commit))
+			}
+			groupCommit = mvcc.AppendCommittedMember(groupCommit, group.key, start, commit)
+		}
+		add(keyspace.TableEvidence, group.prewrite, groupCommit)
+	}
+	return phases
+}
+
+// BenchmarkTransfer encodes and applies the log entries of transfers between two of 200,000 accounts. It
 // includes the write-back buffer and the lookup of the request key, but not the flush.
 func BenchmarkTransfer(b *testing.B) {
-	a := &applier{fixture: &fixture{Store: mvcctest.NewStore(b, 64<<20), t: b}}
-	keys := make([][]byte, 200_000)
+	f := &fixture{Store: mvcctest.NewStore(b, 64<<20), t: b}
+	keys, random := make([][]byte, 200_000), rand.New(rand.NewPCG(1, 1))
 	for index := range keys {
 		keys[index] = keyspace.AppendAccountKey(nil, fmt.Sprintf("account-%d", index))
-		a.openAccount(keys[index], math.MinInt64)
+		f.openAccount(keys[index], math.MinInt64)
 	}
-	a.Flush()
-	accounts, requests, evidence := a.GetMachine(accountKey), a.GetMachine(requestKey), a.GetMachine(getEvidenceKey(0))
-	random, record := rand.New(rand.NewPCG(1, 1)), make([]byte, 170)
-	var primaryKey, evidenceKey []byte
+	var entry []byte
 	b.ReportAllocs()
 	b.ResetTimer()
-	for index := range b.N {
-		attempt := mvcc.Attempt{StartTimestamp: uint64(10 + 2*index), Owner: testOwner}
-		start, commit := attempt.StartTimestamp, attempt.StartTimestamp+1
-		binary.BigEndian.PutUint64(attempt.Primary[:], random.Uint64())
-		primaryKey, evidenceKey = keyspace.AppendRequestKey(primaryKey[:0], attempt.Primary), keyspace.AppendEvidenceKey(evidenceKey[:0], 0, start)
-		debitKey, creditKey := keys[random.IntN(len(keys)/2)], keys[len(keys)/2+random.IntN(len(keys)/2)]
-		a.applyOperation(requests, mvcc.AppendPrewriteRequest(a.operation, primaryKey, &attempt, record[:16]))
-		a.applyOperation(accounts, mvcc.AppendPrewriteAdd(a.operation, debitKey, &attempt, -5, testGuard, 0))
-		a.applyOperation(accounts, mvcc.AppendPrewriteAdd(a.operation, creditKey, &attempt, 5, testGuard, 0))
-		a.applyOperation(evidence, mvcc.AppendPrewriteEvidence(a.operation, evidenceKey, &attempt, record))
-		a.applyOperation(requests, mvcc.AppendCommitRequest(a.operation, primaryKey, start, commit))
-		a.applyOperation(accounts, mvcc.AppendResolveLock(a.operation, debitKey, start, commit))
-		a.applyOperation(accounts, mvcc.AppendResolveLock(a.operation, creditKey, start, commit))
-		a.applyOperation(evidence, mvcc.AppendResolveLock(a.operation, evidenceKey, start, commit))
-		a.flushPeriodically(b, index)
+	for count := 0; count < b.N; {
+		b.StopTimer()
+		f.Flush()
+		var steps []map[keyspace.Table][]byte
+		for endCount := min(count+flushInterval, b.N); count < endCount; count += evidence.MaxBatchSize {
+			phases := encodeTransfers(2*uint64(count+evidence.MaxBatchSize), keys, random)
+			steps = append(steps, phases[:]...)
+		}
+		b.StartTimer()
+		for _, step := range steps {
+			for table, operations := range step {
+				machine := f.GetMachine(table.GetStartKey())
+				entry = machine.EncodeOperations(entry[:0], operations)
+				batch := machine.OpenBatch(entry)
+				if batch.ApplyAsFollower(nil); batch.Close() != nil {
+					b.Fatalf("entry=%x is malformed", entry)
+				}
+			}
+		}
 	}
 }
