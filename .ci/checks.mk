@@ -107,7 +107,7 @@ race:
 
 race-shards:
 	$(report_result)
-	go test -count=1 -race -run 'TestConcurrentShards|TestCache|TestPrepareRunsBesideAppend|TestParallelRounds' ./internal/{replication/{multiraft,raftlog},kv/mvcc,domain/sealer}
+	go test -count=1 -race -run 'TestConcurrentShards|TestCache|TestPrepareRunsBesideAppend|TestParallelRounds' ./internal/{replication/{multiraft,raftlog},kv/mvcc,domain/sealer,testing/simulation}
 
 # GOFLAGS also reaches the build of the node and gateway binary; a race ends the process, which fails the test.
 race-cluster:

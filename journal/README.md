@@ -262,6 +262,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [Fewer packets from a gateway](gateway-packets.md)
 - [CPU time of the gateway and the client](gateway-speed.md)
 - [Starting calls in cohorts](cohorts.md)
+- [Coordinating on several threads of one gateway](gateway-shards.md)
 - [The cost of an idle node](idle-cost.md)
 - [Where a transfer's time goes on separate machines](latency-account.md)
 - [Latency of a transfer](latency.md)

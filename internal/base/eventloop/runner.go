@@ -37,6 +37,8 @@ type Runner struct {
 	// reservation is nil unless ReserveCPUWhenBusy has enabled it.
 	reservation *cpuReservation
 	pauses      pauseDetector
+	// busyDuration is the total time of the finished batches.
+	busyDuration time.Duration
 	// idleWorkers hands a job of Go to a goroutine whose stack has already grown.
 	idleWorkers chan func()
 	stopped     chan struct{}
@@ -70,6 +72,7 @@ func (r *Runner) Run(ctx context.Context) {
 	for batchTime := r.Now(); ctx.Err() == nil; {
 		r.runBatch()
 		waitTime := r.Now()
+		r.busyDuration += waitTime - batchTime
 		r.pauses.checkInterval(batchTime, waitTime, true)
 		r.waitForWork(ctx, waitTime)
 		nextBatchTime := r.Now()
@@ -137,6 +140,9 @@ func (r *Runner) waitForWork(ctx context.Context, startTime time.Duration) {
 
 // GetBatchCount returns the number of batches that have begun. Any goroutine may call it.
 func (r *Runner) GetBatchCount() uint64 { return r.batchCount.Load() }
+
+// GetBusyDuration returns the total time of the finished batches. Call it on the loop.
+func (r *Runner) GetBusyDuration() time.Duration { return r.busyDuration }
 
 // Now implements Loop.
 func (r *Runner) Now() time.Duration { return time.Since(r.startTime) }

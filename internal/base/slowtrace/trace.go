@@ -101,6 +101,9 @@ func (t *Trace) SetSource(now time.Duration, id NodeID) { t.now, t.sourceID = no
 // GetSourceTime returns the time of the latest SetSource.
 func (t *Trace) GetSourceTime() time.Duration { return t.now }
 
+// GetSourceID returns the node of the latest SetSource.
+func (t *Trace) GetSourceID() NodeID { return t.sourceID }
+
 // GetSourceAddress returns the address of the node of the latest SetSource.
 func (t *Trace) GetSourceAddress() string { return t.getAddress(t.sourceID) }
 

@@ -235,7 +235,7 @@ func (e *expirer) expireHolds(task *eventloop.Task, pages [keyspace.CellShardCou
 }
 
 func (e *expirer) getExpiryLimit() int {
-	return maxExpiryCount + min(e.extraCount, expiriesPerHold*e.ledger.runningHoldCount)
+	return maxExpiryCount + min(e.extraCount, expiriesPerHold*int(e.ledger.runningHoldCount.Load()))
 }
 
 // adjustLimits doubles the limits per round trip while holds are late. It lowers them before expiries time out, and

@@ -7,6 +7,7 @@ package ledger
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -24,13 +25,18 @@ type Ledger struct {
 	expirer      *expirer
 	transactions *txn.Client
 	keyID        evidence.KeyID
-	// runningHoldCount counts the transactions in flight that create a hold.
-	runningHoldCount int
+	// runningHoldCount counts the transactions in flight that create a hold, those of siblings too.
+	runningHoldCount *atomic.Int64
 }
 
 // New returns a Ledger whose records name keyID, the key that transactions signs them with.
 func New(transactions *txn.Client, keyID evidence.KeyID) *Ledger {
-	return &Ledger{transactions: transactions, keyID: keyID}
+	return &Ledger{transactions: transactions, keyID: keyID, runningHoldCount: new(atomic.Int64)}
+}
+
+// NewSibling returns the Ledger of transactions, which is a sibling of the client of l.
+func (l *Ledger) NewSibling(transactions *txn.Client) *Ledger {
+	return &Ledger{transactions: transactions, keyID: l.keyID, runningHoldCount: l.runningHoldCount}
 }
 
 // Call is one API call whose response has type R. The request that it was constructed from must

@@ -91,13 +91,13 @@ func (c *recordCall) Start(ledger *Ledger, deadline time.Duration, done func()) 
 			return
 		}
 		write := newRecordWrite(c.caller, c.digest, c.fingerprint, drafted)
-		holdCount := 0
+		var holdCount int64
 		if drafted.record != nil && drafted.record.Type == evidence.TypeHold {
 			holdCount = 1
 		}
-		ledger.runningHoldCount += holdCount
+		ledger.runningHoldCount.Add(holdCount)
 		write.Start(ledger, deadline, func() {
-			ledger.runningHoldCount -= holdCount
+			ledger.runningHoldCount.Add(-holdCount)
 			if c.result, c.timeline = write.result, write.transaction.Timeline; c.result.Outcome != txn.OutcomeConflict {
 				done()
 				return

@@ -41,18 +41,23 @@ func (c *cachedRange) containsKey(key []byte, prefix uint64) bool {
 
 // findRange returns the range that contains key, or nil.
 func (c *rangeCache) findRange(key []byte) *cachedRange {
-	prefix := keyspace.GetKeyPrefix(key)
-	hint := &c.hints[prefix<<5>>(64-hintBits)]
-	entry := *hint
-	if entry == nil || entry.isRemoved || !entry.containsKey(key, prefix) {
-		entry = c.findFloor(key)
-		if entry == nil || !entry.containsKey(key, prefix) {
-			return nil
-		}
-		*hint = entry
+	entry, hint := c.peekRange(key)
+	if entry != nil && (*hint != entry || !entry.isReferenced) { // An unneeded write would evict the line from the caches of other threads.
+		*hint, entry.isReferenced = entry, true
 	}
-	entry.isReferenced = true
 	return entry
+}
+
+// peekRange is findRange without side effects. It also returns the element of hints for key.
+func (c *rangeCache) peekRange(key []byte) (entry *cachedRange, hint **cachedRange) {
+	prefix := keyspace.GetKeyPrefix(key)
+	hint = &c.hints[prefix<<5>>(64-hintBits)]
+	if entry = *hint; entry == nil || entry.isRemoved || !entry.containsKey(key, prefix) {
+		if entry = c.findFloor(key); entry == nil || !entry.containsKey(key, prefix) {
+			return nil, hint
+		}
+	}
+	return entry, hint
 }
 
 // findFloor returns the last range that starts at or before key, or nil.

@@ -145,19 +145,23 @@ func (r *Router) SendLazily(deadline time.Duration, operation protocol.Operation
 
 // IsUnavailable implements protocol.Sender. A true result also keeps a probe of the range in flight.
 func (r *Router) IsUnavailable(key []byte) bool {
-	entry := r.routes.cache.findRange(key)
+	if !r.PeekUnavailable(key) {
+		return false
+	}
+	if entry := r.routes.cache.findRange(key); entry != nil {
+		r.probeRange(entry, r.loop.Now())
+	}
+	return true
+}
+
+// PeekUnavailable is IsUnavailable without side effects. Several threads may call it while no other method runs.
+func (r *Router) PeekUnavailable(key []byte) bool {
+	entry, _ := r.routes.cache.peekRange(key)
 	limit := r.timing.Apply(unavailableAfter)
 	if entry == nil {
 		return r.getLookupDuration(key) >= limit
-	} else if entry.getUnansweredDuration() < limit {
-		return false
 	}
-	now := r.loop.Now()
-	if now-entry.lastUnansweredTime >= limit {
-		return false
-	}
-	r.probeRange(entry, now)
-	return true
+	return entry.getUnansweredDuration() >= limit && r.loop.Now()-entry.lastUnansweredTime < limit
 }
 
 // GetRoute returns the cached route of the range that contains key. Its Leader is the replica that

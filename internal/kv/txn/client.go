@@ -68,13 +68,13 @@ type Client struct {
 	// background is the result of GetBackgroundClient, or nil.
 	background    *Client
 	recentRecords recentRecords
-	recordWindow  recordWindow
+	recordWindow  recordLimiter
 }
 
 // NewClient returns a Client.
 func NewClient(options Options) *Client {
 	options.TailCount = max(options.TailCount, 1)
-	client := &Client{options: options, recentRecords: newRecentRecords(), recordWindow: recordWindow{loop: options.Loop, timing: options.Timing}}
+	client := &Client{options: options, recentRecords: newRecentRecords(), recordWindow: &recordWindow{loop: options.Loop, timing: options.Timing}}
 	client.starts = newStartPool(&client.options)
 	client.triggerSigning = eventloop.NewTrigger(options.Loop, client.startSigning)
 	return client

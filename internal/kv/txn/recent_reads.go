@@ -3,6 +3,7 @@ package txn
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"sync"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 )
@@ -19,6 +20,8 @@ const (
 
 // readSlot has the timestamp of the key that was read last, and the highest of all other keys in the slot.
 type readSlot struct {
+	// mutex is held for changes, which siblings make concurrently.
+	mutex                     sync.Mutex
 	hash                      uint32
 	timestamp, otherTimestamp uint64
 	// observation is that of the key with hash.
@@ -43,7 +46,7 @@ func (a *Account) HashState() (hash uint64) {
 	return hash
 }
 
-// recentReads is shared by a client and its background client.
+// recentReads is shared by a client, its background client and its siblings.
 type recentReads struct {
 	slots [readSlotCount]readSlot
 	// scanTimestamp is the highest snapshot of an audit's scans, which count as reads of every key.
@@ -75,18 +78,17 @@ func (c *Client) findReadSlot(key []byte) (slot *readSlot, hash uint32) {
 }
 
 // rememberRead must precede the answer to a read that has seen the commits of key up to timestamp.
-func (c *Client) rememberRead(key []byte, timestamp uint64) *readSlot {
-	slot, hash := c.findReadSlot(key)
-	if slot.hash != hash {
-		*slot = readSlot{hash: hash, otherTimestamp: max(slot.timestamp, slot.otherTimestamp)}
-	}
-	slot.timestamp = max(slot.timestamp, timestamp)
-	return slot
-}
+func (c *Client) rememberRead(key []byte, timestamp uint64) { c.rememberAccount(key, timestamp, nil) }
 
-// rememberAccount is rememberRead for a read that has returned account.
+// rememberAccount is rememberRead for a read that has returned account, unless that is nil.
 func (c *Client) rememberAccount(key []byte, timestamp uint64, account *Account) {
-	if slot := c.rememberRead(key, timestamp); timestamp > slot.observation.Timestamp {
+	slot, hash := c.findReadSlot(key)
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if slot.hash != hash {
+		slot.hash, slot.timestamp, slot.otherTimestamp, slot.observation = hash, 0, max(slot.timestamp, slot.otherTimestamp), Observation{}
+	}
+	if slot.timestamp = max(slot.timestamp, timestamp); account != nil && timestamp > slot.observation.Timestamp {
 		slot.observation = Observation{timestamp, account.HashState()}
 	}
 }

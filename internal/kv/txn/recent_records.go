@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -36,15 +37,13 @@ const (
 // recentRecords holds the newest outcomes that the client has stored or read. A range recovery takes from them what
 // the lost replicas had, and knows from them which outcomes no caller has received (docs/range-recovery.md).
 type recentRecords struct {
-	stored, observed outcomeLog
-	// unresolved has a second copy of the unanswered commits, and of the outcomes whose evidence lock the client has failed
-	// to resolve. resolutions has, by start timestamp, those for which it does not know that yet.
-	unresolved  outcomeLog
+	*sharedOutcomes
+	// resolutions has, by start timestamp, the outcomes of which the client does not know yet whether they belong in unresolved.
 	resolutions map[uint64]pendingResolution
 	// groupCommits has more of them, by the start timestamp of one.
 	groupCommits map[uint64]*groupCommit
-	// lookupTimestamps has the highest final timestamp of the rows that observed has had, by getLookupIndex. It may be nil.
-	lookupTimestamps *[1 << lookupPrefixBits]uint64
+	// siblings has the records of the results of Client.NewSibling.
+	siblings []*recentRecords
 	// reads is nil before the first read.
 	reads *recentReads
 	// firstTimestamp is the client's first timestamp, which follows all outcomes of earlier processes.
@@ -54,17 +53,28 @@ type recentRecords struct {
 	inheritedTailChanges []keyspace.TailChange
 }
 
+// sharedOutcomes is shared by a client and its siblings. Siblings only add to it, so only additions take the mutexes.
+type sharedOutcomes struct {
+	stored, observed outcomeLog
+	// unresolved has a second copy of the unanswered commits, and of the outcomes whose evidence lock the client has failed to resolve.
+	unresolved outcomeLog
+	// lookupTimestamps has the highest final timestamp of the rows that observed has had, by getLookupIndex. It may be nil.
+	lookupTimestamps *[1 << lookupPrefixBits]uint64
+	lookupMutex      sync.Mutex
+}
+
 type outcomeLog struct {
+	mutex sync.Mutex
 	// queues is indexed by the tail index minus unknownTailIndex.
 	queues                  []recentQueue
 	byteCount, maxByteCount int
 }
 
 func newRecentRecords() recentRecords {
-	return recentRecords{
+	return recentRecords{resolutions: map[uint64]pendingResolution{}, groupCommits: map[uint64]*groupCommit{}, sharedOutcomes: &sharedOutcomes{
 		stored: outcomeLog{maxByteCount: maxRecentBytes}, observed: outcomeLog{maxByteCount: maxObservedBytes},
-		unresolved: outcomeLog{maxByteCount: maxUnresolvedBytes}, resolutions: map[uint64]pendingResolution{}, groupCommits: map[uint64]*groupCommit{},
-	}
+		unresolved: outcomeLog{maxByteCount: maxUnresolvedBytes},
+	}}
 }
 
 // listLogs is in the order of the indexes that AppendRecentOutcomes writes.
@@ -85,6 +95,8 @@ type recentChunk struct {
 }
 
 func (r *outcomeLog) addOutcome(tailIndex int, kind byte, startTimestamp, timestamp uint64, value []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for len(r.queues) <= tailIndex-unknownTailIndex {
 		r.queues = append(r.queues, recentQueue{})
 	}
@@ -186,6 +198,9 @@ func (c *Client) ListRecentOutcomes() *RecentOutcomes {
 		}
 	}
 	outcomes.addChunk(r.encodeResolutions(), isAnswered)
+	for _, sibling := range r.siblings {
+		outcomes.addChunk(sibling.encodeResolutions(), isAnswered)
+	}
 	outcomes.Unanswered = slices.DeleteFunc(outcomes.Unanswered, func(row Evidence) bool { return isAnswered[row.StartTimestamp] })
 	return outcomes
 }

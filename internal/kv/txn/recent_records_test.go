@@ -65,7 +65,7 @@ func TestLookupsEvictNoRecord(t *testing.T) {
 }
 
 func BenchmarkRecentRecords(b *testing.B) {
-	records := newRecentRecords().stored
+	records := &newRecentRecords().stored
 	for stored := make([]byte, 250); b.Loop(); {
 		records.addOutcome(0, recentCommit, 1, 2, stored)
 	}

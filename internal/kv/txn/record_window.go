@@ -22,6 +22,12 @@ const (
 
 var errRecordWindowFull = fmt.Errorf("%w: too many statement pages wait for their records; retry later, or set amounts_only", ErrUnavailable)
 
+// recordLimiter is a recordWindow, or a sibling's access to one.
+type recordLimiter interface {
+	isFull(identity string) bool
+	acquire(identity string, readCount int, start func(release func(), err error))
+}
+
 // recordWindow starts batches of record reads, up to recordWindowSize reads at a time. Identities take turns, and the
 // batches of each start in order. It runs on the loop.
 type recordWindow struct {

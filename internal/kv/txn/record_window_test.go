@@ -53,7 +53,7 @@ func TestWaitForTheRecordWindowEndsAtTheDeadline(t *testing.T) {
 	require.Error(t, err)
 	require.Less(t, c.world.Now()-startTime, 2*timeout)
 	c.world.RunFor(recordHoldDuration)
-	require.Zero(t, g.recordWindow.usedCount)
+	require.Zero(t, g.recordWindow.(*recordWindow).usedCount)
 }
 
 func TestBacklogOfPagesRefusesNoOtherIdentity(t *testing.T) {

@@ -119,7 +119,10 @@ func getLookupIndex(digest Digest) uint16 {
 // rememberLookup must precede each answer that depends on a final request row which the client has only read.
 func (c *Client) rememberLookup(digest Digest, request *mvcc.Request) {
 	r := &c.recentRecords
-	if c.rememberRequest(&r.observed, digest, request); r.lookupTimestamps == nil {
+	c.rememberRequest(&r.observed, digest, request)
+	r.lookupMutex.Lock()
+	defer r.lookupMutex.Unlock()
+	if r.lookupTimestamps == nil {
 		r.lookupTimestamps = new([1 << lookupPrefixBits]uint64)
 	}
 	highest := &r.lookupTimestamps[getLookupIndex(digest)]

@@ -83,7 +83,7 @@ func (c client) Send(callerIndex int, request proto.Message, done func(proto.Mes
 }
 
 func runCall[R proto.Message](target *Gateway, call ledger.Call[R], deadline time.Duration, done responseCallback) {
-	ledger.Run(target.Ledger, call, deadline, func(response R, err error) { done(response, err) })
+	target.Coordinators.StartCall(call, deadline, func() { done(call.GetResult()) })
 }
 
 func startCall(target *Gateway, caller string, message proto.Message, deadline time.Duration, done responseCallback) {

@@ -59,6 +59,8 @@ type ClusterOptions struct {
 	OmitsForwarders bool
 	// OmitsCohorts hides the running calls from core.CohortScheduler, so that a latency counts only the round trips of the protocol.
 	OmitsCohorts bool
+	// GatewayShardCount, if set, runs the calls of a gateway on that many shards, except in each third second.
+	GatewayShardCount int
 	// MaxSealingRoundSize, if small, gives a low rate the concurrent intervals and full rounds of a high one.
 	MaxSealingRoundSize int
 	// MaxTailRate is that of core.Options.
@@ -119,6 +121,7 @@ type Gateway struct {
 	bootID           string
 	cohorts          *core.CohortScheduler
 	runningCallCount int
+	shardCount       int
 }
 
 // NewCluster bootstraps and starts the nodes. It does not advance the simulated time.
@@ -257,13 +260,16 @@ func (c *Cluster) AddGateway() *Gateway {
 	return added
 }
 
+// shardRunLength lets a low rate use all shards.
+const shardRunLength = 5
+
 func (c *Cluster) startGateway(g *Gateway) {
-	g.startCount++
+	g.startCount, g.shardCount = g.startCount+1, c.options.GatewayShardCount
 	g.Process = c.World.NewProcess(transport.GatewayPrefix + g.name)
 	g.Core = core.New(core.Options{
 		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds,
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
-		HasPredecessor: g.startCount > 1, BootID: g.bootID, Rack: g.Rack,
+		HasPredecessor: g.startCount > 1, BootID: g.bootID, Rack: g.Rack, ShardRunLength: shardRunLength,
 		MaxSealingRoundSize: c.options.MaxSealingRoundSize, MaxTailRate: c.options.MaxTailRate, TailShrinkAfter: c.options.TailShrinkAfter,
 	})
 	g.Process.Handler = g.Core
@@ -279,6 +285,7 @@ func (c *Cluster) startGateway(g *Gateway) {
 func (g *Gateway) StartCall(caller string, request proto.Message, timeout time.Duration, done func(proto.Message, error)) {
 	g.cohorts.ScheduleCalls(1, func() {
 		g.runningCallCount++
+		g.Coordinators.SetShardCount(g.shardCount * min(int(g.Process.Now()/time.Second%3), 1))
 		startCall(g, caller, request, g.Process.Now()+timeout, func(response proto.Message, err error) {
 			g.runningCallCount--
 			done(response, err)

@@ -61,6 +61,7 @@ func startRangeLossTest(t *testing.T, seed uint64, changeScenario func(*Scenario
 	scenario.Faults, scenario.LossRate, scenario.DelayRate, scenario.Cluster.Placement.ReplaceAfter = nil, 0, 0, 20*time.Second
 	scenario.Cluster.Placement.ReplaceRackAfter = scenario.Cluster.Placement.ReplaceAfter
 	scenario.Cluster.Bootstrap.HotVoterCount, scenario.Cluster.Placement.HotVoterCount = 0, 3
+	scenario.Cluster.GatewayShardCount = selectGatewayShardCount(seed)
 	changeScenario(&scenario)
 	var logOutput io.Writer
 	if *logsRecovery {

@@ -108,11 +108,14 @@ func (r *run) routeFrame(from, to string, frame []byte) []time.Duration {
 	return delays
 }
 
+func selectGatewayShardCount(seed uint64) int { return []int{0, 0, 3}[seed%3] }
+
 // Run simulates seed, and returns an error if a promise is broken.
 func Run(seed uint64, options Options) (result Result, err error) {
 	world := simworld.New(seed)
 	result.Scenario = drawScenario(world.GetRandom())
 	result.Scenario.Cluster.MaxSealingRoundSize = []int{0, 24, 0, 200}[seed%4]
+	result.Scenario.Cluster.GatewayShardCount = selectGatewayShardCount(seed)
 	if len(options.Faults) > 0 {
 		result.Scenario.Faults = options.Faults
 	}

@@ -3,6 +3,7 @@ package simworld
 import (
 	"bytes"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -21,6 +22,8 @@ type Process struct {
 	// DrawJobDelay returns how long a job of Go waits before its work runs, and again before its
 	// completion is posted. Long delays model a slow disk.
 	DrawJobDelay func() time.Duration
+	// UsesGoroutines runs the tasks of RunParallel concurrently, for the race detector. A run is then not reproducible.
+	UsesGoroutines bool
 	// OnFail, if set, is called after Fail has killed the process. Otherwise Fail panics.
 	OnFail func(error)
 
@@ -29,6 +32,7 @@ type Process struct {
 	startTime   time.Duration
 	random      *rand.Rand
 	tasks       eventloop.TaskSet
+	postMutex   sync.Mutex
 	posted      []func()
 	deferred    []func()
 	connected   map[string]bool
@@ -120,6 +124,8 @@ func (p *Process) GetTasks() *eventloop.TaskSet { return &p.tasks }
 
 // Post implements eventloop.Loop.
 func (p *Process) Post(callback func()) {
+	p.postMutex.Lock()
+	defer p.postMutex.Unlock()
 	if !p.isDead {
 		p.posted = append(p.posted, callback)
 		p.scheduleBatch()
@@ -161,9 +167,15 @@ func (p *Process) AddLoopTime(duration time.Duration) {
 
 // RunParallel implements eventloop.Loop, with the tasks in a random order.
 func (p *Process) RunParallel(taskCount, _ int, runTask func(index int)) {
+	var tasks sync.WaitGroup
 	for _, index := range p.random.Perm(taskCount) {
-		runTask(index)
+		if p.UsesGoroutines {
+			tasks.Go(func() { runTask(index) })
+		} else {
+			runTask(index)
+		}
 	}
+	tasks.Wait()
 }
 
 // Send implements transport.Network. A frame that reaches no live process causes a disconnect.

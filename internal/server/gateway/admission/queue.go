@@ -78,6 +78,8 @@ type Job[I Item] struct {
 type Queue[I Item] struct {
 	// OnSlowItem, if set, is called before Job.Finish for a started item that took slowtrace.MinCallDuration or longer.
 	OnSlowItem func(ended I, arrivalTime, startTime, endTime time.Duration)
+	// IsImmediateResult, if set, reports that the item which is ending has waited for nothing, although Job.Start has returned.
+	IsImmediateResult func() bool
 
 	loop         eventloop.Loop
 	tickInterval time.Duration
@@ -306,7 +308,7 @@ func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Durat
 	}
 	cost, tickCount := ended.GetCost(), q.tick-startTick
 	// An item that ends at its deadline says nothing about the cluster's capacity.
-	isServed := !q.isStarting && q.completionTime < ended.GetDeadline()
+	isServed := !q.isStarting && q.completionTime < ended.GetDeadline() && (q.IsImmediateResult == nil || !q.IsImmediateResult())
 	if hash := ended.GetKeyHash(); hash != 0 {
 		q.keyBuckets[hash%keyBucketCount].removeItem(cost, q.tick, isServed)
 	}

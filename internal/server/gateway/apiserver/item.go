@@ -45,9 +45,7 @@ const (
 // item is one ledger call on its way through admission control.
 type item struct {
 	// call is a ledger.Call. It is nil if the request was rejected before admission.
-	call interface {
-		Start(target *ledger.Ledger, deadline time.Duration, done func())
-	}
+	call core.Call
 	// err is why the call has not been started.
 	err  error
 	cost int
@@ -138,7 +136,7 @@ func (i *item) startCall(ctx context.Context, c *core.Core, done func()) {
 	if read, isQuery := i.call.(ledger.Query); isQuery && !i.isCancellation && i.deadline-i.arrivalTime > core.DefaultTimeout {
 		i.startRead(ctx, c, read, core.DefaultTimeout, done)
 	} else if i.call != nil {
-		i.call.Start(c.Ledger, i.deadline, done)
+		c.Coordinators.StartCall(i.call, i.deadline, done)
 	} else {
 		done()
 	}

@@ -20,10 +20,10 @@ import (
 func (i *item) startRead(ctx context.Context, c *core.Core, read ledger.Query, timeout time.Duration, done func()) {
 	now := c.Loop.Now()
 	if now+timeout >= i.deadline {
-		i.call.Start(c.Ledger, i.deadline, done)
+		c.Coordinators.StartCall(i.call, i.deadline, done)
 		return
 	}
-	i.call.Start(c.Ledger, now+timeout, func() {
+	c.Coordinators.StartCall(i.call, now+timeout, func() {
 		if read.HasTimedOut() && ctx.Err() == nil {
 			i.startRead(ctx, c, read, 2*timeout, done)
 		} else {

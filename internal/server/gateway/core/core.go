@@ -22,6 +22,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/network/versions"
+	"github.com/kalden/kalden/internal/server/gateway/sharding"
 )
 
 // defaultSignatureBatchSize balances signing time against proof bytes (journal/batch-signatures.md).
@@ -65,6 +66,8 @@ type Options struct {
 	CPUCount int
 	// SignatureBatchSize is the most records under one signature. Zero selects the default.
 	SignatureBatchSize int
+	// ShardRunLength is the number of consecutive calls that go to one shard. Zero selects the default.
+	ShardRunLength int
 	// MaxSealingRoundSize is sealer.Options.MaxRoundSize.
 	MaxSealingRoundSize int
 }
@@ -80,6 +83,7 @@ type Core struct {
 	Transactions *txn.Client
 	Sealer       *sealer.Sealer
 	Ledger       *ledger.Ledger
+	Coordinators Coordinators
 	Proofs       *proofs.Service
 	Recovery     *RecoveryClient
 	Health       *health.GatewayMonitor
@@ -126,6 +130,9 @@ func New(options Options) *Core {
 		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner, MaxRoundSize: options.MaxSealingRoundSize, ClusterID: options.ClusterID,
 	})
 	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
+	shards := sharding.NewGroup(sharding.Options{Loop: loop, Sender: sender, PeekUnavailable: core.Router.PeekUnavailable, Oracle: core.Oracle, Trace: core.Router.GetTrace()})
+	core.Coordinators = Coordinators{group: shards, transactions: core.Transactions, ledger: core.Ledger, runLength: cmp.Or(options.ShardRunLength, defaultShardRunLength)}
+	core.Recovery.deliverResults = shards.RunStep
 	core.Ledger.StartExpiry(ledger.ExpiryOptions{Timing: timing, Logger: cmp.Or(options.Logger, slog.Default()), GetSealedState: func() (uint64, uint64, bool) {
 		head := core.Sealer.GetLastHead()
 		return head.Timestamp, head.Tree.Size, core.Sealer.IsActive()

@@ -35,6 +35,7 @@ func (c *RecoveryClient) ExcludeStores(stores []protocol.StoreID) {
 	for _, store := range stores {
 		if !slices.Contains(c.stores, store) {
 			c.stores, c.saveErr = append(c.stores, store), nil
+			c.deliverResults() // From now on, the recent outcomes must have every answer of store.
 		}
 	}
 	c.startSaving()

@@ -29,6 +29,8 @@ type RecoveryClient struct {
 	handlers map[uint64]func(address string, answer protocol.RecoveryAnswer)
 	// surveyedAddresses outlasts the routes, which an exclusion drops.
 	surveyedAddresses map[string]bool
+	// deliverResults makes the shards handle the results that the router has accepted.
+	deliverResults func()
 	exclusions
 }
 
