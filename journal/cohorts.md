@@ -70,4 +70,6 @@ between its turns, so the cohorts stayed small, and the rule kept only a third o
 
 - Aligning the gateways by the wall clock gained nothing: their cohorts then queue behind each other at the nodes, and part after the first round trip.
 - Starting the first call of an interval at once, as Nagle's algorithm does, adds a tiny cohort whenever a client turns to the gateway.
+- Fewer stream messages did not pay. The client and the gateway each waited up to 2 ms for an eighth of the calls in flight. At 25,000/s of `mixed` that took 262, 253 and 261 µs
+  against 264, 239 and 255. At 160,000/s it saved 4 of the 77 µs of gateways and client, and p50 was 31, 21 and 45 ms, under a profiler, against 22, 16 and 26.
 - Waiting longer at a later hop saved at most a tenth. The router's [spacing of frames](gateway-packets.md) stays, because it also acts on the later round trips, where the network limits packets.

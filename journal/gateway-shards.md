@@ -39,6 +39,9 @@ With shards the loop's thread takes 4.7 µs per `peak` transfer, which bounds a 
 gateway remains the better remedy. Admission, routing, TLS and the hand-over stay serial. Shards also take a third more CPU time than a loop that keeps up.
 A gateway therefore uses them only after 100 ms in which its loop was 85% busy.
 
+In a whole cluster, with that policy, `peak` at 320,000/s had a p99 of 84, 68 and 72 ms and took 74, 69 and 73 µs with three gateways, which used shards, under a profiler.
+With four it had 45, 44 and 51 ms, and took 62, 61 and 63 µs. `kalden bench` therefore starts one gateway per eight cores instead of ten.
+
 ## Failures and wrong guesses
 
 - We expected a serial part of a quarter. It is nearly half, because each line that one thread writes and another reads costs about 100 ns between these processors' core complexes.
