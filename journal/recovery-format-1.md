@@ -12,3 +12,11 @@ An unconverted directory waited for the lost hosts of the oracle.
 **Test.** `TestRecoveryFromSurvivorOfFormat1TakesItsRefusalsFromBackup`.
 
 **Cost.** Until its first archive pass after that upgrade, the recovery of a request range reads the whole backup.
+
+## A survivor without any head
+
+The script `recover-forgets-format-1-cancellation` still failed 9 of 48 runs on a busy machine. In those, the journal's survivor had stopped before it applied the first head.
+The recovery then created the head of a new ledger, which claims that the evidence table has every cancellation, and so ignored the backup's.
+
+Such a head now leaves that bound unknown, as one of format 1 does, and the next round sets it. Ignoring the head only during the recovery was rejected, because a later
+backup would have believed it and omitted the old cancellations.

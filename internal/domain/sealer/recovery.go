@@ -20,6 +20,8 @@ const (
 	suffixBundleCount = 64
 	// maxSealedIDCount equals the records that eight gateways remember.
 	maxSealedIDCount = 1 << 20
+	// unknownUncommittedFrom is that of a head that replaces all lost ones: the ledger may be one of storage format 1.
+	unknownUncommittedFrom = 0
 )
 
 // newRecoverySealer returns a Sealer without tasks or cached state, which may reach a journal range that no other client can.
@@ -50,7 +52,7 @@ func (s *Sealer) GetJournalState() JournalState {
 // ReadJournalState reads the stored head and attachment through transactions. It creates a head that the survivor has missed.
 func (s *Sealer) ReadJournalState(task *eventloop.Task, transactions *txn.Client, deadline time.Duration) (JournalState, error) {
 	other := s.newRecoverySealer(transactions)
-	headErr := other.openLog(task)
+	headErr := other.openLog(task, unknownUncommittedFrom)
 	_, attachmentErr := other.readStoredAttachment(task, deadline)
 	return other.GetJournalState(), cmp.Or(headErr, attachmentErr)
 }
@@ -140,7 +142,7 @@ func (s *Sealer) SealThrough(task *eventloop.Task, transactions *txn.Client, bou
 			return err
 		}
 		if head.version == 0 {
-			err = other.openLog(task)
+			err = other.openLog(task, unknownUncommittedFrom)
 		} else {
 			scan := roundScan{sealer: other, nextTimestamp: head.RescanTimestamp, maxTimestamp: bound, sealedTimestamp: head.Timestamp, endTime: s.getScanEndTime()}
 			var result scanResult

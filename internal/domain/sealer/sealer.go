@@ -159,7 +159,7 @@ func (s *Sealer) getInterval() time.Duration {
 }
 
 func (s *Sealer) runSealing(task *eventloop.Task) {
-	s.completeStartupStep(task, "open the sealed log", func() error { return s.openLog(task) })
+	s.completeStartupStep(task, "open the sealed log", func() error { return s.openLog(task, 1) })
 	s.startSupersededPolls(task)
 	eventloop.Spawn(s.options.Loop, s.maintainKeys)
 	jitter := time.Duration(s.options.Loop.GetRandom().Int64N(int64(takeoverJitter)))
@@ -191,8 +191,8 @@ func (s *Sealer) completeStartupStep(task *eventloop.Task, description string, o
 	})
 }
 
-// openLog creates the log if it does not exist, and checks that the gateway's settings are its own.
-func (s *Sealer) openLog(task *eventloop.Task) error {
+// openLog creates the log with uncommittedFrom if it does not exist, and checks that the gateway's settings are its own.
+func (s *Sealer) openLog(task *eventloop.Task, uncommittedFrom uint64) error {
 	rootKey, tailCount := s.options.RecordSigner.GetCertificate().RootKey, s.options.Transactions.GetTailSchedule().InitialCount
 	if err := s.options.CheckpointSigner.GetCertificate().CheckIssuer(rootKey); err != nil {
 		return err
@@ -200,7 +200,7 @@ func (s *Sealer) openLog(task *eventloop.Task) error {
 	head, err := s.ReadHead(task, s.getDeadline())
 	if err == nil && head.version == 0 {
 		err = s.appendHead(task, 0, &Head{
-			Format: journalFormat, RootKey: rootKey, TailCount: tailCount, SealerID: s.sealerID, UncommittedFrom: 1, LacksRevocations: true,
+			Format: journalFormat, RootKey: rootKey, TailCount: tailCount, SealerID: s.sealerID, UncommittedFrom: uncommittedFrom, LacksRevocations: true,
 			SignedCheckpoint: s.options.CheckpointSigner.SignCheckpoint(0, evidence.ComputeRoot(nil), 0),
 		}, nil)
 		if errors.Is(err, txn.ErrJournalConflict) {
