@@ -205,11 +205,11 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 	if !isValid {
 		return appendStatus(result, StatusMalformed)
 	}
-	if (scan.Kind == ScanClosedEvidence || scan.Kind == ScanAttempts) && t.closedBound < scan.MaxTimestamp {
+	if (scan.Kind == ScanClosedEvidence || scan.Kind == ScanAttempts) && !t.isClosedUpTo(scan.MaxTimestamp) {
 		return appendStatus(result, StatusRejected)
 	}
 	// A queued prewrite at or below the closed bound will be rejected.
-	if t.closedBound < scan.MaxTimestamp && wait.blockOnQueue(t.queue.getNewestPrewrite()) {
+	if !t.isClosedUpTo(scan.MaxTimestamp) && wait.blockOnQueue(t.queue.getNewestPrewrite()) {
 		return result
 	}
 	var lockedKeys [][]byte

@@ -37,6 +37,7 @@ type LocalStore interface {
 	TakeChangedRanges() []protocol.RangeStatus
 	TakeActiveRanges() []protocol.RangeStatus
 	ObserveDescriptor(descriptor *protocol.Descriptor)
+	ProposeFinality(rangeID protocol.RangeID)
 }
 
 // AgentOptions configures an Agent.
@@ -161,6 +162,9 @@ func (a *Agent) handleTick() {
 	a.tickCount++
 	// A store with a stalled disk stays silent, and so counts as down.
 	if a.store.IsHealthy() {
+		for _, local := range takeNext(&a.ranges.formerTails, &a.ranges.formerTailCursor, finalityCheckCount) {
+			a.store.ProposeFinality(local.status.Descriptor.ID)
+		}
 		a.startSplit()
 		a.sendReport()
 	}

@@ -242,7 +242,7 @@ func (p *bootstrapPlan) addTable(table keyspace.Table, rangeCount int, getBounda
 // account or request ranges in a row, each with another leader. Tails get a copyset each.
 func (p *bootstrapPlan) takeCopyset(bounds *protocol.Descriptor) []*bootstrapNode {
 	class, cycle := getRangeClass(bounds), p.mutableCopysets
-	if class.isHistory() || class == classCold && isEvidenceKey(bounds.StartKey) {
+	if class.isHistory() || isFormerTail(bounds) {
 		cycle = p.historyCopysets
 	}
 	slotsPerCopyset := min(len(cycle.copysets[0]), copysetCapacity)

@@ -21,6 +21,8 @@ const (
 	hotRangeCount      = 8
 	sampledLeaderCount = 32
 	minDescriptorLimit = 32
+	// finalityCheckCount limits the former tails that one tick examines.
+	finalityCheckCount = 8
 	// Limits per scan of the replicas that are checked against the directory without having
 	// changed, to find those that missed their removal.
 	leaderlessCheckCount = 64
@@ -51,7 +53,9 @@ type localRanges struct {
 	voters rangeSet
 	// grown holds the leaders that have had operations since their last size check.
 	grown rangeSet
-	store protocol.StoreID
+	// formerTails holds the leaders that are about to become final.
+	formerTails rangeSet
+	store       protocol.StoreID
 	// changed and unchecked hold the ranges whose descriptors the directory has yet to confirm.
 	// changed is reported first.
 	changed, unchecked rangeSet
@@ -61,6 +65,7 @@ type localRanges struct {
 	lastUpdateTime                                             time.Duration
 	scanNumber                                                 int
 	sampleCursor, leaderlessCursor, routineCursor, grownCursor protocol.RangeID
+	formerTailCursor                                           protocol.RangeID
 }
 
 func setMembership(set *rangeSet, local *localRange, isMember bool) {
@@ -120,6 +125,7 @@ func (r *localRanges) classifyRange(local *localRange, exists bool) {
 	isLeader := exists && local.status.IsLeader
 	setMembership(&r.leaders, local, isLeader)
 	setMembership(&r.grown, local, isLeader && local.uncheckedOperationCount > 0 && !isSystemKey(local.status.Descriptor.StartKey))
+	setMembership(&r.formerTails, local, isLeader && isFormerTail(local.status.Descriptor))
 	setMembership(&r.systemLeaders, local, isLeader && isSystemKey(local.status.Descriptor.StartKey))
 	setMembership(&r.degraded, local, isLeader && len(local.status.UnhealthyReplicas) > 0)
 	setMembership(&r.leaderless, local, exists && local.status.Leader == 0)

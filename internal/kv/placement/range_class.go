@@ -58,6 +58,11 @@ func getRangeClass(descriptor *protocol.Descriptor) rangeClass {
 	return classCold
 }
 
+// isFormerTail reports whether descriptor is an evidence range that has an end, and is not final yet.
+func isFormerTail(descriptor *protocol.Descriptor) bool {
+	return getRangeClass(descriptor) == classCold && isEvidenceKey(descriptor.StartKey)
+}
+
 func (c rangeClass) isSystem() bool { return c == classPlacement || c == classOracle }
 
 func (c rangeClass) belongsOnHotSet() bool { return c == classHashed || c == classOracle }

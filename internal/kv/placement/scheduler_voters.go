@@ -106,7 +106,7 @@ func (s *scheduler) planGrowth() {
 		}
 		if voters := s.chooseSixVoters(set); voters != nil {
 			s.moveRange(reasonVoterCount, set, voters, func(descriptor *protocol.Descriptor) bool {
-				return !descriptor.IsIncomplete() && (set.class != classCold || !isEvidenceKey(descriptor.StartKey))
+				return !descriptor.IsIncomplete() && !isFormerTail(descriptor)
 			})
 		}
 	}

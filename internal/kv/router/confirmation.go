@@ -53,11 +53,11 @@ func (c *confirmation) isQuorum(replicaBits uint64) bool {
 }
 
 // beginConfirmation returns the claim under which the first transmission of batch is provisional, if
-// it can be. Placement's reads change its leader's memory, so they need a confirmed leader.
+// it can be. Placement's reads change its leader's memory, so they need a confirmed leader. Those of a final range need none.
 func (r *Router) beginConfirmation(batch *request, now time.Duration) (claim protocol.Claim, isProvisional bool) {
 	entry := batch.entry
 	descriptor := entry.route.Descriptor
-	if batch.kind&^protocol.KindBackground != protocol.KindRead || r.nodes.isBackground || now < entry.nextProvisionalTime ||
+	if batch.kind&^protocol.KindBackground != protocol.KindRead || r.nodes.isBackground || descriptor.IsFinal || now < entry.nextProvisionalTime ||
 		len(descriptor.Replicas) > maxConfirmedReplicaCount || keyspace.GetTable(descriptor.StartKey) == keyspace.TablePlacement {
 		return claim, false
 	}

@@ -239,7 +239,7 @@ func (r *Router) handleResponse(sent transmission, response *protocol.Response) 
 	r.finishRequest(batch)
 }
 
-// recordAnswer notes that the target of batch acts as the leader of its range.
+// recordAnswer notes that the target of batch acts as the leader of its range. For the reads of a final range, any replica does.
 func (r *Router) recordAnswer(batch *request) {
 	entry := batch.entry
 	entry.isUnanswered = false

@@ -131,8 +131,8 @@ func (a *applier) applyControlEntry(entry *raftpb.Entry) {
 		r.splitter.applySplit(data[1:])
 	case data[0] == entryForce:
 		r.applyForce(data[1:])
-	case data[0] == entryRecoveryStage:
-		r.applyRecoveryStage(data[1:])
+	case data[0] == entryDescriptor:
+		r.membership.applyDescriptor(data[1:])
 	case data[0] == entryChecksum:
 		r.checksummer.applyChecksum(isOwn, data[1:])
 		return

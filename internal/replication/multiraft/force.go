@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
@@ -233,14 +232,7 @@ func (r *replica) setRecovery(request *protocol.AdminRequest) (isDone bool, err 
 		next := r.membership.newNextDescriptor()
 		next.Recovery = request.Recovery
 		next.Recovery.IsWatermark = current.Recovery.IsWatermark && next.IsIncomplete() && request.Recovery.GetWatermark() == request.Recovery.Timestamp
-		r.membership.beginChange(r.raft.Propose(next.AppendTo([]byte{entryRecoveryStage})))
+		r.membership.proposeDescriptor(next)
 	}
 	return false, nil
-}
-
-func (r *replica) applyRecoveryStage(data []byte) {
-	reader := codec.NewReader(data)
-	if next := r.readCommittedDescriptor(&reader); next.Generation == r.descriptor.Generation+1 {
-		r.membership.setDescriptor(next)
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
@@ -99,10 +100,25 @@ func (ms *membership) setReplicas(targets []protocol.Location, generation uint64
 		ms.removeLearner(surplusIndex)
 	case absentIndex >= 0:
 		ms.addLearner(targets[absentIndex])
-	case areLearnersReady && next.HasQuorum(ms.isUp):
+	case areLearnersReady && next.HasQuorum(ms.isUp) && ms.areRemainingVotersReady(next):
 		ms.proposeMembership(next, raftpb.ConfChangeTransitionJointExplicit, roleChanges...)
 	}
 	return false, nil
+}
+
+// areRemainingVotersReady is false if next ends six voters, and keeps one that is behind. In a final range
+// each must have synced every applied entry, because any one of them may later have to answer alone.
+func (ms *membership) areRemainingVotersReady(next *protocol.Descriptor) bool {
+	r, areReady := ms.replica, true
+	if r.descriptor.CountVoters() < quorum.MaxVoterCount || next.CountVoters() >= quorum.MaxVoterCount {
+		return true
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if listed, _ := next.FindReplica(protocol.ReplicaID(id)); listed.Role.IsNewVoter() {
+			areReady = areReady && r.replicator.isCaughtUp(listed.ID) && (!next.IsFinal || progress.Match >= r.applied.Index)
+		}
+	})
+	return areReady
 }
 
 func (ms *membership) addLearner(location protocol.Location) {
@@ -188,6 +204,20 @@ func (ms *membership) applyMembershipChange(data []byte, previous position) {
 	if r.isLeader() {
 		r.store.options.Logger.Info("changed replicas", "range_id", next.ID, "replicas", next.Replicas)
 		r.replicator.sendHeartbeats()
+	}
+}
+
+// proposeDescriptor takes a result of newNextDescriptor whose span and members are unchanged.
+func (ms *membership) proposeDescriptor(next *protocol.Descriptor) {
+	ms.beginChange(ms.replica.raft.Propose(next.AppendTo([]byte{entryDescriptor})))
+}
+
+func (ms *membership) applyDescriptor(data []byte) {
+	r, reader := ms.replica, codec.NewReader(data)
+	if next := r.readCommittedDescriptor(&reader); next.Generation == r.descriptor.Generation+1 {
+		ms.setDescriptor(next)
+		// A replica that restarts alone must know that it is final.
+		r.store.logWriter.recordCommitIndex(r.log)
 	}
 }
 

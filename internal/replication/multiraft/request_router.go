@@ -86,7 +86,7 @@ func (rr *requestRouter) queueRequest(h *shard, request *clientRequest) {
 		h.runOnLoop(func() { rr.redirectRequest(request, rr.store.replicas[request.RangeID]) })
 		return
 	}
-	if request.Kind == protocol.KindReplicaRead && r.allowsReplicaReads(request.Operations) {
+	if r.answersAlone(request) {
 		rr.queuedBytes.Add(-int64(len(request.Operations)))
 		r.readQueue.startReplicaRead(request)
 		return

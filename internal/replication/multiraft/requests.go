@@ -39,9 +39,9 @@ const (
 	entryChecksum
 	// entryEncodedWrite is followed by the epoch, the size of the operations and the output of a BatchMachine.
 	entryEncodedWrite
-	// entryForce is followed by a protocol.ForceCommand in JSON, and entryRecoveryStage by the new descriptor.
+	// entryForce is followed by a protocol.ForceCommand in JSON, and entryDescriptor by one with the same span and members.
 	entryForce
-	entryRecoveryStage
+	entryDescriptor
 )
 
 // clientRequest is a protocol.Request that the store has accepted.
