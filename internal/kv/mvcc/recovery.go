@@ -53,6 +53,8 @@ func (*Machine) RejectWrites(operations []byte) (results []byte) {
 type Survey struct {
 	EndKey      []byte
 	ClosedBound uint64
+	// Generation is that of the descriptor that the answering replica has applied.
+	Generation uint64
 	// PrimaryLocks has the oldest locks of a request range, and EvidenceLock that of the surveyed evidence key, or nil.
 	PrimaryLocks []Attempt
 	EvidenceLock *SurveyedLock
@@ -84,6 +86,7 @@ func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	endKey := reader.ReadRest()
 	survey := Survey{
 		EndKey: m.span.EndKey, ClosedBound: m.closedBound, PurgedID: m.periods.GetPurgedID(), PurgedBound: m.periods.PurgedBound,
+		Generation: m.host.GetDescriptor().Generation,
 	}
 	if m.periods.HasFrozen() {
 		survey.FrozenID, survey.Cursor = m.periods.GetFreezeTimestamp(), m.periods.Cursor

@@ -38,6 +38,8 @@ type LocalStore interface {
 	TakeActiveRanges() []protocol.RangeStatus
 	ObserveDescriptor(descriptor *protocol.Descriptor)
 	ProposeFinality(rangeID protocol.RangeID)
+	BeginHistoryChecks(lostStores []protocol.StoreID) []multiraft.HistoryCheck
+	FinishHistoryCheck(check multiraft.HistoryCheck, completeID protocol.ReplicaID)
 }
 
 // AgentOptions configures an Agent.
@@ -47,6 +49,8 @@ type AgentOptions struct {
 	Logger   *slog.Logger
 	Timing   protocol.Timing
 	Settings Settings
+	// ReplicaSender is the router of Sender.
+	ReplicaSender ReplicaSender
 
 	// Fail stops the process and does not return.
 	Fail func(error)
@@ -94,6 +98,7 @@ type Agent struct {
 	newTails                 []*protocol.Descriptor
 	isReporting, isSplitting bool
 	isMeasuringDisk          bool
+	isCheckingHistory        bool
 	// scannedStopCount is Statistics.ReplicaStopCount at the last scan of all replicas.
 	scannedStopCount uint64
 	// isIdle selects the interval until the next tick.
@@ -166,6 +171,7 @@ func (a *Agent) handleTick() {
 			a.store.ProposeFinality(local.status.Descriptor.ID)
 		}
 		a.startSplit()
+		a.startHistoryChecks()
 		a.sendReport()
 	}
 	a.tickEndTime = a.loop.Now()

@@ -51,7 +51,7 @@ func (l *leader) planStep() []*move {
 	}
 	l.newTails, l.meanLoad, l.weightLimits = nil, result.meanLoad, state.getWeightLimits()
 	l.loadHistory, l.dataHistory, l.leaderHistory, l.cacheHistory = state.loadHistory, state.dataHistory, state.leaderHistory, state.cacheHistory
-	l.loadTrend = state.loadTrend
+	l.loadTrend, l.lostStores = state.loadTrend, state.listLostStores()
 	if next := state.hotSet; next.Revision != l.hotSet.Revision {
 		l.logger.Info("changing hot set", "copysets", next.Copysets, "copyset_count", next.CopysetCount, "load_copyset_count", next.LoadCopysetCount,
 			"all_members_lead", next.AllMembersLead, "spans_cluster", next.SpansCluster)

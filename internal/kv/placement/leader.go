@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // descriptorCheckLimit bounds the reported descriptors that the leader looks up per report
@@ -73,6 +74,8 @@ type leader struct {
 	outageRecorder outageRecorder
 	// ranking is nil until the liveness of all stores is known.
 	ranking *siteRanking
+	// lostStores is that of reportFeedback.
+	lostStores []protocol.StoreID
 
 	checkCount      int
 	checkCountReset time.Duration
@@ -143,6 +146,9 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		feedback.IsDraining = entry.State != StateActive
 	}
 	l.addRanking(feedback, node.Store)
+	if nodeReport.IsUntrusted && l.processes.header.Version >= versions.Extensions {
+		feedback.LostStores = l.lostStores
+	}
 	feedback.HasSurplusVoters = observed.hasSurplusVoters
 	feedback.DescriptorLimit = descriptorCheckLimit / max(l.registry.byName.Len(), len(l.observations))
 	if nodeReport.NeedsRangeList && l.directory.isComplete() {

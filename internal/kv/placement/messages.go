@@ -193,6 +193,8 @@ type reportFeedback struct {
 	// StoreRanges, if HasStoreRanges is set, lists every range with a member on the store.
 	HasStoreRanges bool               `json:"has_store_ranges,omitempty"`
 	StoreRanges    []protocol.RangeID `json:"store_ranges,omitempty"`
+	// LostStores is the result of listLostStores, for an untrusted store. It needs versions.Extensions.
+	LostStores []protocol.StoreID `json:"lost_stores,omitempty"`
 	// Newer holds those newer descriptors.
 	Newer []*protocol.Descriptor `json:"newer,omitempty"`
 }

@@ -220,12 +220,12 @@ func (s *scheduler) classifyStores() {
 
 // canReceive reports whether a repair may add a replica to the store.
 func (s *storeState) canReceive() bool {
-	return s.isLive && s.Name != "" && !s.needsReplacement && !s.isFull && !s.report.IsUntrusted
+	return s.isLive && s.Name != "" && !s.needsReplacement && !s.isFull
 }
 
 // isPreferred reports whether a move that is not a repair may add a replica to the store.
 func (s *storeState) isPreferred() bool {
-	return s.canReceive() && s.State == StateActive && !s.isNearlyFull
+	return s.canReceive() && !s.report.IsUntrusted && s.State == StateActive && !s.isNearlyFull
 }
 
 // isOutOfSpace reports whether replicas should leave the store. That starts at half the free space at

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // maxSerialRepairCount full ranges take one store about half an hour.
@@ -193,6 +194,8 @@ func needsEveryNode(voterCount, registeredCount int) bool {
 func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeState, voterCount int, excluded ...*storeState) *storeState {
 	allowsDraining := countFunc(voters, isStoreDraining) < quorum.CountToleratedFailures(voterCount)
 	allowsDraining = allowsDraining || needsEveryNode(voterCount, len(s.stores))
+	// On an untrusted store, a new replica of any other range would wait for the voter that it replaces.
+	allowsUntrusted := s.version >= versions.Extensions && (voterCount == quorum.MaxVoterCount || class.isHistory())
 	var completingStores []*storeState
 	if len(voters) > 0 {
 		for _, set := range voters[0].copysets {
@@ -229,7 +232,7 @@ func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeStat
 				continue
 			}
 			for _, store := range rack {
-				if !slices.Contains(voters, store) && !slices.Contains(excluded, store) &&
+				if !slices.Contains(voters, store) && !slices.Contains(excluded, store) && (allowsUntrusted || !store.report.IsUntrusted) &&
 					(allowsDraining || store.State != StateDraining) && (best == nil || compare(store, best) < 0) {
 					best = store
 				}

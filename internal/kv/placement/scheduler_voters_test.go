@@ -203,3 +203,25 @@ func TestFormerTailKeepsItsVoterCountUntilItIsFinal(t *testing.T) {
 		require.Len(t, m.machine.directory.findRange(keyspace.AppendEvidenceKey(nil, 0, 7)).Replicas, 6)
 	}
 }
+
+func TestUntrustedStoresReplaceOnlyVotersThatTheyNeedNotAwait(t *testing.T) {
+	for _, hotVoterCount := range []int{3, 6} {
+		m := openModel(t, vfs.NewMem(), "/rows", protocol.Timing{Scale: 30})
+		m.selectSixVoters()
+		m.machine.settings.HotVoterCount = hotVoterCount
+		m.bootstrapCluster(makeNodes(9, 3), BootstrapOptions{}, 1)
+		m.rotateTail(m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey()))
+		m.runUntilIdle()
+		for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableEvidence} {
+			state, descriptor := m.machine.leader.getClusterState(), m.machine.directory.findRange(table.GetStartKey())
+			for _, store := range state.stores {
+				store.report.IsUntrusted = true
+			}
+			dead := state.storesByID[descriptor.Replicas[0].Store]
+			dead.isLive, dead.IsSuperseded = false, true
+			state.settings.MovesPerNode = maxRepairCount
+			isRepaired := slices.ContainsFunc(planMoves(state).moves, func(planned *move) bool { return planned.descriptor.ID == descriptor.ID })
+			require.Equal(t, hotVoterCount == 6 || descriptor.IsFinal, isRepaired, "hot_voter_count=%d table=%s", hotVoterCount, table)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/tagged"
 	"github.com/kalden/kalden/internal/network/quorum"
 )
@@ -91,6 +92,9 @@ func (d *Descriptor) findMatchingReplica(matches func(Replica) bool) (Replica, b
 	}
 	return Replica{}, false
 }
+
+// IsHistory reports whether the range is final or belongs to the archive. One replica can then prove that it has the rows of a read.
+func (d *Descriptor) IsHistory() bool { return d.IsFinal || keyspace.IsArchiveKey(d.StartKey) }
 
 // IsJoint reports whether the range is in a joint configuration.
 func (d *Descriptor) IsJoint() bool {

@@ -116,7 +116,7 @@ func (r *replica) refusesSnapshot(sender *member, metadata replicaMetadata) bool
 // handleRemoved deletes the replica, unless it has committed entries that its range has lost.
 func (r *replica) handleRemoved(m *member, body []byte) {
 	reader := codec.NewReader(body)
-	if gaps := readTermGaps(&reader); reader.Finish() == nil && !r.detectExclusion(m, gaps) {
+	if gaps := readTermGaps(&reader); reader.Finish() == nil && (r.isSupersededBy(gaps) || !r.detectExclusion(m, gaps)) {
 		r.destroyReplica()
 	}
 }

@@ -68,7 +68,10 @@ type WatermarkMeasurer interface {
 	MeasureWatermark() uint64
 }
 
-func (r *replica) isMachineIdle() bool { return r.applier.job == nil && r.applier.failure == nil }
+// isMachineIdle is also false until a machine that has just been opened has restored its locks.
+func (r *replica) isMachineIdle() bool {
+	return r.applier.job == nil && r.applier.failure == nil && len(r.applier.tasks) == 0
+}
 
 func (r *replica) describeForSurvey() protocol.SurveyedReplica {
 	last := r.log.getLastPosition()

@@ -128,12 +128,13 @@ func (w *logWriter) runAfterLogSync(log *rangeLog, done func()) {
 }
 
 // appendToLog handles a MsgStorageAppend. A new commit index alone is written only for placement,
-// whose replicas must know the names of the nodes after a restart, even if no leader is elected.
+// whose replicas must know the names of the nodes after a restart, even if no leader is elected,
+// and for history, whose replicas must then prove that they are complete.
 func (w *logWriter) appendToLog(r *replica, message *raftpb.Message) {
 	log, entries := r.log, message.GetEntries()
 	mustSync := len(entries) > 0
 	if message.Term != nil {
-		mustSync = mustSync || message.GetTerm() != log.term || message.GetVote() != log.vote ||
+		mustSync = mustSync || message.GetTerm() != log.term || message.GetVote() != log.vote || r.descriptor.IsHistory() ||
 			r.isSystem() && keyspace.GetTable(r.descriptor.StartKey) == keyspace.TablePlacement
 		log.term, log.vote, log.commit = message.GetTerm(), message.GetVote(), message.GetCommit()
 	}

@@ -134,6 +134,9 @@ func (r *replica) enterRaft(activation *rejoin.Activation) {
 	if activation.SkipsTerms {
 		r.scheduleTermSkip()
 	}
+	if activation.SkipsEra {
+		r.log.pendingSkipCount += rejoin.TermsPerEra
+	}
 	if activation.LeaderID != 0 {
 		r.sendMessage(r.membership.findMember(activation.LeaderID), messageCheckLeader, nil)
 		r.election.scheduleFirstCampaign(startupStagger)

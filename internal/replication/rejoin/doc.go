@@ -8,7 +8,7 @@
 //	passive ──(a complete round)──▶ active, with a floor ──(it applies the floor)──▶ caught up
 //
 // In a round, the replica asks the other members for their terms and last positions. The rules in
-// rules.go and partial_rounds.go say which answers complete it.
+// rules.go, partial_rounds.go and history.go say which answers complete it.
 //
 // # Invariants
 //
@@ -18,6 +18,7 @@
 //     entry with it, lose the entry in a crash, and answer too.
 //  3. Those answers cover every vote and acknowledgement that the disk can have forgotten. A majority
 //     of three would not do, because an absent leader may count a forgotten acknowledgement.
+//     In a history range they need only cover a complete member.
 //  4. After a round, the replica treats its vote in the highest term of the answers as cast.
 //  5. After a round, the floor is the highest last position of a voter. The replica neither campaigns
 //     nor votes for a log below it. A later round can only lower it: the floor can be an unsynced

@@ -21,6 +21,7 @@ type Machine struct {
 	isPassive  bool
 	round      round
 	skip       termSkip
+	history    historyCheck
 	// highest is the highest position in the last complete round. floor is the lowest such position
 	// of all rounds, or zero once the replica has stopped waiting.
 	highest, floor raftlog.Position
@@ -115,7 +116,7 @@ func (m *Machine) adoptDescriptor(descriptor *protocol.Descriptor) bool {
 	if descriptor == nil || descriptor.Generation <= m.descriptor.Generation {
 		return false
 	}
-	m.descriptor = descriptor
+	m.descriptor, m.history = descriptor, historyCheck{}
 	m.discardRound()
 	return true
 }

@@ -20,7 +20,7 @@ import (
 // a position is written TERM/INDEX, and a term above the first era ERA:TERM. The commands are:
 //
 //	start voters=(...) [learners=(...)]    a passive replica with term 1, whose log and rows end at 1/1
-//	      [incoming=(...)] [outgoing=(...)]
+//	      [incoming=(...)] [outgoing=(...)] [is_final]
 //	restart-round                          a member has gone down or come up, or a fence is proven
 //	tick [count=N]
 //	answer from=(...) [era=N] term=N [last=P] [round=N] [is_leader] [trusted] [is_stopped] [lacks_match] [voters=(...)]
@@ -28,6 +28,8 @@ import (
 //	abandon store=ID
 //	force
 //	list-waits
+//	begin-history-check lost=(...)
+//	finish-history-check store=ID          that member has proven complete
 //
 // Each first changes the View by its arguments live, fenced, has_joined, is_trusted, has_leader, has_unapplied_change,
 // own_term, own_last, applied and durable_floor.
@@ -46,6 +48,7 @@ type machineTest struct {
 	view       rejoin.View
 	generation uint64
 	roundCount uint64
+	checkID    uint64
 	output     strings.Builder
 }
 
@@ -102,7 +105,9 @@ func (c *machineTest) scanDescriptor(input command) *protocol.Descriptor {
 		return nil
 	}
 	scanRole := func(key string) []protocol.ReplicaID { return scanIDs[protocol.ReplicaID](input, key, nil) }
-	return c.newDescriptor(scanRole("voters"), scanRole("learners"), scanRole("incoming"), scanRole("outgoing"))
+	descriptor := c.newDescriptor(scanRole("voters"), scanRole("learners"), scanRole("incoming"), scanRole("outgoing"))
+	descriptor.IsFinal = input.HasArg("is_final")
+	return descriptor
 }
 
 func (c *machineTest) updateView(input command) {
@@ -146,6 +151,11 @@ func (c *machineTest) runCommand(t *testing.T, data *datadriven.TestData) string
 	case "force":
 		view.Descriptor, view.LiveMembers = c.newDescriptor([]protocol.ReplicaID{1}), nil
 		c.performEffects(c.machine.HandleForce(view.Descriptor))
+	case "begin-history-check":
+		c.checkID = c.machine.BeginHistoryCheck(view, scanIDs[protocol.StoreID](input, "lost", nil))
+		return fmt.Sprintf("has_begun=%t", c.checkID != 0)
+	case "finish-history-check":
+		c.performEffects(c.machine.FinishHistoryCheck(view, c.checkID, protocol.ReplicaID(store)))
 	case "list-waits":
 		c.machine.VisitWaits(view, func(awaited protocol.Location, cause protocol.WaitCause) {
 			fmt.Fprintf(&c.output, "store=%d cause=%s\n", awaited.Store, causeNames[cause])

@@ -34,6 +34,11 @@ func (m *Machine) discardRound() { m.round, m.queryTick, m.queryTickCount = roun
 // RestartRound discards the answers so far. It must be called whenever a member goes down or comes up
 // (invariant 2), or an absent one is added to View.FencedStores.
 func (m *Machine) RestartRound(view *View) Effects {
+	m.history = historyCheck{}
+	return m.startRound(view)
+}
+
+func (m *Machine) startRound(view *View) Effects {
 	if m.discardRound(); !m.needsAnswers(view) {
 		return Effects{}
 	}
@@ -101,6 +106,7 @@ func (m *Machine) finishRoundIfComplete(view *View, effects Effects) Effects {
 	}
 	isPartial := m.round.partial.minTerm != 0 && partialRule{}.isSatisfied(members, &m.round)
 	activation := Activation{VotedTerm: max(m.round.term, view.Term), SkipsTerms: !isPartial && members.lacksVoter(&m.round)}
+	activation.SkipsEra = activation.SkipsTerms && slices.Equal(m.round.rules, []rule{historyRule{}})
 	if isPartial && m.skip.advanceTerm(min(m.round.partial.lowestTerm, view.Term), activation.VotedTerm) {
 		return m.RestartRound(view)
 	}

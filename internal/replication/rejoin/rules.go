@@ -16,7 +16,7 @@ type rule interface {
 	isSatisfied(members, *round) bool
 }
 
-var allRules = [...]rule{allVotersRule{}, unfencedMembersRule{}, partialRule{}}
+var allRules = [...]rule{allVotersRule{}, unfencedMembersRule{}, partialRule{}, historyRule{}}
 
 func selectRules(ms members) (rules []rule) {
 	for _, candidate := range allRules {
@@ -67,10 +67,12 @@ type members struct {
 	view       *View
 	// hasWaited is set once the replica has lacked answers for partialDelayTickCount.
 	hasWaited bool
+	// completeID is that of the historyCheck.
+	completeID protocol.ReplicaID
 }
 
 func (m *Machine) getMembers(view *View) members {
-	return members{m.replicaID, m.descriptor, view, view.Tick-m.silentSinceTick >= partialDelayTickCount}
+	return members{m.replicaID, m.descriptor, view, view.Tick-m.silentSinceTick >= partialDelayTickCount, m.history.completeID}
 }
 
 func (ms members) hasMember(matches func(protocol.Replica) bool) bool {

@@ -50,6 +50,8 @@ type Activation struct {
 	// VotedTerm, unless it is zero, is the term in which the replica must treat its vote as cast.
 	VotedTerm  uint64
 	SkipsTerms bool
+	// SkipsEra adds TermsPerEra to that skip.
+	SkipsEra bool
 	// LeaderID is zero, or a live member that has led recently.
 	LeaderID protocol.ReplicaID
 }

@@ -168,6 +168,7 @@ func Open(options Options) (*Node, error) {
 		Name: options.Name, Rack: options.Rack, Machine: options.Machine, Address: options.Address,
 		ServerGeneration: options.ServerGeneration, ProcessID: options.ProcessID, CheckAddress: options.CheckAddress, Fail: options.Fail,
 		CPUCount: options.CPUCount, BlockCacheBytes: options.MemoryBytes / blockCacheDivisor, GetCacheStatistics: accounts.GetStatistics,
+		ReplicaSender:    n.router,
 		GetLockStatus:    n.resolver.GetLockStatus,
 		GetArchiveStatus: n.Archiver.GetStatus,
 		GetDiskUsage:     options.GetDiskUsage,
