@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/testing/simulation"
 	"github.com/kalden/kalden/internal/testing/simworld"
 	"github.com/kalden/kalden/internal/testing/workload"
@@ -66,12 +67,13 @@ func impairRequestsOfOneGateway(impairment Impairment) func(*Bench, *simulation.
 	}
 }
 
-// delayFollowers delays what target sends to the other voters of the tail, which it leads.
+// delayFollowers delays what target sends to as few other voters of the tail, which it leads, as delay every quorum.
 func delayFollowers(b *Bench, target *simulation.Node) {
 	var members []protocol.Replica
 	target.GetStore().VisitRanges(func(status protocol.RangeStatus) {
 		if status.IsLeader && keyspace.GetTable(status.Descriptor.StartKey) == keyspace.TableEvidence {
-			members = status.Descriptor.Replicas
+			followers := slices.DeleteFunc(slices.Clone(status.Descriptor.Replicas), func(member protocol.Replica) bool { return member.ID == status.Leader })
+			members = followers[:quorum.CountToleratedFailures(status.Descriptor.CountVoters())+1]
 		}
 	})
 	b.ImpairLinks(func(from, to string) Impairment {
@@ -234,5 +236,5 @@ func TestHotNodeThatStaysDegradedIsReplaced(t *testing.T) {
 	require.Positive(t, countRanges(target, isAccountRange))
 	runLoad(t, bench, workload.Load{Rate: 50, Duration: 20 * time.Second})
 	require.Zero(t, countRanges(target, isAccountRange))
-	require.Equal(t, 9, bench.countHashedNodes())
+	require.Equal(t, 12, bench.countHashedNodes())
 }

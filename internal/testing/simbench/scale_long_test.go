@@ -18,20 +18,31 @@ import (
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
-func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
+// runWithBothVoterCounts runs test for each placement.Settings.HotVoterCount.
+func runWithBothVoterCounts(t *testing.T, test func(t *testing.T, voterCount int)) {
 	t.Parallel()
+	for _, voterCount := range []int{3, 6} {
+		t.Run(strconv.Itoa(voterCount)+"_voters", func(t *testing.T) { test(t, voterCount) })
+	}
+}
+
+func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
+	runWithBothVoterCounts(t, testFramesAndSyncs)
+}
+
+func testFramesAndSyncs(t *testing.T, voterCount int) {
 	const rate = 25_000
 	measureCluster := func(nodeCount int) (report *Report) {
 		// Only the report outlives the subtest.
 		require.True(t, t.Run(strconv.Itoa(nodeCount), func(t *testing.T) {
-			bench := startBench(t, Options{Hardware: VirtualMachines, NodeCount: nodeCount, MachineCount: 75, GatewayCount: 4})
+			bench := startBench(t, Options{Hardware: VirtualMachines, NodeCount: nodeCount, MachineCount: 75, GatewayCount: 4, Placement: placement.Settings{HotVoterCount: voterCount}})
 			bench.World.RunFor(6 * time.Second) // The scheduler moves nothing before the nodes are stable.
 			report = runLoad(t, bench, workload.Load{Rate: rate, Warmup: 200 * time.Millisecond, Duration: 600 * time.Millisecond})
 		}))
 		return report
 	}
-	// Nine nodes have two hot copysets. From 15 nodes on there is a third, and then nothing more.
-	smallest, base := measureCluster(9), measureCluster(15)
+	// The smallest cluster has two hot copysets. The next has a third, and larger ones have no more.
+	smallest, base := measureCluster(3*voterCount), measureCluster(5*voterCount)
 	require.LessOrEqual(t, base.GatewayFrames, 1.5*smallest.GatewayFrames)
 	require.LessOrEqual(t, base.RaftFrames, 1.5*smallest.RaftFrames)
 	require.LessOrEqual(t, base.Entries, 1.5*smallest.Entries)
@@ -46,18 +57,22 @@ func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
 }
 
 func TestHotSetConvergesGrowsAndSurvivesARackUnderLoad(t *testing.T) {
-	t.Parallel()
-	const nodeCount = 36
+	runWithBothVoterCounts(t, testHotSetGrowth)
+}
+
+func testHotSetGrowth(t *testing.T, voterCount int) {
+	nodeCount := 12 * voterCount
 	bench := startBench(t, Options{
 		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 2, AccountCount: 1000,
-		Bootstrap: placement.BootstrapOptions{MinHotCopysets: nodeCount}, Placement: placement.Settings{NodeOperationRate: 60, MaxRangeBytes: 256 << 10},
+		Bootstrap: placement.BootstrapOptions{MinHotCopysets: nodeCount, RangesPerTable: 36},
+		Placement: placement.Settings{NodeOperationRate: 60, MaxRangeBytes: 256 << 10, HotVoterCount: voterCount},
 	})
 	require.Equal(t, nodeCount, bench.countHashedNodes())
-	runLoad(t, bench, workload.Load{Rate: 20, Duration: 15 * time.Second})
-	require.Equal(t, 9, bench.countHashedNodes())
+	runLoad(t, bench, workload.Load{Rate: 20, Duration: time.Duration(5*voterCount) * time.Second})
+	require.Equal(t, 3*voterCount, bench.countHashedNodes())
 	runLoad(t, bench, workload.Load{Rate: 80, Duration: 20 * time.Second})
 	grownCount := bench.countHashedNodes()
-	require.Greater(t, grownCount, 9)
+	require.Greater(t, grownCount, 3*voterCount)
 
 	for _, node := range bench.Nodes {
 		if node.Rack == bench.Nodes[0].Rack {
@@ -69,20 +84,21 @@ func TestHotSetConvergesGrowsAndSurvivesARackUnderLoad(t *testing.T) {
 	require.Equal(t, grownCount, bench.countHashedNodes())
 }
 
+func TestRisingLoadSpreadsOverAllNodes(t *testing.T) { runWithBothVoterCounts(t, testRisingLoad) }
+
 // The rates are those of nodes with 8 CPUs, divided by 4,000.
-func TestRisingLoadSpreadsOverAllNodes(t *testing.T) {
-	t.Parallel()
-	const nodeCount = 12
+func testRisingLoad(t *testing.T, voterCount int) {
+	nodeCount := 4 * voterCount
 	bench := startBench(t, Options{
 		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 1, AccountCount: 200, Workload: "uniform",
-		Placement: placement.Settings{NodeOperationRate: 50}, MaxTailRate: 30, Archive: archive.Settings{PeriodBytes: 16 << 10},
+		Placement: placement.Settings{NodeOperationRate: 50, HotVoterCount: voterCount}, MaxTailRate: 30, Archive: archive.Settings{PeriodBytes: 16 << 10},
 	})
 	getTailCount := func() int { return bench.Gateways[0].Transactions.GetTailSchedule().GetLatestCount() }
 	runLoad(t, bench, workload.Load{Rate: 20, Duration: 10 * time.Second})
-	require.Equal(t, 6, bench.countHashedNodes())
+	require.Equal(t, 2*voterCount, bench.countHashedNodes())
 	require.Equal(t, 1, getTailCount())
 	runLoad(t, bench, workload.Load{Rate: 90, Duration: 30 * time.Second})
-	require.Equal(t, nodeCount, getTailCount())
+	require.Equal(t, 12, getTailCount())
 	for _, node := range bench.Nodes {
 		var hashedCount, tailCount, archiveCount int
 		node.GetStore().VisitRanges(func(status protocol.RangeStatus) {
