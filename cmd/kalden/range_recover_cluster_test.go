@@ -23,7 +23,7 @@ import (
 // startRecoveryCluster also returns the flag that selects the cluster.
 func startRecoveryCluster(t *testing.T, nodeCount int) (local *devcluster.Cluster, benchmark *workload.Benchmark, clusterFlag string) {
 	t.Parallel()
-	local = devclustertest.Start(t, devcluster.Options{NodeCount: nodeCount, GatewayCount: 2, RangesPerTable: 4})
+	local = devclustertest.Start(t, devcluster.Options{NodeCount: nodeCount, GatewayCount: 2, RangesPerTable: 4, Placement: config.Placement{HotVoterCount: 3}})
 	require.NoError(t, local.WaitUntilHealthy(t.Context()))
 	options := workload.Options{Workload: "uniform", AccountCount: 300, EvidenceSampleSize: 1_000_000}
 	benchmark, err := prepareBenchmark(t.Context(), devclustertest.OpenClient(t, local), local.GetClusterFile(), options)
