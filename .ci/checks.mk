@@ -23,7 +23,7 @@ unit_steps := test race race-shards test-schema
 # These steps run real processes with real timeouts.
 cluster_steps := test-cluster race-backup evidence backup-s3 witnesses console load-balancers packages
 # These steps assert that no process is degraded, or that a transfer rate is reached.
-timing_steps := race-cluster alerts
+timing_steps := race-cluster alerts clients
 
 report_result = trap 'if [ $$? = 0 ]; then echo "=== $@ passed in $$SECONDS s"; else echo "=== $@ FAILED"; fi' EXIT
 
@@ -34,7 +34,7 @@ cluster-steps: $(cluster_steps)
 timing-steps: $(timing_steps)
 build build-race build-static modules: download
 mutations test-long: build
-alerts console known-bugs load-balancers packages test-schema: debian-packages
+alerts clients console known-bugs load-balancers packages test-schema: debian-packages
 known-bugs: earlier-releases
 
 download:
@@ -51,7 +51,7 @@ modules:
 
 build:
 	$(report_result)
-	go vet -tags cluster,knownbugs,litewitness,loadbalancers,long,nodejs,promtool,reproductions,s3,xmllint ./...
+	go vet -tags clients,cluster,knownbugs,litewitness,loadbalancers,long,nodejs,promtool,reproductions,s3,xmllint ./...
 	go build ./...
 
 build-race:
@@ -75,9 +75,9 @@ lint-python:
 
 debian-packages:
 	$(report_result)
-	if ! PATH=$$PATH:bin/tools hash chromium dpkg-parsechangelog xmllint strace systemd-analyze promtool 2>/dev/null; then
+	if ! PATH=$$PATH:bin/tools hash checkstyle grpc_java_plugin chromium dpkg-parsechangelog xmllint strace systemd-analyze promtool 2>/dev/null; then
 		apt-get update -qq
-		DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends chromium dpkg-dev libxml2-utils strace systemd >/dev/null
+		DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends $$(cat clients/java/debian-packages) checkstyle chromium dpkg-dev libxml2-utils strace systemd >/dev/null
 	fi
 
 earlier-releases:
@@ -118,6 +118,6 @@ race-backup:
 	$(report_result)
 	bash .ci/test-tags cluster internal/operations -race
 
-alerts backup-s3 console evidence generated-code known-bugs load-balancers mutations packages witnesses:
+alerts backup-s3 clients console evidence generated-code known-bugs load-balancers mutations packages witnesses:
 	$(report_result)
 	bash .ci/check-$@

@@ -179,6 +179,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 ## Go client and load balancers
 
 - [Answers that a client cannot misread](client-answers.md)
+- [Clients in Java and TypeScript](client-in-java-and-typescript.md)
 - [A Go client's first batch waited behind its own receipts](client-batch-waits-behind-receipts.md)
 - [Small reads waited behind large ones in the Go client](client-bulk-reads.md)
 - [The longest timeout expired at once](client-deadline-overflow.md)

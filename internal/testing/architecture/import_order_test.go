@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"internal/server"},
 	{"internal/operations"},
 	{"internal/testing"},
-	{"benchmarks", "cmd"},
+	{"benchmarks", "clients", "cmd"},
 }
 
 // findComponent returns the longest component that contains packagePath.

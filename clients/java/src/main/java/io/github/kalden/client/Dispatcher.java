@@ -1,0 +1,158 @@
+package io.github.kalden.client;
+
+import io.grpc.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Spreads the calls of one protocol over the gateways, and repeats them until their deadline. Its private methods run on the executor's only thread. */
+final class Dispatcher {
+  private static final long LINGER_MICROS = 200;
+  private static final long MIN_RETRY_DELAY_MS = 10;
+  private static final int MAX_RETRY_DELAY_EXPONENT = 5;
+  /** An answered call earns one token, and a retry after an overload refusal costs this many. */
+  private static final int RETRY_TOKEN_COUNT = 10;
+  private static final int MAX_TOKEN_COUNT = 20_000 * RETRY_TOKEN_COUNT;
+  /** No valid item is larger. A far larger one would end the stream that it shares with other calls. */
+  private static final int MAX_ITEM_BYTES = 1 << 20;
+  private static final Status CLOSED = Status.CANCELLED.withDescription("the client is closed");
+
+  private final ScheduledExecutorService executor;
+  private final Semaphore callLimit;
+  private final Status overloaded;
+  private final List<Stream<?, ?>> streams = new ArrayList<>();
+  private final Set<Call> pendingCalls = new HashSet<>();
+  private final List<Call> queuedCalls = new ArrayList<>();
+  private int tokenCount = MAX_TOKEN_COUNT;
+  // The monitor guards these two fields.
+  private ScheduledFuture<?> ticker;
+  private boolean isClosed;
+
+  Dispatcher(Protocol<?, ?> protocol, Options options, ScheduledExecutorService executor) throws IOException {
+    this.executor = executor;
+    callLimit = new Semaphore(options.maxPendingCalls);
+    overloaded = Status.RESOURCE_EXHAUSTED.withDescription("the client has maxPendingCalls=" + options.maxPendingCalls + " unfinished calls");
+    // Streams of one connection share its flow control, so each has its own.
+    for (String url : options.urls) {
+      streams.add(new Stream<>(Gateway.connect(url, options, executor), protocol, options.silenceTimeout.toMillis(), this::handleAttempt));
+    }
+  }
+
+  /** Can be called on any thread. The first call opens the streams. */
+  synchronized CompletableFuture<Attempt> submitCall(Call call) {
+    Status refusal = overloaded;
+    if (isClosed) {
+      refusal = CLOSED;
+    } else if (call.unaryMethod == null && call.request.getSerializedSize() > MAX_ITEM_BYTES) {
+      refusal = Status.INVALID_ARGUMENT.withDescription("the request has " + call.request.getSerializedSize() + " bytes, expected at most " + MAX_ITEM_BYTES);
+    } else if (callLimit.tryAcquire()) {
+      if (ticker == null) {
+        ticker = executor.scheduleWithFixedDelay(this::handleTick, 0, Stream.TICK_MS, TimeUnit.MILLISECONDS);
+      }
+      executor.execute(() -> {
+        pendingCalls.add(call);
+        queueCall(call);
+      });
+      return call.result;
+    }
+    return CompletableFuture.completedFuture(Attempt.createFailure(refusal, false));
+  }
+
+  /** Can be called on any thread. */
+  synchronized void close() {
+    isClosed = true;
+    if (ticker != null) {
+      ticker.cancel(false);
+    }
+    executor.execute(() -> {
+      streams.forEach(Stream::close);
+      List.copyOf(pendingCalls).forEach(call -> failCall(call, CLOSED));
+    });
+  }
+
+  private void queueCall(Call call) {
+    queuedCalls.add(call);
+    if (queuedCalls.size() == 1) {
+      executor.schedule(this::sendQueuedCalls, LINGER_MICROS, TimeUnit.MICROSECONDS);
+    }
+  }
+
+  private void sendQueuedCalls() {
+    long nowNanos = System.nanoTime();
+    queuedCalls.removeIf(call -> call.getRemainingNanos(nowNanos) <= 0);
+    List<Stream<?, ?>> openStreams = streams.stream().filter(Stream::isOpen)
+        .sorted(Comparator.<Stream<?, ?>>comparingInt(Stream::getRank).thenComparingInt(Stream::countCalls)).toList();
+    if (openStreams.isEmpty() || queuedCalls.isEmpty()) {
+      return;
+    }
+    Stream<?, ?> best = openStreams.get(0);
+    // Equally loaded gateways take turns.
+    streams.remove(best);
+    streams.add(best);
+    queuedCalls.stream().collect(Collectors.groupingBy(call -> call.lastStream == best && openStreams.size() > 1 ? 1 : 0))
+        .forEach((streamIndex, calls) -> openStreams.get(streamIndex).sendCalls(calls, nowNanos));
+    queuedCalls.clear();
+  }
+
+  private void handleAttempt(Call call, Attempt attempt) {
+    if (attempt.response() != null) {
+      tokenCount = Math.min(tokenCount + 1, MAX_TOKEN_COUNT);
+      finishCall(call, attempt);
+      return;
+    }
+    call.isAmbiguous |= attempt.isAmbiguous();
+    call.lastStatus = attempt.status();
+    if (acquireRetry(attempt)) {
+      long delayMs = MIN_RETRY_DELAY_MS << Math.min(call.attemptCount - 1, MAX_RETRY_DELAY_EXPONENT);
+      executor.schedule(() -> queueCall(call), ThreadLocalRandom.current().nextLong(delayMs / 2, delayMs), TimeUnit.MILLISECONDS);
+    } else {
+      failCall(call, attempt.status());
+    }
+  }
+
+  private boolean acquireRetry(Attempt attempt) {
+    if (attempt.status().getCode() == Status.Code.RESOURCE_EXHAUSTED && tokenCount >= RETRY_TOKEN_COUNT) {
+      tokenCount -= RETRY_TOKEN_COUNT;
+      return true;
+    }
+    return attempt.status().getCode() == Status.Code.UNAVAILABLE || attempt.isAmbiguous();
+  }
+
+  private void failCall(Call call, Status status) {
+    finishCall(call, Attempt.createFailure(status, call.isAmbiguous));
+  }
+
+  private void finishCall(Call call, Attempt attempt) {
+    if (pendingCalls.remove(call)) {
+      callLimit.release();
+      call.result.complete(attempt);
+    }
+  }
+
+  private void handleTick() {
+    long nowNanos = System.nanoTime();
+    // The streams come first, because they mark their expired operations as ambiguous.
+    streams.forEach(stream -> stream.handleTick(nowNanos));
+    Status failure = streams.stream().map(Stream::getFailure).filter(status -> !status.isOk()).findFirst()
+        .orElse(Status.DEADLINE_EXCEEDED.withDescription("no gateway has answered"));
+    for (Call call : pendingCalls.stream().filter(call -> call.getRemainingNanos(nowNanos) <= 0).toList()) {
+      failCall(call, Objects.requireNonNullElse(call.lastStatus, failure));
+    }
+    if (streams.stream().allMatch(stream -> stream.getFailure().getCode() == Status.Code.UNAUTHENTICATED)) {
+      queuedCalls.forEach(call -> failCall(call, failure));
+      queuedCalls.clear();
+    }
+    sendQueuedCalls();
+  }
+}

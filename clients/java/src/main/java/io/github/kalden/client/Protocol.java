@@ -1,0 +1,33 @@
+package io.github.kalden.client;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** What differs between the two streams of the service Ledger. */
+interface Protocol<RequestT, ResponseT> {
+  record Item(long id, int timeoutMs, Message request) {}
+
+  MethodDescriptor<RequestT, ResponseT> getMethod();
+
+  /** Reports whether an item without a result may have had an effect. */
+  boolean isWriting();
+
+  RequestT buildMessage(List<Item> items);
+
+  /** Ends the attempts that response answers. */
+  void deliverResults(ResponseT response, Stream<?, ?> stream);
+
+  /** Returns the rank of the gateway that has sent response. The lowest rank gets the calls. */
+  int getRank(ResponseT response);
+
+  /** Returns the fields of item by the type of their request. */
+  static Map<Descriptor, FieldDescriptor> indexRequestFields(Descriptor item) {
+    return item.getFields().stream().filter(field -> field.getType() == FieldDescriptor.Type.MESSAGE)
+        .collect(Collectors.toMap(FieldDescriptor::getMessageType, field -> field));
+  }
+}

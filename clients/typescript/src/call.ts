@@ -1,0 +1,26 @@
+import type { Failure } from "./error.js";
+import type { Stream } from "./stream.js";
+
+/** The end of one attempt. */
+export type Attempt = { response: unknown } | Failure;
+
+/** What to send in each attempt. */
+export interface Request {
+  /** The encoded item without its ID and timeout, or the encoded request of a unary call. */
+  body: Uint8Array;
+  unaryMethod?: { path: string; decode: (bytes: Buffer) => unknown };
+}
+
+/** An unfinished call, which is queued, in flight, or waiting for a retry. */
+export interface Call {
+  readonly request: Request;
+  /** On the clock of performance.now. */
+  readonly deadline: number;
+  readonly resolve: (response: unknown) => void;
+  readonly reject: (failure: Failure) => void;
+  attemptCount: number;
+  /** Whether any attempt may have committed. */
+  isAmbiguous: boolean;
+  lastStream?: Stream;
+  lastFailure?: Failure;
+}

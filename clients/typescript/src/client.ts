@@ -1,0 +1,152 @@
+import { status } from "@grpc/grpc-js";
+
+import type { Request } from "./call.js";
+import { Dispatcher } from "./dispatcher.js";
+import { type Failure, KaldenError } from "./error.js";
+import { Gateway } from "./gateway.js";
+import { AdminDefinition } from "./generated/kalden/v1/admin.js";
+import { BackupDefinition } from "./generated/kalden/v1/backup.js";
+import { CosigningDefinition } from "./generated/kalden/v1/cosigning.js";
+import { EvidenceDefinition } from "./generated/kalden/v1/evidence.js";
+import { FeedDefinition } from "./generated/kalden/v1/feed.js";
+import { ImportDefinition } from "./generated/kalden/v1/import.js";
+import {
+  type BatchPostTransfersRequest, type BatchPostTransfersResponse, type DeepPartial, LedgerDefinition, type MessageFns, ReadItem, TransferItem, type TransferResult,
+} from "./generated/kalden/v1/ledger.js";
+import { ProofsDefinition } from "./generated/kalden/v1/proofs.js";
+import { getLimits, loadOptions, type Options, requirePositive } from "./options.js";
+import { convertFailure, createTransferProtocol, READ_PROTOCOL } from "./protocol.js";
+
+const MAX_ONLINE_POSTING_COUNT = 128;
+/** No valid item is larger. A far larger one would end the stream that it shares with other calls. */
+const MAX_ITEM_BYTES = 1 << 20;
+
+export interface CallOptions {
+  /** Replaces the client's timeoutMs. */
+  timeoutMs?: number;
+}
+
+type Codec = Pick<MessageFns<object>, "encode" | "decode" | "fromPartial">;
+
+interface MethodDefinition {
+  name: string;
+  requestType: Codec;
+  responseType: Codec;
+  responseStream: boolean;
+}
+
+interface ServiceDefinition {
+  fullName: string;
+  methods: Record<string, MethodDefinition>;
+}
+
+type Method<Definition extends MethodDefinition> =
+  (request: DeepPartial<ReturnType<Definition["requestType"]["decode"]>>, options?: CallOptions) => Promise<ReturnType<Definition["responseType"]["decode"]>>;
+
+/** The unary methods of a service. */
+export type Service<Definition extends ServiceDefinition, Methods extends ServiceDefinition["methods"] = Definition["methods"]> = {
+  [Name in keyof Methods as Methods[Name]["responseStream"] extends true ? never : Name]: Method<Methods[Name]>;
+};
+
+type Invoker = (request: object, timeoutMs: number) => Promise<unknown>;
+
+function throwError({ code, message }: Failure): never {
+  throw new KaldenError(code, message);
+}
+
+/** Encodes message at once, so that later changes to it have no effect. The promise is rejected with a Failure. */
+function submitMessage(dispatcher: Dispatcher, codec: Codec, message: object, timeoutMs: number, unaryMethod?: Request["unaryMethod"]): Promise<unknown> {
+  let body: Uint8Array;
+  try {
+    body = codec.encode(codec.fromPartial(message)).finish();
+    if (!unaryMethod && body.length > MAX_ITEM_BYTES) {
+      throw new RangeError(`the request has ${body.length} bytes, expected at most ${MAX_ITEM_BYTES}`);
+    }
+  } catch (error) {
+    return Promise.reject({ code: status.INVALID_ARGUMENT, message: (error as Error).message, isAmbiguous: false });
+  }
+  return dispatcher.submitCall({ body, unaryMethod }, timeoutMs);
+}
+
+/**
+ * Batches concurrent calls, fails over between gateways, and retries with the same request key. One client serves a whole program.
+ * An operation, such as a transfer, always yields a TransferResult. Any other call is rejected with a KaldenError if it fails.
+ */
+export class Client {
+  readonly ledger: Service<LedgerDefinition>;
+  readonly evidence: Service<EvidenceDefinition>;
+  readonly feed: Service<FeedDefinition>;
+  readonly proofs: Service<ProofsDefinition>;
+  readonly import: Service<ImportDefinition>;
+  readonly backup: Service<BackupDefinition>;
+  readonly cosigning: Service<CosigningDefinition>;
+  readonly admin: Service<AdminDefinition>;
+  readonly #timeoutMs: number;
+  readonly #transfers: Dispatcher;
+  readonly #bulkTransfers: Dispatcher;
+  readonly #reads: Dispatcher;
+
+  /** Creates a client from a cluster.json. */
+  static open(clusterFile: string): Client {
+    return new Client(loadOptions(clusterFile));
+  }
+
+  constructor(options: Options) {
+    const limits = getLimits(options);
+    this.#timeoutMs = limits.timeoutMs;
+    // Streams of one connection share its flow control, so each has its own.
+    const createGateways = (): Gateway[] => options.urls.map((url) => new Gateway(url, options));
+    this.#transfers = new Dispatcher(createGateways(), createTransferProtocol(false), limits);
+    this.#bulkTransfers = new Dispatcher(createGateways(), createTransferProtocol(true), limits);
+    this.#reads = new Dispatcher(createGateways(), READ_PROTOCOL, limits);
+    this.ledger = this.#bindService(LedgerDefinition);
+    this.evidence = this.#bindService(EvidenceDefinition);
+    this.feed = this.#bindService(FeedDefinition);
+    this.proofs = this.#bindService(ProofsDefinition);
+    this.import = this.#bindService(ImportDefinition);
+    this.backup = this.#bindService(BackupDefinition);
+    this.cosigning = this.#bindService(CosigningDefinition);
+    this.admin = this.#bindService(AdminDefinition);
+  }
+
+  /** Ends the unfinished calls, and lets the process exit. Operations in flight end with UNKNOWN. */
+  close(): void {
+    [this.#transfers, this.#bulkTransfers, this.#reads].forEach((dispatcher) => dispatcher.close());
+  }
+
+  #bindService<Definition extends ServiceDefinition>(service: Definition): Service<Definition> {
+    const entries = Object.entries(service.methods).filter(([, method]) => !method.responseStream).map(([name, method]) => {
+      const invoke = (service.fullName === LedgerDefinition.fullName && this.#findStreamInvoker(name)) || this.#createUnaryInvoker(service, method);
+      return [name, (request: object, options?: CallOptions) => invoke(request, requirePositive("timeoutMs", options?.timeoutMs ?? this.#timeoutMs))];
+    });
+    return Object.fromEntries(entries) as Service<Definition>;
+  }
+
+  #createUnaryInvoker(service: ServiceDefinition, method: MethodDefinition): Invoker {
+    const unaryMethod = { path: `/${service.fullName}/${method.name}`, decode: (bytes: Buffer) => method.responseType.decode(bytes) };
+    return (request, timeoutMs) => submitMessage(this.#reads, method.requestType, request, timeoutMs, unaryMethod).catch(throwError);
+  }
+
+  /** The fields of a stream's item have the names of the methods that they stand for. */
+  #findStreamInvoker(methodName: string): Invoker | undefined {
+    const field = methodName === "postTransfer" ? "transfer" : methodName;
+    if (field in TransferItem.create()) {
+      return (request, timeoutMs) => postOperation(this.#transfers, field, request, timeoutMs);
+    }
+    if (field in ReadItem.create()) {
+      return (request, timeoutMs) => submitMessage(this.#reads, ReadItem, { [field]: request }, timeoutMs).catch(throwError);
+    }
+    return methodName === "batchPostTransfers" ? this.#postBatch.bind(this) : undefined;
+  }
+
+  async #postBatch({ transfers = [] }: DeepPartial<BatchPostTransfersRequest>, timeoutMs: number): Promise<BatchPostTransfersResponse> {
+    const postingCount = transfers.reduce((count, transfer) => count + (transfer.postings?.length ?? 0), 0);
+    const dispatcher = postingCount > MAX_ONLINE_POSTING_COUNT ? this.#bulkTransfers : this.#transfers;
+    return { results: await Promise.all(transfers.map((transfer) => postOperation(dispatcher, "transfer", transfer, timeoutMs))) };
+  }
+}
+
+function postOperation(dispatcher: Dispatcher, field: string, operation: { requestKey?: string }, timeoutMs: number): Promise<TransferResult> {
+  const { requestKey = "" } = operation;
+  return submitMessage(dispatcher, TransferItem, { [field]: operation }, timeoutMs).catch((failure: Failure) => convertFailure(requestKey, failure)) as Promise<TransferResult>;
+}

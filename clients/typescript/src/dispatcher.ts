@@ -1,0 +1,126 @@
+import { status } from "@grpc/grpc-js";
+
+import type { Attempt, Call, Request } from "./call.js";
+import type { Failure } from "./error.js";
+import type { Gateway } from "./gateway.js";
+import type { Limits } from "./options.js";
+import type { Protocol } from "./protocol.js";
+import { Stream, TICK_MS } from "./stream.js";
+
+const MIN_RETRY_DELAY_MS = 10;
+const MAX_RETRY_DELAY_MS = 320;
+/** An answered call earns one token, and a retry after an overload refusal costs RETRY_TOKEN_COUNT. */
+const RETRY_TOKEN_COUNT = 10;
+const MAX_TOKEN_COUNT = 20_000 * RETRY_TOKEN_COUNT;
+const CLOSED: Failure = { code: status.CANCELLED, message: "the client is closed", isAmbiguous: false };
+
+const getRank = (stream: Stream): number => (stream.lastResponse?.isGatewayUnready === false ? stream.lastResponse.gatewayRank : Number.MAX_SAFE_INTEGER);
+
+/** Spreads the calls of one protocol over the gateways, and repeats them until their deadline. */
+export class Dispatcher {
+  #streams: Stream[] = [];
+  #ticker?: NodeJS.Timeout;
+  #isClosed = false;
+  readonly #pendingCalls = new Set<Call>();
+  #queuedCalls: Call[] = [];
+  #tokenCount = MAX_TOKEN_COUNT;
+
+  constructor(private readonly gateways: Gateway[], private readonly protocol: Protocol, private readonly limits: Limits) {}
+
+  /** The promise is rejected with a Failure. The first call opens the streams. */
+  submitCall(request: Request, timeoutMs: number): Promise<unknown> {
+    if (this.#isClosed) {
+      return Promise.reject(CLOSED);
+    }
+    if (this.#pendingCalls.size >= this.limits.maxPendingCalls) {
+      return Promise.reject({ code: status.RESOURCE_EXHAUSTED, message: `the client has maxPendingCalls=${this.limits.maxPendingCalls} unfinished calls`, isAmbiguous: false });
+    }
+    if (!this.#ticker) {
+      this.#streams = this.gateways.map((gateway) => new Stream(gateway, this.protocol, this.limits.silenceTimeoutMs, this.#handleAttempt.bind(this)));
+      this.#ticker = setInterval(() => this.#handleTick(), TICK_MS);
+    }
+    return new Promise((resolve, reject) => {
+      const call: Call = { request, deadline: performance.now() + timeoutMs, resolve, reject, attemptCount: 0, isAmbiguous: false };
+      this.#pendingCalls.add(call);
+      this.#queueCall(call);
+    });
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    clearInterval(this.#ticker);
+    this.#streams.forEach((stream) => stream.end(CLOSED.code, CLOSED.message));
+    this.gateways.forEach((gateway) => gateway.close());
+    this.#pendingCalls.forEach((call) => this.#failCall(call, CLOSED));
+  }
+
+  #queueCall(call: Call): void {
+    if (this.#queuedCalls.push(call) === 1) {
+      setImmediate(() => this.#sendQueuedCalls());
+    }
+  }
+
+  #sendQueuedCalls(): void {
+    const now = performance.now();
+    const calls = (this.#queuedCalls = this.#queuedCalls.filter((call) => call.deadline > now));
+    const [best, second] = this.#streams.filter((stream) => stream.lastResponse)
+      .sort((left, right) => getRank(left) - getRank(right) || left.callsByItemId.size - right.callsByItemId.size);
+    if (!best || calls.length === 0) {
+      return;
+    }
+    this.#queuedCalls = [];
+    // Equally loaded gateways take turns.
+    this.#streams = [...this.#streams.filter((stream) => stream !== best), best];
+    const isRepeatedAtBest = (call: Call): boolean => second !== undefined && call.lastStream === best;
+    const repeatedCalls = calls.filter(isRepeatedAtBest);
+    best.sendCalls(calls.filter((call) => !isRepeatedAtBest(call)), now);
+    second?.sendCalls(repeatedCalls, now);
+  }
+
+  #handleAttempt(call: Call, attempt: Attempt): void {
+    if ("response" in attempt) {
+      this.#tokenCount = Math.min(this.#tokenCount + 1, MAX_TOKEN_COUNT);
+      this.#pendingCalls.delete(call);
+      call.resolve(attempt.response);
+      return;
+    }
+    call.isAmbiguous ||= attempt.isAmbiguous;
+    call.lastFailure = attempt;
+    if (this.#acquireRetry(attempt)) {
+      const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** (call.attemptCount - 1), MAX_RETRY_DELAY_MS);
+      setTimeout(() => this.#queueCall(call), (delayMs * (1 + Math.random())) / 2).unref();
+    } else {
+      this.#failCall(call, attempt);
+    }
+  }
+
+  #acquireRetry({ code, isAmbiguous }: Failure): boolean {
+    if (code === status.RESOURCE_EXHAUSTED && this.#tokenCount >= RETRY_TOKEN_COUNT) {
+      this.#tokenCount -= RETRY_TOKEN_COUNT;
+      return true;
+    }
+    return code === status.UNAVAILABLE || isAmbiguous;
+  }
+
+  #failCall(call: Call, failure: Failure): void {
+    this.#pendingCalls.delete(call);
+    call.reject({ ...failure, isAmbiguous: call.isAmbiguous });
+  }
+
+  #handleTick(): void {
+    const now = performance.now();
+    // The streams come first, because they mark their expired operations as ambiguous.
+    this.#streams.forEach((stream) => stream.handleTick(now));
+    const isRejected = this.#streams.every((stream) => stream.failure?.code === status.UNAUTHENTICATED);
+    const failure = this.#streams.find((stream) => stream.failure)?.failure ?? { code: status.DEADLINE_EXCEEDED, message: "no gateway has answered", isAmbiguous: false };
+    for (const call of this.#pendingCalls) {
+      if (call.deadline <= now) {
+        this.#failCall(call, call.lastFailure ?? failure);
+      }
+    }
+    if (isRejected) {
+      this.#queuedCalls.splice(0).forEach((call) => this.#failCall(call, failure));
+    }
+    this.#sendQueuedCalls();
+  }
+}

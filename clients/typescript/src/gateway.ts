@@ -1,0 +1,53 @@
+import { readFileSync } from "node:fs";
+import { isIP } from "node:net";
+import { checkServerIdentity } from "node:tls";
+
+import { Client, type ClientDuplexStream, type ClientUnaryCall, credentials, Metadata, type requestCallback } from "@grpc/grpc-js";
+
+import type { Options } from "./options.js";
+
+const convertBytes = (bytes: Uint8Array): Buffer => Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length);
+const readOptionalFile = (path?: string): Buffer | null => (path ? readFileSync(path) : null);
+
+/** The authenticated connection to one gateway. It sends requests that are already encoded. */
+export class Gateway {
+  readonly #connection: Client;
+  readonly #metadata = new Metadata();
+
+  constructor(readonly url: string, options: Options) {
+    const { protocol, hostname, port, pathname } = new URL(url);
+    if (protocol !== "https:" || pathname !== "/") {
+      throw new RangeError(`option urls: "${url}" must have the form https://host:port`);
+    }
+    const host = hostname.replace(/^\[|\]$/g, "");
+    const tls = credentials.createSsl(readOptionalFile(options.caFile), readOptionalFile(options.keyFile), readOptionalFile(options.certificateFile), {
+      checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
+    });
+    this.#connection = new Client(`${hostname}:${port || 443}`, tls, {
+      "grpc.use_local_subchannel_pool": 1,
+      "grpc.initial_reconnect_backoff_ms": 100,
+      "grpc.max_reconnect_backoff_ms": 1000,
+      "grpc.keepalive_time_ms": 2000,
+      "grpc.keepalive_timeout_ms": 10_000,
+      "grpc.keepalive_permit_without_calls": 1,
+      "grpc-node.flow_control_window": 4 << 20,
+      // TLS does not permit an IP address as the server name. The certificate is still checked against host.
+      ...(isIP(host) && { "grpc.ssl_target_name_override": "gateway.invalid" }),
+    });
+    if (options.token) {
+      this.#metadata.set("authorization", `Bearer ${options.token}`);
+    }
+  }
+
+  openStream<Response>(path: string, decode: (bytes: Buffer) => Response): ClientDuplexStream<Uint8Array, Response> {
+    return this.#connection.makeBidiStreamRequest(path, convertBytes, decode, this.#metadata);
+  }
+
+  callUnary(path: string, request: Uint8Array, decode: (bytes: Buffer) => unknown, timeoutMs: number, done: requestCallback<unknown>): ClientUnaryCall {
+    return this.#connection.makeUnaryRequest(path, convertBytes, decode, request, this.#metadata, { deadline: Date.now() + timeoutMs }, done);
+  }
+
+  close(): void {
+    this.#connection.close();
+  }
+}

@@ -1,0 +1,145 @@
+import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import { type ClientDuplexStream, type ClientUnaryCall, status, type StatusObject } from "@grpc/grpc-js";
+
+import type { Attempt, Call } from "./call.js";
+import type { Failure } from "./error.js";
+import type { Gateway } from "./gateway.js";
+import type { Protocol, StreamResponse } from "./protocol.js";
+
+export const TICK_MS = 20;
+const REOPEN_DELAY_MS = 100;
+const MIN_OPEN_TIMEOUT_MS = 2000;
+const MAX_MESSAGE_ITEM_COUNT = 1000;
+const MAX_MESSAGE_BYTES = 1 << 20;
+/** A gateway ends a stream with these codes only after it has answered every item that it started. */
+const DRAINED_CODES = [status.ABORTED, status.UNAUTHENTICATED, status.PERMISSION_DENIED];
+
+// The field numbers are the same in both streams.
+const ITEMS_FIELD = 1, ITEM_ID_FIELD = 1, TIMEOUT_FIELD = 2;
+
+/** A proxy resets the stream of a call if its gateway fails. gRPC has no error type for that. */
+const isStreamReset = ({ code, details }: StatusObject): boolean => code === status.CANCELLED || details.startsWith("Received RST_STREAM");
+
+/** One stream to one gateway, which is reopened whenever it ends, and the calls in flight that depend on it. */
+export class Stream {
+  /** The newest message. It is undefined until the first heartbeat, before which the stream takes no call. */
+  lastResponse?: StreamResponse;
+  /** Why the stream has ended, until it is open again. */
+  failure?: Failure;
+  readonly callsByItemId = new Map<number, Call>();
+  readonly #unaryCalls = new Set<ClientUnaryCall>();
+  #rpc?: ClientDuplexStream<Uint8Array, StreamResponse>;
+  #nextItemId = 0;
+  /** The items from this ID on were sent after the newest result had arrived. */
+  #unansweredItemId = 0;
+  /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
+  #silenceMs = 0;
+
+  constructor(
+    private readonly gateway: Gateway,
+    private readonly protocol: Protocol,
+    private readonly silenceTimeoutMs: number,
+    private readonly onAttempt: (call: Call, attempt: Attempt) => void,
+  ) {
+    this.#open();
+  }
+
+  #open(): void {
+    const rpc = this.gateway.openStream(this.protocol.path, this.protocol.decode);
+    let ending: StatusObject;
+    this.#rpc = rpc;
+    this.#silenceMs = 0;
+    rpc.on("data", (response: StreamResponse) => this.#rpc === rpc && this.#handleResponse(response));
+    rpc.on("error", () => undefined); // The event "status" has the same information.
+    rpc.on("status", (received: StatusObject) => (ending = received));
+    // Unlike "status", this event follows the last "data".
+    rpc.on("end", () => this.#rpc === rpc && this.end(ending.code, ending.details));
+  }
+
+  /** Cancels the stream, and ends the attempts in flight. */
+  end(code: status, details: string): void {
+    const rpc = this.#rpc;
+    const isDrained = DRAINED_CODES.includes(code);
+    const failure = { code: isDrained && code !== status.ABORTED ? code : status.UNAVAILABLE, message: `gateway ${this.gateway.url}: ${details}`, isAmbiguous: false };
+    this.#rpc = this.lastResponse = undefined;
+    this.#silenceMs = 0;
+    this.failure = failure;
+    for (const itemId of this.callsByItemId.keys()) {
+      this.#endAttempt(itemId, { ...failure, isAmbiguous: this.protocol.isWriting && !isDrained });
+    }
+    rpc?.cancel();
+    this.#unaryCalls.forEach((unaryCall) => unaryCall.cancel());
+  }
+
+  #endAttempt(itemId: number, attempt: Attempt): void {
+    const call = this.callsByItemId.get(itemId);
+    if (call) {
+      this.callsByItemId.delete(itemId);
+      this.onAttempt(call, attempt);
+    }
+  }
+
+  #handleResponse(response: StreamResponse): void {
+    this.lastResponse = response;
+    this.failure = undefined;
+    this.#silenceMs = 0;
+    for (const result of response.results) {
+      const itemId = Number(result.itemId);
+      this.#unansweredItemId = this.#nextItemId;
+      this.#endAttempt(itemId, this.protocol.classifyResult(result, this.callsByItemId.get(itemId)?.isAmbiguous ?? false));
+    }
+  }
+
+  sendCalls(calls: Call[], now: number): void {
+    let writer = new BinaryWriter(), itemCount = 0, byteCount = 0;
+    const sendMessage = (): void => {
+      this.#rpc?.write(writer.raw(this.protocol.header).finish());
+      writer = new BinaryWriter();
+      itemCount = byteCount = 0;
+    };
+    for (const call of calls) {
+      const { body, unaryMethod } = call.request;
+      const itemId = this.#nextItemId++;
+      // The gateway times out first, so that its result arrives by the deadline.
+      const timeoutMs = Math.ceil(Math.max((call.deadline - now) * 0.9, call.deadline - now - 100));
+      call.attemptCount++;
+      call.lastStream = this;
+      this.callsByItemId.set(itemId, call);
+      if (unaryMethod) {
+        const unaryCall = this.gateway.callUnary(unaryMethod.path, body, unaryMethod.decode, timeoutMs, (error, response) => {
+          this.#unaryCalls.delete(unaryCall);
+          this.#endAttempt(itemId, error ? { code: isStreamReset(error) ? status.UNAVAILABLE : error.code, message: error.details, isAmbiguous: false } : { response });
+        });
+        this.#unaryCalls.add(unaryCall);
+        continue;
+      }
+      writer.tag(ITEMS_FIELD, WireType.LengthDelimited).fork();
+      writer.tag(ITEM_ID_FIELD, WireType.Varint).uint64(itemId).tag(TIMEOUT_FIELD, WireType.Varint).uint32(timeoutMs).raw(body).join();
+      byteCount += body.length;
+      if (++itemCount === MAX_MESSAGE_ITEM_COUNT || byteCount >= MAX_MESSAGE_BYTES) {
+        sendMessage();
+      }
+    }
+    if (itemCount > 0) {
+      sendMessage();
+    }
+  }
+
+  handleTick(now: number): void {
+    let isStalled = false;
+    for (const [itemId, call] of this.callsByItemId) {
+      if (call.deadline <= now) {
+        isStalled ||= !call.request.unaryMethod && itemId >= this.#unansweredItemId;
+        this.#endAttempt(itemId, { code: status.DEADLINE_EXCEEDED, message: `gateway ${this.gateway.url} has not answered`, isAmbiguous: this.protocol.isWriting });
+      }
+    }
+    this.#silenceMs += TICK_MS;
+    if (!this.#rpc) {
+      if (this.#silenceMs >= REOPEN_DELAY_MS) {
+        this.#open();
+      }
+    } else if (isStalled || this.#silenceMs > Math.max(this.silenceTimeoutMs, this.lastResponse ? 0 : MIN_OPEN_TIMEOUT_MS)) {
+      this.end(status.UNAVAILABLE, "no response");
+    }
+  }
+}
