@@ -94,6 +94,7 @@ func (t *accountTable) readAhead(batches [][]byte) {
 				reader := codec.NewReader(arguments)
 				read := decodeEntryRead(key, &reader)
 				if key = read.accountKey; reader.Err() == nil && read.limit <= maxReadAheadEntryCount {
+					t.excludeCachedEntries(&read)
 					lookups = append(lookups, func(rows *storage.Range) { t.touchEntries(rows, read) })
 				}
 			} else if !operationCode.hasTrait(loadsAccount) {

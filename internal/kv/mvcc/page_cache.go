@@ -80,10 +80,22 @@ func (c *Cache) putPage(id cacheID, page cachedPage) {
 // maxCachedEntryCount admits a page of the API's default size, and keeps exports from evicting the others.
 const maxCachedEntryCount = 128
 
+func (r *entryRead) hasCacheableForm() bool {
+	return r.isDescending && r.includesDetails && !r.includesHidden && r.limit <= maxCachedEntryCount && r.low == 0
+}
+
 // isCacheable reports whether read is a short page of the newest entries, which no other hot range continues.
 func (t *accountTable) isCacheable(read *entryRead, target *account) bool {
-	return target != nil && target.head.sequenceNumber > 0 && read.isDescending && read.includesDetails && !read.includesHidden && read.limit <= maxCachedEntryCount &&
-		read.low == 0 && read.high >= target.head.commitTimestamp && t.getNextRangeTimestamp(read) == 0
+	return target != nil && target.head.sequenceNumber > 0 && read.hasCacheableForm() && read.high >= target.head.commitTimestamp && t.getNextRangeTimestamp(read) == 0
+}
+
+// excludeCachedEntries narrows a read ahead to the entries above the account's cached page.
+func (t *accountTable) excludeCachedEntries(read *entryRead) {
+	page, _ := t.cache.getPage(t.cache.computeID(t.id, read.accountKey))
+	cached := codec.NewReader(page.encoded)
+	if newestTimestamp := cached.ReadUint64(); read.hasCacheableForm() && read.high > newestTimestamp && (page.isExhaustive || page.entryCount >= read.limit) {
+		read.low = newestTimestamp + 1
+	}
 }
 
 // visitNewestEntries is scanEntries for a read that isCacheable. visit must add each entry to read.
