@@ -59,6 +59,12 @@ func TestAuditFindsLostRequestRowsOfARunningCluster(t *testing.T) {
 	require.NoError(t, err)
 	checkpoint, err := cluster.Evidence.GetCheckpoint(t.Context(), &kaldenv1.GetCheckpointRequest{Wait: true})
 	require.NoError(t, err)
+	var restored *kaldenv1.ScanEntriesResponse
+	for restored == nil || len(restored.Entries) == 0 && len(restored.NextPageToken) > 0 {
+		restored, err = cluster.Evidence.ScanEntries(t.Context(), &kaldenv1.AuditScanRequest{Timestamp: checkpoint.Timestamp, PageToken: restored.GetNextPageToken()})
+		require.NoError(t, err)
+	}
+	require.NotEmpty(t, restored.Entries[0].Details.GetCounterpartyAccountIds())
 	for _, concurrency := range []int{1, 7} {
 		report, err := audit.Run(t.Context(), audit.Options{
 			Client: cluster.Evidence, RootKey: options.RootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 1_000_000, Concurrency: concurrency,

@@ -38,6 +38,10 @@ func (r *run) runAudit(task *eventloop.Task, g *Gateway) {
 	var accounts []*kaldenv1.AuditAccount
 	var entries []*kaldenv1.AuditEntry
 	isComplete := scanPages(r, task, g, timestamp, g.Transactions.ScanEntries, func(entry txn.AccountEntry) {
+		// A statement would hide their loss by reading the record.
+		if len(entry.Details) == 0 {
+			r.reportFailure(fmt.Errorf("entry %+v has no details", entry))
+		}
 		entries = append(entries, &kaldenv1.AuditEntry{
 			AccountId: entry.AccountID, SequenceNumber: entry.SequenceNumber, TransferId: entry.StartTimestamp,
 			CommitTimestamp: entry.CommitTimestamp, Amount: entry.Amount, Balance: entry.Balance,

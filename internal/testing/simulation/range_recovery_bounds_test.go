@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -18,6 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
@@ -63,10 +65,18 @@ func (c *rangeLossTest) prepareClockStep(offset time.Duration) (stepClock func()
 	}
 }
 
+// listPayeeBalances also requires that each entry has its details.
 func (c *rangeLossTest) listPayeeBalances() (balances []int64) {
 	for _, entry := range callGateway[*kaldenv1.ListEntriesResponse](c.t, c.run, &kaldenv1.ListEntriesRequest{Id: "payee"}).Entries {
 		balances = append(balances, entry.Balance)
 	}
+	g, isRead := c.Gateways[0], false
+	g.Process.Post(func() {
+		g.Transactions.ReadStatementWithEvidence(txn.StatementQuery{AccountID: "payee", IncludesDetails: true, Limit: 100}, g.Process.Now()+defaultCallTimeout, func(page txn.StatementPage, err error) {
+			isRead = assert.NoError(c.t, err) && assert.Empty(c.t, page.Evidence)
+		})
+	})
+	require.True(c.t, c.World.RunUntil(defaultCallTimeout, func() bool { return isRead }))
 	return balances
 }
 

@@ -65,7 +65,7 @@ type Options struct {
 	EvidenceSampleSize int
 	// BalanceSampleSize is the most customers whose balances Verify checks. Zero selects DefaultBalanceSampleSize.
 	BalanceSampleSize int
-	// IsAmountsOnly sets amounts_only on statement pages, which saves a read per entry. It is off because an app needs counterparties
+	// IsAmountsOnly sets amounts_only on statement pages, which makes them smaller. It is off because an app needs counterparties
 	// and references; turn it on to repeat a measurement or a fault test that has it (journal/app-workload.md).
 	IsAmountsOnly bool
 	// ShouldLimitThreads lowers GOMAXPROCS during each run to what its rate needs.
