@@ -405,6 +405,8 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [The state root just after an upgrade kept the old secret](state-root-after-upgrade-keeps-old-secret.md)
 - [A state root included a transfer that a recovery had lost](state-root-includes-lost-transfer.md)
 - [The details of a statement's entries](statement-details.md)
+- [Details in statement entries](details-in-entries.md)
+- [The cost of a statement page](statement-page-cost.md)
 - [A reference became a formula after a line break](statement-formula.md)
 - [Large statement pages ended read streams and exhausted a gateway's memory](statement-page-memory.md)
 - [A postdated import was booked outside its statement](statement-postdated-entry.md)

@@ -39,4 +39,4 @@ Loopback and short runs hid a collapse. Nine nodes of 4 vCPUs, `mixed --entry-de
 The tail's leader answers its reads in order, on one thread. Once it fell behind, its queue outlasted the deadlines, and the sealer's scans waited in the same queue.
 A window keeps the queue in the gateways, where only statements wait. The bound on a round's reads alone did not help.
 
-**Open:** the window limits the damage, and adds no capacity. Records are immutable, so followers could serve them outside the round, or an entry could hold its counterparty.
+The window limits the damage, and adds no capacity. New entries [hold their details](details-in-entries.md) since then.
