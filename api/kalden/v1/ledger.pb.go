@@ -1030,7 +1030,7 @@ type ListEntriesRequest struct {
 	To string `protobuf:"bytes,8,opt,name=to,proto3" json:"to,omitempty"`
 	// The IANA time zone of those days, such as Europe/Berlin; UTC by default.
 	TimeZone string `protobuf:"bytes,9,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
-	// Omits the fields of an entry from commit_time on, which saves one read per entry.
+	// Omits the fields of an entry from commit_time on, which makes the response smaller.
 	AmountsOnly   bool `protobuf:"varint,10,opt,name=amounts_only,json=amountsOnly,proto3" json:"amounts_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
