@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,9 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/admin"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
+
+// trustDisksTimeout covers the gateway's waits for the absent nodes, also at a large timeout_scale.
+const trustDisksTimeout = time.Minute
 
 func init() { nodeCommand.AddCommand(newTrustDisksCommand(), newAcceptDataLossCommand()) }
 
@@ -25,7 +30,9 @@ func newTrustDisksCommand() *cobra.Command {
 			"transfers can be lost. The confirmation covers only the nodes that run now, until their next reboot.",
 	}
 	return newClientCommand(command, func(command *cobra.Command, _ []string, cluster *client.Client) error {
-		response, err := cluster.Admin.TrustDisks(command.Context(), &kaldenv1.TrustDisksRequest{})
+		ctx, cancel := context.WithTimeout(command.Context(), trustDisksTimeout)
+		defer cancel()
+		response, err := cluster.Admin.TrustDisks(ctx, &kaldenv1.TrustDisksRequest{})
 		if err == nil {
 			err = printResult(command, response, func(output io.Writer) { printDiskTrust(output, response.Nodes) })
 		}
@@ -64,12 +71,26 @@ func newAcceptDataLossCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if servesWithoutNode(command.Context(), cluster, status, arguments[0]) {
+			return printResult(command, &kaldenv1.RecoverRangesResponse{IsCompleted: true}, func(output io.Writer) {
+				fmt.Fprintf(output, "Every range serves without %s, so there is no loss to accept. Nothing was changed.\n", arguments[0])
+			})
+		}
 		lostNames, err := selectLostNames(status.WaitingRanges, arguments)
 		if err != nil {
 			return err
 		}
 		return r.recoverRanges(cluster, lostNames)
 	})
+}
+
+// servesWithoutNode reports whether the node name is down although every range serves, as after a completed recovery or with six voters.
+func servesWithoutNode(ctx context.Context, cluster *client.Client, status *kaldenv1.ClusterStatus, name string) bool {
+	if status.IsPartial || len(status.WaitingRanges) > 0 || status.UnavailableRangeCount > 0 {
+		return false
+	}
+	listed, err := cluster.Admin.ListNodes(ctx, &kaldenv1.ListNodesRequest{})
+	return err == nil && slices.ContainsFunc(listed.Nodes, func(node *kaldenv1.NodeInfo) bool { return node.Name == name && !node.IsLive })
 }
 
 // selectLostNames omits the nodes in a repetition, which excludes no further store. The force of the oracle may still need the stopped gateways.
