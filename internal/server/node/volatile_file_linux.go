@@ -26,7 +26,7 @@ const (
 // createVolatileFile returns the path of the provenance.VolatileAnchor of dataDirectory, under parent, or "" with an error.
 // It allocates the file, so that no later write can lack space.
 func createVolatileFile(parent, dataDirectory string, owner provenance.Owner) (string, error) {
-	directory := filepath.Join(parent, fmt.Sprintf("kalden-%d", os.Geteuid()))
+	directory := getVolatileDirectory(parent)
 	dataDirectory, err := filepath.Abs(dataDirectory)
 	if err := errors.Join(err, createMemoryDirectory(directory)); err != nil {
 		return "", err
@@ -43,6 +43,22 @@ func createVolatileFile(parent, dataDirectory string, owner provenance.Owner) (s
 		return "", fmt.Errorf("allocate path=%q: %w", path, err)
 	}
 	return path, nil
+}
+
+func getVolatileDirectory(parent string) string {
+	return filepath.Join(parent, fmt.Sprintf("kalden-%d", os.Geteuid()))
+}
+
+// RemoveVolatileFile makes the next start of the stopped node in dataDirectory count as a reboot.
+func RemoveVolatileFile(dataDirectory string) error {
+	dataDirectory, err := filepath.Abs(dataDirectory)
+	links, _ := filepath.Glob(filepath.Join(getVolatileDirectory(sharedMemoryDirectory), "*"+linkSuffix)) // It fails only for a malformed pattern.
+	for _, link := range links {
+		if target, _ := os.Readlink(link); target == dataDirectory {
+			err = errors.Join(err, os.RemoveAll(strings.TrimSuffix(link, linkSuffix)), os.Remove(link))
+		}
+	}
+	return err
 }
 
 // createMemoryDirectory fails unless path is in memory and private.

@@ -30,6 +30,7 @@ var groups = [][]fault{{
 	{"rack_pause", hasCapability[Processes], (*Injector).DrawNode, (*Injector).pauseRack},
 	{"site_loss", hasCapability[Processes], (*Injector).DrawNode, (*Injector).loseSite},
 	{"cluster_kill", hasCapability[Processes], selectCluster, (*Injector).killCluster},
+	{"two_node_kill", hasCapability[Processes], (*Injector).DrawNode, (*Injector).killTwoNodes},
 	{"gateway_pause", hasCapability[Processes], (*Injector).drawGateway, (*Injector).pauseGateway},
 	{"gateway_crash", hasCapability[Processes], (*Injector).drawGateway, (*Injector).crashGateway},
 }, {
@@ -62,6 +63,10 @@ var groups = [][]fault{{
 	{"damaged_rows", hasCapability[Disks], (*Injector).drawDisk, (*Injector).damageRows},
 	{"damaged_key_index", hasCapability[Disks], (*Injector).DrawNode, (*Injector).damageKeyIndex},
 	{"foreign_directory", hasCapability[Internals], (*Injector).DrawNode, (*Injector).startOnForeignDirectory},
+	{"reboot_beside_dead_rack", hasCapability[Disks], (*Injector).DrawNode, (*Injector).rebootBesideDeadRack},
+	{"power_cut_one_dead", hasCapability[Disks], (*Injector).DrawNode, (*Injector).cutPowerWithOneDead},
+	{"power_cut_two_dead", hasCapability[Disks], (*Injector).DrawNode, (*Injector).cutPowerWithTwoDead},
+	{"rack_on_images", hasCapability[Disks], (*Injector).drawDisk, (*Injector).restoreRack},
 }, {
 	{"split", hasCapability[Administration], (*Injector).DrawNode, (*Injector).splitRange},
 	{"tail_count", hasCapability[Administration], selectCluster, (*Injector).changeTailCount},

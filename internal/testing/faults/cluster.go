@@ -73,6 +73,12 @@ type Disks interface {
 	// CanLoseDisk keeps a run within the fault model: it is false while a range may depend on node
 	// because of earlier damage.
 	CanLoseDisk(node string) bool
+	// CanLoseRack reports whether nodes have at most a third of the voters of each range.
+	CanLoseRack(nodes []string) bool
+	// CanReboot is false while a reboot could need an operator because of earlier damage.
+	CanReboot() bool
+	// EraseMemory deletes the volatile anchors, so that the next start of nodes follows a reboot.
+	EraseMemory(nodes ...string)
 	// RecordDamage announces a change. path is empty for DamageStore.
 	RecordDamage(node string, damage Damage, path string)
 	GetDisk(node string) Disk
@@ -96,6 +102,7 @@ type Administration interface {
 	SetTailCount(tailCount int)
 	// PreferRacks ends the preference if racks is empty.
 	PreferRacks(racks []string)
+	TrustDisks()
 	AddNode()
 	// RemoveNode stops node permanently.
 	RemoveNode(node string)

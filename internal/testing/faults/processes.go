@@ -8,15 +8,19 @@ func (i *Injector) restartProcesses(mode StopMode, downtime time.Duration, while
 		return false
 	}
 	i.recordStep("stop", "%s for %s", processes, downtime.Round(time.Millisecond))
-	i.cluster.StopProcesses(mode, processes...)
-	for _, process := range processes {
-		delete(i.pauseIDs, process)
-	}
+	i.stopProcesses(mode, processes)
 	if whileStopped != nil {
 		whileStopped()
 	}
 	i.ScheduleUndo(downtime, func() { i.cluster.StartProcesses(processes...) })
 	return true
+}
+
+func (i *Injector) stopProcesses(mode StopMode, processes []string) {
+	i.cluster.StopProcesses(mode, processes...)
+	for _, process := range processes {
+		delete(i.pauseIDs, process)
+	}
 }
 
 // KillProcesses kills processes at the same time, and starts them after downtime. It reports whether any was running.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
@@ -68,6 +69,27 @@ func (r *run) handleNodeFailure(n *Node, cause error) {
 // CanLoseDisk requires that no range still depends on a store that was lost or damaged before.
 func (t faultTarget) CanLoseDisk(node string) bool {
 	return !t.hasUntrustedStore() && t.areLostStoresReplaced() && t.isLogRepaired() && t.areRowsRepaired() && t.findNode(node).opened != nil
+}
+
+// CanLoseRack counts the learners too, and the descriptors of all replicas. MoveReplicas could put any number of voters into one rack.
+func (t faultTarget) CanLoseRack(nodes []string) bool {
+	canLose := len(nodes) == 1 || !slices.Contains(t.scenario.Faults, "replica_move")
+	t.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+		inRack := slices.DeleteFunc(slices.Clone(status.Descriptor.Replicas), func(member protocol.Replica) bool {
+			return !slices.Contains(nodes, t.findMemberNode(member).Name)
+		})
+		canLose = canLose && !status.Descriptor.IsJoint() && quorum.MinRackCount*len(inRack) <= countVoters(status.Descriptor)
+	})
+	return canLose
+}
+
+// CanReboot is always true, because rebootNode acts as the operator.
+func (faultTarget) CanReboot() bool { return true }
+
+func (t faultTarget) EraseMemory(nodes ...string) {
+	for _, node := range nodes {
+		t.rebootNode(t.findNode(node))
+	}
 }
 
 // areLostStoresReplaced is false if some range lists a lost store, or may do so on a node that is down.

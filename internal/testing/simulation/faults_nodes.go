@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
 
@@ -38,6 +39,16 @@ func (t faultTarget) changeNode(change func(placement.Client)) {
 	t.runOperator(faults.CommandTimeout, func(_ *Gateway, admin placement.Client) {
 		if timeout := deadline - t.World.Now(); timeout > 0 {
 			change(admin.WithTimeout(timeout))
+		}
+	})
+}
+
+// TrustDisks is skipped if a copy has been restored before a paused gateway reads the command.
+func (t faultTarget) TrustDisks() {
+	lostCount := len(t.lostStores)
+	t.runOperator(faults.CommandTimeout, func(g *Gateway, admin placement.Client) {
+		if len(t.lostStores) == lostCount {
+			recovery.TrustDisks(g.Core, admin.Task)
 		}
 	})
 }

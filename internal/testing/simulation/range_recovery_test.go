@@ -30,7 +30,7 @@ import (
 
 var (
 	recoverySeedCount = flag.Uint64("recovery-seeds", 5, "number of seeds of TestLostRangesRecover")
-	logsRecovery      = flag.Bool("recovery-log", false, "print the logs of all processes in the tests of range recovery")
+	logsRecovery      = flag.Bool("recovery-log", false, "print the logs of all processes in the tests of range recovery and of six voters")
 )
 
 var errInterrupted = errors.New("the command was interrupted")
@@ -63,6 +63,13 @@ func startRangeLossTest(t *testing.T, seed uint64, changeScenario func(*Scenario
 	scenario.Cluster.Bootstrap.HotVoterCount, scenario.Cluster.Placement.HotVoterCount = 0, 3
 	scenario.Cluster.GatewayShardCount = selectGatewayShardCount(seed)
 	changeScenario(&scenario)
+	r := startTestRun(t, world, scenario)
+	require.NoError(t, r.prepareTraffic())
+	r.runLoad(time.Second, callInterval)
+	return &rangeLossTest{run: r, t: t, command: recovery.Command{IsWithoutBackup: true}}
+}
+
+func startTestRun(t *testing.T, world *simworld.World, scenario Scenario) *run {
 	var logOutput io.Writer
 	if *logsRecovery {
 		logOutput = os.Stdout
@@ -70,9 +77,7 @@ func startRangeLossTest(t *testing.T, seed uint64, changeScenario func(*Scenario
 	r, err := newRun(world, scenario, logOutput)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
-	require.NoError(t, r.prepareTraffic())
-	r.runLoad(time.Second, callInterval)
-	return &rangeLossTest{run: r, t: t, command: recovery.Command{IsWithoutBackup: true}}
+	return r
 }
 
 func (c *rangeLossTest) chooseVictims(key []byte, keepsLeader bool) {

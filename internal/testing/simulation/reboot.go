@@ -59,20 +59,30 @@ func (m *rebootMonitor) pollNode() {
 	case m.waitDuration < lostVoterTimeout && r.injector.IsInjecting():
 		m.waitDuration += lostVoterPollInterval
 	default:
-		r.restartAsTrusted(n)
+		r.trustDisk(n)
 	}
 	r.World.After(lostVoterPollInterval, m.pollNode)
 }
 
-// isWaitRequired reports whether the node shares the range of descriptor with a lost voter that has no valid fence.
-// A restored copy is not lost until it is retired, because it answers.
+// isWaitRequired reports whether the node shares the range of descriptor with a lost voter that has no valid fence or,
+// among six voters, with too many lost ones.
 func (m *rebootMonitor) isWaitRequired(descriptor *protocol.Descriptor) bool {
 	_, isMember := descriptor.FindStore(m.node.Store)
+	if isMember && descriptor.ToleratesImages() {
+		return !descriptor.CoversEveryQuorum(m.canAnswer, func(member protocol.Replica) bool {
+			opened := m.run.findMemberNode(member).opened
+			return opened != nil && opened.Store.IsTrusted()
+		})
+	}
 	return isMember && slices.ContainsFunc(descriptor.Replicas, func(member protocol.Replica) bool {
-		memberNode := m.run.findMemberNode(member)
-		isRunning := memberNode.opened != nil && memberNode.Store == member.Store
-		return member.Role.CanVote() && slices.Contains(m.run.lostStores, member.Store) && !isRunning && m.lacksValidFence(member.Store)
+		return member.Role.CanVote() && !m.canAnswer(member) && m.lacksValidFence(member.Store)
 	})
+}
+
+// canAnswer is false for a lost store. A restored copy is not lost until it is retired.
+func (m *rebootMonitor) canAnswer(member protocol.Replica) bool {
+	memberNode := m.run.findMemberNode(member)
+	return !slices.Contains(m.run.lostStores, member.Store) || memberNode.opened != nil && memberNode.Store == member.Store
 }
 
 // lacksValidFence reports whether a majority of the hosts holds no fence of the node's previous process against store.
@@ -107,20 +117,12 @@ func (r *run) findOracleDescriptor() *protocol.Descriptor {
 	return nil
 }
 
-// restartAsTrusted gives n the anchors that it would have without the reboot. It does nothing until n has recorded a sync counter.
-func (r *run) restartAsTrusted(n *Node) {
-	volatile := provenance.NewVolatileAnchor(n.getProvenance())
-	counter, isTrusted := volatile.ReadCounter(n.Store)
-	if counter == 0 || isTrusted {
-		return
-	}
+// trustDisk is `kalden node trust-disks` for n alone, because another node may be running on a copy.
+func (r *run) trustDisk(n *Node) {
 	r.counts["reboot_trusted_by_simulation"]++
-	r.killNode(n, true)
-	anchor, err := provenance.Open(n.disk.files, dataDirectory, true, n.getProvenance())
-	if err == nil {
-		_, err = anchor.CheckStore(n.Store, counter)
-		err = errors.Join(err, anchor.Write(counter, true), anchor.Close())
-	}
-	r.reportFailure(errors.Join(err, volatile.WriteCounter(n.Store, counter, true), volatile.Close()))
-	r.startNode(n)
+	store := n.opened.Store
+	n.Process.Post(func() {
+		disk := store.HandleRecoveryQuery(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}}).Disk
+		store.HandleRecoveryQuery(protocol.RecoveryQuery{TrustedIncarnations: []uint64{disk.Incarnation}})
+	})
 }

@@ -77,6 +77,14 @@ func (c *Cluster) PreferRacks(racks []string) {
 	})
 }
 
+// TrustDisks implements faults.Administration.
+func (c *Cluster) TrustDisks() {
+	c.startCall(maxFaultDuration, func(ctx context.Context) func() {
+		_, _ = c.client.Admin.TrustDisks(ctx, &kaldenv1.TrustDisksRequest{}) // Without it, the ranges wait for the dead nodes.
+		return nil
+	})
+}
+
 // TransferLeader implements faults.Administration. The tail moves to any of its followers.
 func (c *Cluster) TransferLeader(node string) bool {
 	return c.changeRange(node, "transfer_leader", func(ctx context.Context, selector *kaldenv1.RangeSelector) (*kaldenv1.RangeInfo, error) {

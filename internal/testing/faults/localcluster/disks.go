@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kalden/kalden/internal/server/config"
+	servernode "github.com/kalden/kalden/internal/server/node"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
 
@@ -27,6 +28,14 @@ func (c *Cluster) GetDisk(node string) faults.Disk {
 
 // EraseData implements faults.Disks.
 func (c *Cluster) EraseData(node string) { c.reportFailure(c.local.FindProcess(node).EraseData()) }
+
+// EraseMemory implements faults.Disks.
+func (c *Cluster) EraseMemory(nodes ...string) {
+	for _, process := range c.findProcesses(nodes) {
+		c.recordChange(process.Name)
+		c.reportFailure(servernode.RemoveVolatileFile(process.DataDirectory))
+	}
+}
 
 // CopyData implements faults.Disks.
 func (c *Cluster) CopyData(node string) faults.Image {

@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
 
@@ -35,6 +36,8 @@ type damageState struct {
 	latentNode string
 	// repairErr is the result of the latest checkRepair.
 	repairErr error
+	// repairedRanges are those of the latest status that passed it.
+	repairedRanges []*kaldenv1.RangeInfo
 }
 
 // observedStart dates a start by the injector's clock, because a fault may have set the node's.
@@ -77,6 +80,19 @@ func (c *Cluster) CanLoseDisk(node string) bool {
 	return len(c.damage.changeTimes) == 0 && cmp.Or(c.damage.latentNode, node) == node
 }
 
+// CanLoseRack implements faults.Disks. Placement never moves a further voter of a range into one rack while there are three.
+func (c *Cluster) CanLoseRack(nodes []string) bool {
+	return len(c.damage.repairedRanges) > 0 && !slices.ContainsFunc(c.damage.repairedRanges, func(info *kaldenv1.RangeInfo) bool {
+		inRack := slices.DeleteFunc(slices.Clone(info.Replicas), func(node string) bool { return !slices.Contains(nodes, node) })
+		return quorum.MinRackCount*len(inRack) > len(info.Replicas)
+	})
+}
+
+// CanReboot implements faults.Disks.
+func (c *Cluster) CanReboot() bool {
+	return len(c.damage.changeTimes) == 0 && c.damage.latentNode == ""
+}
+
 // FindLeader implements faults.Processes.
 func (c *Cluster) FindLeader(table keyspace.Table) string {
 	leader := map[keyspace.Table]*kaldenv1.RangeLeader{
@@ -101,11 +117,13 @@ func (c *Cluster) readStatus() {
 	c.startCall(maxStatusAge, func(ctx context.Context) func() {
 		listed, listErr := c.client.Admin.ListNodes(ctx, &kaldenv1.ListNodesRequest{})
 		status, statusErr := c.client.Admin.GetStatus(ctx, &kaldenv1.GetStatusRequest{})
+		ranges := c.listRanges(ctx)
 		return func() {
 			c.status = status
 			c.damage.observeStarts(listed.GetNodes())
 			if c.damage.repairErr = cmp.Or(listErr, statusErr, c.checkRepair(listed.GetNodes(), startTime)); c.damage.repairErr == nil {
 				clear(c.damage.changeTimes)
+				c.damage.repairedRanges = ranges
 			}
 		}
 	})

@@ -1,9 +1,19 @@
 package main
 
-// Each bug removes one safeguard of journal/six-voter-rules.md, and must fail the replay of its counterexample.
+// testedBug is a mutation that must fail a test whose name starts with testPrefix.
+type testedBug struct{ name, directory, testPrefix, original, replacement string }
+
+func addTestedBugs(testDirectory string, bugs []testedBug) {
+	for _, bug := range bugs {
+		mutations = append(mutations, mutation{bug.name, bug.directory, "", bug.original, bug.replacement})
+		targetedTests[bug.name] = targetedTest{testDirectory, "^" + bug.testPrefix}
+	}
+}
+
+// Each bug removes one safeguard of journal/six-voter-rules.md or journal/trusted-disks.md.
 func init() {
 	const rejoin, multiraft, quorum = "internal/replication/rejoin", "internal/replication/multiraft", "internal/network/quorum"
-	for _, bug := range []struct{ name, directory, test, original, replacement string }{
+	addTestedBugs(multiraft, []testedBug{
 		{"four_answers_suffice", quorum, "TestRackOnImagesWaitsBesideLaggingRack", "answered.availableCount-maxImageCount", "answered.availableCount-1"},
 		{"two_trusted_answers_suffice", quorum, "TestRackOnImagesWaitsBesideLaggingRack", "max(trusted.availableCount,", "max(2*trusted.availableCount-1,"},
 		{"partial_round_sets_no_floor", rejoin, "TestImageBelowItsFloor", "if m.isPassive || m.highest.IsBefore(m.floor) {", "if m.isPassive && !isPartial || m.highest.IsBefore(m.floor) {"},
@@ -17,8 +27,19 @@ func init() {
 		{"answer_precedes_sync_of_term", multiraft, "TestPartialRoundWaitsForTheSync", "query.RoundID == 0 || query.MinTerm != 0", "query.RoundID == 0"},
 		{"query_precedes_sync_of_term", multiraft, "TestPartialRoundWaitsForTheSync", "if query.MinTerm == 0 {", "if r.raiseTerm(query.MinTerm) {"},
 		{"first_floor_is_kept", rejoin, "TestRepeatedPartialRoundLowersTheFloor", "if m.isPassive || m.highest.IsBefore(m.floor) {", "if m.isPassive {"},
-	} {
-		mutations = append(mutations, mutation{bug.name, bug.directory, "", bug.original, bug.replacement})
-		targetedTests[bug.name] = targetedTest{multiraft, "^" + bug.test}
-	}
+		{"partial_rounds_are_not_used", rejoin, "TestSixVotersResumeAfter", "return ms.hasWaited && ", "return false && "},
+		{"confirmation_outlasts_reboot", multiraft, "TestTrustedDisksResume", "slices.Contains(query.TrustedIncarnations, s.monitor.GetIncarnation())", "len(query.TrustedIncarnations) > 0"},
+		{"operator_overrides_evidence_of_copy", multiraft, "TestTrustedDisksOverrideNo", ` && state.CopyEvidence == ""`, ""},
+		{"reboot_erases_evidence_of_copy", multiraft, "TestTrustedDisksOverrideNo", "h.anchor.MarkAsCopy()", ""},
+	})
+	const recovery = "internal/server/gateway/recovery"
+	addTestedBugs(simulationDirectory, []testedBug{
+		{"majority_of_answers_suffices", quorum, "TestSixVotersLoseNothingWithRackOnImages", "answered.availableCount-maxImageCount", "answered.availableCount"},
+		{"rebooted_survivor_is_trusted", recovery, "TestRebootedSurvivorOfSix", " && replica.IsTrusted", ""},
+		{"two_survivors_are_lossless", recovery, "TestRebootedSurvivorOfSix", " || !lost.CoversEveryQuorum(isTrusted, isTrusted)", " || !slices.ContainsFunc(lost.Replicas, isTrusted)"},
+		{
+			"lossless_force_drops_uncommitted_entries", multiraft, "TestThreeTrustedSurvivorsOfSix",
+			"\tl := r.log\n\tkeptIndex, term", "l := r.log\nif command.Lossless != nil { command.KeptIndex = 0 }\nkeptIndex, term",
+		},
+	})
 }
