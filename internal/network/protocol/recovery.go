@@ -52,7 +52,7 @@ type RecoveryQuery struct {
 	TrustedIncarnations []uint64 `json:"trusted_incarnations,omitempty"`
 	// ForceCommands are executed after AbandonedStores.
 	ForceCommands []ForceCommand `json:"force_commands,omitempty"`
-	// Survey asks for the last six fields of RecoveryAnswer.
+	// Survey asks for the fields of RecoveryAnswer from Store on.
 	Survey *ReplicaSurvey `json:"survey,omitempty"`
 }
 
@@ -77,6 +77,8 @@ type RecoveryAnswer struct {
 	DamagedReplicas []SurveyedReplica `json:"damaged_replicas,omitempty"`
 	// UnconvertedOracle is the oracle's descriptor in a data directory of storage format 1 that waits for the other hosts.
 	UnconvertedOracle *Descriptor `json:"unconverted_oracle,omitempty"`
+	// UnknownRanges are those of ReplicaSurvey.Spans that list the store, although it is trusted and has never had their replica.
+	UnknownRanges []RangeID `json:"unknown_ranges,omitempty"`
 	// Disk is nil in the answer of a node of wire version 4.
 	Disk *DiskState `json:"disk,omitempty"`
 }

@@ -50,6 +50,17 @@ func (s *Store) surveyDamagedReplicas() (replicas []protocol.SurveyedReplica) {
 	return replicas
 }
 
+// listUnknownRanges returns the ranges for which the store has certainly acknowledged nothing, because it has missed their split.
+func (s *Store) listUnknownRanges(descriptors []*protocol.Descriptor) (rangeIDs []protocol.RangeID) {
+	for _, descriptor := range descriptors {
+		_, isMember := descriptor.FindStore(s.id)
+		if id := descriptor.ID; isMember && s.handshake.isConfirmed && s.logs[id] == nil && s.tombstones[id] == 0 && s.repairer.FindFailure(id) == nil {
+			rangeIDs = append(rangeIDs, id)
+		}
+	}
+	return rangeIDs
+}
+
 func collectWaits(visitWaits func(func(protocol.Location, protocol.WaitCause))) (waits []protocol.Wait) {
 	visitWaits(func(awaited protocol.Location, cause protocol.WaitCause) {
 		waits = append(waits, protocol.Wait{Awaited: awaited, Cause: cause, RangeCount: 1})

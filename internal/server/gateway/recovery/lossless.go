@@ -11,14 +11,15 @@ import (
 // survivors therefore has every committed entry, as that of an elected leader does. The range keeps that whole log, because
 // no survivor need know which entries were committed, and it needs no other step of a recovery.
 
-// splitDelay, before scaling, lets the other survivors apply a split that a lossless force has committed. Its right side can then be lossless too.
+// splitDelay, before scaling, lets the other survivors apply a split again that they had not flushed before a restart. Its right side can then be lossless too.
 const splitDelay = time.Second
 
 // planLosslessForce reports whether the trusted survivors of lost cover every quorum, and then completes command.
 func (p *planner) planLosslessForce(lost *protocol.Descriptor, survivor *surveyedReplica, command *protocol.ForceCommand) bool {
 	survivors := slices.DeleteFunc(slices.Clone(p.replicas), func(replica surveyedReplica) bool { return replica.Descriptor.ID != lost.ID })
 	isTrusted := func(member protocol.Replica) bool {
-		return slices.ContainsFunc(survivors, func(replica surveyedReplica) bool {
+		hasEmptyLog := p.isUp(member) && slices.Contains(p.answers[member.Address].UnknownRanges, lost.ID)
+		return hasEmptyLog || slices.ContainsFunc(survivors, func(replica surveyedReplica) bool {
 			own, _ := replica.Descriptor.FindStore(replica.Store)
 			return own.ID == member.ID && replica.IsTrusted
 		})
@@ -27,14 +28,15 @@ func (p *planner) planLosslessForce(lost *protocol.Descriptor, survivor *surveye
 		return false
 	}
 	command.KeptIndex, command.Lossless = survivor.LastIndex, &protocol.LosslessForce{KeptTerm: survivor.LastTerm}
-	for _, member := range slices.Concat(lost.Replicas, survivor.Descriptor.Replicas) {
+	members := slices.Concat(lost.Replicas, survivor.Descriptor.Replicas)
+	for _, member := range members {
 		if p.isRemaining(member) || slices.Contains(command.Lossless.LostStores, member.Store) {
 			continue
 		}
 		command.Lossless.LostStores = append(command.Lossless.LostStores, member.Store)
 		// A node that is only cut off from this gateway could commit more after the survey.
-		p.needsExclusion = p.needsExclusion || slices.ContainsFunc(survivors, func(replica surveyedReplica) bool {
-			return !slices.Contains(p.exclusions[replica.Address], member.Store)
+		p.needsExclusion = p.needsExclusion || slices.ContainsFunc(members, func(other protocol.Replica) bool {
+			return p.isUp(other) && !slices.Contains(p.answers[other.Address].AbandonedStores, member.Store)
 		})
 	}
 	return true

@@ -14,14 +14,14 @@ import (
 // newHalfLossPlanner has an account range on the stores 1 to 6, of which the first three answer and are trusted.
 func newHalfLossPlanner() *planner {
 	descriptor := &protocol.Descriptor{ID: 1, StartKey: keyspace.TableAccount.GetStartKey(), EndKey: keyspace.TableAccount.GetEndKey()}
-	p := &planner{clusterSurvey: &clusterSurvey{stores: map[string]protocol.StoreID{}, exclusions: map[string][]protocol.StoreID{}}, known: []*protocol.Descriptor{descriptor}}
+	p := &planner{clusterSurvey: &clusterSurvey{stores: map[string]protocol.StoreID{}, answers: map[string]protocol.RecoveryAnswer{}}, known: []*protocol.Descriptor{descriptor}}
 	for store := protocol.StoreID(1); store <= 6; store++ {
 		location := protocol.Location{Store: store, Address: fmt.Sprint("node-", store)}
 		if descriptor.Replicas = append(descriptor.Replicas, protocol.Replica{Location: location, ID: protocol.ReplicaID(store)}); store > 3 {
 			p.lostNodes = append(p.lostNodes, location.Address)
 			continue
 		}
-		p.stores[location.Address], p.exclusions[location.Address] = store, []protocol.StoreID{4, 5, 6}
+		p.stores[location.Address], p.answers[location.Address] = store, protocol.RecoveryAnswer{AbandonedStores: []protocol.StoreID{4, 5, 6}}
 		replica := protocol.SurveyedReplica{Descriptor: descriptor, CommitIndex: 5, LastTerm: 2, LastIndex: 5 + uint64(store), IsTrusted: true}
 		p.replicas = append(p.replicas, surveyedReplica{replica, location})
 	}
@@ -32,7 +32,7 @@ func TestLosslessForceKeepsTheWholeLongestLogAfterTheExclusion(t *testing.T) {
 	for _, isExcluded := range []bool{true, false} {
 		p := newHalfLossPlanner()
 		if p.replicas[1].LastTerm = 3; !isExcluded {
-			p.exclusions["node-1"] = []protocol.StoreID{4, 5}
+			p.answers["node-1"] = protocol.RecoveryAnswer{AbandonedStores: []protocol.StoreID{4, 5}}
 		}
 		require.NoError(t, p.planRanges(false, true))
 		require.Equal(t, !isExcluded, p.needsExclusion)

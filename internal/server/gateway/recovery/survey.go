@@ -26,9 +26,8 @@ type surveyedReplica struct {
 
 // clusterSurvey holds the answers of all nodes that are up.
 type clusterSurvey struct {
-	// stores, disks, exclusions and names are by address.
-	exclusions        map[string][]protocol.StoreID
-	disks             map[string]*protocol.DiskState
+	// answers, stores and names are by address.
+	answers           map[string]protocol.RecoveryAnswer
 	stores            map[string]protocol.StoreID
 	names             map[string]string
 	abandoned         []protocol.StoreID
@@ -71,9 +70,7 @@ func newNodeSurveyor(gateway *core.Core, task *eventloop.Task) *nodeSurveyor {
 
 // surveyNodes needs no Raft group. It also asks the nodes that only the answers name.
 func (s *nodeSurveyor) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey {
-	c := &clusterSurvey{
-		exclusions: map[string][]protocol.StoreID{}, disks: map[string]*protocol.DiskState{}, stores: map[string]protocol.StoreID{}, names: map[string]string{},
-	}
+	c := &clusterSurvey{answers: map[string]protocol.RecoveryAnswer{}, stores: map[string]protocol.StoreID{}, names: map[string]string{}}
 	query.NeedsRegistry = true
 	isAsked, addresses := map[string]bool{}, s.gateway.Recovery.ListKnownNodes()
 	for len(addresses) > 0 {
@@ -93,8 +90,7 @@ func (s *nodeSurveyor) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey 
 		for _, address := range slices.Sorted(maps.Keys(answers)) {
 			answer := answers[address]
 			location := protocol.Location{Store: answer.Store, Address: address}
-			c.stores[address], c.disks[address], c.abandoned = answer.Store, answer.Disk, append(c.abandoned, answer.AbandonedStores...)
-			c.exclusions[address] = answer.AbandonedStores
+			c.stores[address], c.answers[address], c.abandoned = answer.Store, answer, append(c.abandoned, answer.AbandonedStores...)
 			var registry placement.Registry
 			_ = json.Unmarshal(answer.Registry, &registry) // Most nodes have none.
 			for _, node := range registry.Nodes {

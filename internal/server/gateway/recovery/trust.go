@@ -25,16 +25,16 @@ func TrustDisks(gateway *core.Core, task *eventloop.Task) (results []*kaldenv1.D
 	// The descriptors of the waiting replicas name their nodes even if no replica of placement answers.
 	before := surveyor.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{LacksQuorum: true}})
 	confirmation := protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}}
-	for _, disk := range before.disks {
-		if disk != nil && !disk.IsTrusted {
+	for _, answer := range before.answers {
+		if disk := answer.Disk; disk != nil && !disk.IsTrusted {
 			confirmation.TrustedIncarnations = append(confirmation.TrustedIncarnations, disk.Incarnation)
 		}
 	}
 	slices.Sort(confirmation.TrustedIncarnations)
 	after := surveyor.surveyNodes(confirmation)
-	for _, address := range slices.AppendSeq(surveyor.silentAddresses, maps.Keys(before.disks)) {
+	for _, address := range slices.AppendSeq(surveyor.silentAddresses, maps.Keys(before.answers)) {
 		result := &kaldenv1.DiskTrust{Node: before.getName(address), Result: DiskNoAnswer}
-		switch first, last := before.disks[address], after.disks[address]; {
+		switch first, last := before.answers[address].Disk, after.answers[address].Disk; {
 		case first == nil || last == nil:
 		case last.CopyEvidence != "":
 			result.Result, result.Reason = DiskRefused, last.CopyEvidence
