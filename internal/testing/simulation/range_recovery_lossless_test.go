@@ -27,6 +27,8 @@ func startHalfLossTest(t *testing.T, seed uint64) (c *rangeLossTest, survivors [
 	nodes := slices.Clone(c.Nodes)
 	c.random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
 	c.survivor, c.victims = nodes[0], nodes[3:]
+	// The victims can be all seeds. A real process then has the addresses that it has saved.
+	c.seeds = append(slices.Clone(c.seeds), c.survivor.Address)
 	return c, nodes[:3]
 }
 

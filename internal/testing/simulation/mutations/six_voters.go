@@ -32,6 +32,10 @@ func init() {
 		{"operator_overrides_evidence_of_copy", multiraft, "TestTrustedDisksOverrideNo", ` && state.CopyEvidence == ""`, ""},
 		{"reboot_erases_evidence_of_copy", multiraft, "TestTrustedDisksOverrideNo", "h.anchor.MarkAsCopy()", ""},
 	})
+	addTestedBugs(rejoin, []testedBug{
+		{"skip_omits_an_era", rejoin, "TestFinalTermExceeds", "getEraStart(lowestTerm, 1)", "getEraStart(lowestTerm, 2)"},
+		{"era_begins_without_quorum", rejoin, "TestFinalTermExceeds", "getEraStart(highestTerm, 0)", "getEraStart(highestTerm, 1)"},
+	})
 	const recovery = "internal/server/gateway/recovery"
 	addTestedBugs(simulationDirectory, []testedBug{
 		{"majority_of_answers_suffices", quorum, "TestSixVotersLoseNothingWithRackOnImages", "answered.availableCount-maxImageCount", "answered.availableCount"},
