@@ -2,10 +2,10 @@
 
 Ranges that still change are to have six voters, two per rack, with a quorum of four. One rack may return on old disk
 images that nothing detects. The design let an untrusted replica resume after five answers including its own, or three
-from trusted stores. `internal/testing/quorummodel` searches that rule exhaustively. The product does not have it yet.
+from trusted stores. `internal/testing/quorummodel` searches that rule exhaustively.
 
 **The rule as designed loses a committed entry. It is safe within the bounds below once each voter adopts the asker's
-skipped term before it answers.** That result assumes that a term skip exceeds every forgotten term.
+skipped term before it answers.** That result assumes that a term skip exceeds every forgotten term, which [eras](#making-the-skip-certain) ensure.
 
 ## The corrected rules
 
@@ -89,32 +89,64 @@ mistaken confirmation by an operator.
 
 ## Bounds and assumptions
 
-- **A skip exceeds every term that the replica has forgotten.** The product skips 64 to 4,096 terms at random, which makes
-  that only probable. It is least probable if the forgotten term is itself the result of a skip.
+- **A skip exceeds every term that the replica has forgotten.**
 - A response reaches only the process that asked. Requests are delayed, duplicated and reordered without limit. A response
   is counted at once or never.
 - A leader appends one entry, syncs it at once, and replicates its whole log in one message.
 - A round is one step, except in the two rows that say otherwise.
 - C to F never forget, and their own rounds are omitted. The election check thus does not cover six untrusted replicas.
 - Membership changes, pre-votes, reads, snapshots, splits, damaged logs, fences, abandoned stores, restored memory and the
-  detection of old copies are omitted. The counterexamples have not been replayed against the replication code.
+  detection of old copies are omitted.
 
-## What `rejoin` must change
+## Making the skip certain
 
-1. Add a `rule` for six voters with the counts of rule 1. Joint configurations are not modelled, so keep `allVotersRule`
-   for them until they are.
-2. Add `IsTrusted` to `Answer`. It is false until the store has caught up. An answer whose `Last` is zero because of a
-   durable floor must count toward neither number (reasoned, not modelled).
-3. Add the skipped term to `Query`. The recipient, also a passive one, raises and syncs its term, and reads `Last` only
-   after it has raised the term. `acceptsAnswer` refuses a lower term. The skip should start from the highest term that
-   the others know, so a partial round takes two exchanges: one learns the terms, and one raises them.
-4. Choose the skipped term before the counted answers, once per start. Today `Activation.SkipsTerms` defers the skip to the
-   first Raft message after the round.
-5. Do not apply the exemption in `multiraft`'s `skipTerms` to six voters. It omits the skip beside a leader that has a
-   quorum without this replica, which breaks rule 5. An untrusted start beside an absent voter then costs one election per
-   range, so wait briefly for a full round first.
-6. `finishRoundIfComplete` already keeps the lowest floor and sets `VotedTerm`. A repeated round must satisfy items 1 to 3.
-7. In `multiraft`, drop held responses when the peer's incarnation changes, as the model assumes, and refuse repeated votes.
+The random skip of three voters, 64 to 4,096 terms, would only probably exceed a forgotten term, least so if that term came from a skip.
+
+| Option | Verdict |
+|---|---|
+| A larger random skip | Two skips from one term are still in either order. |
+| The wall clock as the term | No other safety property uses a clock, and a restored machine is the likeliest to have a wrong one. |
+| The sync counter as the term | An image forgets it too. |
+| Eras of 2^32 terms (chosen) | A replica enters a new era only once a quorum has synced the previous one. |
+
+Answers that cover every quorum thus show an era that is at most one below that of any term anywhere. The first partial round learns it,
+and two more raise the terms by one era each. A single jump of two eras is unsafe: it can reach one voter, be forgotten, and be repeated to the same term.
+`TestFinalTermExceedsEveryEarlierTerm` searches the product's arithmetic with three restarts and delayed queries, in 499,296 states.
+The remaining assumption is that elections and random skips use fewer than 2^32 terms while no quorum learns of them.
+It costs three round trips, two syncs on each side, and afterwards four more bytes per encoded term.
+
+## Joint configurations and images from before the growth
+
+A second model has one leader that enters and leaves a joint configuration, with a write after each step. In every state it tries each restore and each set of
+answers, and requires that the leader can never commit above the floor. It has no elections, which the first model covers for fixed voters.
+
+| Change, and the voters that a round counts | States | Result |
+|---|---:|---|
+| Three to six; both halves of the newest descriptor in any answer | 43,556 | Safe |
+| Six to three; the same | 43,275 | Safe |
+| A replacement outside the restored rack, and inside it; the same | 239,919 and 108,103 | Safe |
+| Three to six; only the six | 149 | Lost entry |
+| Six to three; only the six | 5,028 | Lost entry |
+| Three to six; the descriptor of the image | 5,900 | Lost entry |
+
+A half of three needs all its voters, or two trusted ones. A power cut with a dead voter of that half therefore still waits, but a range is joint only for milliseconds.
+
+## In the product
+
+`rejoin/partial_rounds.go` has the rule, and `quorum.Coverage` its counts. `multiraft/six_voters_test.go` replays each counterexample on the replication code,
+and `simulation/mutations/six_voters.go` removes each safeguard and requires that replay to fail.
+
+- **Trust is per replica,** as in the model. A store stays untrusted while one cold range waits, which must not cost its hot ranges their three trusted answers.
+- **Six voters use no fences.** Their proof allows for no second image. A may have fenced E and F while B has not, and B may commit with A, E and F.
+  A would resume with B, C and D, and then be B's third trusted answer.
+- **A full round gets 0.5 s first,** because a partial one costs an election.
+- **A voter without its replica does not count,** because it has no term to raise.
+- The first replay of the second vote passed without its safeguard: the first leader's empty entry was a floor that refused the second candidate. The first must still be a candidate when it answers.
+
+| Real processes, nine nodes on three shared cores, no load, ten trials | From the start of the nodes to the first transfer |
+|---|---|
+| A power cut with one dead voter | 0.7 to 1.0 s |
+| A rack dies as another voter reboots | 0.6 to 0.8 s |
 
 ## Rejected options and failed attempts
 
