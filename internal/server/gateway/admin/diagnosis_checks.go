@@ -161,6 +161,15 @@ func (d *diagnosis) checkPlacement() {
 	}
 }
 
+func (d *diagnosis) describeRackRecovery() string {
+	action := "Restore the rack, and stop no other node: one more failure can stop a range."
+	if len(d.status.PreferredRacks) > 0 {
+		action += " To keep the leaders from returning with it, put it last with `kalden rack prefer`." +
+			" If it will not return, only `kalden node decommission` of its nodes copies its history."
+	}
+	return action
+}
+
 // checkNodes reports a rack of several nodes that are all down as one problem.
 func (d *diagnosis) checkNodes() {
 	downByRack, hasLiveNode := make(map[string][]string), make(map[string]bool)
@@ -174,8 +183,7 @@ func (d *diagnosis) checkNodes() {
 		if members := downByRack[rack]; hasLiveNode[rack] || len(members) == 1 || rack == "" {
 			names = append(names, members...)
 		} else {
-			d.addProblem("rack_down", warning, fmt.Sprintf("Rack %s is down: %s.", rack, joinNames(members)),
-				"Restore the rack, and stop no other node: one more failure can stop a range.")
+			d.addProblem("rack_down", warning, fmt.Sprintf("Rack %s is down: %s.", rack, joinNames(members)), d.describeRackRecovery())
 		}
 	}
 	if len(names) == 0 {

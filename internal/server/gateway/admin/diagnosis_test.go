@@ -71,6 +71,7 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 		"decommissioned node": {func(s *survey) { s.stopNodes(4); s.nodes[3].State = placement.StateDecommissioning }, moving, nil, ""},
 		"many nodes":          {func(s *survey) { s.stopNodes(1, 2, 3, 4, 5, 6) }, moving, []string{"nodes_down"}, "6 nodes down: node-1, .*node-5 and 1 more"},
 		"rack":                {func(s *survey) { s.stopNodes(1, 4, 7) }, moving, []string{"rack_down"}, "Rack a is down: node-1, node-4 and node-7"},
+		"site":                {func(s *survey) { s.stopNodes(1, 4, 7); s.status.PreferredRacks = []string{"a"} }, moving, []string{"rack_down"}, "Rack a is down.*rack prefer.*node decommission"},
 		"hung disk": {func(s *survey) {
 			s.status.DegradedNodes = []*kaldenv1.DegradedNode{{Node: "node-2", Cause: "slow_disk"}}
 		},
