@@ -290,6 +290,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [When may an operator stop a node?](safe-to-stop.md)
 - [Scaling to a thousand nodes](scale.md)
 - [A system range could shrink onto two drained nodes](shrinking-kept-drained-voters.md)
+- [One cluster in three sites](sites.md)
 - [The choice of a split key read the disk on the event loop](split-key-read-on-loop.md)
 
 ## Range recovery
