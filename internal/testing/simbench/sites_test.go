@@ -176,6 +176,16 @@ func TestSiteOrTwoNodesFail(t *testing.T) {
 	}
 }
 
+func TestSixVotersKeepTheLatencyOfThree(t *testing.T) {
+	t.Parallel()
+	measureP99 := func(nodeCount int) float64 {
+		options := loadOptions
+		options.NodeCount, options.PauseShare = nodeCount, 0 // One pause would decide the p99 of so short a run.
+		return runLoad(t, startBench(t, options), offeredLoad).P99
+	}
+	require.LessOrEqual(t, measureP99(6), maxLatencyFactor*measureP99(3))
+}
+
 func TestSiteGatewayIsUnreadyOnlyWhileItsSiteIsCutOff(t *testing.T) {
 	t.Parallel()
 	b := startSites(t, loadOptions.Seed, 6, repeatRoundTrip(10*time.Millisecond))
