@@ -35,6 +35,9 @@ func (g *recordGroup) sendPrewrite() {
 	g.client.options.Sender.SendQueued(deadline, g.unanswered[len(g.unanswered)-1].identity.StartTimestamp, g)
 }
 
+// CountLocks returns the number of rows that the prewrite locks, for a sender that intercepts it.
+func (g *recordGroup) CountLocks() int { return len(g.unanswered) }
+
 // GetKey implements protocol.Operation.
 func (g *recordGroup) GetKey() []byte { return g.key }
 

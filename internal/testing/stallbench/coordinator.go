@@ -60,10 +60,10 @@ func startCoordinator(ctx context.Context, process *devcluster.Process) (*coordi
 // those of some primaries. It passes everything while lockCount is zero.
 type commitGate struct {
 	protocol.QueueingSender
-	// lockCount prewrites are expected. Their results are held back until all have arrived, so that
+	// The prewrites of lockCount locks are expected. Their results are held back until all have arrived, so that
 	// every later write is a commit.
-	lockCount   int
-	heldResults []func()
+	lockCount, heldLockCount int
+	heldResults              []func()
 	// allowedCount primary commits pass. primaryCount counts all: one per transfer that holds its locks.
 	allowedCount, primaryCount int
 }
@@ -79,17 +79,25 @@ func (heldOperation) HandleQueued(protocol.QueuePosition) {}
 // CompleteQueued passes the position on, because reads skip a lock whose position the oracle lacks.
 func (o heldOperation) CompleteQueued(result []byte, position protocol.QueuePosition) {
 	result = slices.Clone(result)
-	o.gate.holdResult(func() { o.QueuedOperation.CompleteQueued(result, position) })
+	o.gate.holdResult(o.countLocks(), func() { o.QueuedOperation.CompleteQueued(result, position) })
 }
 
 func (o heldOperation) Complete(result []byte, err error) {
 	result = slices.Clone(result)
-	o.gate.holdResult(func() { o.QueuedOperation.Complete(result, err) })
+	o.gate.holdResult(o.countLocks(), func() { o.QueuedOperation.Complete(result, err) })
 }
 
-func (g *commitGate) holdResult(deliver func()) {
+// countLocks exceeds 1 for a group of evidence records.
+func (o heldOperation) countLocks() int {
+	if group, isGroup := o.QueuedOperation.(interface{ CountLocks() int }); isGroup {
+		return group.CountLocks()
+	}
+	return 1
+}
+
+func (g *commitGate) holdResult(lockCount int, deliver func()) {
 	g.heldResults = append(g.heldResults, deliver)
-	if len(g.heldResults) == g.lockCount {
+	if g.heldLockCount += lockCount; g.heldLockCount == g.lockCount {
 		for _, deliver := range g.heldResults {
 			deliver()
 		}
@@ -100,7 +108,7 @@ func (g *commitGate) SendQueued(deadline time.Duration, minSequence uint64, oper
 	switch {
 	case g.lockCount == 0:
 		g.QueueingSender.SendQueued(deadline, minSequence, operation)
-	case len(g.heldResults) < g.lockCount:
+	case g.heldLockCount < g.lockCount:
 		g.QueueingSender.SendQueued(deadline, minSequence, heldOperation{operation, g})
 	}
 }

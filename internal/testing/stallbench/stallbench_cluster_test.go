@@ -14,11 +14,13 @@ import (
 
 func TestScenarioVerifiesLedger(t *testing.T) {
 	scenarios := ListScenarios()
-	scenario := scenarios[slices.IndexFunc(scenarios, func(scenario Scenario) bool { return scenario.Name == "empty-disk" })]
-	report, err := scenario.Run(t.Context(), Options{
-		Binary: devclustertest.GetBinary(t), Resources: devcluster.Resources{MemoryMiB: 64}, Rate: 100, AccountCount: 100, TrialCount: 1,
-	})
-	require.NoError(t, err)
-	require.Len(t, report.Trials, 1)
-	require.Positive(t, report.Trials[0][metricCommitRate])
+	for _, name := range []string{"empty-disk", "orphan-locks-killed"} {
+		scenario := scenarios[slices.IndexFunc(scenarios, func(scenario Scenario) bool { return scenario.Name == name })]
+		report, err := scenario.Run(t.Context(), Options{
+			Binary: devclustertest.GetBinary(t), Resources: devcluster.Resources{MemoryMiB: 64}, Rate: 100, AccountCount: 100, TrialCount: 1,
+		})
+		require.NoError(t, err)
+		require.Len(t, report.Trials, 1)
+		require.Positive(t, report.Trials[0][metricCommitRate])
+	}
 }
