@@ -37,10 +37,22 @@ the variants alternated. Rates are in thousands per second.
 
 With shards the loop's thread takes 4.7 µs per `peak` transfer, which bounds a gateway at about 210,000/s. So **the limit is raised by a third, and not removed**, and a second
 gateway remains the better remedy. Admission, routing, TLS and the hand-over stay serial. Shards also take a third more CPU time than a loop that keeps up.
-A gateway therefore uses them only after 100 ms in which its loop was 85% busy.
+The first policy therefore used them only after 100 ms in which the loop was 85% busy.
 
 In a whole cluster, with that policy, `peak` at 320,000/s had a p99 of 84, 68 and 72 ms and took 74, 69 and 73 µs with three gateways, which used shards, under a profiler.
 With four it had 45, 44 and 51 ms, and took 62, 61 and 63 µs. `kalden bench` therefore starts one gateway per eight cores instead of ten.
+
+With four gateways, default pages and 200,000 accounts for 6 s, all 32 vCPUs are nearly exhausted:
+
+| Load | Shards | Served | p50, ms | p99, ms | Gateways' CPU, µs |
+|---|---|---|---|---|---|
+| `peak`, 380 | Never | **265**, **321**, 383 | 1,320, 542, 21 | timeouts, timeouts, 82 | 22, 19, 17 |
+| | From 85% on | **311**, 383, 383 | 717, 26, 27 | timeouts, 69, 99 | 23, 22, 22 |
+| `mixed`, 190 | Never | 190, 190, 190 | 28, 25, 22 | 94, 80, 75 | 43, 44, 45 |
+| | From 85% on | 188, 190, 189 | **68, 31, 59** | 136, 88, 136 | 50, 51, 50 |
+
+So that policy did harm where the loop would have kept up: a loop fills its time with smaller batches, and its utilisation says little about its reserve.
+The present one also requires that a batch takes 5 ms on average.
 
 ## Failures and wrong guesses
 

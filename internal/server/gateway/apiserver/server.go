@@ -100,7 +100,7 @@ func New(options Options) *Server {
 	s.admin.StartAnnouncements(s.checkReadiness)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), s.core.Health)
 	s.writes.IsImmediateResult, s.reads.IsImmediateResult = s.core.Coordinators.IsImmediateResult, s.core.Coordinators.IsImmediateResult
-	s.core.Coordinators.AdaptShardCount(options.Loop, options.Loop.GetBusyDuration, runtime.GOMAXPROCS(0))
+	s.core.Coordinators.AdaptShardCount(options.Loop, runtime.GOMAXPROCS(0))
 	s.cohorts = core.NewCohortScheduler(s.core.Loop, func() int { return s.writes.GetOnlineCost() + s.reads.GetOnlineCost() })
 	eventloop.Repeat(options.Loop, admission.TickInterval, func() { options.Loop.ShareProcessor(s.pacer.SampleLoad(admission.TickInterval)) })
 	s.startTracing(options.Loop)

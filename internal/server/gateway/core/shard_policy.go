@@ -14,6 +14,9 @@ const (
 	// saturatedLoadPercent in startSampleCount consecutive samples, and ends after stopSampleCount below it.
 	saturatedLoadPercent              = 85
 	startSampleCount, stopSampleCount = 2, 10
+	// A loop that keeps up is busy too, with smaller batches. It is saturated only if the mean work of a batch reaches
+	// saturatedBatchDuration, and stays so down to half of that.
+	saturatedBatchDuration = 5 * time.Millisecond
 	// A sample with fewer calls than minShardedCallCount has another cause of its load, such as an audit.
 	minShardedCallCount = 1024
 	// Half of the work stays on the loop, so further shards gain nothing.
@@ -22,15 +25,15 @@ const (
 	processorsPerShard = 2
 )
 
-// AdaptShardCount uses shards whenever the loop is saturated. getBusyDuration returns the total time of its batches.
-func (c *Coordinators) AdaptShardCount(loop eventloop.Loop, getBusyDuration func() time.Duration, processorCount int) {
+// AdaptShardCount uses shards whenever loop is saturated.
+func (c *Coordinators) AdaptShardCount(loop *eventloop.Runner, processorCount int) {
 	shardCount := min(processorCount/processorsPerShard, maxShardCount)
 	if shardCount < 2 {
 		return
 	}
 	var policy shardPolicy
 	eventloop.Repeat(loop, loadSampleInterval, func() {
-		if policy.addSample(loadSample{loop.Now(), getBusyDuration() + c.group.GetSavedDuration(), c.startedCount}) {
+		if policy.addSample(loadSample{loop.Now(), loop.GetBusyDuration() + c.group.GetSavedDuration(), c.startedCount, loop.GetBatchCount()}) {
 			c.SetShardCount(shardCount)
 		} else {
 			c.SetShardCount(0)
@@ -41,7 +44,7 @@ func (c *Coordinators) AdaptShardCount(loop eventloop.Loop, getBusyDuration func
 // loadSample holds totals since the start of the loop.
 type loadSample struct {
 	elapsed, workDuration time.Duration
-	callCount             uint64
+	callCount, batchCount uint64
 }
 
 type shardPolicy struct {
@@ -53,8 +56,13 @@ type shardPolicy struct {
 
 // addSample reports whether calls should run on shards.
 func (p *shardPolicy) addSample(sample loadSample) bool {
+	workDuration, minBatchDuration := sample.workDuration-p.previous.workDuration, saturatedBatchDuration
+	if p.isSharded {
+		minBatchDuration /= 2
+	}
 	isSaturated := sample.callCount-p.previous.callCount >= minShardedCallCount &&
-		100*(sample.workDuration-p.previous.workDuration) >= saturatedLoadPercent*(sample.elapsed-p.previous.elapsed)
+		100*workDuration >= saturatedLoadPercent*(sample.elapsed-p.previous.elapsed) &&
+		workDuration >= minBatchDuration*time.Duration(sample.batchCount-p.previous.batchCount)
 	if p.previous, p.contraryCount = sample, p.contraryCount+1; isSaturated == p.isSharded {
 		p.contraryCount = 0
 	} else if isSaturated && p.contraryCount == startSampleCount || p.contraryCount == stopSampleCount {
