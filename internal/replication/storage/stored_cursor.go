@@ -2,26 +2,35 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
-// mergedSource is an element of the heap of a storedCursor.
+// mergedSource is an input of a storedCursor.
 type mergedSource struct {
+	// source is nil once it is exhausted.
 	*source
-	// keyPrefix decides most comparisons.
-	keyPrefix uint64
-	// rank is lower for a newer source.
-	rank int32
+	// order decides most comparisons. It ascends with the scan, and is highest for an exhausted source.
+	order uint64
 	// isUnread means that the key is only a bound. The source is read once that becomes the first key, so
 	// a page of an account's newest entries does not read the older runs.
 	isUnread bool
+	// isHidden means that a newer source has had the same key.
+	isHidden bool
 }
 
-// storedCursor merges sources. The zero value is exhausted.
+// storedCursor merges sources with a tree of losers. The zero value is exhausted.
 type storedCursor struct {
-	// sources is a binary heap whose root holds the current row.
-	sources   []mergedSource
+	// sources is newest first. That at index i is the leaf len(sources)+i of the tree.
+	sources []mergedSource
+	// losers has the index of the source that has lost at each node, and at 0 that of the winner.
+	losers []int
+	// current is the winner, or nil at the end and after an error.
+	current   *source
 	isReverse bool
 	err       error
 }
@@ -46,10 +55,11 @@ func (v *view) openCursor(scanned segment, baseColumn Column, isReverse bool, ne
 	if baseColumn != 0 && (probe == nil || v.mayHaveBaseRow(baseColumn, scanned.start)) {
 		c.addSource(v.newBaseSource(baseColumn, scanned.keyInterval, isReverse), probe, v.runs.baseSpans.getSuffixes(baseColumn, scanned.keyInterval))
 	}
-	for index := len(c.sources)/2 - 1; index >= 0; index-- {
-		c.siftDown(index)
+	if len(c.sources) > 0 {
+		c.losers = slices.Grow(c.losers[:0], len(c.sources))[:len(c.sources)]
+		c.losers[0] = c.buildTree(1)
+		c.selectCurrent()
 	}
-	c.readRoot()
 	return c
 }
 
@@ -71,81 +81,104 @@ func (c *storedCursor) addSource(added *source, probe *filterProbe, suffixes suf
 			added.key = highestKey
 		}
 	}
-	c.sources = append(c.sources, mergedSource{added, keyspace.GetKeyPrefix(added.key), int32(len(c.sources)), isUnread})
-	if !isUnread {
-		c.advanceSource(len(c.sources) - 1)
+	if c.sources = append(c.sources, mergedSource{source: added, order: c.getOrder(added.key), isUnread: isUnread}); !isUnread {
+		c.advanceSource(&c.sources[len(c.sources)-1])
 	}
+}
+
+// buildTree returns the winner below node.
+func (c *storedCursor) buildTree(node int) (winner int) {
+	if node >= len(c.sources) {
+		return node - len(c.sources)
+	}
+	winner, loser := c.buildTree(2*node), c.buildTree(2*node+1)
+	if c.isBefore(loser, winner) {
+		winner, loser = loser, winner
+	}
+	c.losers[node] = loser
+	return winner
 }
 
 func (c *storedCursor) closeCursor() {
 	for _, remaining := range c.sources {
-		remaining.closeSource()
+		if remaining.source != nil {
+			remaining.closeSource()
+		}
 	}
 	clear(c.sources)
-	c.sources = c.sources[:0]
+	c.sources, c.current = c.sources[:0], nil
 }
 
 // isValid is false at the end, and after an error.
-func (c *storedCursor) isValid() bool { return len(c.sources) > 0 && c.err == nil }
+func (c *storedCursor) isValid() bool { return c.current != nil }
 
-func (c *storedCursor) getKey() []byte { return c.sources[0].key }
+func (c *storedCursor) getKey() []byte { return c.current.key }
 
 // getValue returns nil for a tombstone.
-func (c *storedCursor) getValue() []byte { return c.sources[0].value }
+func (c *storedCursor) getValue() []byte { return c.current.value }
 
 // advanceRow moves to the next key, past the older versions of the current one.
 func (c *storedCursor) advanceRow() {
-	root := &c.sources[0]
-	for child := 1; child <= 2; child++ {
-		for child < len(c.sources) && c.sources[child].keyPrefix == root.keyPrefix && bytes.Equal(c.sources[child].key, root.key) {
-			c.advanceSource(child)
+	c.advanceWinner()
+	c.selectCurrent()
+}
+
+func (c *storedCursor) selectCurrent() {
+	for c.current = nil; c.err == nil; c.advanceWinner() {
+		if winner := &c.sources[c.losers[0]]; !winner.isUnread && !winner.isHidden {
+			c.current = winner.source
+			return
 		}
 	}
-	c.advanceSource(0)
-	c.readRoot()
 }
 
-func (c *storedCursor) readRoot() {
-	for c.isValid() && c.sources[0].isUnread {
-		c.advanceSource(0)
-	}
-}
-
-// advanceSource takes the root, one of its children or the last source, so that no source has to move up.
-func (c *storedCursor) advanceSource(index int) {
-	advanced := &c.sources[index]
-	if found, err := advanced.readRow(); found {
-		advanced.keyPrefix, advanced.isUnread = keyspace.GetKeyPrefix(advanced.key), false
-	} else {
-		if advanced.closeSource(); c.err == nil {
-			c.err = err
+func (c *storedCursor) advanceWinner() {
+	sources, losers := c.sources, c.losers
+	winner := losers[0]
+	c.advanceSource(&sources[winner])
+	for node := (len(sources) + winner) / 2; node > 0; node /= 2 {
+		other := losers[node]
+		// A branch on the order of random keys would be mispredicted half of the time.
+		difference, isOtherFirst := bits.Sub64(sources[other].order, sources[winner].order, 0)
+		if difference == 0 && c.isBefore(other, winner) {
+			isOtherFirst = 1
 		}
-		last := len(c.sources) - 1
-		c.sources[index], c.sources[last] = c.sources[last], mergedSource{}
-		c.sources = c.sources[:last]
+		swapped := (other ^ winner) & -int(isOtherFirst)
+		losers[node], winner = other^swapped, winner^swapped
 	}
-	c.siftDown(index)
+	losers[0] = winner
 }
 
-func (c *storedCursor) isBefore(first, second *mergedSource) bool {
-	if first.keyPrefix != second.keyPrefix {
-		return first.keyPrefix < second.keyPrefix != c.isReverse
+func (c *storedCursor) getOrder(key []byte) uint64 {
+	if c.isReverse {
+		return ^keyspace.GetKeyPrefix(key)
+	}
+	return keyspace.GetKeyPrefix(key)
+}
+
+func (c *storedCursor) advanceSource(advanced *mergedSource) {
+	found, err := advanced.readRow()
+	if found {
+		advanced.order, advanced.isUnread, advanced.isHidden = c.getOrder(advanced.key), false, false
+		return
+	}
+	advanced.closeSource()
+	*advanced, c.err = mergedSource{order: math.MaxUint64}, cmp.Or(c.err, err)
+}
+
+// isBefore compares two sources, and hides the older of two equal rows. That one is compared with an equal row before
+// the newest is returned, because only such a row can beat it then.
+func (c *storedCursor) isBefore(firstIndex, secondIndex int) bool {
+	first, second := &c.sources[firstIndex], &c.sources[secondIndex]
+	if first.source == nil || second.source == nil {
+		return first.source != nil
 	}
 	if order := bytes.Compare(first.key, second.key); order != 0 {
 		return order < 0 != c.isReverse
 	}
-	return first.rank < second.rank
-}
-
-func (c *storedCursor) siftDown(index int) {
-	sources := c.sources
-	for child := 2*index + 1; child < len(sources); index, child = child, 2*child+1 {
-		if child+1 < len(sources) && c.isBefore(&sources[child+1], &sources[child]) {
-			child++
-		}
-		if !c.isBefore(&sources[child], &sources[index]) {
-			return
-		}
-		sources[index], sources[child] = sources[child], sources[index]
+	if first.isUnread || second.isUnread {
+		return first.isUnread
 	}
+	c.sources[max(firstIndex, secondIndex)].isHidden = true
+	return firstIndex < secondIndex
 }

@@ -11,8 +11,8 @@ func init() {
 		},
 		{
 			"run_merge_prefers_older_row", storage, "^TestEngineMatchesModel$",
-			"return first.rank < second.rank",
-			"return first.rank > second.rank",
+			"c.sources[max(firstIndex, secondIndex)].isHidden = true\n\treturn firstIndex < secondIndex",
+			"c.sources[min(firstIndex, secondIndex)].isHidden = true\nreturn firstIndex > secondIndex",
 		},
 		{
 			"run_is_removed_during_merge", storage, "^TestSpanThatIsClearedDuringAMergeStaysEmpty$",
