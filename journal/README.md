@@ -431,6 +431,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [Huge pages, and memory that the host has not backed](huge-pages.md)
 - [A damaged MANIFEST is found only at the next start](manifest-is-never-scrubbed.md)
 - [The bound of a node's memory](node-memory.md)
+- [Packed runs: cheaper flushes, passes and old pages](packed-runs.md)
 - [Raft log: segment format and write path](raft-log.md)
 - [Read errors discard intact replicas and stores](read-errors-discard-intact-replicas.md)
 - [A resized sstable is accepted](resized-sstable-is-accepted.md)
