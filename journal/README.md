@@ -269,6 +269,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [Latency of a transfer](latency.md)
 - [Thousands of active ranges on one node](many-ranges.md)
 - [Speed of the node](node-speed.md)
+- [Applying an entry as a batch](write-batches.md)
 - [A ledger of 180 million accounts, beyond memory](old-ledger.md)
 - [1.2 million transfers a second](scale-out.md)
 - [The rate of long runs](sustained-rate.md)

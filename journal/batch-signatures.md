@@ -51,3 +51,8 @@ same path, and a leaf must have one encoding.
 
 Fewer than four waiting records get a signature each, so a lightly loaded cluster gives plain signatures. A
 batch proof shows hashes of other customers' records, as a receipt's path does.
+
+## Later: 64 records
+
+[Record groups](record-groups.md) store no proofs, so the default became 64. In a profile of `peak` at 55,000/s through one gateway, Ed25519 then took 0.4 µs per transfer, against 2.0 to 2.6 in runs with 16.
+Proofs in receipts, exports and backups are up to 64 bytes longer, and a gateway keeps 40 MiB of recent records instead of 32.

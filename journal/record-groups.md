@@ -39,3 +39,9 @@ The members have different deadlines. The prewrite is sent with the earliest, an
 | Disk writes, bytes | 2,270, 2,275, 2,299 | 2,055, 2,101, 2,113 |
 
 I had expected 7 µs. The first version lost 1 µs to cache misses on the members of a group, and the shorter queues turned about 1.5 µs into more frames and syncs.
+
+## A wrong distance
+
+The gateway first formed groups from timestamps that were exactly the latest tail count apart, and signed all other records in runs of one. A new count applies only to timestamps that the oracle has yet to issue,
+so for seconds after each change every record had its own signature. At 300,000/s signing took 3.2 to 3.7 µs per transfer, averaged over 7 s. The run above had one tail, and the tests checked only correctness.
+The distance now comes from the timestamps themselves, and the records outside any run share their signatures.
