@@ -69,12 +69,8 @@ func (a *Attempt) appendTo(buffer []byte) []byte {
 	return codec.AppendUint64(buffer, a.Owner)
 }
 
-func readAttempt(reader *codec.Reader) Attempt {
-	return readAttemptWithStart(reader, readTimestamp(reader))
-}
-
-func readAttemptWithStart(reader *codec.Reader, startTimestamp uint64) (attempt Attempt) {
-	attempt.StartTimestamp = startTimestamp
+func readAttempt(reader *codec.Reader) (attempt Attempt) {
+	attempt.StartTimestamp = reader.ReadUint64()
 	copy(attempt.Primary[:], reader.ReadFixed(keyspace.DigestSize))
 	attempt.Owner = protocol.OwnerID(reader.ReadUint64())
 	return attempt

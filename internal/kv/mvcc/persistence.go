@@ -106,7 +106,7 @@ func (m *Machine) decodeLocks(rows []storedRow) (locks []*lock) {
 	for _, row := range rows {
 		reader := codec.NewReader(row.value)
 		content := lockContent{
-			Attempt: readAttemptWithStart(&reader, reader.ReadUint64()), kind: lockKind(reader.ReadUint8()), arrival: reader.ReadUvarint(),
+			Attempt: readAttempt(&reader), kind: lockKind(reader.ReadUint8()), arrival: reader.ReadUvarint(),
 			amount: reader.ReadVarint(), priority: reader.ReadUvarint(), numberingBound: reader.ReadUvarint(),
 		}
 		locks = append(locks, &lock{lockContent: content, indexLink: indexLink[lock]{key: row.key}, value: reader.ReadRest()})

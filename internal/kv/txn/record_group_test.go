@@ -121,6 +121,7 @@ func TestRecordsShareSignaturesWhateverTheirTimestamps(t *testing.T) {
 		"one tail":    {func(index uint64) uint64 { return 1 + index }, 1, 2},
 		"three tails": {func(index uint64) uint64 { return 3 + 3*index }, 1, 2},
 		"two windows": {func(index uint64) uint64 { return keyspace.EvidenceWindowSize - 8 + index }, 2, 3},
+		"short run":   {func(index uint64) uint64 { return keyspace.EvidenceWindowSize - 2 + index }, 2, 2},
 		"irregular":   {func(index uint64) uint64 { return 1 + index*index }, 1, 0},
 		"descending":  {func(index uint64) uint64 { return 100 - index }, 1, 0},
 	} {

@@ -16,7 +16,8 @@ const (
 	// and their prewrites then share a frame with those of the other rows.
 	maxInlineSignatureCount = 3
 	maxInlineRecordCount    = 64
-	// minRunLength records with adjacent keys get signatures of their own, and form groups. All others of a job share theirs.
+	// minRunLength is the size of the smallest signed batch. That many records with adjacent keys are signed by themselves, and
+	// form groups. All others of a job are signed together.
 	minRunLength = 4
 	// typicalRecordSize sizes the buffer of a job.
 	typicalRecordSize = 160
@@ -96,21 +97,48 @@ func (j *signingJob) buildEvidence() {
 	if j.signRecords == nil {
 		return
 	}
-	var otherIndexes []int
-	var others [][]byte
-	for index, endIndex := 0, 0; index < len(j.records); index = endIndex {
+	runs, otherIndexes := j.findRuns()
+	for _, run := range runs {
+		records := j.records[run.index:run.endIndex]
+		copy(records, j.signRecords(records))
+		j.buildGroups(j.attempts[run.index:run.endIndex], records)
+	}
+	if len(otherIndexes) == 0 {
+		return
+	}
+	others := make([][]byte, len(otherIndexes))
+	for index, recordIndex := range otherIndexes {
+		others[index] = j.records[recordIndex]
+	}
+	for index, signed := range j.signRecords(others) {
+		j.records[otherIndexes[index]] = signed
+	}
+}
+
+// attemptRun is the interval [index, endIndex) of signingJob.attempts.
+type attemptRun struct{ index, endIndex int }
+
+// findRuns also returns the indexes outside the runs. Those take attempts from the last run if they are too few to share a signature.
+func (j *signingJob) findRuns() (runs []attemptRun, otherIndexes []int) {
+	for index, endIndex := 0, 0; index < len(j.attempts); index = endIndex {
 		if endIndex = j.findRunEnd(index); endIndex-index >= minRunLength {
-			copy(j.records[index:], j.signRecords(j.records[index:endIndex]))
-			j.buildGroups(j.attempts[index:endIndex], j.records[index:endIndex])
+			runs = append(runs, attemptRun{index, endIndex})
 		} else {
-			otherIndexes, others, endIndex = append(otherIndexes, index), append(others, j.records[index]), index+1
+			otherIndexes, endIndex = append(otherIndexes, index), index+1
 		}
 	}
-	if len(others) > 0 {
-		for index, signed := range j.signRecords(others) {
-			j.records[otherIndexes[index]] = signed
-		}
+	if len(runs) == 0 || len(otherIndexes) == 0 {
+		return runs, otherIndexes
 	}
+	last := &runs[len(runs)-1]
+	for last.endIndex > last.index && min(len(otherIndexes), last.endIndex-last.index) < minRunLength {
+		last.endIndex--
+		otherIndexes = append(otherIndexes, last.endIndex)
+	}
+	if last.endIndex == last.index {
+		runs = runs[:len(runs)-1]
+	}
+	return runs, otherIndexes
 }
 
 // findRunEnd returns the end of the attempts from firstIndex on that can form groups. Their evidence keys are in one
