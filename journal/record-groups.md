@@ -45,3 +45,14 @@ I had expected 7 µs. The first version lost 1 µs to cache misses on the member
 The gateway first formed groups from timestamps that were exactly the latest tail count apart, and signed all other records in runs of one. A new count applies only to timestamps that the oracle has yet to issue,
 so for seconds after each change every record had its own signature. At 300,000/s signing took 3.2 to 3.7 µs per transfer, averaged over 7 s. The run above had one tail, and the tests checked only correctness.
 The distance now comes from the timestamps themselves, and the records outside any run share their signatures.
+
+With that, and with the other changes of half an hour, such as the parallel coordinators of the gateway, the same load gave these figures in alternating runs. The first run before was overloaded, and is omitted.
+
+| | Before | After |
+|---|---|---|
+| Ed25519, µs per transfer | 3.2, 3.0 | 0.5, 0.6, 0.6 |
+| p99, ms | 165, 135 | 45, 55, 43 |
+| Disk writes, bytes | 1,564, 1,564 | 1,292, 1,317, 1,303 |
+| All CPU time, µs | 67.1, 65.9 | 68.2, 72.6, 69.2 |
+
+A second mistake left up to three records beside a run with a signature each. `.ci/check-evidence` found it, and such records now take some from the last run.
