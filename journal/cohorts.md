@@ -37,6 +37,8 @@ It replaces the minimum interval between the loop's batches, which made a call w
 | The same, and the client lingers for 1.5 ms from 16 calls in flight on | 315, 316, 332 | 7.8, 7.8, 7.5 | 15, 15, 14 |
 | **That client; a delay of up to 5 ms** | **240, 246, 267** | 9.9, 9.6, 11.4 | 17, 16, 19 |
 
+The final code, with credits, default pages and four gateways, took 253 to 275 µs in six runs, at a p99 of 16 to 21 ms. That is 6.3 to 6.9 cores, so **the goal is narrowly missed**.
+
 ## High load
 
 | Largest cohort | `mixed` at 110,000/s: CPU, µs | p99, ms | `peak` at 200,000/s: CPU, µs | p99, ms |

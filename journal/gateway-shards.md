@@ -52,7 +52,13 @@ With four gateways, default pages and 200,000 accounts for 6 s, all 32 vCPUs are
 | | From 85% on | 188, 190, 189 | **68, 31, 59** | 136, 88, 136 | 50, 51, 50 |
 
 So that policy did harm where the loop would have kept up: a loop fills its time with smaller batches, and its utilisation says little about its reserve.
-The present one also requires that a batch takes 5 ms on average.
+The present one also requires that a batch takes 5 ms on average. Its only series ran on a busy host, which withheld 9 to 121 vCPU-seconds from each 30 s, so **that threshold is not calibrated**:
+
+| Load | Served without shards | With the present policy |
+|---|---|---|
+| `peak`, 190, through one gateway | 124, 116, 140 | 125, 152, 195 |
+| `peak`, 380 | 218, 297, 386 | 269, 299, 318 |
+| `mixed`, 190 | 137, 187, 191 | 185, 185, 191 |
 
 ## Failures and wrong guesses
 
