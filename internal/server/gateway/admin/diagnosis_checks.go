@@ -91,7 +91,7 @@ func (d *diagnosis) checkWaits() {
 				continue
 			}
 			d.addProblem(cause, critical, describeWaits("wait for")+", which may have acknowledged entries that their disk lacks.",
-				"Start "+awaited+" with the disk that it had. Or, if no disk was restored from a copy, run `kalden node trust-disks`, which loses nothing. Otherwise "+lastResort)
+				"Start "+awaited+" with the disk that it had. Or, if no disk was restored from a copy, except those whose stores are retired, run `kalden node trust-disks`, which loses nothing. Otherwise "+lastResort)
 		case causeNames[protocol.CauseLostEntries]:
 			d.addProblem(cause, critical, describeWaits("lack entries that were lost by the disk of")+".", "Restore a backup, or "+lastResort)
 		case causeNames[protocol.CauseIncomplete]:
