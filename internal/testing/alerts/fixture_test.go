@@ -24,6 +24,7 @@ import (
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
 	"github.com/kalden/kalden/internal/operations/provision"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 const (
@@ -49,7 +50,7 @@ type fixture struct {
 func newFixture(t *testing.T, c cause) *fixture {
 	f := &fixture{t: t, layout: provision.Layout(t.TempDir())}
 	f.Cluster = devclustertest.Start(t, devcluster.Options{
-		Directory: string(f.layout), NodeCount: c.nodeCount, IsInstrumented: c.isInstrumented,
+		Directory: string(f.layout), NodeCount: c.nodeCount, IsInstrumented: c.isInstrumented, Placement: config.Placement{HotVoterCount: 3},
 		Resources: devcluster.Resources{MemoryMiB: 16, NodeCPUCount: 2, GatewayCPUCount: 2, TimeoutScale: 1},
 	})
 	options, err := client.LoadOptions(f.GetClusterFile())

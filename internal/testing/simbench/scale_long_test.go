@@ -61,16 +61,17 @@ func TestHotSetConvergesGrowsAndSurvivesARackUnderLoad(t *testing.T) {
 }
 
 func testHotSetGrowth(t *testing.T, voterCount int) {
-	nodeCount := 12 * voterCount
+	// The reports of the nodes are load too, so all rates grow with their number.
+	nodeCount, rateFactor := 12*voterCount, float64(voterCount)/3
 	bench := startBench(t, Options{
 		Hardware: VirtualMachines, NodeCount: nodeCount, GatewayCount: 2, AccountCount: 1000,
 		Bootstrap: placement.BootstrapOptions{MinHotCopysets: nodeCount, RangesPerTable: 36},
-		Placement: placement.Settings{NodeOperationRate: 60, MaxRangeBytes: 256 << 10, HotVoterCount: voterCount},
+		Placement: placement.Settings{NodeOperationRate: 60 * rateFactor, MaxRangeBytes: 256 << 10, HotVoterCount: voterCount},
 	})
 	require.Equal(t, nodeCount, bench.countHashedNodes())
-	runLoad(t, bench, workload.Load{Rate: 20, Duration: time.Duration(5*voterCount) * time.Second})
+	runLoad(t, bench, workload.Load{Rate: 20 * rateFactor, Duration: time.Duration(5*voterCount) * time.Second})
 	require.Equal(t, 3*voterCount, bench.countHashedNodes())
-	runLoad(t, bench, workload.Load{Rate: 80, Duration: 20 * time.Second})
+	runLoad(t, bench, workload.Load{Rate: 80 * rateFactor, Duration: 20 * time.Second})
 	grownCount := bench.countHashedNodes()
 	require.Greater(t, grownCount, 3*voterCount)
 
@@ -80,7 +81,7 @@ func testHotSetGrowth(t *testing.T, voterCount int) {
 			bench.World.After(8*time.Second, func() { node.Process.SetPaused(false) })
 		}
 	}
-	runLoad(t, bench, workload.Load{Rate: 40, Duration: 14 * time.Second})
+	runLoad(t, bench, workload.Load{Rate: 40 * rateFactor, Duration: 14 * time.Second})
 	require.Equal(t, grownCount, bench.countHashedNodes())
 }
 
