@@ -284,6 +284,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [A long split key broke the audit for good](long-split-key.md)
 - [Placement: schedule copysets, not ranges](placement.md)
 - [One definition of quorums and voter counts](quorum-package.md)
+- [Six voters in placement, final ranges, and history that resumes](six-voter-placement.md)
 - [A repair restarted its own timeout](repair-restarts-its-own-timeout.md)
 - [A repair waited 30 minutes for a node that its leader could not reach](repair-waited-for-unreachable-node.md)
 - [Orphan locks stayed for seconds while placement was down](routes-without-placement.md)

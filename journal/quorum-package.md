@@ -27,5 +27,4 @@ Repair grows each range in one move, to two voters per rack. Two results were un
 - With 18 nodes the hot set ended, because its stored count of three copysets no longer fitted. A change of the voter count must rescale that count, and allow a single copyset.
 - After a return to three voters the hot copysets kept six members. They are now formed again.
 
-**Still assuming three voters:** `judgeLinks` and `requireSurveyedRanges` take two nodes for a possible majority, which is only cautious with six.
-The bootstrap plan and `planNewTail` put tails on cold copysets, and a former tail would shrink at its split, before it is final.
+[Six voters in placement](six-voter-placement.md) has replaced `Policy`, and covers the places that still assumed three voters.

@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // The thresholds of deploy/prometheus/alerts.yml.
@@ -191,7 +192,7 @@ func (d *diagnosis) checkNodes() {
 	}
 	action := "Restart the process. Its log says if a full or failing disk, or a wrong certificate, has stopped it."
 	// Placement cannot rebuild a range without its majority, and needs three live nodes.
-	if d.status.UnavailableRangeCount == 0 && d.status.LiveNodeCount >= 3 {
+	if d.status.UnavailableRangeCount == 0 && d.status.LiveNodeCount >= quorum.MinVoterCount {
 		action += " If the server will not return, `kalden node decommission NAME` rebuilds its replicas at once."
 	}
 	d.addProblem("nodes_down", warning, fmt.Sprintf("%s down: %s.", formatCount(len(names), "node"), joinNames(names)), action)
