@@ -2,6 +2,7 @@ package sealer
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -63,7 +64,7 @@ type WitnessState struct {
 // ReadCosigning returns the stored state. Its slices must not be changed.
 func (s *Sealer) ReadCosigning(task *eventloop.Task, deadline time.Duration) (Cosigning, error) {
 	readNumber := s.cosigningReadCount + 1
-	s.cosigningReadCount, s.cosigningReadTime = readNumber, s.options.Loop.Now()
+	s.cosigningReadCount = readNumber
 	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
 		s.options.Transactions.ReadJournalHead(cosigningJournalID, deadline, done)
 	})
@@ -79,6 +80,7 @@ func (s *Sealer) ReadCosigning(task *eventloop.Task, deadline time.Duration) (Co
 	}
 	if readNumber > s.cosignedReadNumber {
 		s.cosignedRelease, s.cosignedReadNumber = current.Release, readNumber
+		s.cosigningPoller.setTimestamp(current.Release.Timestamp)
 	}
 	return current, nil
 }
@@ -100,34 +102,35 @@ func (s *Sealer) updateCosigning(task *eventloop.Task, deadline time.Duration, c
 
 // WaitForCosigned returns a cosigned checkpoint whose tree holds every record that committed by timestamp.
 func (s *Sealer) WaitForCosigned(task *eventloop.Task, timestamp uint64, deadline time.Duration) (Release, error) {
-	for shouldRead := true; ; shouldRead = s.options.Loop.Now()-s.cosigningReadTime >= cosigningPollInterval {
-		if shouldRead {
-			current, err := s.ReadCosigning(task, deadline)
-			if err != nil {
-				return Release{}, err
-			}
-			if len(current.Witnesses) == 0 {
-				return Release{}, ErrNoWitnesses
-			}
-		}
-		if release := s.cosignedRelease; release.Timestamp >= max(timestamp, 1) {
-			return release, nil
-		}
-		if s.options.Loop.Now()+cosigningPollInterval >= deadline {
-			return Release{}, fmt.Errorf("%w: it has timestamp %d, not yet %d, and `kalden status` shows why: %w",
-				ErrWitnessesBehind, s.cosignedRelease.Timestamp, timestamp, protocol.ErrDeadlineExceeded)
-		}
-		task.Sleep(cosigningPollInterval)
+	if err := s.readCosignedRelease(task, deadline); err != nil {
+		return Release{}, err
 	}
+	return eventloop.Await(task, func(done func(Release, error)) { s.watchCosigned(timestamp, deadline, done) })
+}
+
+func (s *Sealer) readCosignedRelease(task *eventloop.Task, deadline time.Duration) error {
+	current, err := s.ReadCosigning(task, deadline)
+	if err == nil && len(current.Witnesses) == 0 {
+		return ErrNoWitnesses
+	}
+	return err
+}
+
+// watchCosigned continues WaitForCosigned after readCosignedRelease.
+func (s *Sealer) watchCosigned(timestamp uint64, deadline time.Duration, done func(Release, error)) {
+	s.cosigningPoller.addWaiter(releaseWaiter{max(timestamp, 1), deadline, func(err error) {
+		if err == nil && s.cosignedRelease.Timestamp >= max(timestamp, 1) {
+			done(s.cosignedRelease, nil)
+			return
+		}
+		done(Release{}, cmp.Or(err, fmt.Errorf("%w: it has timestamp %d, not yet %d, and `kalden status` shows why: %w",
+			ErrWitnessesBehind, s.cosignedRelease.Timestamp, timestamp, protocol.ErrDeadlineExceeded)))
+	}})
 }
 
 // WaitForCosignedRecord is WaitForRecord with a cosigned checkpoint.
 func (s *Sealer) WaitForCosignedRecord(task *eventloop.Task, transferID uint64, deadline time.Duration) (ReleasedRecord, error) {
-	record, err := s.WaitForRecord(task, transferID, deadline)
-	if err == nil {
-		record.release, err = s.WaitForCosigned(task, record.row.CommitTimestamp, deadline)
-	}
-	return record, err
+	return s.waitForRecord(task, transferID, true, deadline)
 }
 
 func validateReport(request *kaldenv1.ReportCosigningRequest, head *Head) error {

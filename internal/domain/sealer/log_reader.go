@@ -1,6 +1,7 @@
 package sealer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,12 +13,15 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
+var errBundleNotLoaded = errors.New("the bundle is not loaded")
+
 // logReader reads the tree of one head, for one call. It implements tlog.HashReader.
 type logReader struct {
 	transactions *txn.Client
-	task         *eventloop.Task
-	deadline     time.Duration
-	head         *Head
+	// task is nil in a reader that only searches the loaded bundles.
+	task     *eventloop.Task
+	deadline time.Duration
+	head     *Head
 	// bundles holds the loaded full bundles, and the transfer IDs of the partial one that follows them.
 	bundles map[uint64]bundle
 	// leafHashes caches the hashes of each bundle that a proof descends into.
@@ -71,6 +75,9 @@ func (r *logReader) loadBundles(bundleIndexes ...uint64) error {
 	})
 	if len(missing) == 0 {
 		return nil
+	}
+	if r.task == nil {
+		return errBundleNotLoaded
 	}
 	items, err := eventloop.Await(r.task, func(done func([][]byte, error)) {
 		r.transactions.ReadJournalItems(journalID, missing, r.deadline, done)

@@ -116,60 +116,6 @@ func (s *Sealer) ProveConsistency(task *eventloop.Task, oldSize, newSize uint64,
 	return tlog.ProveTree(int64(newSize), int64(oldSize), reader)
 }
 
-// BuildReceipt waits until the record of transferID is under a released checkpoint and returns its receipt. It fails
-// with txn.ErrNotFound if no such record has committed.
-func (s *Sealer) BuildReceipt(task *eventloop.Task, transferID uint64, deadline time.Duration) ([]byte, error) {
-	record, err := s.WaitForRecord(task, transferID, deadline)
-	if err != nil {
-		return nil, err
-	}
-	return s.ProveRecord(task, record, deadline)
-}
-
-// ReleasedRecord is a record, and a release that covers it.
-type ReleasedRecord struct {
-	row         txn.Evidence
-	certificate *evidence.KeyChange
-	release     Release
-}
-
-// WaitForRecord is the part of BuildReceipt that waits. It causes little work, however long it takes.
-func (s *Sealer) WaitForRecord(task *eventloop.Task, transferID uint64, deadline time.Duration) (ReleasedRecord, error) {
-	row, record, err := s.readRecord(task, transferID, deadline)
-	if err != nil {
-		return ReleasedRecord{}, err
-	}
-	if record.Type == evidence.TypeStateSecret {
-		return ReleasedRecord{}, fmt.Errorf("%w: transfer_id=%d is the secret of statement proofs, which has no receipt", ErrInvalidArgument, transferID)
-	}
-	var certificate *evidence.KeyChange
-	if record.Type != evidence.TypeKeyChange {
-		if certificate, err = s.ReadCertificate(task, record.KeyID, deadline); err != nil {
-			return ReleasedRecord{}, err
-		}
-	}
-	release, err := s.WaitForRelease(task, row.CommitTimestamp, deadline)
-	return ReleasedRecord{row: row, certificate: certificate, release: release}, err
-}
-
-// ProveRecord is the part of BuildReceipt that reads and hashes the record's bundle.
-func (s *Sealer) ProveRecord(task *eventloop.Task, record ReleasedRecord, deadline time.Duration) ([]byte, error) {
-	row, certificate, release := record.row, record.certificate, record.release
-	reader, err := s.getProofReader(task, release.TreeSize, deadline)
-	if err != nil {
-		return nil, err
-	}
-	index, err := reader.findLeafIndex(row)
-	if err != nil {
-		return nil, err
-	}
-	proof, err := tlog.ProveRecord(int64(release.TreeSize), int64(index), reader)
-	if err != nil {
-		return nil, err
-	}
-	return evidence.EncodeReceipt(evidence.AppendLeaf(nil, row.CommitTimestamp, row.Value), certificate, index, proof, release.SignedCheckpoint), nil
-}
-
 func (s *Sealer) readRecord(task *eventloop.Task, transferID uint64, deadline time.Duration) (txn.Evidence, evidence.Record, error) {
 	var record evidence.Record
 	row, err := eventloop.Await(task, func(done func(txn.Evidence, error)) {

@@ -4,17 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
-)
-
-// One release can end thousands of waits. maxResumedWaiterCount of them end per resumeInterval, so that
-// transfers get the loop and the processors in between.
-const (
-	maxResumedWaiterCount = 32
-	resumeInterval        = time.Millisecond
 )
 
 // ErrBackupBehind reports that the deadline passed while a release waited for the attached backup.
@@ -71,9 +63,7 @@ func (s *Sealer) readRelease(task *eventloop.Task, deadline time.Duration) (obse
 	}
 	observed := observedRelease{release, head.Timestamp}
 	if release.Timestamp >= s.sharedRelease.Timestamp {
-		if release.Timestamp > s.sharedRelease.Timestamp && len(s.releaseWaiters) > 0 {
-			s.triggerReleasedWaiters()
-		}
+		s.releasePoller.setTimestamp(release.Timestamp)
 		s.sharedRelease = observed
 	}
 	return observed, nil
@@ -84,82 +74,21 @@ func (s *Sealer) readRelease(task *eventloop.Task, deadline time.Duration) (obse
 // the result is never older than a checkpoint that was returned before the call.
 func (s *Sealer) WaitForRelease(task *eventloop.Task, timestamp uint64, deadline time.Duration) (Release, error) {
 	observed, err := s.readRelease(task, deadline)
-	for err == nil && observed.Timestamp < timestamp {
-		shouldRead := s.waitForReleasePoll(task, timestamp, deadline)
-		switch observed = s.sharedRelease; {
-		case observed.Timestamp >= timestamp:
-		case shouldRead:
-			if _, err = s.readRelease(task, deadline); err == nil {
-				observed = s.sharedRelease
-			}
-		default:
-			err = newUnsealedError(observed.headTimestamp, timestamp)
+	if err != nil || observed.Timestamp >= timestamp {
+		return observed.Release, err
+	}
+	return eventloop.Await(task, func(done func(Release, error)) { s.watchRelease(timestamp, deadline, done) })
+}
+
+// watchRelease continues WaitForRelease for a caller that has read a release before timestamp.
+func (s *Sealer) watchRelease(timestamp uint64, deadline time.Duration, done func(Release, error)) {
+	s.releasePoller.addWaiter(releaseWaiter{timestamp, deadline, func(err error) {
+		if observed := s.sharedRelease; observed.Timestamp >= timestamp {
+			done(observed.Release, nil)
+		} else {
+			done(Release{}, cmp.Or(observed.checkBackupLag(timestamp), err, newUnsealedError(observed.headTimestamp, timestamp)))
 		}
-	}
-	if err != nil {
-		return Release{}, cmp.Or(observed.checkBackupLag(timestamp), err)
-	}
-	return observed.Release, nil
-}
-
-// releaseWaiter is a suspended call of waitForReleasePoll.
-type releaseWaiter struct {
-	timestamp uint64
-	deadline  time.Duration
-	resume    func(shouldRead bool, _ error)
-}
-
-// waitForReleasePoll returns true if the caller is to read the release for all. Waiting callers thus cause one read
-// per waitPollInterval, however many they are. It returns false once sharedRelease covers timestamp, or shortly before deadline.
-func (s *Sealer) waitForReleasePoll(task *eventloop.Task, timestamp uint64, deadline time.Duration) bool {
-	if s.sharedRelease.Timestamp >= timestamp || s.options.Loop.Now()+waitPollInterval >= deadline {
-		return false
-	}
-	shouldRead, _ := eventloop.Await(task, func(resume func(bool, error)) {
-		s.releaseWaiters = append(s.releaseWaiters, releaseWaiter{timestamp, deadline, resume})
-		s.triggerReleasePoll()
-	})
-	return shouldRead
-}
-
-// resumeWaiters resumes the waiters that selectWaiter selects, in order of arrival.
-func (s *Sealer) resumeWaiters(selectWaiter func(releaseWaiter) (isSelected, shouldRead bool)) {
-	waiters := s.releaseWaiters
-	s.releaseWaiters = nil
-	remaining := slices.DeleteFunc(waiters, func(waiter releaseWaiter) bool {
-		isSelected, shouldRead := selectWaiter(waiter)
-		if isSelected {
-			waiter.resume(shouldRead, nil)
-		}
-		return isSelected
-	})
-	if s.releaseWaiters = append(remaining, s.releaseWaiters...); len(s.releaseWaiters) > 0 {
-		s.triggerReleasePoll()
-	}
-}
-
-// pollRelease lets one waiter read, and ends the waits that would outlast their deadlines.
-func (s *Sealer) pollRelease() {
-	nextPollTime, hasReader := s.options.Loop.Now()+waitPollInterval, false
-	s.resumeWaiters(func(waiter releaseWaiter) (isSelected, shouldRead bool) {
-		shouldRead = !hasReader && waiter.timestamp > s.sharedRelease.Timestamp && nextPollTime < waiter.deadline
-		hasReader = hasReader || shouldRead
-		return shouldRead || nextPollTime >= waiter.deadline, shouldRead
-	})
-}
-
-// resumeReleasedWaiters resumes up to maxResumedWaiterCount of the waiters that sharedRelease covers.
-func (s *Sealer) resumeReleasedWaiters() {
-	resumedCount := 0
-	s.resumeWaiters(func(waiter releaseWaiter) (isSelected, _ bool) {
-		if isSelected = resumedCount < maxResumedWaiterCount && waiter.timestamp <= s.sharedRelease.Timestamp; isSelected {
-			resumedCount++
-		}
-		return isSelected, false
-	})
-	if resumedCount == maxResumedWaiterCount {
-		s.triggerReleasedWaiters()
-	}
+	}})
 }
 
 // WaitForCurrentRelease returns a releasable checkpoint that holds every record that committed before the call.

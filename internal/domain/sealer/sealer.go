@@ -80,14 +80,12 @@ type Sealer struct {
 	// headReadTime is the loop time at which the last read of the head started.
 	headReadTime time.Duration
 	// sharedRelease is the newest release that any caller has read.
-	sharedRelease                              observedRelease
-	releaseWaiters                             []releaseWaiter
-	triggerReleasePoll, triggerReleasedWaiters func()
+	sharedRelease                  observedRelease
+	releasePoller, cosigningPoller *releasePoller
 	// cosignedRelease is the result of read number cosignedReadNumber, which started last of the completed ones.
-	// cosigningReadCount reads have started, the last at cosigningReadTime.
+	// cosigningReadCount reads have started.
 	cosignedRelease                        Release
 	cosignedReadNumber, cosigningReadCount uint64
-	cosigningReadTime                      time.Duration
 	// lastAttachment is the newest that any caller has read.
 	lastAttachment Attachment
 	// proofReader has the bundles and hashes that recent receipts needed. It may be nil.
@@ -126,8 +124,11 @@ func Start(options Options) *Sealer {
 		options: options, sealerID: options.Loop.GetRandom().Uint64(), head: &Head{},
 		searchedTimestamps: map[txn.LockID]uint64{}, certificates: map[evidence.KeyID]*evidence.KeyChange{},
 	}
-	s.triggerReleasePoll = eventloop.NewDelayedTrigger(options.Loop, waitPollInterval, s.pollRelease)
-	s.triggerReleasedWaiters = eventloop.NewDelayedTrigger(options.Loop, resumeInterval, s.resumeReleasedWaiters)
+	s.releasePoller = newReleasePoller(options.Loop, waitPollInterval, func(task *eventloop.Task, deadline time.Duration) error {
+		_, err := s.readRelease(task, deadline)
+		return err
+	})
+	s.cosigningPoller = newReleasePoller(options.Loop, cosigningPollInterval, s.readCosignedRelease)
 	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.runSealing) })
 	return s
 }

@@ -14,9 +14,12 @@ import (
 // admission control only bounds the pages in flight and shares them between identities.
 const pageCost = minBulkReadCost
 
+// lookupCost is for a task that reads a few rows in sequence, or hashes a cached bundle.
+const lookupCost = 10
+
 // runBulkTask is runEvidenceTask for a read that passes admission control with cost.
 func runBulkTask[T any](ctx context.Context, s *Server, cost int, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (T, error) {
-	items := []item{{cost: cost, call: &taskCall[T]{loop: s.core.Loop, body: body}}}
+	items := []item{{cost: cost, isBulk: true, call: &taskCall[T]{loop: s.core.Loop, body: body}}}
 	s.executeItems(ctx, s.reads, items)
 	return takeResult[T](&items[0])
 }

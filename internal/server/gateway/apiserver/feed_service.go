@@ -27,6 +27,8 @@ import (
 const (
 	maxFeedWait   = 2 * time.Second
 	feedChunkSize = 512
+	// maxFeedPageCost is the largest at which admission control runs several pages of one identity beside transfers.
+	maxFeedPageCost = 256
 )
 
 var feedRoles = map[string]config.Role{
@@ -56,27 +58,11 @@ func (f *feedService) ReadFeed(ctx context.Context, request *kaldenv1.FeedReques
 	if err != nil {
 		return nil, err
 	}
-	readPage := func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
-		// Only the records that exist take memory, so a consumer that waits for one holds almost none.
-		release, err := f.core.Sealer.WaitForRelease(task, 0, deadline)
-		startIndex := max(request.StartIndex, cursor.TreeSize)
-		count := int(min(cmp.Or(uint64(request.PageSize), evidence.BundleSize), max(release.TreeSize-min(startIndex, release.TreeSize), 1)))
-		if err == nil {
-			err = ctx.Value(unaryCallKey{}).(*unaryCall).reservation.ReserveBytes(min(count*evidenceBytes, scanPageBytes))
-		}
-		if err != nil {
-			return sealer.ReleasedPage{}, err
-		}
-		if request.StartIndex != 0 {
-			return f.core.Sealer.ReadReleasedLeaves(task, request.StartIndex, count, deadline)
-		}
-		return f.core.Sealer.ReadAfterCursor(task, cursor, count, deadline)
-	}
-	page, err := runBulkTask(ctx, f.Server, pageCost, readPage)
-	if err == nil && request.Wait && len(page.Leaves) == 0 {
+	page, err := f.readPage(ctx, request, cursor)
+	if err == nil && request.Wait && len(page.Records) == 0 {
 		var hasGrown bool
-		if hasGrown, err = f.waitForGrowth(ctx, page.Release); hasGrown {
-			page, err = runBulkTask(ctx, f.Server, pageCost, readPage)
+		if hasGrown, err = f.waitForGrowth(ctx, page.release); hasGrown {
+			page, err = f.readPage(ctx, request, cursor)
 		}
 	}
 	if err == nil {
@@ -86,7 +72,40 @@ func (f *feedService) ReadFeed(ctx context.Context, request *kaldenv1.FeedReques
 	if err != nil {
 		return nil, err
 	}
-	return ConvertFeedPage(page)
+	return page.FeedPage, nil
+}
+
+type releasedFeedPage struct {
+	*kaldenv1.FeedPage
+	release sealer.Release
+}
+
+// readPage charges capacity and memory only for the records that exist, so a consumer that waits for one holds almost none.
+// The conversion takes most of the CPU time, and so is part of the admitted work.
+func (f *feedService) readPage(ctx context.Context, request *kaldenv1.FeedRequest, cursor sealer.Cursor) (releasedFeedPage, error) {
+	release, err := runBulkTask(ctx, f.Server, lookupCost, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
+		return f.core.Sealer.WaitForRelease(task, 0, deadline)
+	})
+	if err != nil {
+		return releasedFeedPage{}, err
+	}
+	startIndex := request.StartIndex
+	count := int(min(cmp.Or(uint64(request.PageSize), evidence.BundleSize), max(release.TreeSize-min(max(startIndex, cursor.TreeSize), release.TreeSize), 1)))
+	return runBulkTask(ctx, f.Server, min(pageCost+count/rowsPerCost, maxFeedPageCost), func(task *eventloop.Task, deadline time.Duration) (result releasedFeedPage, err error) {
+		if err := ctx.Value(unaryCallKey{}).(*unaryCall).reservation.ReserveBytes(min(count*evidenceBytes, scanPageBytes)); err != nil {
+			return result, err
+		}
+		var page sealer.ReleasedPage
+		if startIndex != 0 {
+			page, err = f.core.Sealer.ReadReleasedLeaves(task, startIndex, count, deadline)
+		} else {
+			page, err = f.core.Sealer.ReadAfterCursor(task, cursor, count, deadline)
+		}
+		if result.release = page.Release; err == nil {
+			task.RunBlocking(func() { result.FeedPage, err = ConvertFeedPage(page) })
+		}
+		return result, err
+	})
 }
 
 func (f *feedService) findStartCursor(ctx context.Context, request *kaldenv1.FeedRequest) (sealer.Cursor, error) {

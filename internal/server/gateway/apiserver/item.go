@@ -1,7 +1,6 @@
 package apiserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -51,7 +50,7 @@ type item struct {
 	cost int
 	// isCancellation marks the one ledger.Query that writes.
 	isCancellation bool
-	// isBulk is set for a transfer of a stream whose client has marked it.
+	// isBulk is set for a transfer of a stream whose client has marked it, and by runBulkTask.
 	isBulk bool
 	// keyHash is set for a read of one account.
 	keyHash  uint32
@@ -115,11 +114,7 @@ func (i *item) setRequest(identity string, request any) {
 		if reader, isValid := i.call.(ledger.RecordReader); isValid {
 			reader.SetIdentity(identity)
 		}
-		if pageSize := min(max(int(request.GetPageSize()), 0), ledger.MaxPageSize); request.GetAmountsOnly() {
-			i.cost += pageSize / entriesPerCost
-		} else {
-			i.cost += cmp.Or(pageSize, ledger.DefaultPageSize) / rowsPerCost
-		}
+		i.cost += getPageSize(request) / entriesPerCost
 	case *kaldenv1.GetRequestRequest:
 		i.call = ledger.NewGetRequestCall(identity, request)
 	case *kaldenv1.GetEvidenceRequest:
@@ -229,7 +224,7 @@ func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item]
 		cost += items[index].cost
 	}
 	submitted.Class = admission.Class{
-		Identity: authentication.GetCaller(ctx).Identity, IsBulk: cost >= minBulkBatchCost || queue == s.reads && cost >= minBulkReadCost,
+		Identity: authentication.GetCaller(ctx).Identity, IsBulk: items[0].isBulk || cost >= minBulkBatchCost || queue == s.reads && cost >= minBulkReadCost,
 	}
 	s.cohorts.ScheduleCalls(cost, func() { queue.SubmitJob(submitted) })
 	select {

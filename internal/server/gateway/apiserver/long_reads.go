@@ -43,9 +43,13 @@ func repeatWhileCallerWaits[T any](ctx context.Context, s *Server, body func(*ev
 		for timeout := core.DefaultTimeout; ; timeout *= 2 {
 			attemptDeadline := min(deadline, s.core.Loop.Now()+timeout)
 			value, err := body(task, attemptDeadline)
-			if attemptDeadline == deadline || ctx.Err() != nil || !errors.Is(err, protocol.ErrDeadlineExceeded) && !errors.Is(err, sealer.ErrBackupBehind) {
+			if attemptDeadline == deadline || ctx.Err() != nil || !isWaitUnfinished(err) {
 				return value, err
 			}
 		}
 	}
+}
+
+func isWaitUnfinished(err error) bool {
+	return errors.Is(err, protocol.ErrDeadlineExceeded) || errors.Is(err, sealer.ErrBackupBehind)
 }

@@ -53,13 +53,17 @@ func estimateCallBytes(request any) (byteCount int) {
 	}
 }
 
+func getPageSize(request *kaldenv1.ListEntriesRequest) int {
+	return min(max(cmp.Or(int(request.GetPageSize()), ledger.DefaultPageSize), 0), ledger.MaxPageSize)
+}
+
 // estimateResultBytes returns by how much the result of a read can exceed itemBytes.
 func estimateResultBytes(request any) int {
 	switch request := request.(type) {
 	case *kaldenv1.ReadBalancesRequest:
 		return balanceBytes * min(len(request.GetAccountIds()), ledger.MaxBatchSize)
 	case *kaldenv1.ListEntriesRequest:
-		pageSize := min(max(cmp.Or(int(request.GetPageSize()), ledger.DefaultPageSize), 0), ledger.MaxPageSize)
+		pageSize := getPageSize(request)
 		if request.GetAmountsOnly() {
 			return entryBytes * pageSize
 		}
