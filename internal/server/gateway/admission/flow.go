@@ -64,6 +64,8 @@ type flow[I Item] struct {
 	// backlogTickCount rises at each tick with a backlog, and falls at each other.
 	backlogTickCount int
 	maxGapTickCount  int
+	arrivals         arrivalRate
+	surge            readSurge
 
 	lastArrivalTick, lastEmptyTick, lastRefusalTick int
 	overloadEndTick, backlogEndTick                 int
@@ -85,6 +87,9 @@ func (f *flow[I]) isLimitedByYield() bool {
 
 // getEntitledCost returns the work in flight that an online flow keeps while it yields.
 func (f *flow[I]) getEntitledCost() int {
+	if f.isSurging() {
+		return max(f.usualCost, f.surge.trialCost)
+	}
 	if f.queue.share.yield.isProbing {
 		return 2 * f.usualCost
 	}
@@ -199,9 +204,10 @@ func (f *flow[I]) beginTick(now time.Duration) {
 		if f.backlogTickCount = min(f.backlogTickCount+1, overloadTickCount); f.backlogTickCount == overloadTickCount && !q.window.isGrowing {
 			f.backlogEndTick = q.tick + recoveryTickCount
 		}
-	} else if f.backlogTickCount = max(f.backlogTickCount-1, 0); !f.isExcessive() {
+	} else if f.backlogTickCount = max(f.backlogTickCount-1, 0); !f.isExcessive() && !f.isSurging() && !f.hasGrown() {
 		f.usualCost += (f.active.total - f.usualCost) / historyTickCount
 	}
+	f.advanceSurge(now)
 	if q.tick%gapDecayTickCount == 0 {
 		f.maxGapTickCount = max(f.maxGapTickCount-1, 0)
 	}

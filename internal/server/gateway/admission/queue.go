@@ -178,6 +178,7 @@ func (q *Queue[I]) SubmitJob(submitted *Job[I]) {
 		submitted.waitingCost += queued.GetCost()
 		submitted.minDeadline = min(submitted.minDeadline, queued.GetDeadline())
 	}
+	q.share.recordArrival(owner, submitted.waitingCost)
 	owner.addQueuedCost(submitted.waitingCost)
 	owner.waitingCost += submitted.waitingCost
 	if owner.isRefusing.Load() {

@@ -19,6 +19,7 @@ const (
 //
 // A flow yields if it is bulk and any online flow is present, or if it is overloaded and another identity
 // has only online flows that are not. Those may be on any gateway that uses the same nodes. Without anyone to yield to, it may fill the whole window.
+// Online reads also yield during a readSurge.
 //
 // Under overload many reads wait for a lock, and so take as long as a transfer. Equal windows would
 // then serve as many writes as reads. The opposite needs no rule: the window of reads does not limit
@@ -33,6 +34,9 @@ type capacityShare[I Item] struct {
 	entitledCost int
 	// credit is the cost of the recently started reads that no started write has used.
 	credit int
+	// writeArrivals counts online writes. hasProtectedTransfers is the latest result of findProtectedTransfers.
+	writeArrivals         arrivalRate
+	hasProtectedTransfers bool
 }
 
 // NewQueues returns two queues that share the cluster's capacity, for a gateway of processorCount CPUs.
@@ -47,6 +51,7 @@ func NewQueues[I Item](loop eventloop.Loop, timing protocol.Timing, processorCou
 
 func (s *capacityShare[I]) advanceTick() {
 	s.writes.maxInFlightCost = min(max(s.peers.GetMaxWriteCost(), minWindowCost), MaxInFlightCost)
+	s.writeArrivals.beginTick()
 	s.writes.advanceTick()
 	s.reads.advanceTick()
 	s.classifyFlows()
@@ -80,27 +85,39 @@ func (s *capacityShare[I]) classifyFlows() {
 	}
 	remoteMask := s.peers.ExchangeOnlineMask(ownMask)
 	hasProtectedIdentity := protectedMask != 0 || remoteMask&^(overloadedMask|onlineBit) != 0
+	s.hasProtectedTransfers = s.findProtectedTransfers(remoteMask)
 	for _, q := range [...]*Queue[I]{s.writes, s.reads} {
 		q.yieldingCount, q.unyieldingCost, q.heavyCost = 0, 0, 0
 	}
 	for _, current := range flows {
 		q, wasYielding := current.queue, current.isYielding
-		if current.isYielding = current.IsBulk && ownMask|remoteMask != 0 || current.isExcessive() && hasProtectedIdentity; current.isYielding {
+		if current.isYielding = current.IsBulk && ownMask|remoteMask != 0 || current.isExcessive() && hasProtectedIdentity || current.isSurging(); current.isYielding {
 			if q.yieldingCount++; !wasYielding && !current.IsBulk {
 				s.yield.beginProbe() // The baselines include the delay that the flow has caused before its backlog showed.
 			}
 		} else {
 			q.unyieldingCost = max(q.unyieldingCost, current.active.total)
 		}
-		if current.isHeavy = current.IsBulk || current.isExcessive() || len(current.jobs) > 0 || current.isFillingWindow(); current.isHeavy {
+		if current.isHeavy = current.isYielding || current.hasGrown() || current.IsBulk || current.isExcessive() || len(current.jobs) > 0 || current.isFillingWindow(); current.isHeavy {
 			q.heavyCost += current.active.total
 		}
 	}
 	s.entitledCost = 0
 	for _, current := range flows {
-		if current.isYielding && !current.IsBulk {
+		if current.isSurging() {
+			s.entitledCost += current.usualCost
+		} else if current.isYielding && !current.IsBulk {
 			s.entitledCost += 2 * current.usualCost
 		}
+	}
+}
+
+func (s *capacityShare[I]) recordArrival(owner *flow[I], cost int) {
+	if owner.queue == s.writes && !owner.IsBulk {
+		s.writeArrivals.currentCost += cost
+	}
+	if owner.arrivals.currentCost += cost; owner.detectSurge() {
+		s.classifyFlows()
 	}
 }
 

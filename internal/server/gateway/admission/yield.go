@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -26,6 +28,8 @@ const (
 	unusedDecayDivisor = 64
 	// Items up to maxSampleCost measure latency. Larger ones take longer by their size.
 	maxSampleCost = 8
+	// Latency is inflated above inflationFactor times the usual target, which rises by at most 1/usualTargetDivisor per tick.
+	inflationFactor, usualTargetDivisor = 2, 1000
 )
 
 // latencySampler estimates how much heavy work may be in flight before the items of one queue take longer than target.
@@ -35,6 +39,8 @@ const (
 type latencySampler struct {
 	// baseline is the latency without heavy work. It and target are zero until the first sample.
 	baseline, target time.Duration
+	// usualTarget lags behind a rising target, which a gradual overload raises too.
+	usualTarget time.Duration
 	// mean is the latency of about the last round trip.
 	mean        time.Duration
 	allowedCost float64
@@ -63,6 +69,7 @@ func (s *latencySampler) addSample(sample latencySample, tick int, tickInterval 
 		}
 		s.baseline += (latency - s.baseline) / time.Duration(s.meanCount)
 		s.target = max(time.Duration(targetFactor*float64(s.baseline)), s.baseline+tickInterval/allowanceDivisor)
+		s.usualTarget = cmp.Or(s.usualTarget, s.target)
 	}
 	if s.sampleTick = tick; s.target == 0 {
 		return
@@ -99,7 +106,7 @@ func (w *yieldWindow) updateLimits() {
 	}
 	allowedCost, target := math.Inf(1), time.Duration(0)
 	for _, sampler := range w.samplers {
-		if sampler.target > 0 && w.tick-sampler.sampleTick < historyTickCount && sampler.allowedCost < allowedCost {
+		if w.isCurrent(sampler) && sampler.allowedCost < allowedCost {
 			allowedCost, target = sampler.allowedCost, sampler.target
 		}
 	}
@@ -111,11 +118,30 @@ func (w *yieldWindow) updateLimits() {
 	w.intervalPerCost = time.Duration(float64(target) / pacingFactor / float64(w.cost))
 }
 
+// hasSampler reports whether isMatch is true for a sampler that is current.
+func (w *yieldWindow) hasSampler(isMatch func(*latencySampler) bool) bool {
+	return slices.ContainsFunc(w.samplers[:], func(sampler *latencySampler) bool { return w.isCurrent(sampler) && isMatch(sampler) })
+}
+
+func (w *yieldWindow) isCurrent(sampler *latencySampler) bool {
+	return sampler.target > 0 && w.tick-sampler.sampleTick < historyTickCount
+}
+
 func (w *yieldWindow) beginTick(hasYieldingFlow bool) {
+	for _, sampler := range w.samplers {
+		sampler.usualTarget = min(sampler.target, sampler.usualTarget+sampler.usualTarget/usualTargetDivisor)
+	}
 	if w.tick++; hasYieldingFlow && w.tick >= w.probeTick && !w.isProbing {
 		w.beginProbe()
 	}
 	w.updateLimits()
+}
+
+func (w *yieldWindow) restoreUsualTargets() {
+	for _, sampler := range w.samplers {
+		sampler.target, sampler.allowedCost = sampler.usualTarget, minYieldCost
+		sampler.baseline = min(sampler.baseline, time.Duration(float64(sampler.target)/targetFactor))
+	}
 }
 
 // beginProbe measures the baselines anew.

@@ -1,0 +1,115 @@
+package admission
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+func (m *admissionModel) resetAllResults() {
+	m.resetResults()
+	m.reads.resetResults()
+}
+
+func TestReadsAtThreeTimesCapacitySpareTransfers(t *testing.T) {
+	const capacity = 100_000
+	for _, latency := range []time.Duration{10 * time.Millisecond, 30 * time.Millisecond} {
+		for _, rates := range [][2]int{{2_000, 0}, {2_000, 4_000}, {20_000, 40_000}} {
+			t.Run(fmt.Sprint(latency, rates), func(t *testing.T) {
+				m, writeRate, readRate := newModelWithProcessors(t, capacity, 8), rates[0], rates[1]
+				m.latency = latency
+				m.offerMixedLoad(writeRate, readRate, 3*time.Second)
+				m.resetAllResults()
+				m.offerMixedLoad(writeRate, readRate, time.Second)
+				usualP99 := m.getP99()
+				m.resetAllResults()
+				m.offerMixedLoad(writeRate, 3*capacity, 3*time.Second)
+				slowCount := len(slices.DeleteFunc(m.latencies, func(latency time.Duration) bool { return latency <= 2*usualP99 }))
+				require.Less(t, slowCount, writeRate/3, "only the transfers of a third of a second may be slow")
+				require.Empty(t, m.refusalDelays)
+
+				m.resetAllResults()
+				m.offerMixedLoad(writeRate, 3*capacity, 4*time.Second)
+				t.Logf("usualP99=%s slowDuration=%dms p99=%s readGoodput=%d", usualP99, 1000*slowCount/writeRate, m.getP99(), len(m.reads.latencies)/4)
+				require.Empty(t, m.refusalDelays)
+				require.LessOrEqual(t, m.getP99(), 2*usualP99)
+				require.Greater(t, len(m.reads.latencies)/4, (capacity-writeRate)*80/100)
+				require.Less(t, slices.Max(m.reads.refusalDelays), 200*time.Millisecond)
+
+				m.offerMixedLoad(writeRate, readRate, time.Second)
+				m.resetAllResults()
+				m.offerMixedLoad(writeRate, readRate, 2*time.Second)
+				require.Zero(t, len(m.reads.refusalDelays)+m.reads.queue.yieldingCount)
+				m.reads.requireDrained(t)
+			})
+		}
+	}
+}
+
+func TestGradualOverloadByReadsSparesTransfers(t *testing.T) {
+	m := newAdmissionModel(t, 20_000)
+	m.latency = 20 * time.Millisecond
+	m.offerMixedLoad(2_000, 10_000, time.Second)
+	usualP99 := m.getP99()
+	for readRate := 10_000; readRate < 30_000; readRate += 2_000 {
+		m.offerMixedLoad(2_000, readRate, time.Second)
+	}
+	m.offerMixedLoad(2_000, 30_000, 2*time.Second)
+	m.resetAllResults()
+	m.offerMixedLoad(2_000, 30_000, 65*time.Second) // This includes a trial.
+	require.LessOrEqual(t, m.getP99(), 2*usualP99)
+}
+
+func TestReadsOnAnotherGatewaySpareTransfers(t *testing.T) {
+	m := newAdmissionModel(t, 20_000)
+	m.latency = 20 * time.Millisecond
+	remote := m.addGateway(m.class)
+	m.peer = &admissionModel{peer: m}
+	_, remote.queue = NewQueues[*item](m.loop, protocol.Timing{}, 2, m.peer)
+	m.offerLoadBeside(2_000, time.Second, func() { remote.submitItems(10) })
+	usualP99 := m.getP99()
+	m.offerLoadBeside(2_000, time.Second/2, func() { remote.submitItems(300) })
+	m.resetResults()
+	m.offerLoadBeside(2_000, 6*time.Second, func() { remote.submitItems(300) })
+	require.LessOrEqual(t, m.getP99(), 2*usualP99)
+	require.NotEmpty(t, remote.refusalDelays)
+}
+
+func TestFailoverRefusesNoRead(t *testing.T) {
+	for _, loadDuration := range []time.Duration{0, 200 * time.Millisecond, 3 * time.Second} {
+		m := newAdmissionModel(t, 84_000)
+		m.offerMixedLoad(25_000, 50_000, loadDuration)
+		m.busyUntil = m.loop.Now() + 500*time.Millisecond
+		for range 60 {
+			m.offerMixedLoad(25_000, 50_000, 100*time.Millisecond)
+			require.Zero(t, m.reads.queue.yieldingCount, "loadDuration=%s", loadDuration)
+		}
+		require.Zero(t, len(m.refusalDelays)+len(m.reads.refusalDelays), "loadDuration=%s", loadDuration)
+	}
+}
+
+func TestReadsWithoutTransfersDoNotYield(t *testing.T) {
+	m := newAdmissionModel(t, 20_000)
+	m.offerMixedLoad(0, 60_000, 4*time.Second)
+	require.NotEmpty(t, m.reads.refusalDelays)
+	require.Zero(t, m.reads.queue.yieldingCount)
+}
+
+// A stall just after the reads have grown starts a surge, although they fit at twice their unloaded latency.
+func TestTrialEndsTheSurgeOfReadsThatFit(t *testing.T) {
+	m := newAdmissionModel(t, 1_000_000)
+	m.reads.cluster, m.reads.capacity, m.reads.latency, m.reads.latencyPerItem = m.reads, 1_000_000, 20*time.Millisecond, 17*time.Microsecond
+	m.offerMixedLoad(2_000, 1_000, 2*time.Second)
+	m.reads.busyUntil = m.loop.Now() + 200*time.Millisecond
+	m.offerMixedLoad(2_000, 30_000, 8*time.Second)
+	require.NotEmpty(t, m.reads.refusalDelays)
+	m.offerMixedLoad(2_000, 30_000, 7*time.Second)
+	m.resetAllResults()
+	m.offerMixedLoad(2_000, 30_000, 5*time.Second)
+	require.Zero(t, len(m.reads.refusalDelays))
+}
