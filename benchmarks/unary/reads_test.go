@@ -2,6 +2,7 @@ package unary
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -15,6 +16,8 @@ import (
 
 // onlineRate is the rate of the transfers beside which reads run.
 const onlineRate = 2000
+
+var transferRate = flag.Int("rate", 12_500, "transfers per second of BenchmarkJSONTraffic")
 
 func getP99Milliseconds(sortedLatencies []time.Duration) float64 {
 	return sortedLatencies[len(sortedLatencies)*99/100].Seconds() * 1000
@@ -42,10 +45,10 @@ func BenchmarkPages(b *testing.B) {
 	}
 }
 
-// BenchmarkJSONTraffic sends two gateways 12,500 transfers/s and twice as many reads, each as one call over HTTP/1.1.
+// BenchmarkJSONTraffic sends two gateways -rate transfers/s and twice as many reads, each as one call over HTTP/1.1.
 // Three in ten transfers credit one account, and one in five reads is a statement page. Use -benchtime 1x.
 func BenchmarkJSONTraffic(b *testing.B) {
-	const gatewayCount, transferRate = 2, 12_500
+	const gatewayCount = 2
 	layout := prepareCluster(b, gatewayCount, 4, 0)
 	var transferCalls, readCalls []call
 	for index := range gatewayCount {
@@ -73,8 +76,8 @@ func BenchmarkJSONTraffic(b *testing.B) {
 		var readCount atomic.Int64
 		var readLatencies []time.Duration
 		firstSeconds := g.readCPUSeconds(b)
-		reads.Go(func() { readLatencies = offerLoad(2*transferRate, 1, duration, read, &readCount) })
-		measureLatency(b, transferRate, 1, duration, postTransfer)
+		reads.Go(func() { readLatencies = offerLoad(2**transferRate, 1, duration, read, &readCount) })
+		measureLatency(b, *transferRate, 1, duration, postTransfer)
 		reads.Wait()
 		b.ReportMetric(getP99Milliseconds(readLatencies), "read-p99-ms")
 		b.ReportMetric(float64(int64(len(readLatencies))-readCount.Load()), "read-failures")

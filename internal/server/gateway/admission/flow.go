@@ -53,7 +53,7 @@ type flow[I Item] struct {
 	inFlightCost int
 	active       slidingSum
 	// isRefusing is true while arriving jobs are refused, and hasBacklog while jobs wait.
-	isRefusing, hasBacklog atomic.Bool
+	isRefusing, hasBacklog, hasLastingSurge atomic.Bool
 	// isYielding means that the flow is limited to its part of the yield window.
 	isYielding bool
 	// isHeavy means that the flow yields, is about to, or fills the window. Latency beside it is no baseline.

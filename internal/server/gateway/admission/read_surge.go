@@ -41,9 +41,17 @@ type readSurge struct {
 	startTick, endTick int
 	// trialCost is the limit of the trial that began at trialTick, or zero before that.
 	trialTick, trialCost int
+	// previousQueuedCost is that of the last tick. A trial need not grow while the backlog shrinks.
+	previousQueuedCost int
 }
 
 func (f *flow[I]) isSurging() bool { return f.queue.tick < f.surge.endTick }
+
+// HasLastingSurge reports whether the reads of class yield to transfers and have a lasting backlog. Any goroutine may call it.
+func (q *Queue[I]) HasLastingSurge(class Class) bool {
+	found := q.findFlow(class)
+	return found != nil && found.hasLastingSurge.Load()
+}
 
 // isSurgePossible reports whether the flow has online reads, and enough of them to be the cause of a delay of transfers.
 func (f *flow[I]) isSurgePossible() bool {
@@ -83,6 +91,7 @@ func (f *flow[I]) detectSurge() bool {
 
 func (f *flow[I]) advanceSurge(now time.Duration) {
 	q, surge := f.queue, &f.surge
+	storeChange(&f.hasLastingSurge, f.isSurging() && f.isExcessive())
 	if f.arrivals.beginTick(); !f.isSurging() || !q.share.hasProtectedTransfers {
 		*surge = readSurge{}
 		return
@@ -97,9 +106,10 @@ func (f *flow[I]) advanceSurge(now time.Duration) {
 		return sampler.mean > max(time.Duration(maxTrialFactor*float64(sampler.target)), q.tickInterval/2)
 	}):
 		surge.trialTick, surge.trialCost = q.tick+trialIntervalTickCount, 0
-	default:
+	case f.queuedCost >= surge.previousQueuedCost || f.isRefusing.Load():
 		surge.trialCost = max(surge.trialCost, f.active.total+f.active.total/trialGrowthDivisor)
 	}
+	surge.previousQueuedCost = f.queuedCost
 }
 
 // findProtectedTransfers reports whether reads can spare online transfers a delay. Once those

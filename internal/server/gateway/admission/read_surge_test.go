@@ -106,10 +106,9 @@ func TestTrialEndsTheSurgeOfReadsThatFit(t *testing.T) {
 	m.reads.cluster, m.reads.capacity, m.reads.latency, m.reads.latencyPerItem = m.reads, 1_000_000, 20*time.Millisecond, 17*time.Microsecond
 	m.offerMixedLoad(2_000, 1_000, 2*time.Second)
 	m.reads.busyUntil = m.loop.Now() + 200*time.Millisecond
-	m.offerMixedLoad(2_000, 30_000, 8*time.Second)
-	require.NotEmpty(t, m.reads.refusalDelays)
-	m.offerMixedLoad(2_000, 30_000, 7*time.Second)
-	m.resetAllResults()
-	m.offerMixedLoad(2_000, 30_000, 5*time.Second)
+	m.offerMixedLoad(2_000, 30_000, time.Second)
+	require.NotZero(t, m.reads.queue.yieldingCount)
+	m.offerMixedLoad(2_000, 30_000, 20*time.Second)
 	require.Zero(t, len(m.reads.refusalDelays))
+	require.Zero(t, m.reads.queue.yieldingCount)
 }

@@ -60,6 +60,9 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 			online, bulk := t.separateBulk(reserved)
 			submitItems(online, false)
 			submitItems(bulk, true)
+			if len(items) == 0 && t.isShedding() {
+				break
+			}
 			if err := t.waitForBacklog(ctx); err != nil {
 				return err
 			}
@@ -127,7 +130,7 @@ func (t *itemStream) submitJob(submitted *admission.Job[*item]) {
 
 // waitForBacklog returns once the stream may start more items.
 func (t *itemStream) waitForBacklog(ctx context.Context) error {
-	if !t.isBacklogged() {
+	if !t.isBacklogged(maxBacklogBytes) {
 		return nil
 	}
 	// While the stream is not read, gRPC buffers its flow-control window.
@@ -135,7 +138,7 @@ func (t *itemStream) waitForBacklog(ctx context.Context) error {
 		return err
 	}
 	defer t.reservation.AdjustBytes(-getMaxUnreadBytes(ctx))
-	for t.isBacklogged() {
+	for t.isBacklogged(maxBacklogBytes) {
 		select {
 		case <-t.receiverWakeup:
 		case <-ctx.Done():
@@ -147,16 +150,22 @@ func (t *itemStream) waitForBacklog(ctx context.Context) error {
 
 // getRefusal returns the error for items that arrive now, or nil if they may be admitted.
 func (t *itemStream) getRefusal(isBulk bool) error {
-	if t.queue.IsRefusing(admission.Class{Identity: t.identity, IsBulk: isBulk}) {
+	if t.queue.IsRefusing(admission.Class{Identity: t.identity, IsBulk: isBulk}) || t.isShedding() && t.isBacklogged(maxBacklogBytes) {
 		return admission.ErrOverloaded
 	}
 	return nil
 }
 
-func (t *itemStream) isBacklogged() bool {
+// isShedding reports whether the stream refuses the messages beyond maxBacklogBytes instead of leaving them
+// unread, where admission control would never see their age. Unread refusals pause the stream all the same.
+func (t *itemStream) isShedding() bool {
+	return t.queue.HasLastingSurge(admission.Class{Identity: t.identity}) && !t.isBacklogged(maxBacklogBytes+2*maxJobResultBytes)
+}
+
+func (t *itemStream) isBacklogged(maxBytes int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.backlogBytes > maxBacklogBytes || t.unsentCount > maxUnsentCount
+	return t.backlogBytes > maxBytes || t.unsentCount > maxUnsentCount
 }
 
 // receiveStreamMessage reads the next message if the caller has the role of method. It returns
