@@ -71,7 +71,7 @@ func buildTransfers(count int) *kaldenv1.BatchPostTransfersRequest {
 }
 
 // prepareCluster returns a cluster that has the accounts, and the identities admin and other.
-func prepareCluster(b *testing.B, gatewayCount, gatewayCPUCount int, roundTrip time.Duration) provision.Layout {
+func prepareCluster(b testing.TB, gatewayCount, gatewayCPUCount int, roundTrip time.Duration) provision.Layout {
 	layout := provision.Layout(*directory)
 	if layout == "" {
 		resources := devcluster.Resources{GatewayCPUCount: gatewayCPUCount, NodeCPUCount: 4, MemoryMiB: 2048, TimeoutScale: 1}
@@ -95,7 +95,7 @@ func prepareCluster(b *testing.B, gatewayCount, gatewayCPUCount int, roundTrip t
 	return layout
 }
 
-func findGateway(b *testing.B, layout provision.Layout, gatewayIndex int, identity string) *gateway {
+func findGateway(b testing.TB, layout provision.Layout, gatewayIndex int, identity string) *gateway {
 	options, err := client.LoadOptions(layout.GetClusterFile(identity))
 	require.NoError(b, err)
 	authorities, err := config.LoadCertificatePool(options.CAFile)
@@ -110,7 +110,7 @@ func findGateway(b *testing.B, layout provision.Layout, gatewayIndex int, identi
 	}
 }
 
-func (g *gateway) openClient(b *testing.B) *client.Client {
+func (g *gateway) openClient(b testing.TB) *client.Client {
 	opened, err := client.New(g.options)
 	require.NoError(b, err)
 	b.Cleanup(func() { _ = opened.Close() })
@@ -119,7 +119,7 @@ func (g *gateway) openClient(b *testing.B) *client.Client {
 
 var cpuMetric = regexp.MustCompile(`\nprocess_cpu_seconds_total (\S+)`)
 
-func (g *gateway) readCPUSeconds(b *testing.B) float64 {
+func (g *gateway) readCPUSeconds(b testing.TB) float64 {
 	transport := &http.Transport{TLSClientConfig: g.settings.Clone(), DisableKeepAlives: true}
 	body, err := g.sendHTTP(transport, http.MethodGet, "/metrics", nil)
 	require.NoError(b, err)
@@ -143,7 +143,7 @@ func (g *gateway) sendHTTP(transport *http.Transport, method, path string, body 
 	return io.ReadAll(response.Body)
 }
 
-func (g *gateway) dialGRPC(b *testing.B, address string) kaldenv1.LedgerClient {
+func (g *gateway) dialGRPC(b testing.TB, address string) kaldenv1.LedgerClient {
 	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(g.settings)))
 	require.NoError(b, err)
 	b.Cleanup(func() { _ = connection.Close() })
@@ -166,22 +166,22 @@ func newLedgerCall(ctx context.Context, batchSize int, ledgers ...kaldenv1.Ledge
 	}
 }
 
-func (g *gateway) dialConnections(b *testing.B, address string) (ledgers []kaldenv1.LedgerClient) {
+func (g *gateway) dialConnections(b testing.TB, address string) (ledgers []kaldenv1.LedgerClient) {
 	for range connectionCount {
 		ledgers = append(ledgers, g.dialGRPC(b, address))
 	}
 	return ledgers
 }
 
-func (g *gateway) newGRPCCall(b *testing.B, address string, batchSize int) call {
+func (g *gateway) newGRPCCall(b testing.TB, address string, batchSize int) call {
 	return newLedgerCall(g.ctx, batchSize, g.dialConnections(b, address)...)
 }
 
-func (g *gateway) newClientCall(b *testing.B, batchSize int) call {
+func (g *gateway) newClientCall(b testing.TB, batchSize int) call {
 	return newLedgerCall(g.ctx, batchSize, g.openClient(b).Ledger)
 }
 
-func (g *gateway) openTransports(b *testing.B, isHTTP2 bool) (transports []*http.Transport) {
+func (g *gateway) openTransports(b testing.TB, isHTTP2 bool) (transports []*http.Transport) {
 	for range connectionCount {
 		transport := &http.Transport{TLSClientConfig: g.settings.Clone(), ForceAttemptHTTP2: isHTTP2, MaxIdleConnsPerHost: 40, MaxConnsPerHost: 40}
 		b.Cleanup(transport.CloseIdleConnections)
@@ -190,7 +190,7 @@ func (g *gateway) openTransports(b *testing.B, isHTTP2 bool) (transports []*http
 	return transports
 }
 
-func (g *gateway) newJSONCall(b *testing.B, isHTTP2 bool, batchSize int) call {
+func (g *gateway) newJSONCall(b testing.TB, isHTTP2 bool, batchSize int) call {
 	transports := g.openTransports(b, isHTTP2)
 	return func() int {
 		batch := buildTransfers(batchSize)
@@ -208,18 +208,18 @@ func (g *gateway) newJSONCall(b *testing.B, isHTTP2 bool, batchSize int) call {
 type clientKind struct {
 	name      string
 	batchSize int
-	newCall   func(b *testing.B) call
+	newCall   func(b testing.TB) call
 }
 
 func (g *gateway) listClientKinds() []clientKind {
 	return []clientKind{
-		{"grpc-only", 1, func(b *testing.B) call { return g.newGRPCCall(b, g.grpcAddress, 1) }},
-		{"grpc-shared", 1, func(b *testing.B) call { return g.newGRPCCall(b, g.address, 1) }},
-		{"http1", 1, func(b *testing.B) call { return g.newJSONCall(b, false, 1) }},
-		{"http2", 1, func(b *testing.B) call { return g.newJSONCall(b, true, 1) }},
-		{"json-batch", 100, func(b *testing.B) call { return g.newJSONCall(b, false, 100) }},
-		{"grpc-batch", 100, func(b *testing.B) call { return g.newGRPCCall(b, g.grpcAddress, 100) }},
-		{"client-batch", 100, func(b *testing.B) call { return g.newClientCall(b, 100) }},
-		{"client-single", 1, func(b *testing.B) call { return g.newClientCall(b, 1) }},
+		{"grpc-only", 1, func(b testing.TB) call { return g.newGRPCCall(b, g.grpcAddress, 1) }},
+		{"grpc-shared", 1, func(b testing.TB) call { return g.newGRPCCall(b, g.address, 1) }},
+		{"http1", 1, func(b testing.TB) call { return g.newJSONCall(b, false, 1) }},
+		{"http2", 1, func(b testing.TB) call { return g.newJSONCall(b, true, 1) }},
+		{"json-batch", 100, func(b testing.TB) call { return g.newJSONCall(b, false, 100) }},
+		{"grpc-batch", 100, func(b testing.TB) call { return g.newGRPCCall(b, g.grpcAddress, 100) }},
+		{"client-batch", 100, func(b testing.TB) call { return g.newClientCall(b, 100) }},
+		{"client-single", 1, func(b testing.TB) call { return g.newClientCall(b, 1) }},
 	}
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // postHistory returns the IDs of its transfers once they are sealed.
-func (g *gateway) postHistory(b *testing.B) (transferIDs []uint64) {
+func (g *gateway) postHistory(b testing.TB) (transferIDs []uint64) {
 	opened := g.openClient(b)
 	for range historyAccountCount * historyLength / maxBatchSize {
 		transfers := buildTransfers(maxBatchSize).Transfers
@@ -51,7 +51,7 @@ func countSuccess(isSuccess bool) int {
 }
 
 // newGetCall sends a GET for each result of getPath over HTTP/1.1, and discards the body.
-func (g *gateway) newGetCall(b *testing.B, getPath func() string) call {
+func (g *gateway) newGetCall(b testing.TB, getPath func() string) call {
 	transports := g.openTransports(b, false)
 	return func() int {
 		response, err := transports[rand.IntN(connectionCount)].RoundTrip(g.buildHTTPRequest(http.MethodGet, getPath(), nil))
@@ -68,7 +68,7 @@ func formatPagePath(accountID string, pageSize int) string {
 	return fmt.Sprintf("/v1/accounts/%s/entries?descending=true&page_size=%d", accountID, pageSize)
 }
 
-func (g *gateway) newJSONPageCall(b *testing.B, pageSize int) call {
+func (g *gateway) newJSONPageCall(b testing.TB, pageSize int) call {
 	return g.newGetCall(b, func() string { return formatPagePath(getAccountID(rand.IntN(historyAccountCount)), pageSize) })
 }
 
@@ -80,7 +80,7 @@ func (g *gateway) newLedgerPageCall(pageSize int, ledgers ...kaldenv1.LedgerClie
 }
 
 // newStreamPageCall sends one message on a stream of a stock client, which unlike the Go client neither repeats nor withholds a refused read.
-func (g *gateway) newStreamPageCall(b *testing.B, pageSize int) call {
+func (g *gateway) newStreamPageCall(b testing.TB, pageSize int) call {
 	stream, err := g.dialGRPC(b, g.grpcAddress).StreamReads(g.ctx)
 	require.NoError(b, err)
 	var resultsByID sync.Map
@@ -122,20 +122,20 @@ type readKind struct {
 	batchSize int
 	// clientCount closed loops reach the capacity.
 	clientCount int
-	newCall     func(b *testing.B, g *gateway) call
+	newCall     func(b testing.TB, g *gateway) call
 }
 
 func listReadKinds(transferIDs []uint64) []readKind {
 	return []readKind{
-		{"stream-pages", streamBatchSize, 64, func(b *testing.B, g *gateway) call { return g.newStreamPageCall(b, 25) }},
-		{"json-pages", 1, 256, func(b *testing.B, g *gateway) call { return g.newJSONPageCall(b, 25) }},
-		{"large-pages", 1, 16, func(b *testing.B, g *gateway) call { return g.newJSONPageCall(b, historyLength) }},
-		{"feeds", 1, 16, func(b *testing.B, g *gateway) call {
+		{"stream-pages", streamBatchSize, 64, func(b testing.TB, g *gateway) call { return g.newStreamPageCall(b, 25) }},
+		{"json-pages", 1, 256, func(b testing.TB, g *gateway) call { return g.newJSONPageCall(b, 25) }},
+		{"large-pages", 1, 32, func(b testing.TB, g *gateway) call { return g.newJSONPageCall(b, historyLength) }},
+		{"feeds", 1, 16, func(b testing.TB, g *gateway) call {
 			return g.newGetCall(b, func() string {
 				return fmt.Sprint("/v1/feed?page_size=1000&start_index=", 1+rand.IntN(len(transferIDs)))
 			})
 		}},
-		{"receipts", 1, 256, func(b *testing.B, g *gateway) call {
+		{"receipts", 1, 256, func(b testing.TB, g *gateway) call {
 			return g.newGetCall(b, func() string {
 				return fmt.Sprintf("/v1/transfers/%d/receipt", transferIDs[rand.IntN(len(transferIDs))])
 			})

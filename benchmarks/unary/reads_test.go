@@ -94,25 +94,51 @@ func BenchmarkReadOverload(b *testing.B) {
 	for _, kind := range listReadKinds(own.postHistory(b)) {
 		for gatewayIndex, location := range []string{"own", "remote"} {
 			b.Run(kind.name+"/"+location, func(b *testing.B) {
-				var readCount atomic.Int64
-				read := kind.newCall(b, findGateway(b, layout, gatewayIndex, provision.AdminCredential))
-				stop := repeatCalls(kind.clientCount, read, &readCount)
-				capacity := measureRate(&readCount, warmupDuration/2)
-				stop()
-				b.ReportMetric(capacity, "capacity/s")
-				b.ReportMetric(getP99Milliseconds(offerLoad(onlineRate, 1, *loadDuration, postTransfer, new(atomic.Int64))), "usual-p99-ms")
-				var reads sync.WaitGroup
-				var readLatencies []time.Duration
-				reads.Go(func() {
-					readLatencies = offerLoad(3*int(capacity), kind.batchSize, overloadDelay+*loadDuration, read, &readCount)
-				})
-				b.ReportMetric(getP99Milliseconds(offerLoad(onlineRate, 1, overloadDelay, postTransfer, new(atomic.Int64))), "onset-p99-ms")
-				firstCount := readCount.Load()
-				measureLatency(b, onlineRate, 1, *loadDuration, postTransfer)
-				b.ReportMetric(100*float64(readCount.Load()-firstCount)/loadDuration.Seconds()/capacity, "goodput-%")
-				reads.Wait()
-				b.ReportMetric(readLatencies[len(readLatencies)/2].Seconds()*1000, "read-p50-ms")
+				result := measureReadOverload(b, kind, findGateway(b, layout, gatewayIndex, provision.AdminCredential), onlineRate, postTransfer)
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(result.capacity, "capacity/s")
+				b.ReportMetric(100*result.goodput/result.capacity, "goodput-%")
+				b.ReportMetric(result.usualP99, "usual-p99-ms")
+				b.ReportMetric(result.onsetP99, "onset-p99-ms")
+				b.ReportMetric(result.p99, "p99-ms")
+				b.ReportMetric(float64(result.failedTransferCount), "failures")
+				b.ReportMetric(result.readMedian.Seconds()*1000, "read-p50-ms")
 			})
 		}
 	}
+}
+
+// readOverload has the rates of reads, and the latencies of transfers in milliseconds.
+type readOverload struct {
+	capacity, goodput       float64
+	usualP99, onsetP99, p99 float64
+	failedTransferCount     int
+	// readMedian includes the refused reads.
+	readMedian time.Duration
+}
+
+func measureReadOverload(b testing.TB, kind readKind, g *gateway, transfersPerSecond int, postTransfer call) (result readOverload) {
+	measureTransfers := func(duration time.Duration) float64 {
+		var committedCount atomic.Int64
+		latencies := offerLoad(transfersPerSecond, 1, duration, postTransfer, &committedCount)
+		result.failedTransferCount += len(latencies) - int(committedCount.Load())
+		return getP99Milliseconds(latencies)
+	}
+	var readCount atomic.Int64
+	read := kind.newCall(b, g)
+	stop := repeatCalls(kind.clientCount, read, &readCount)
+	result.capacity = measureRate(&readCount, warmupDuration/2)
+	stop()
+	result.usualP99 = measureTransfers(*loadDuration)
+	var reads sync.WaitGroup
+	reads.Go(func() {
+		latencies := offerLoad(3*int(result.capacity), kind.batchSize, overloadDelay+*loadDuration, read, &readCount)
+		result.readMedian = latencies[len(latencies)/2]
+	})
+	result.onsetP99 = measureTransfers(overloadDelay)
+	firstCount := readCount.Load()
+	result.p99 = measureTransfers(*loadDuration)
+	result.goodput = float64(readCount.Load()-firstCount) / loadDuration.Seconds()
+	reads.Wait()
+	return result
 }

@@ -92,3 +92,19 @@ func TestReleaseEndsWaitsGraduallyAndWithoutReads(t *testing.T) {
 	require.Less(t, sender.operationCount, callerCount/10)
 	require.Greater(t, endTimes[callerCount-1]-endTimes[0], 25*time.Millisecond)
 }
+
+func TestBundleIsCachedAfterItsFirstProof(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	gateway := h.Gateways[0]
+	transferID := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).TransferId
+	record, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedRecord, error) {
+		return gateway.Sealer.WaitForRecord(task, transferID, deadline)
+	})
+	require.NoError(t, err)
+	require.False(t, gateway.Sealer.IsBundleCached(record))
+	_, err = runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) ([]byte, error) {
+		return gateway.Sealer.ProveRecord(task, record, deadline)
+	})
+	require.NoError(t, err)
+	require.True(t, gateway.Sealer.IsBundleCached(record))
+}

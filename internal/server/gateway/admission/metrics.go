@@ -22,7 +22,12 @@ func (q *Queue[I]) PublishMetrics(registry prometheus.Registerer, name string) {
 	inFlight := newGauge("in_flight", "Work started and not finished, stalled work included.")
 	stalled := newGauge("stalled", "Work in flight for more than twice the target latency.")
 	window := newGauge("window", "The current limit of work in flight.")
+	surges := promauto.With(registry).NewCounter(prometheus.CounterOpts{
+		Name: "kalden_gateway_admission_surges_total", Help: "How often the online reads of an identity began to yield to transfers.", ConstLabels: prometheus.Labels{"queue": name},
+	})
 	eventloop.Repeat(q.loop, queueSampleInterval, func() {
+		surges.Add(float64(q.surgeCount))
+		q.surgeCount = 0
 		queued.Set(float64(q.queuedCost))
 		inFlight.Set(float64(q.inFlightCost))
 		stalled.Set(float64(q.inFlightCost - q.active.total))

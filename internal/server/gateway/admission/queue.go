@@ -92,6 +92,9 @@ type Queue[I Item] struct {
 	// yieldingCount flows yield. unyieldingCost is the most active work of any other, to which an online flow is entitled too.
 	yieldingCount, unyieldingCost int
 
+	// surgeCount counts the instances of readSurge that PublishMetrics has not published.
+	surgeCount int
+
 	// maxInFlightCost is MaxInFlightCost, or for writes the lower limit of the nodes.
 	maxInFlightCost int
 

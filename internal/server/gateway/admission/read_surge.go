@@ -12,9 +12,10 @@ const (
 	// A trial begins firstTrialTickCount ticks into a surge, unless evidentOverloadFactor times as much arrives as is
 	// served. No job is refused before its arrival is counted by then. Later trials are trialIntervalTickCount ticks apart.
 	firstTrialTickCount, trialIntervalTickCount, evidentOverloadFactor = 20, 1200, 2
-	// A trial raises the work in flight by 1/trialGrowthDivisor per tick. It fails once
-	// latency exceeds both maxTrialFactor times the target, and half a tick.
-	trialGrowthDivisor, maxTrialFactor = 8, 1.5
+	// A trial raises the work in flight by 1/trialGrowthDivisor per tick.
+	trialGrowthDivisor = 8
+	// Latency above half a tick starts a surge at surgeLatencyFactor times the target, and ends a trial at trialLatencyFactor times.
+	surgeLatencyFactor, trialLatencyFactor = 1.25, 1.5
 )
 
 // arrivalRate compares the cost that has arrived in the current and the previous tick with that of about the last second.
@@ -63,6 +64,10 @@ func (f *flow[I]) hasGrown() bool {
 	return f.isSurgePossible() && f.arrivals.getGrowth(minYieldCost) > surgeFactor*f.queue.share.writeArrivals.getGrowth(maxUnloadedCost)
 }
 
+func (q *Queue[I]) getLatencyLimit(sampler *latencySampler, factor float64) time.Duration {
+	return max(time.Duration(factor*float64(sampler.target)), q.tickInterval/2)
+}
+
 // detectSurge reports whether the flow must be classified again. Completed items show a queue only once they
 // have passed it, so the work in flight of a flow that has grown is compared with what they show to fit.
 func (f *flow[I]) detectSurge() bool {
@@ -75,11 +80,13 @@ func (f *flow[I]) detectSurge() bool {
 		return true
 	}
 	if !q.share.yield.hasSampler(func(sampler *latencySampler) bool {
-		return hasGrown && sampler.mean > sampler.target && float64(f.active.total) > inflationFactor*sampler.allowedCost ||
+		expectedLatency := time.Duration(float64(sampler.target) * float64(f.active.total) / max(sampler.allowedCost, minYieldCost))
+		return hasGrown && sampler.mean > sampler.target && expectedLatency > q.getLatencyLimit(sampler, surgeLatencyFactor) ||
 			f.isOverloaded() && sampler.mean > inflationFactor*sampler.usualTarget
 	}) {
 		return false
 	}
+	q.surgeCount++
 	f.surge = readSurge{startTick: q.tick, endTick: q.tick + recoveryTickCount, trialTick: q.tick + firstTrialTickCount}
 	if !hasGrown {
 		// The queue of a gradual overload is part of usualCost and of the baselines.
@@ -103,7 +110,7 @@ func (f *flow[I]) advanceSurge(now time.Duration) {
 	switch {
 	case q.tick < surge.trialTick:
 	case isOverloadEvident, q.share.yield.hasSampler(func(sampler *latencySampler) bool {
-		return sampler.mean > max(time.Duration(maxTrialFactor*float64(sampler.target)), q.tickInterval/2)
+		return sampler.mean > q.getLatencyLimit(sampler, trialLatencyFactor)
 	}):
 		surge.trialTick, surge.trialCost = q.tick+trialIntervalTickCount, 0
 	case f.queuedCost >= surge.previousQueuedCost || f.isRefusing.Load():

@@ -53,6 +53,7 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, h.marshaler),
 		runtime.WithMiddlewares(h.admitRequest),
 		runtime.WithDisablePathLengthFallback(),
+		runtime.WithWriteContentLength(), // A chunked response takes a further write for its end.
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithForwardResponseOption(writeResponseHeader),
 		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
