@@ -28,6 +28,7 @@ const (
 func (s *Sealer) newRecoverySealer(transactions *txn.Client) *Sealer {
 	other := &Sealer{options: s.options, sealerID: s.sealerID, head: &Head{}}
 	other.options.Transactions = transactions
+	other.createPollers()
 	return other
 }
 

@@ -32,6 +32,14 @@ type releaseWaiter struct {
 	done      func(error)
 }
 
+func (s *Sealer) createPollers() {
+	s.releasePoller = newReleasePoller(s.options.Loop, waitPollInterval, func(task *eventloop.Task, deadline time.Duration) error {
+		_, err := s.readRelease(task, deadline)
+		return err
+	})
+	s.cosigningPoller = newReleasePoller(s.options.Loop, cosigningPollInterval, s.readCosignedRelease)
+}
+
 func newReleasePoller(loop eventloop.Loop, interval time.Duration, readRelease func(*eventloop.Task, time.Duration) error) *releasePoller {
 	p := &releasePoller{loop: loop, interval: interval, readRelease: readRelease}
 	p.triggerPoll = eventloop.NewDelayedTrigger(loop, interval, p.pollRelease)

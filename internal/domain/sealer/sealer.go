@@ -124,11 +124,7 @@ func Start(options Options) *Sealer {
 		options: options, sealerID: options.Loop.GetRandom().Uint64(), head: &Head{},
 		searchedTimestamps: map[txn.LockID]uint64{}, certificates: map[evidence.KeyID]*evidence.KeyChange{},
 	}
-	s.releasePoller = newReleasePoller(options.Loop, waitPollInterval, func(task *eventloop.Task, deadline time.Duration) error {
-		_, err := s.readRelease(task, deadline)
-		return err
-	})
-	s.cosigningPoller = newReleasePoller(options.Loop, cosigningPollInterval, s.readCosignedRelease)
+	s.createPollers()
 	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.runSealing) })
 	return s
 }
