@@ -65,6 +65,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [A backward step of a gateway's wall clock closes its gRPC connections](clock-step-closes-grpc-connections.md)
 - [An escaped slash in an ID selected another account](escaped-slash.md)
 - [Sharing a gateway between identities](fair-admission.md)
+- [Reads beside transfers](reads-beside-transfers.md)
 - [Bounding a gateway's memory](gateway-memory.md)
 - [A build with Go 1.27 deadlocked gRPC streams](go-1-27-deadlock.md)
 - [Standard gRPC tools and the OpenAPI document](grpc-conventions.md)

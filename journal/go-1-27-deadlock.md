@@ -14,3 +14,10 @@ whose updates overtake data, still bounds the memory. The price is that one stre
 The documentation of `net/http` names 4 MiB as the largest window, but its source accepts 2 GiB in Go 1.26 and 1.27.
 
 **Test.** `TestAPI/gRPC/slow_reader`, also with `GOTOOLCHAIN=go1.27.3`.
+
+**Why `listen_address` keeps its own gRPC handler.** Both ways to leave all gRPC to grpc-go were rejected from its source, and not built.
+
+| Option | What it breaks |
+|---|---|
+| Assigning a connection by its [first request](api-port.md) | One connection can no longer carry both protocols, which the API promises. |
+| `grpc.Server.ServeHTTP` | It sends headers before every status, and a client's retry policy repeats only a call that has received none. It also reads a body without flow control, and starts three goroutines per call. An adapter that hides all that would be about as long as the handler. |
