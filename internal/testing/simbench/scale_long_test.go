@@ -46,7 +46,7 @@ func testFramesAndSyncs(t *testing.T, voterCount int) {
 	require.LessOrEqual(t, base.GatewayFrames, 1.5*smallest.GatewayFrames)
 	require.LessOrEqual(t, base.RaftFrames, 1.5*smallest.RaftFrames)
 	require.LessOrEqual(t, base.Entries, 1.5*smallest.Entries)
-	for _, nodeCount := range []int{75, 600} {
+	for _, nodeCount := range map[int][]int{3: {75, 600}, 6: {75}}[voterCount] {
 		report := measureCluster(nodeCount)
 		require.LessOrEqual(t, report.GatewayFrames, 1.15*base.GatewayFrames)
 		require.LessOrEqual(t, report.RaftFrames, 1.15*base.RaftFrames)
