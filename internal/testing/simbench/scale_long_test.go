@@ -32,22 +32,30 @@ func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
 
 func testFramesAndSyncs(t *testing.T, voterCount int) {
 	const rate = 25_000
-	measureCluster := func(nodeCount int) (report *Report) {
+	measureCluster := func(nodeCount int, omitsCohorts bool) (report *Report) {
 		// Only the report outlives the subtest.
 		require.True(t, t.Run(strconv.Itoa(nodeCount), func(t *testing.T) {
-			bench := startBench(t, Options{Hardware: VirtualMachines, NodeCount: nodeCount, MachineCount: 75, GatewayCount: 4, Placement: placement.Settings{HotVoterCount: voterCount}})
+			bench := startBench(t, Options{
+				Hardware: VirtualMachines, NodeCount: nodeCount, MachineCount: 75, GatewayCount: 4, OmitsCohorts: omitsCohorts, Placement: placement.Settings{HotVoterCount: voterCount},
+			})
 			bench.World.RunFor(6 * time.Second) // The scheduler moves nothing before the nodes are stable.
 			report = runLoad(t, bench, workload.Load{Rate: rate, Warmup: 200 * time.Millisecond, Duration: 600 * time.Millisecond})
 		}))
 		return report
 	}
 	// The smallest cluster has two hot copysets. The next has a third, and larger ones have no more.
-	smallest, base := measureCluster(3*voterCount), measureCluster(5*voterCount)
+	smallest, base := measureCluster(3*voterCount, true), measureCluster(5*voterCount, true)
 	require.LessOrEqual(t, base.GatewayFrames, 1.5*smallest.GatewayFrames)
 	require.LessOrEqual(t, base.RaftFrames, 1.5*smallest.RaftFrames)
 	require.LessOrEqual(t, base.Entries, 1.5*smallest.Entries)
+	// Cohorts save frames in both, but more in the smallest, so those ratios do not hold with them.
+	baseWithoutCohorts := base
+	smallest, base = measureCluster(3*voterCount, false), measureCluster(5*voterCount, false)
+	require.Less(t, base.GatewayFrames, baseWithoutCohorts.GatewayFrames)
+	require.Less(t, base.RaftFrames, baseWithoutCohorts.RaftFrames)
+	require.Less(t, base.Entries, baseWithoutCohorts.Entries)
 	for _, nodeCount := range map[int][]int{3: {75, 600}, 6: {75}}[voterCount] {
-		report := measureCluster(nodeCount)
+		report := measureCluster(nodeCount, false)
 		require.LessOrEqual(t, report.GatewayFrames, 1.15*base.GatewayFrames)
 		require.LessOrEqual(t, report.RaftFrames, 1.15*base.RaftFrames)
 		require.LessOrEqual(t, report.Entries, 1.15*base.Entries)
