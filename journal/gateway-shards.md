@@ -67,3 +67,8 @@ The present one also requires that a batch takes 5 ms on average. Its only serie
 - A step ends only when its slowest thread has. On a host that withheld up to 30 vCPU-seconds from a 27 s series, shards served 98,000 to 150,000 of 150,000/s, and the loop alone 99,000 to 118,000.
 - Helper threads that do not poll for the next step save 0.7 to 1.4 µs per transfer. That series could not tell their throughput apart (114,000 to 145,000/s), so `RunParallel` is unchanged.
 - Offering far more than the limit with a timeout of 1 s measured only the retries: all variants fell below 55,000/s.
+
+## A race with the reads of evidence
+
+An independent tester, a model, found that shards also started the tasks of feeds, receipts and audits, which use the loop's sealer and router.
+The race test had only ledger calls. Such a call now implements `LoopCall`, and always starts on the loop.

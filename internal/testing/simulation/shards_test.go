@@ -88,3 +88,16 @@ func TestShardsHandleEarlierEventsBeforeAnExclusionReturns(t *testing.T) {
 	g.Recovery.ExcludeStores([]protocol.StoreID{1})
 	require.True(t, isHandled)
 }
+
+type loopCall struct{ target *ledger.Ledger }
+
+func (*loopCall) RequiresLoop() {}
+
+func (c *loopCall) Start(target *ledger.Ledger, _ time.Duration, _ func()) { c.target = target }
+
+func TestNoShardStartsACallThatRequiresTheLoop(t *testing.T) {
+	_, g := startShardedGateway(t)
+	call := new(loopCall)
+	g.Coordinators.StartCall(call, time.Hour, nil)
+	require.Same(t, g.Ledger, call.target)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
 // pageCost is for a page of an audit, an export or a backup. The pacers spread its work over time, so
@@ -31,6 +32,10 @@ type taskCall[T any] struct {
 	value T
 	err   error
 }
+
+var _ core.LoopCall = (*taskCall[any])(nil)
+
+func (*taskCall[T]) RequiresLoop() {}
 
 func (c *taskCall[T]) Start(_ *ledger.Ledger, deadline time.Duration, done func()) {
 	eventloop.Spawn(c.loop, func(task *eventloop.Task) {

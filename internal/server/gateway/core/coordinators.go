@@ -19,6 +19,12 @@ type Call interface {
 	Start(target *ledger.Ledger, deadline time.Duration, done func())
 }
 
+// LoopCall is a Call that uses the state of the loop instead of its target, so no shard may start it.
+type LoopCall interface {
+	Call
+	RequiresLoop()
+}
+
 // Coordinators runs each call either on the loop or on one of several shards. Its methods run on the loop.
 type Coordinators struct {
 	group        *sharding.Group
@@ -66,7 +72,8 @@ func (c *Coordinators) SetShardCount(count int) {
 
 // StartCall is Call.Start. done runs on the loop.
 func (c *Coordinators) StartCall(call Call, deadline time.Duration, done func()) {
-	if c.startedCount++; c.activeCount == 0 {
+	c.startedCount++
+	if _, requiresLoop := call.(LoopCall); requiresLoop || c.activeCount == 0 {
 		call.Start(c.ledger, deadline, done)
 		return
 	}
