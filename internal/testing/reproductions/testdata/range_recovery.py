@@ -98,10 +98,15 @@ def recover_with_acceptance(cluster, *arguments):
     return recovery
 
 
+def compute_request_digest(request_key):
+    """Returns the digest of a request_key of under 128 bytes for the identity admin. docs/evidence-format.md defines it."""
+    return hashlib.sha256(b"kalden request v1\n\x01\x05admin" + bytes([len(request_key)]) + request_key.encode()).digest()[:16]
+
+
 def find_request_key(ranges, prefix):
-    """Returns a request key of the identity admin whose request row is in one of ranges. docs/evidence-format.md defines the digest."""
+    """Returns a request key of the identity admin whose request row is in one of ranges."""
     for request_key in (f"{prefix}-{index}" for index in range(10000)):
-        digest = hashlib.sha256(b"kalden request v1\n\x01\x05admin" + bytes([len(request_key)]) + request_key.encode()).digest()[:16]
+        digest = compute_request_digest(request_key)
         if any(bytes.fromhex(info["start_key"]) <= b"\x05" + digest < bytes.fromhex(info["end_key"]) for info in ranges):
             return request_key
     raise AssertionError(f"ranges={ranges} has no request range")
