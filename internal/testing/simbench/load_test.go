@@ -37,7 +37,7 @@ func TestMain(m *testing.M) {
 	flag.DurationVar(&offeredLoad.Warmup, "warmup", 300*time.Millisecond, "load before the measurement")
 	flag.DurationVar(&offeredLoad.Duration, "duration", 500*time.Millisecond, "length of the measurement")
 	debug.SetGCPercent(300)
-	debug.SetMemoryLimit(32 << 30) // The parallel tests would otherwise grow to over 70 GB.
+	debug.SetMemoryLimit(48 << 30) // The parallel tests would otherwise grow to over 70 GB.
 	os.Exit(m.Run())
 }
 

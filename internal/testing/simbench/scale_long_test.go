@@ -18,9 +18,9 @@ import (
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
-// runWithBothVoterCounts runs test for each placement.Settings.HotVoterCount.
+// runWithBothVoterCounts runs test for each placement.Settings.HotVoterCount. These tests are not parallel:
+// together their live heap reaches the memory limit of TestMain, and the garbage collector then runs continuously.
 func runWithBothVoterCounts(t *testing.T, test func(t *testing.T, voterCount int)) {
-	t.Parallel()
 	for _, voterCount := range []int{3, 6} {
 		t.Run(strconv.Itoa(voterCount)+"_voters", func(t *testing.T) { test(t, voterCount) })
 	}
