@@ -138,6 +138,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 
 ## Changing servers and credentials
 
+- [Credentials that are limited to some accounts](account-prefixes.md)
 - [Changing servers](changing-servers.md)
 - [Directory commands skipped their checks if the cluster did not answer](checks-skipped-without-an-answer.md)
 - [Commands were denied to their documented roles](documented-roles-denied.md)

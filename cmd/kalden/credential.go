@@ -27,12 +27,13 @@ func newCredentialCreateCommand() *cobra.Command {
 	layout := addDirectoryFlag(command)
 	var grant config.Grant
 	command.Flags().StringVar(&grant.Identity, "identity", "", "client identity, which owns request keys; required for a new identity with the role post (default NAME)")
-	getRoles := addRolesFlag(command)
+	getRoles, applyPrefixFlags := addRolesFlag(command), addPrefixFlags(command)
 	command.Flags().BoolVar(&grant.UseCertificate, "certificate", false, "issue a client certificate instead of a token")
 	isNewIdentity := command.Flags().Bool("new-identity", false, "require that the identity is new, and accept it even if it resembles an existing one")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		grant.Name = args[0]
 		grant.Roles = getRoles()
+		applyPrefixFlags(&grant.Scope)
 		return issueCredential(command, *layout, func(knownIdentities []string) (_ config.Grant, err error) {
 			grant.Identity, err = selectIdentity(grant, knownIdentities, *isNewIdentity)
 			return grant, err
@@ -112,19 +113,21 @@ func selectIdentity(grant config.Grant, knownIdentities []string, isNewIdentity 
 func newCredentialRotateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rotate NAME NEW_NAME",
-		Short: "Issue a credential with the identity and roles of another",
-		Long: "Issue a credential with the identity and roles of another, so that retries still find their request keys.\n" +
-			"NAME stays valid until `kalden credential revoke NAME`.",
+		Short: "Issue a credential with the identity, roles and prefixes of another",
+		Long: "Issue a credential with the identity, roles and prefixes of another, so that retries still find their request keys.\n" +
+			"A flag with prefixes replaces that list. NAME stays valid until `kalden credential revoke NAME`.",
 		Args: cobra.ExactArgs(2),
 	}
 	layout := addDirectoryFlag(command)
 	useCertificate := command.Flags().Bool("certificate", false, "issue a client certificate, or with =false a token (default: the kind of NAME)")
+	applyPrefixFlags := addPrefixFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
 		return issueCredential(command, *layout, func([]string) (config.Grant, error) {
 			grant, err := layout.ReadGrant(args[0])
 			if grant.Name = args[1]; command.Flags().Changed("certificate") {
 				grant.UseCertificate = *useCertificate
 			}
+			applyPrefixFlags(&grant.Scope)
 			return grant, err
 		})
 	}
@@ -148,7 +151,7 @@ func issueCredential(command *cobra.Command, layout provision.Layout, selectGran
 			return err
 		}
 		summary.IsNewIdentity, summary.ClusterFile = !slices.Contains(knownIdentities, summary.Identity), layout.GetClusterFile(summary.Name)
-		return directory.CreateCredential(summary.Name, summary.Identity, summary.Roles, summary.UseCertificate)
+		return directory.IssueCredential(summary.Grant)
 	})
 	if err != nil {
 		return err
@@ -159,6 +162,7 @@ func issueCredential(command *cobra.Command, layout provision.Layout, selectGran
 		} else {
 			fmt.Fprintf(output, "%s has the existing identity %s and its request keys.\n", summary.Name, summary.Identity)
 		}
+		printScope(output, &summary.Grant)
 		fmt.Fprintf(output, "Give the client the directory of %s\n%s\n", summary.ClusterFile, credentialCopyHint)
 	})
 }
@@ -186,16 +190,16 @@ func newCredentialListCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, map[string]any{"credentials": file.Credentials, "identities": file.ListIdentities()}, func(output io.Writer) {
-			fmt.Fprintln(output, "NAME\tIDENTITY\tKIND\tROLES")
+			fmt.Fprintln(output, "NAME\tIDENTITY\tKIND\tROLES\tPREFIXES")
 			for _, credential := range file.Credentials {
 				kind := "token"
 				if credential.CertificateSHA256 != "" {
 					kind = "certificate"
 				}
-				fmt.Fprintf(output, "%s\t%s\t%s\t%v\n", credential.Name, credential.Identity, kind, credential.Roles)
+				fmt.Fprintf(output, "%s\t%s\t%s\t%v\t%s\n", credential.Name, credential.Identity, kind, credential.Roles, formatScope(&credential.Scope))
 			}
 			for _, identity := range file.RetiredIdentities {
-				fmt.Fprintf(output, "-\t%s\tnone\t[]\n", identity)
+				fmt.Fprintf(output, "-\t%s\tnone\t[]\t-\n", identity)
 			}
 		})
 	}

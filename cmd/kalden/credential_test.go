@@ -32,3 +32,20 @@ func TestNewPostingIdentityMustBeExplicit(t *testing.T) {
 	require.Regexp(t, `- +card-payments +none`, runKalden(t, "credential", "list", directory))
 	require.Equal(t, false, runKaldenJSON(t, "credential", "create", "card-payments", directory, "--roles=post")["is_new_identity"])
 }
+
+func TestPrefixesAreValidatedAndSurviveRotation(t *testing.T) {
+	t.Parallel()
+	directory := "--directory=" + filepath.Join(t.TempDir(), "bank")
+	runKalden(t, "init", directory, "--node", "n1,a,127.0.0.1:7400", "--gateway", "g1,127.0.0.1:7401")
+	for flag, expectedError := range map[string]string{
+		"--debit-prefixes=": "debit_prefixes has 0 prefixes", "--credit-prefixes=fees:,": `credit_prefixes[1]=""`, "--read-prefixes=cards:*": `read_prefixes[0]="cards:*"`,
+	} {
+		requireKaldenFailure(t, expectedError, "credential", "create", "cards-1", directory, "--identity=cards", "--roles=post", flag)
+	}
+	output := runKalden(t, "credential", "create", "cards-1", directory, "--identity=cards", "--roles=post,audit", "--debit-prefixes=cards:, fees:", "--read-prefixes=cards:")
+	require.Contains(t, output, "Its credits are NOT limited")
+	require.Contains(t, output, "the roles [audit]")
+	runKalden(t, "credential", "grant", "cards-1", directory, "--roles=read")
+	runKalden(t, "credential", "rotate", "cards-1", "cards-2", directory, "--read-prefixes=fees:")
+	require.Regexp(t, `cards-1 .* debit=cards:,fees: read=cards:\ncards-2 .* debit=cards:,fees: read=fees:\n`, runKalden(t, "credential", "list", directory))
+}

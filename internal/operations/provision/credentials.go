@@ -59,11 +59,12 @@ func (d *Directory) createInitialCredentials(content Content) error {
 	if err := d.writeCredentials(file, nil); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(identities.Grants, func(grant config.Grant) bool { return grant.Name == AdminCredential }) {
-		identities.Grants = append(identities.Grants, config.Grant{Name: AdminCredential, Identity: AdminCredential, Roles: config.AllRoles})
+	grants := slices.Concat(identities.Grants, identities.LimitedGrants)
+	if !slices.ContainsFunc(grants, func(grant config.Grant) bool { return grant.Name == AdminCredential }) {
+		grants = append(grants, config.Grant{Name: AdminCredential, Identity: AdminCredential, Roles: config.AllRoles})
 	}
-	for _, grant := range identities.Grants {
-		if err := d.CreateCredential(grant.Name, grant.Identity, grant.Roles, grant.UseCertificate); err != nil {
+	for _, grant := range grants {
+		if err := d.IssueCredential(grant); err != nil {
 			return fmt.Errorf("issue credential name=%q: %w", grant.Name, err)
 		}
 	}
@@ -80,11 +81,16 @@ func (d *Directory) RetireIdentities(identities []string) error {
 	return d.writeCredentials(file, file.Credentials)
 }
 
-// CreateCredential issues a token, or a client certificate, and writes it to GetClusterFile(name)
-// and its digest to the credentials file of every gateway.
+// CreateCredential is IssueCredential for a credential without prefixes.
 func (d *Directory) CreateCredential(name, identity string, roles []config.Role, useCertificate bool) error {
-	token := rand.Text()
-	credential := config.Credential{Name: name, Identity: identity, Roles: roles, TokenSHA256: config.GetDigest([]byte(token))}
+	return d.IssueCredential(config.Grant{Name: name, Identity: identity, Roles: roles, UseCertificate: useCertificate})
+}
+
+// IssueCredential issues a token, or a client certificate, and writes it to GetClusterFile(grant.Name)
+// and its digest to the credentials file of every gateway.
+func (d *Directory) IssueCredential(grant config.Grant) error {
+	name, token := grant.Name, rand.Text()
+	credential := config.Credential{Name: name, Identity: grant.Identity, Roles: grant.Roles, Scope: grant.Scope, TokenSHA256: config.GetDigest([]byte(token))}
 	if err := credential.Validate(); err != nil {
 		return err
 	}
@@ -104,8 +110,8 @@ func (d *Directory) CreateCredential(name, identity string, roles []config.Role,
 	for _, gateway := range d.topology.Gateways {
 		cluster.Gateways = append(cluster.Gateways, config.ClusterGateway{Name: gateway.Name, URL: "https://" + gateway.Address})
 	}
-	if useCertificate {
-		pair, err := issueCertificate(d.authorities[APIAuthority], filepath.Join(directory, apiKeyPairFile), clientUnit, identity, nil, x509.ExtKeyUsageClientAuth)
+	if grant.UseCertificate {
+		pair, err := issueCertificate(d.authorities[APIAuthority], filepath.Join(directory, apiKeyPairFile), clientUnit, grant.Identity, nil, x509.ExtKeyUsageClientAuth)
 		if err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package provision_test
+package provision
 
 import (
 	"testing"
@@ -6,21 +6,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/multiraft"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
-func TestCallersOfALedgerWithoutStoredIdentitiesAreRetired(t *testing.T) {
-	layout := provision.Layout(t.TempDir())
-	require.NoError(t, layout.CreateWithContent(provision.Topology{
-		Nodes:    []provision.Member{{Name: "n1", Rack: "a", Address: "127.0.0.1:7400"}},
-		Gateways: []provision.Member{{Name: "g1", Address: "127.0.0.1:7401"}},
-	}, provision.Content{
-		RootKey: evidence.GenerateKey(), Callers: []string{"shop", "admin", "cards"},
-		WriteStore: func(string, multiraft.Manifest) error { return nil },
-	}))
-	file, err := layout.ReadCredentials()
+func TestRestoredCredentialKeepsItsPrefixes(t *testing.T) {
+	original, restored := createCluster(t), Layout(t.TempDir())
+	expected := config.Grant{Name: "cards", Identity: "cards", Roles: []config.Role{config.RolePost}, Scope: config.Scope{DebitPrefixes: []string{"cards:"}}}
+	require.NoError(t, original.Update(func(directory *Directory) error { return directory.IssueCredential(expected) }))
+	identities, err := config.ReadIdentities(original.getOperatorFile(credentialsFile))
 	require.NoError(t, err)
-	require.Equal(t, []string{"cards", "shop"}, file.RetiredIdentities)
-	require.Len(t, file.Credentials, 1)
+	require.NoError(t, restored.CreateWithContent(newTopology(), Content{
+		RootKey: evidence.DeriveKey("root"), Identities: identities, WriteStore: func(string, multiraft.Manifest) error { return nil },
+	}))
+	grant, err := restored.ReadGrant(expected.Name)
+	require.NoError(t, err)
+	require.Equal(t, expected, grant)
 }

@@ -47,6 +47,7 @@ type Credential struct {
 	Name     string `json:"name"`
 	Identity string `json:"identity"`
 	Roles    []Role `json:"roles"`
+	Scope
 	// Exactly one of the two digests is set, in lower-case hexadecimal.
 	TokenSHA256       string `json:"token_sha256,omitempty"`
 	CertificateSHA256 string `json:"certificate_sha256,omitempty"`
@@ -61,7 +62,7 @@ func (c *Credential) HasRole(role Role) bool { return slices.Contains(c.Roles, r
 
 // Validate returns an error for each field with an unusable value.
 func (c *Credential) Validate() error {
-	problems := []error{ValidateName("name", c.Name), ValidateName("identity", c.Identity), validateMinimum("len(roles)", len(c.Roles), 1)}
+	problems := []error{ValidateName("name", c.Name), ValidateName("identity", c.Identity), validateMinimum("len(roles)", len(c.Roles), 1), c.validateScope()}
 	for _, role := range c.Roles {
 		if !slices.Contains(AllRoles, role) {
 			problems = append(problems, fmt.Errorf("roles: %q is not one of %v", role, AllRoles))

@@ -32,11 +32,12 @@ type Grant struct {
 	Identity       string `json:"identity"`
 	Roles          []Role `json:"roles"`
 	UseCertificate bool   `json:"use_certificate"`
+	Scope
 }
 
 // GetGrant returns the grant from which an equivalent credential is issued.
 func (c *Credential) GetGrant() Grant {
-	return Grant{Name: c.Name, Identity: c.Identity, Roles: c.Roles, UseCertificate: c.CertificateSHA256 != ""}
+	return Grant{Name: c.Name, Identity: c.Identity, Roles: c.Roles, UseCertificate: c.CertificateSHA256 != "", Scope: c.Scope}
 }
 
 // Identities is the part of a credentials file that a backup stores. It omits the digests: otherwise
@@ -44,6 +45,9 @@ func (c *Credential) GetGrant() Grant {
 type Identities struct {
 	Grants  []Grant  `json:"grants"`
 	Retired []string `json:"retired"`
+	// LimitedGrants have a Scope. They are separate because a release without scopes ignores unknown fields here, and
+	// would restore them without their limits.
+	LimitedGrants []Grant `json:"limited_grants,omitempty"`
 }
 
 // ReadIdentities returns the encoded Identities of the credentials file at path.
@@ -54,7 +58,11 @@ func ReadIdentities(path string) ([]byte, error) {
 	}
 	identities := Identities{Retired: file.RetiredIdentities}
 	for _, credential := range file.Credentials {
-		identities.Grants = append(identities.Grants, credential.GetGrant())
+		if credential.IsLimited() {
+			identities.LimitedGrants = append(identities.LimitedGrants, credential.GetGrant())
+		} else {
+			identities.Grants = append(identities.Grants, credential.GetGrant())
+		}
 	}
 	return json.Marshal(identities)
 }

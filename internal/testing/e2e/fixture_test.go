@@ -88,6 +88,7 @@ func TestAPI(t *testing.T) {
 	t.Run("both protocols on one connection", f.testSharedConnection)
 	t.Run("roles", f.testRoles)
 	t.Run("roles of fields", f.testContentRoles)
+	t.Run("account prefixes", f.testAccountPrefixes)
 	t.Run("client certificate", f.testClientCertificate)
 	t.Run("metrics", f.testMetrics)
 	t.Run("console calls", f.testConsoleCalls)

@@ -66,8 +66,11 @@ func (f *feedService) ReadFeed(ctx context.Context, request *kaldenv1.FeedReques
 		}
 	}
 	if err == nil {
-		// The records may be newer than a revocation of the caller's credential.
-		_, err = f.authorizeCaller(ctx, kaldenv1.Feed_ReadFeed_FullMethodName)
+		// The records may be newer than a revocation or limitation of the caller's credential.
+		var credential *config.Credential
+		if credential, err = f.authorizeCaller(ctx, kaldenv1.Feed_ReadFeed_FullMethodName); err == nil {
+			err = authorizeScope(credential, config.RoleAudit, request)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -192,6 +195,7 @@ func (f *feedService) StreamFeed(request *kaldenv1.FeedRequest, stream grpc.Serv
 			return f.ReadFeed(ctx, request)
 		})
 		if call.reservation.Release(); err != nil {
+			f.reportDenial(stream.Context(), kaldenv1.Feed_StreamFeed_FullMethodName, err)
 			return err
 		}
 		if request.Cursor, err = sendFeedPage(stream, response.(*kaldenv1.FeedPage)); err != nil {

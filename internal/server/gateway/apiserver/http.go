@@ -84,7 +84,9 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 	// A browser that holds a client certificate for the console also presents it for other sites' forms.
 	protection := http.NewCrossOriginProtection()
 	protection.SetDenyHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		h.writeError(writer, request, status.Error(codes.PermissionDenied, "a page of another origin cannot call the API"))
+		err := status.Error(codes.PermissionDenied, "a page of another origin cannot call the API")
+		h.reportDenial(request.Context(), request.URL.Path, err)
+		h.writeError(writer, request, err)
 	}))
 	mux.Handle("/v1/", protection.Handler(h.requireCredential(authentication.AnyRole, h.routeTransfers(calls))))
 	mux.Handle("GET "+console.Path, console.NewHandler())
@@ -137,11 +139,15 @@ func newProbe(probe func(context.Context) error) http.HandlerFunc {
 // requireCredential passes on the requests whose credential has role.
 func (h *httpAPI) requireCredential(role config.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		ctx, err := h.authenticateCaller(request.Context(), request.Header.Values("Authorization"))
+		ctx, err := h.authenticateCaller(request.Context(), request.URL.Path, request.Header.Values("Authorization"))
 		if err != nil {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 		} else {
 			err = authentication.CheckRole(authentication.GetCaller(ctx).Credential, role, request.URL.Path)
+			if err == nil && role != authentication.AnyRole {
+				err = authorizeScope(authentication.GetCaller(ctx).Credential, role, nil)
+			}
+			h.reportDenial(ctx, request.URL.Path, err)
 		}
 		if err != nil {
 			h.writeError(writer, request, err)

@@ -80,6 +80,7 @@ func (h *httpAPI) serveBody(writer http.ResponseWriter, request *http.Request, m
 		// Clients lose a response that arrives while they are still sending.
 		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
 		h.metrics.recordCall(method, status.Code(err), 0)
+		h.reportDenial(request.Context(), method, err)
 		h.writeError(writer, request, err)
 		return
 	}

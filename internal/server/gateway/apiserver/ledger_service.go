@@ -40,8 +40,9 @@ type ledgerService struct {
 }
 
 func executeRequest[Response any](ctx context.Context, s *Server, queue *admission.Queue[*item], request any) (Response, error) {
-	items := make([]item, 1)
-	items[0].setRequest(authentication.GetCaller(ctx).Identity, request)
+	items, caller := make([]item, 1), authentication.GetCaller(ctx)
+	items[0].setRequest(caller.Identity, request)
+	items[0].applyScope(caller.Credential, request)
 	s.executeItems(ctx, queue, items)
 	return takeResult[Response](&items[0])
 }

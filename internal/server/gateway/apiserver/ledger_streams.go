@@ -41,6 +41,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		for index, finished := range items {
 			result, err := getResult[*kaldenv1.TransferResult](finished)
 			if err != nil {
+				l.reportDenial(rpc.Context(), kaldenv1.Ledger_StreamTransfers_FullMethodName, err)
 				result = buildTransferFailure(authentication.GetCaller(rpc.Context()).Identity, finished.requestKey, err)
 			}
 			l.metrics.recordTransfer(result.Outcome, now-finished.arrivalTime)
@@ -67,6 +68,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 			request, err := l.checkReadItem(credential, received)
 			if items[index].err = cmp.Or(err, refusal); items[index].err == nil {
 				items[index].setRequest(credential.Identity, request)
+				items[index].applyScope(credential, request)
 				items[index].reservedBytes, items[index].resultBytes = estimateCallBytes(request), estimateResultBytes(request)
 			}
 		}
@@ -80,6 +82,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 		for index, finished := range items {
 			err := setReadResponse(&results[index], finished)
 			if err != nil {
+				l.reportDenial(rpc.Context(), kaldenv1.Ledger_StreamReads_FullMethodName, err)
 				results[index].Response = &kaldenv1.ReadItemResult_Error{Error: ledger.NewError(err)}
 			}
 			l.metrics.recordStreamRead(err, now-finished.arrivalTime)
@@ -118,7 +121,7 @@ func (s *Server) checkReadItem(credential *config.Credential, received *kaldenv1
 	default:
 		return nil, status.Error(codes.InvalidArgument, "request is required")
 	}
-	return request, cmp.Or(s.authorizeMethod(credential, method), checkFields(received), checkFields(request))
+	return request, cmp.Or(s.authorizeMethod(credential, method), checkFields(received), checkFields(request), authorizeScope(credential, config.RoleRead, request))
 }
 
 func setReadResponse(result *kaldenv1.ReadItemResult, finished *item) error {

@@ -25,7 +25,7 @@ type metrics struct {
 	streamReadDuration, postTransferDuration prometheus.Observer
 	transferDurationByOutcome                []prometheus.Observer
 	streamCount                              prometheus.Gauge
-	authenticationFailureCount               prometheus.Counter
+	authenticationFailureCount, denialCount  prometheus.Counter
 }
 
 func newMetrics(registry *prometheus.Registry) *metrics {
@@ -46,6 +46,9 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 	m.streamCount = factory.NewGauge(prometheus.GaugeOpts{Name: "kalden_gateway_open_streams", Help: "Open streaming calls."})
 	m.authenticationFailureCount = factory.NewCounter(prometheus.CounterOpts{
 		Name: "kalden_gateway_authentication_failures_total", Help: "Calls without a valid credential.",
+	})
+	m.denialCount = factory.NewCounter(prometheus.CounterOpts{
+		Name: "kalden_gateway_denied_calls_total", Help: "Calls and stream items that were answered with PERMISSION_DENIED.",
 	})
 	return m
 }

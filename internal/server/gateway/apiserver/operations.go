@@ -64,8 +64,9 @@ func (i *item) setStreamOperation(credential *config.Credential, received *kalde
 	}
 	if operationCount != 1 {
 		i.err = status.Errorf(codes.InvalidArgument, "the item has %d of transfer, create_hold, capture_hold, void_hold, reverse_transfer and update_account; one is required", operationCount)
-	} else if i.err = cmp.Or(authorizeContent(credential, operation), checkFields(received), refusal); i.err == nil {
+	} else if i.err = cmp.Or(authorizeContent(credential, operation), checkFields(received), authorizeScope(credential, config.RolePost, operation), refusal); i.err == nil {
 		i.setOperation(credential.Identity, operation)
+		i.applyScope(credential, operation)
 		i.reservedBytes = estimateCallBytes(operation)
 	}
 }
@@ -93,11 +94,16 @@ func (i *item) setOperation(identity string, operation kaldenv1.Operation) {
 }
 
 func (l *ledgerService) executeOperation(ctx context.Context, operation kaldenv1.Operation) (*kaldenv1.TransferResult, error) {
-	startTime, identity := l.core.Loop.Now(), authentication.GetCaller(ctx).Identity
+	startTime, caller := l.core.Loop.Now(), authentication.GetCaller(ctx)
 	items := make([]item, 1)
-	items[0].setOperation(identity, operation)
+	items[0].setOperation(caller.Identity, operation)
+	items[0].applyScope(caller.Credential, operation)
 	l.executeItems(ctx, l.writes, items)
-	return l.takeOperationResult(identity, &items[0], l.core.Loop.Now()-startTime), nil
+	result := l.takeOperationResult(caller.Identity, &items[0], l.core.Loop.Now()-startTime)
+	if result.Reason == kaldenv1.Reason_PERMISSION_DENIED {
+		return nil, status.Error(codes.PermissionDenied, result.Message)
+	}
+	return result, nil
 }
 
 func (l *ledgerService) CreateHold(ctx context.Context, request *kaldenv1.CreateHoldRequest) (*kaldenv1.TransferResult, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -16,7 +17,13 @@ const proofCost = evidence.BundleSize / rowsPerCost
 
 // GetReceipt passes admission control for the lookup and for the proof. In between it waits for a checkpoint, and holds only memory.
 func (s *evidenceService) GetReceipt(ctx context.Context, request *kaldenv1.GetReceiptRequest) (*kaldenv1.TransferReceipt, error) {
+	guard := findRecordGuard(authentication.GetCaller(ctx).Credential, request)
 	committed, err := runBulkTask(ctx, s.Server, lookupCost, func(task *eventloop.Task, deadline time.Duration) (sealer.CommittedRecord, error) {
+		if guard != nil {
+			if err := s.core.Ledger.CheckGuard(task, *guard, deadline); err != nil {
+				return sealer.CommittedRecord{}, err
+			}
+		}
 		return s.core.Sealer.LookUpRecord(task, request.TransferId, request.Cosigned, deadline)
 	})
 	if err != nil {

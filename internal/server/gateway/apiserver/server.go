@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admin"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
+	"github.com/kalden/kalden/internal/server/gateway/authentication"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/server/gateway/pacing"
 )
@@ -48,6 +49,7 @@ const (
 type Server struct {
 	credentials *config.Credentials
 	roles       map[string]config.Role
+	denials     *authentication.DenialLog
 	metrics     *metrics
 	memory      *admission.MemoryBudget
 	pacer       *pacing.Pacer
@@ -89,6 +91,7 @@ func New(options Options) *Server {
 	s := &Server{
 		credentials:  options.Credentials,
 		roles:        map[string]config.Role{},
+		denials:      authentication.NewDenialLog(slog.Default()),
 		metrics:      newMetrics(options.Registry),
 		memory:       admission.NewMemoryBudget(memoryBudgetBytes),
 		pacer:        pacing.NewPacer(),

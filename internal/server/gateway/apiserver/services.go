@@ -69,13 +69,14 @@ func (s *Server) authorizeMethod(credential *config.Credential, method string) e
 	return authentication.CheckRole(credential, role, method)
 }
 
-// authenticateCaller returns ctx with the caller of a call on the connection of ctx.
-func (s *Server) authenticateCaller(ctx context.Context, authorization []string) (context.Context, error) {
+// authenticateCaller returns ctx with the caller of method on the connection of ctx.
+func (s *Server) authenticateCaller(ctx context.Context, method string, authorization []string) (context.Context, error) {
 	connection := getConnection(ctx)
 	ctx, err := authentication.AuthenticateCaller(ctx, s.credentials, authorization, &connection.tlsState)
 	connection.paced.RecordCall(authentication.GetIdentity(ctx))
 	if err != nil {
 		s.metrics.authenticationFailureCount.Inc()
+		s.reportDenial(ctx, method, err)
 		return ctx, err
 	}
 	connection.socket.RecordUse(authentication.GetCaller(ctx).Identity)
@@ -87,12 +88,13 @@ func (s *Server) authorizeGRPC(ctx context.Context, method string, authorization
 	if isStandardMethod(method) {
 		return withAnonymousCaller(ctx), nil
 	}
-	ctx, err := s.authenticateCaller(ctx, authorization)
+	ctx, err := s.authenticateCaller(ctx, method, authorization)
 	// The server refuses an unknown method, and a stream needs its role from its first message on. Whatever its
 	// roles, the Go client opens StreamReads, whose heartbeats tell it which gateways to send unary calls to.
 	if _, isListed := s.roles[method]; err == nil && isListed && method != kaldenv1.Ledger_StreamReads_FullMethodName {
 		if err = s.authorizeMethod(authentication.GetCaller(ctx).Credential, method); err != nil {
 			s.metrics.recordCall(method, status.Code(err), 0)
+			s.reportDenial(ctx, method, err)
 		}
 	}
 	return ctx, err

@@ -171,6 +171,7 @@ func (t *itemStream) isBacklogged(maxBytes int) bool {
 // receiveStreamMessage reads the next message if the caller has the role of method. It returns
 // the credential as it is after that, so revocation and changed roles apply to open streams.
 func (t *itemStream) receiveStreamMessage(ctx context.Context, message ledgerMessage, method string) (credential *config.Credential, decodedBytes int, err error) {
+	defer func() { t.server.reportDenial(ctx, method, err) }()
 	header, err := receiveMessageHeader(ctx)
 	if err != nil {
 		return nil, 0, err

@@ -40,6 +40,7 @@ func (c *unaryCall) interceptCall(ctx context.Context, request any, info *grpc.U
 	startTime := time.Now()
 	response, err := c.executeCall(ctx, request.(proto.Message), info.FullMethod, handler)
 	c.metrics.recordCall(info.FullMethod, status.Code(err), time.Since(startTime))
+	c.reportDenial(ctx, info.FullMethod, err)
 	return response, err
 }
 
@@ -73,12 +74,15 @@ func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, meth
 	} else if err != nil {
 		return nil, err
 	}
+	if err := authorizeScope(credential, role, request); err != nil {
+		return nil, err
+	}
 
 	timeout := core.DefaultTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline || !c.deadline.IsZero() {
 		timeout = min(time.Until(cmp.Or(c.deadline, deadline)), maxTimeout)
 	}
-	ctx, cancel := context.WithTimeout(ctx, core.SubtractMargin(timeout))
+	ctx, cancel := context.WithTimeout(authentication.WithCredential(ctx, credential), core.SubtractMargin(timeout))
 	defer cancel()
 	response, err := handler(ctx, request)
 	if message, hasMessage := response.(proto.Message); err == nil && hasMessage && isReadRole(role) {

@@ -1,4 +1,4 @@
-// Package authentication finds the credential of an API client, and checks its roles.
+// Package authentication finds the credential of an API client, checks its roles, and logs denied calls.
 package authentication
 
 import (
@@ -36,7 +36,7 @@ var ErrCredentialsUnavailable = status.Error(codes.Unavailable, "the gateway can
 // it again.
 type Caller struct {
 	Identity string
-	// Credential is the entry that was current when the call began.
+	// Credential is the entry that was current when the call began or, in a unary handler, when its request had arrived.
 	Credential *config.Credential
 
 	credentials *config.Credentials
@@ -50,6 +50,16 @@ type callerKey struct{}
 // WithCaller returns a context for which GetCaller returns caller.
 func WithCaller(ctx context.Context, caller *Caller) context.Context {
 	return context.WithValue(ctx, callerKey{}, caller)
+}
+
+// WithCredential returns a context whose caller has credential, a later result of Caller.FindCredential.
+func WithCredential(ctx context.Context, credential *config.Credential) context.Context {
+	if GetCaller(ctx).Credential == credential {
+		return ctx
+	}
+	updated := *GetCaller(ctx)
+	updated.Credential = credential
+	return WithCaller(ctx, &updated)
 }
 
 // GetCaller returns the client of a call that has passed AuthenticateCaller.
