@@ -3,6 +3,8 @@ package evidence
 import (
 	"encoding/binary"
 	"fmt"
+
+	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 // Opening is the body of a TypeOpening record.
@@ -34,6 +36,16 @@ func (o *Opening) AppendBody(buffer []byte) []byte {
 		buffer = appendString(buffer, o.OriginalTime)
 	}
 	return buffer
+}
+
+// ParseOpening decodes the result of Opening.AppendBody.
+func ParseOpening(body []byte) (Opening, error) {
+	input := decoder{rest: string(body)}
+	if tagged.HasBlock(body) {
+		input.readTaggedFields()
+	}
+	opening := readOpening(&input)
+	return opening, input.finishDecoding()
 }
 
 func readOpening(input *decoder) Opening {

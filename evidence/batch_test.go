@@ -13,7 +13,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/internal/testlog"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 // newRecords returns unsigned transfers of 1 to count from "funding" to "alice".

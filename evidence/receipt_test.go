@@ -11,7 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/internal/testlog"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 // storedHashes is the reference tree, built by package tlog alone.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/internal/testlog"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 func TestEncodingATransferDoesNotAllocate(t *testing.T) {

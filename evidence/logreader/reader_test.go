@@ -11,9 +11,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/internal/testlog"
 	"github.com/kalden/kalden/evidence/logreader"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 // exportLeaves exports treeSize leaves that are not records.

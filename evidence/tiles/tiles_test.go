@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/evidence/internal/testlog"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 // newOpaqueLog returns a log whose leaves are not records. An export does not decode them.

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/internal/testlog"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 var (

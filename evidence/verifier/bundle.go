@@ -6,6 +6,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/logreader"
 	"github.com/kalden/kalden/evidence/tiles"
 )
 
@@ -23,6 +24,8 @@ type bundleResult struct {
 	effectBuffer     []evidence.Effect
 	stateRecords     []stateRecord
 	lateRecords      lateRecordSet
+	// leaves receives the decoded records, unless it is nil.
+	leaves []evidence.Leaf
 }
 
 // statementEffect is an effect on Options.StatementAccountID. entry has no sequence number or running balance yet.
@@ -40,27 +43,39 @@ func (v *verification) checkBundle(bundle tiles.Tile, leaves [][]byte, keys keyS
 	}
 	result := &bundleResult{hashes: evidence.HashLeaves(leaves), eventGroups: v.emptyGroups.Get().(*eventGroups)}
 	result.rootHash = evidence.ComputeRoot(result.hashes)
-	for offset, data := range leaves {
-		index := startIndex + uint64(offset)
+	return result, v.checkLeaves(logreader.Page{StartIndex: startIndex, Leaves: leaves}, keys, result, func(offset int) error {
+		if result.hashes[offset] != storedHashes[offset] {
+			return fmt.Errorf("its hash is not the one in file %s: it was changed, moved or inserted", bundle.GetLeafTile().GetPath())
+		}
+		return nil
+	})
+}
+
+// checkLeaves adds the records of page to result. It calls checkHash for each record that is otherwise valid.
+func (v *verification) checkLeaves(page logreader.Page, keys keySet, result *bundleResult, checkHash func(offset int) error) error {
+	for offset, data := range page.Leaves {
+		index := page.StartIndex + uint64(offset)
 		leaf, err := evidence.ParseLeaf(data)
 		if err == nil {
 			err = v.checkRecord(index, &leaf, keys, result)
 		}
-		if err == nil && result.hashes[offset] != storedHashes[offset] {
-			err = fmt.Errorf("its hash is not the one in file %s: it was changed, moved or inserted", bundle.GetLeafTile().GetPath())
+		if err == nil {
+			err = checkHash(offset)
 		}
 		if err != nil {
-			return nil, &RecordError{Index: index, TransferID: leaf.TransferID, Reason: err.Error()}
+			return &RecordError{Index: index, TransferID: leaf.TransferID, Reason: err.Error()}
 		}
 		v.events.groupEvents(result.eventGroups, result.events)
 		if offset == 0 {
 			result.first = leaf
 		} else if leaf.CommitTimestamp <= result.lastCommitTimestamp {
-			return nil, newOrderError(index, &leaf, result.lastCommitTimestamp)
+			return newOrderError(index, &leaf, result.lastCommitTimestamp)
 		}
-		result.lastCommitTimestamp = leaf.CommitTimestamp
+		if result.lastCommitTimestamp = leaf.CommitTimestamp; result.leaves != nil {
+			result.leaves = append(result.leaves, leaf)
+		}
 	}
-	return result, nil
+	return nil
 }
 
 func newOrderError(index uint64, leaf *evidence.Leaf, previousTimestamp uint64) error {
@@ -101,7 +116,7 @@ func (v *verification) checkAuthor(index uint64, leaf *evidence.Leaf, keys keySe
 		}
 		if leaf.CommitTimestamp > key.revocationTimestamp+evidence.RevocationCommitDelay {
 			result.lateRecords.addRecords(leaf.KeyID, lateRecords{
-				count: 1, firstIndex: index, lastIndex: index, lastTransferID: leaf.TransferID, lastCommitTimestamp: leaf.CommitTimestamp,
+				Count: 1, FirstIndex: index, LastIndex: index, LastTransferID: leaf.TransferID, LastCommitTimestamp: leaf.CommitTimestamp,
 			})
 		}
 		result.counts.AfterRevocationCount++
@@ -126,6 +141,9 @@ func (v *verification) addEffects(index uint64, leaf *evidence.Leaf, result *bun
 	for effectIndex := range result.effectBuffer {
 		effect := &result.effectBuffer[effectIndex]
 		result.events = appendAccountEvent(result.events, index, leaf.TransferID, effect)
+		if v.historySecrets != nil {
+			result.events = appendHistoryEvent(result.events, v.historySecrets, index, leaf, effect)
+		}
 		if effect.AccountID == v.StatementAccountID && v.StatementAccountID != "" {
 			result.statementEffects = append(result.statementEffects, statementEffect{*effect, StatementEntry{
 				RecordIndex: index, TransferID: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp,

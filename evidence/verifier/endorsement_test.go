@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/internal/testlog"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 // newLogWithClockJump has recordCount records from index 11 on that were signed before the revocation of their key, and

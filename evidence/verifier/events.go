@@ -16,6 +16,9 @@ const (
 	// namespaceRecord has a transfer ID as its key: first for that record, then for those that refer to it.
 	namespaceRecord  = 't'
 	namespaceAccount = 'a'
+	// These two have an account ID as their key, and occur only for an Interval. They set and extend its Account.
+	namespaceBase    = 'b'
+	namespaceHistory = 'h'
 )
 
 // uncommittedIndex replaces the record's index in the event of a refused or cancelled request, which follows those of all records.
@@ -133,12 +136,14 @@ type partitionState struct {
 	records        map[uint64]recordState
 	holds          map[uint64]*evidence.HoldState
 	accounts       map[string]*evidence.AccountState
+	// histories holds the Account to which an element of accounts belongs, if there is one.
+	histories map[string]*Account
 }
 
 func newPartitionState() *partitionState {
 	return &partitionState{
 		requestIndexes: map[[evidence.DigestSize]byte]uint64{}, records: map[uint64]recordState{},
-		holds: map[uint64]*evidence.HoldState{}, accounts: map[string]*evidence.AccountState{},
+		holds: map[uint64]*evidence.HoldState{}, accounts: map[string]*evidence.AccountState{}, histories: map[string]*Account{},
 	}
 }
 
@@ -147,6 +152,7 @@ func (s *partitionState) clearKeys() {
 	clear(s.records)
 	clear(s.holds)
 	clear(s.accounts)
+	clear(s.histories)
 }
 
 func (s *partitionState) countKeys() int {
@@ -166,6 +172,10 @@ func (s *partitionState) applyEvent(event []byte) error {
 		}
 	case namespaceRecord:
 		err = s.applyRecordEvent(binary.BigEndian.Uint64(key), index, content[0], content[1:])
+	case namespaceBase:
+		return s.applyBaseEvent(content)
+	case namespaceHistory:
+		err = s.applyHistoryEvent(key, content)
 	default:
 		err = s.applyAccountEvent(key, content)
 	}

@@ -68,8 +68,8 @@ func (k *keyHistory) isEndorsed(commitTimestamp uint64) bool {
 
 // lateRecords describes the records of one key that exceed only evidence.RevocationCommitDelay.
 type lateRecords struct {
-	count, firstIndex                              uint64
-	lastIndex, lastTransferID, lastCommitTimestamp uint64
+	Count, FirstIndex                              uint64
+	LastIndex, LastTransferID, LastCommitTimestamp uint64
 }
 
 // lateRecordSet holds what a later endorsement must cover.
@@ -81,7 +81,7 @@ func (s *lateRecordSet) addRecords(keyID evidence.KeyID, added lateRecords) {
 		*s = lateRecordSet{}
 	}
 	if earlier, exists := (*s)[keyID]; exists {
-		added.count, added.firstIndex = earlier.count+added.count, earlier.firstIndex
+		added.Count, added.FirstIndex = earlier.Count+added.Count, earlier.FirstIndex
 	}
 	(*s)[keyID] = added
 }
@@ -89,10 +89,10 @@ func (s *lateRecordSet) addRecords(keyID evidence.KeyID, added lateRecords) {
 // checkEndorsements requires that s has all key changes of the log.
 func (s keySet) checkEndorsements(late lateRecordSet) error {
 	for _, keyID := range slices.Sorted(maps.Keys(late)) {
-		if key, records := s[keyID], late[keyID]; !key.isEndorsed(records.lastCommitTimestamp) {
-			return &RecordError{Index: records.lastIndex, TransferID: records.lastTransferID, Reason: fmt.Sprintf(
+		if key, records := s[keyID], late[keyID]; !key.isEndorsed(records.LastCommitTimestamp) {
+			return &RecordError{Index: records.LastIndex, TransferID: records.LastTransferID, Reason: fmt.Sprintf(
 				"it was signed by key %s, which record %d revoked over 25 hours before; it is the last of %d such records from record %d on, "+
-					"and no endorsement covers its commit_timestamp=%d", keyID, key.revocationIndex, records.count, records.firstIndex, records.lastCommitTimestamp)}
+					"and no endorsement covers its commit_timestamp=%d", keyID, key.revocationIndex, records.Count, records.FirstIndex, records.LastCommitTimestamp)}
 		}
 	}
 	return nil

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/evidence/internal/testlog"
 	"github.com/kalden/kalden/internal/testing/knownbug"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 // Only a running cluster or a restore can add an endorsement, and without one the log equals that of a forgery.

@@ -42,13 +42,19 @@ func getEventBounds(data []byte) (keyEnd, valueEnd int) {
 type partitions struct {
 	// hashKey selects the partition of a key, modulo partitionCount.
 	hashKey func(key []byte) uint64
-	files   []*os.File
-	writers []*bufio.Writer
+	// createSmaller creates the partitions that divide one of these. It is nil if hashKey allows none.
+	createSmaller func(pathPrefix string) (*partitions, error)
+	files         []*os.File
+	writers       []*bufio.Writer
 }
 
 func createPartitions(pathPrefix string) (*partitions, error) {
 	seed := maphash.MakeSeed()
-	return createPartitionsByHash(pathPrefix, func(key []byte) uint64 { return maphash.Bytes(seed, key) })
+	created, err := createPartitionsByHash(pathPrefix, func(key []byte) uint64 { return maphash.Bytes(seed, key) })
+	if err == nil {
+		created.createSmaller = createPartitions
+	}
+	return created, err
 }
 
 func createPartitionsByHash(pathPrefix string, hashKey func(key []byte) uint64) (*partitions, error) {

@@ -33,6 +33,7 @@ type currencyTotal struct {
 // replay combines the results of all partitions.
 type replay struct {
 	maxKeyCount int
+	visitState  func(*partitionState) error
 	// states holds *partitionState values, whose maps have grown to the size of a partition.
 	states sync.Pool
 	mutex  sync.Mutex
@@ -41,10 +42,15 @@ type replay struct {
 	failure *RecordError
 }
 
-// replayEvents checks the rules that span records. maxKeyCount 0 selects the default.
-func replayEvents(ctx context.Context, events *partitions, maxKeyCount int) (map[string]*currencyTotal, error) {
-	run := replay{maxKeyCount: cmp.Or(maxKeyCount, defaultMaxPartitionKeys), totals: map[string]*currencyTotal{}}
-	if err := run.replayPartitions(ctx, events, min(runtime.GOMAXPROCS(0), maxReplayWorkerCount)); err != nil {
+// replayEvents checks the rules that span records. maxKeyCount 0 selects the default. visitState, if not nil,
+// receives the final state of each partition in order, so the replay is then sequential.
+func replayEvents(ctx context.Context, events *partitions, maxKeyCount int, visitState func(*partitionState) error) (map[string]*currencyTotal, error) {
+	run := replay{maxKeyCount: cmp.Or(maxKeyCount, defaultMaxPartitionKeys), visitState: visitState, totals: map[string]*currencyTotal{}}
+	workerCount := min(runtime.GOMAXPROCS(0), maxReplayWorkerCount)
+	if visitState != nil {
+		workerCount = 1
+	}
+	if err := run.replayPartitions(ctx, events, workerCount); err != nil {
 		return nil, err
 	}
 	if run.failure != nil {
@@ -76,7 +82,7 @@ func (r *replay) replayPartitions(ctx context.Context, events *partitions, worke
 			if err := r.replayInMemory(events, index); !errors.Is(err, errTooManyKeys) {
 				return err
 			}
-			smaller, err := createPartitions(events.files[index].Name())
+			smaller, err := events.createSmaller(events.files[index].Name())
 			if err != nil {
 				return err
 			}
@@ -98,7 +104,7 @@ func (r *replay) replayInMemory(events *partitions, index int) error {
 	defer r.states.Put(state)
 	state.clearKeys()
 	err := events.readEvents(index, func(event []byte) error {
-		if state.countKeys() > r.maxKeyCount {
+		if state.countKeys() > r.maxKeyCount && events.createSmaller != nil {
 			return errTooManyKeys
 		}
 		return state.applyEvent(event)
@@ -113,6 +119,9 @@ func (r *replay) replayInMemory(events *partitions, index int) error {
 	}
 	if err == nil {
 		r.addBalances(state.accounts)
+	}
+	if err == nil && r.visitState != nil {
+		err = r.visitState(state)
 	}
 	return err
 }

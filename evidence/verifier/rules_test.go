@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/internal/testlog"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 const holdTimeoutSeconds = 60

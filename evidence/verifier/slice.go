@@ -170,7 +170,7 @@ func VerifyEvents(ctx context.Context, temporaryDirectory string, readEvents fun
 	if err := readEvents(events.writeEvent); err != nil {
 		return nil, err
 	}
-	totals, err := replayEvents(ctx, events, 0)
+	totals, err := replayEvents(ctx, events, 0, nil)
 	sums := BalanceSums{}
 	for currency, total := range totals {
 		sums[currency] = &total.sum

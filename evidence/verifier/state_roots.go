@@ -38,8 +38,19 @@ func (v *verification) checkStateRoots(ctx context.Context, pathPrefix string) e
 	if len(v.stateRecords) == 0 || v.SkipsStateRoots {
 		return nil
 	}
-	var fixed, rotated rootGroup
-	for _, record := range v.stateRecords {
+	fixed, rotated, err := groupStateRoots(v.stateRecords)
+	if err == nil {
+		err = v.checkRootGroup(ctx, pathPrefix+"-fixed", fixed)
+	}
+	if err != nil {
+		return err
+	}
+	return v.checkRootGroup(ctx, pathPrefix, rotated)
+}
+
+// groupStateRoots checks the order of all state records of a log.
+func groupStateRoots(records []stateRecord) (fixed, rotated rootGroup, _ error) {
+	for _, record := range records {
 		var reason string
 		switch {
 		case record.Type == evidence.TypeStateRoot && rotated.hasSecretAt(record.StateRoot.CutoffTimestamp):
@@ -56,13 +67,10 @@ func (v *verification) checkStateRoots(ctx context.Context, pathPrefix string) e
 			reason = fmt.Sprintf("request_digest=%x is not that of state secret %d", record.RequestDigest, len(rotated.secrets)+1)
 		}
 		if reason != "" {
-			return &RecordError{Index: record.index, TransferID: record.TransferID, Reason: reason}
+			return fixed, rotated, &RecordError{Index: record.index, TransferID: record.TransferID, Reason: reason}
 		}
 	}
-	if err := v.checkRootGroup(ctx, pathPrefix+"-fixed", fixed); err != nil {
-		return err
-	}
-	return v.checkRootGroup(ctx, pathPrefix, rotated)
+	return fixed, rotated, nil
 }
 
 // rootGroup has the roots whose entries have the same salts.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/internal/testlog"
 	"github.com/kalden/kalden/evidence/statetree"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 func TestRootsOfNumberedSecretsFollowThoseOfAnEarlierRelease(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/statetree"
 	"github.com/kalden/kalden/evidence/tiles"
 )
 
@@ -79,19 +80,7 @@ func VerifySnapshot(ctx context.Context, snapshot *tiles.Snapshot, options Optio
 	if err := run.checkLog(ctx); err != nil {
 		return nil, err
 	}
-	if options.ListUncommittedDigests != nil {
-		err := options.ListUncommittedDigests(func(digest [evidence.DigestSize]byte) error {
-			return run.events.writeEvent(endEvent(appendRecordPosition(beginEvent(nil, namespaceRequest, digest[:]), uncommittedIndex, 0), 0))
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	totals, err := replayEvents(ctx, run.events, options.maxPartitionKeys)
-	if err == nil {
-		run.report.Currencies, err = summarizeCurrencies(totals)
-	}
-	if err != nil {
+	if err := run.checkEvents(ctx, nil); err != nil {
 		return nil, err
 	}
 	run.events.closeFiles()
@@ -113,6 +102,8 @@ type verification struct {
 	signatures  evidence.SignatureCache
 	emptyGroups sync.Pool
 	postingSeed string
+	// historySecrets, if not nil, salts the entries of the events in namespaceHistory.
+	historySecrets statetree.Secrets
 	// keys belongs to the pipeline's first stage, and the remaining fields to its last.
 	keys                keySet
 	report              *Report
@@ -167,6 +158,23 @@ func (v *verification) checkLog(ctx context.Context) error {
 	return v.checkEnd()
 }
 
+// checkEvents follows the events of the last record. visitState is that of replayEvents.
+func (v *verification) checkEvents(ctx context.Context, visitState func(*partitionState) error) error {
+	if v.ListUncommittedDigests != nil {
+		err := v.ListUncommittedDigests(func(digest [evidence.DigestSize]byte) error {
+			return v.events.writeEvent(endEvent(appendRecordPosition(beginEvent(nil, namespaceRequest, digest[:]), uncommittedIndex, 0), 0))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	totals, err := replayEvents(ctx, v.events, v.maxPartitionKeys, visitState)
+	if err == nil {
+		v.report.Currencies, err = summarizeCurrencies(totals)
+	}
+	return err
+}
+
 // checkEnd follows the last bundle.
 func (v *verification) checkEnd() error {
 	if err := v.builder.EmitPartialTiles(); err != nil {
@@ -176,6 +184,11 @@ func (v *verification) checkEnd() error {
 		return fmt.Errorf("the %d records do not have the root hash in the checkpoint: records were changed, removed, reordered or inserted",
 			v.checkpoint.TreeSize)
 	}
+	return v.checkCheckpointKeys()
+}
+
+// checkCheckpointKeys requires that v.keys has all key changes of the log.
+func (v *verification) checkCheckpointKeys() error {
 	for _, checkpoint := range []*evidence.Checkpoint{&v.original, v.earlier} {
 		if checkpoint != nil {
 			if err := v.keys.checkCheckpointKey(checkpoint); err != nil {
@@ -203,15 +216,31 @@ func (v *verification) readBundle(bundleIndex uint64) func() (*bundleResult, err
 
 func (v *verification) consumeBundle(result *bundleResult) error {
 	startIndex := v.builder.Tree.Size
+	endIndex := startIndex + uint64(len(result.hashes))
+	if err := v.addResult(startIndex, endIndex, result); err != nil {
+		return err
+	}
+	if earlier := v.earlier; earlier != nil && startIndex < earlier.TreeSize && earlier.TreeSize <= endIndex &&
+		v.builder.Tree.ComputeRoot(result.hashes[:earlier.TreeSize-startIndex]) != earlier.RootHash {
+		return newRewriteError(earlier)
+	}
+	if len(result.hashes) < evidence.BundleSize {
+		v.partialHashes = result.hashes
+		return nil
+	}
+	return v.builder.AppendBundle(result.rootHash)
+}
+
+func newRewriteError(earlier *evidence.Checkpoint) error {
+	return fmt.Errorf("records 0 to %d differ from those under the earlier checkpoint: history was rewritten", earlier.TreeSize-1)
+}
+
+// addResult takes the result of the records in [startIndex, endIndex), in log order.
+func (v *verification) addResult(startIndex, endIndex uint64, result *bundleResult) error {
 	if result.first.CommitTimestamp <= v.lastCommitTimestamp {
 		return newOrderError(startIndex, &result.first, v.lastCommitTimestamp)
 	}
 	v.lastCommitTimestamp = result.lastCommitTimestamp
-	endIndex := startIndex + uint64(len(result.hashes))
-	if earlier := v.earlier; earlier != nil && startIndex < earlier.TreeSize && earlier.TreeSize <= endIndex &&
-		v.builder.Tree.ComputeRoot(result.hashes[:earlier.TreeSize-startIndex]) != earlier.RootHash {
-		return fmt.Errorf("records 0 to %d differ from those under the earlier checkpoint: history was rewritten", earlier.TreeSize-1)
-	}
 	v.report.addBundle(result)
 	v.stateRecords = append(v.stateRecords, result.stateRecords...)
 	for keyID, records := range result.lateRecords {
@@ -220,11 +249,7 @@ func (v *verification) consumeBundle(result *bundleResult) error {
 	if v.ReportProgress != nil {
 		v.ReportProgress(endIndex, v.checkpoint.TreeSize)
 	}
-	if len(result.hashes) < evidence.BundleSize {
-		v.partialHashes = result.hashes
-		return nil
-	}
-	return v.builder.AppendBundle(result.rootHash)
+	return nil
 }
 
 func (v *verification) compareTile(tile tiles.Tile, expected []tlog.Hash) error {

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/internal/testlog"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 func newFilledLog(treeSize int) *testlog.Log {

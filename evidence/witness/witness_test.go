@@ -15,8 +15,8 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/internal/testlog"
 	"github.com/kalden/kalden/evidence/witness"
+	"github.com/kalden/kalden/internal/testing/testlog"
 )
 
 type cosigner struct {

@@ -60,6 +60,8 @@ type Manifest struct {
 	IsFork bool `json:"is_fork,omitempty"`
 	// Attestation is a gateway's signed attestation.State of the segments and of Unsealed, or empty.
 	Attestation []byte `json:"attestation,omitempty"`
+	// Snapshots is the input of statesnapshot.Backup.OpenCatalog. Earlier writers drop it.
+	Snapshots []byte `json:"snapshots,omitempty"`
 	// ClusterID repeats the content of OwnerPath, which may be lost.
 	ClusterID string `json:"cluster_id,omitempty"`
 	// GatewayURLs is empty in the manifest of an earlier writer.

@@ -47,14 +47,19 @@ func writeObject(store tiles.Store, content []byte) (hash string, err error) {
 	return hash, store.WriteFile(GetObjectPath(hash), content)
 }
 
-// ReadObject fails with ErrDamaged unless the content has hash.
+// ReadObject is ReadHashedFile for a segment or a list.
 func ReadObject(store tiles.Store, hash string) ([]byte, error) {
-	if !fs.ValidPath(GetObjectPath(hash)) {
+	return ReadHashedFile(store, GetObjectPath(hash), hash)
+}
+
+// ReadHashedFile fails with ErrDamaged unless the content of path has hash.
+func ReadHashedFile(store tiles.Store, path, hash string) ([]byte, error) {
+	if !fs.ValidPath(path) {
 		return nil, fmt.Errorf("object name=%q is not a hash", hash)
 	}
-	content, err := store.ReadFile(GetObjectPath(hash))
+	content, err := store.ReadFile(path)
 	if err == nil && ComputeHash(content) != hash {
-		err = fmt.Errorf("file %s %w: its SHA-256 hash is not its name", GetObjectPath(hash), ErrDamaged)
+		err = fmt.Errorf("file %s %w: its SHA-256 hash is not its name", path, ErrDamaged)
 	}
 	return content, err
 }

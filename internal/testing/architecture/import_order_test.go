@@ -21,6 +21,7 @@ const (
 // subdirectories that are not listed, and imports only components of lower layers.
 var layers = [][]string{
 	{"internal/base/durable", "internal/base/scratchdb", "internal/base/tagged", "internal/base/textfile"},
+	{"internal/base/codec"},
 	// The public packages come next, so they import nothing of the database.
 	{"api", "evidence"},
 	{"client"},

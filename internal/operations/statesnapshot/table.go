@@ -1,0 +1,185 @@
+package statesnapshot
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/operations/backupformat"
+)
+
+// defaultChunkBytes is part of the format, because a verification compares the hashes of recomputed files.
+const defaultChunkBytes = 1 << 20
+
+// PathPrefix begins the path of every file of this package.
+const PathPrefix = "snapshots/"
+
+// ErrFileLost reports that a file of this package is missing, damaged or unreadable.
+var ErrFileLost = errors.New("a file of the state snapshots is lost")
+
+// GetFilePath returns the path of the file with hash.
+func GetFilePath(hash string) string { return fmt.Sprintf("%s%.2s/%s", PathPrefix, hash, hash) }
+
+func (b *Backup) readFile(hash string) ([]byte, error) {
+	content, err := backupformat.ReadHashedFile(b.Store, GetFilePath(hash), hash)
+	if backupformat.IsLost(err) {
+		return nil, fmt.Errorf("%w: %w", ErrFileLost, err)
+	}
+	return content, err
+}
+
+func (b *Backup) writeFile(content []byte) (hash string, err error) {
+	if len(content) > tiles.MaxFileSize {
+		return "", fmt.Errorf("a file of the snapshot has %d bytes, expected at most %d", len(content), tiles.MaxFileSize)
+	}
+	hash = backupformat.ComputeHash(content)
+	return hash, b.Store.WriteFile(GetFilePath(hash), content)
+}
+
+// A table is a sequence of rows with ascending keys, divided into chunks. It is named by the hash of the list of
+// its chunks, or by the empty string if it has none.
+type row struct {
+	key   uint64
+	value []byte
+}
+
+type chunk struct {
+	firstKey uint64
+	hash     string
+}
+
+func (b *Backup) readChunkList(tableHash string) (chunks []chunk, _ error) {
+	if tableHash == "" {
+		return nil, nil
+	}
+	content, err := b.readFile(tableHash)
+	if err != nil {
+		return nil, err
+	}
+	reader := codec.NewReader(content)
+	for reader.Len() > 0 {
+		chunks = append(chunks, chunk{reader.ReadUint64(), hex.EncodeToString(reader.ReadFixed(sha256.Size))})
+	}
+	return chunks, wrapDecodingError(tableHash, reader.Err())
+}
+
+func wrapDecodingError(hash string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("file %s %w: %w", GetFilePath(hash), backupformat.ErrDamaged, err)
+}
+
+// findChunk returns the index of the only chunk that can have key, in a table whose keys are distinct. It returns 0 for no chunks.
+func findChunk(chunks []chunk, key uint64) int {
+	return max(0, sort.Search(len(chunks), func(index int) bool { return chunks[index].firstKey > key })-1)
+}
+
+// encodeChunk writes the cutoff of the build, and then the difference of each key to the previous one, shifted by a bit that tells whether a value follows.
+func encodeChunk(cutoffTimestamp uint64, rows []row) []byte {
+	content, previousKey := codec.AppendUint64(nil, cutoffTimestamp), uint64(0)
+	for _, encoded := range rows {
+		if difference := (encoded.key - previousKey) << 1; len(encoded.value) == 0 {
+			content = codec.AppendUvarint(content, difference)
+		} else {
+			content = codec.AppendBytes(codec.AppendUvarint(content, difference|1), encoded.value)
+		}
+		previousKey = encoded.key
+	}
+	return content
+}
+
+func (b *Backup) readRows(stored chunk) (rows []row, _ error) {
+	content, err := b.readFile(stored.hash)
+	if err != nil {
+		return nil, err
+	}
+	reader := codec.NewReader(content)
+	reader.ReadUint64()
+	for decoded := (row{}); reader.Len() > 0; rows = append(rows, decoded) {
+		header := reader.ReadUvarint()
+		if decoded = (row{key: decoded.key + header>>1}); header&1 == 1 {
+			decoded.value = reader.ReadBytes()
+		}
+	}
+	return rows, wrapDecodingError(stored.hash, reader.Err())
+}
+
+// visitChunks calls decode concurrently for the rows of each chunk, and visit for the results in order.
+func visitChunks[T any](ctx context.Context, b *Backup, chunks []chunk, decode func([]row) (T, error), visit func(T) error) error {
+	return tiles.RunPipeline(ctx, 0, uint64(len(chunks)), b.getWorkerCount(), func(index uint64) func() (T, error) {
+		return func() (decoded T, _ error) {
+			rows, err := b.readRows(chunks[index])
+			if err != nil {
+				return decoded, err
+			}
+			decoded, err = decode(rows)
+			return decoded, wrapDecodingError(chunks[index].hash, err)
+		}
+	}, visit)
+}
+
+// tableWriter cuts a chunk only once it has two, so that a chunk which grows by a few rows leaves no tiny one behind.
+type tableWriter struct {
+	backup          *Backup
+	cutoffTimestamp uint64
+	chunks          []chunk
+	rows            []row
+	// byteCount estimates the size of rows after the first cutCount, which are zero or fill a chunk.
+	byteCount, cutCount int
+}
+
+func (s *Snapshot) newTableWriter() *tableWriter {
+	return &tableWriter{backup: s.backup, cutoffTimestamp: s.stateRoot.CutoffTimestamp}
+}
+
+// estimatedKeyBytes is the typical size of an encoded key.
+const estimatedKeyBytes = 4
+
+// addRow keeps added.value.
+func (w *tableWriter) addRow(added row) error {
+	w.rows = append(w.rows, added)
+	if w.byteCount += estimatedKeyBytes + len(added.value); w.byteCount < w.backup.getChunkBytes() {
+		return nil
+	}
+	err := w.writeChunk(w.cutCount)
+	w.cutCount = len(w.rows)
+	return err
+}
+
+// writeChunk stores the first rowCount rows.
+func (w *tableWriter) writeChunk(rowCount int) error {
+	if w.byteCount, w.cutCount = 0, 0; rowCount == 0 {
+		return nil
+	}
+	hash, err := w.backup.writeFile(encodeChunk(w.cutoffTimestamp, w.rows[:rowCount]))
+	w.chunks = append(w.chunks, chunk{w.rows[0].key, hash})
+	w.rows = slices.Delete(w.rows, 0, rowCount)
+	return err
+}
+
+// addChunk appends a chunk that is already stored.
+func (w *tableWriter) addChunk(stored chunk) error {
+	err := w.writeChunk(len(w.rows))
+	w.chunks = append(w.chunks, stored)
+	return err
+}
+
+func (w *tableWriter) finishTable() (tableHash string, err error) {
+	if err := w.writeChunk(len(w.rows)); err != nil || len(w.chunks) == 0 {
+		return "", err
+	}
+	var content []byte
+	for _, stored := range w.chunks {
+		if content, err = hex.AppendDecode(codec.AppendUint64(content, stored.firstKey), []byte(stored.hash)); err != nil {
+			return "", err
+		}
+	}
+	return w.backup.writeFile(content)
+}
