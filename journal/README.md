@@ -295,6 +295,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [Scaling to a thousand nodes](scale.md)
 - [A system range could shrink onto two drained nodes](shrinking-kept-drained-voters.md)
 - [One cluster in three sites](sites.md)
+- [Three sites at the target rate](three-sites-at-the-target.md)
 - [The choice of a split key read the disk on the event loop](split-key-read-on-loop.md)
 
 ## Range recovery
