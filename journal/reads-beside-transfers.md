@@ -56,3 +56,14 @@ The failed later run, at a load average of 104, had a p99 of 173 ms against a li
 - A gradual overload delays transfers by up to 0.7 s until its first reads are refused, which took 5 s in the model.
 - Unary reads that exhaust a gateway's CPU wait in their sockets, where admission control does not see them. Unary transfers of the same identity wait among them.
 - The garbage collector marks for 100 to 300 ms on three CPUs beside 7,000 connections.
+
+## A surge that never ended
+
+On six nodes, `app` at 50,000/s failed a million reads in 19 s, while 60,000/s after a ramp failed 4,066. The benchmark posts its initial transfers and then starts all reads at once, which counts as a surge.
+Ordinary reads at that load fit only at over 2.4 times the unloaded latency, so each trial failed, and the surge's own refusals kept it going. The model shows the same, with 178,000 refusals in 10 s.
+
+Reads that cost at most eight times as much as the arriving transfers now start no surge; those of `app` cost about four times as much.
+
+- A least target of 25 ms was rejected on paper, because it would triple the latency of a lightly loaded cluster.
+- Applying the factor to the end of a surge was rejected too, because the Go client withholds calls and so hides its demand.
+- Applying it also to the growth that protects the baseline failed: transfers were slow for 510 ms instead of 210.

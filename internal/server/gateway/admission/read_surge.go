@@ -9,6 +9,9 @@ const (
 	// Arrivals of reads surge if they have grown surgeFactor times as much as those of writes. Up to
 	// minYieldCost reads and maxUnloadedCost writes in two ticks are random variation.
 	surgeFactor = 1.5
+	// Reads of up to maxOrdinaryReadFactor times the cost of the arriving writes start no surge. A banking app has half of that.
+	// Such reads may fit only at a latency above the target of the yield window, so the surge would never end.
+	maxOrdinaryReadFactor = 8
 	// A trial begins firstTrialTickCount ticks into a surge, unless evidentOverloadFactor times as much arrives as is
 	// served. No job is refused before its arrival is counted by then. Later trials are trialIntervalTickCount ticks apart.
 	firstTrialTickCount, trialIntervalTickCount, evidentOverloadFactor = 20, 1200, 2
@@ -29,8 +32,10 @@ func (r *arrivalRate) beginTick() {
 	r.currentCost, r.previousCost = 0, r.currentCost
 }
 
+func (r *arrivalRate) getRecentCost() int { return r.currentCost + r.previousCost }
+
 func (r *arrivalRate) getGrowth(slackCost int) float64 {
-	return max(1, float64(r.currentCost+r.previousCost)/(2*r.usualCostPerTick+float64(slackCost)))
+	return max(1, float64(r.getRecentCost())/(2*r.usualCostPerTick+float64(slackCost)))
 }
 
 // readSurge is the state in which a flow of online reads yields to transfers, those of its own identity included (journal/reads-beside-transfers.md).
@@ -60,6 +65,11 @@ func (f *flow[I]) isSurgePossible() bool {
 	return f.queue == s.reads && !f.IsBulk && s.hasProtectedTransfers && f.active.total > max(minYieldCost, readsPerWrite*(s.writes.active.total-s.writes.activeBulk.total))
 }
 
+func (f *flow[I]) hasOrdinaryRate() bool {
+	writes := &f.queue.share.writeArrivals
+	return f.arrivals.getRecentCost() <= maxOrdinaryReadFactor*max(writes.getRecentCost(), int(2*writes.usualCostPerTick))
+}
+
 func (f *flow[I]) hasGrown() bool {
 	return f.isSurgePossible() && f.arrivals.getGrowth(minYieldCost) > surgeFactor*f.queue.share.writeArrivals.getGrowth(maxUnloadedCost)
 }
@@ -79,7 +89,7 @@ func (f *flow[I]) detectSurge() bool {
 	if hasGrown && !f.isHeavy {
 		return true
 	}
-	if !q.share.yield.hasSampler(func(sampler *latencySampler) bool {
+	if f.hasOrdinaryRate() || !q.share.yield.hasSampler(func(sampler *latencySampler) bool {
 		expectedLatency := time.Duration(float64(sampler.target) * float64(f.active.total) / max(sampler.allowedCost, minYieldCost))
 		return hasGrown && sampler.mean > sampler.target && expectedLatency > q.getLatencyLimit(sampler, surgeLatencyFactor) ||
 			f.isOverloaded() && sampler.mean > inflationFactor*sampler.usualTarget

@@ -112,3 +112,13 @@ func TestTrialEndsTheSurgeOfReadsThatFit(t *testing.T) {
 	require.Zero(t, len(m.reads.refusalDelays))
 	require.Zero(t, m.reads.queue.yieldingCount)
 }
+
+// These reads fit only at over three times their unloaded latency, so no trial would end their surge.
+func TestOrdinaryReadsThatStartSuddenlyAreNotRefused(t *testing.T) {
+	m := newModelWithProcessors(t, 1_000_000, 8)
+	m.reads.cluster, m.reads.capacity, m.reads.latency, m.reads.latencyPerItem = m.reads, 1_000_000, 10*time.Millisecond, 18*time.Microsecond
+	m.offerMixedLoad(10_000, 1_000, 2*time.Second)
+	m.reads.busyUntil = m.loop.Now() + 200*time.Millisecond
+	m.offerMixedLoad(10_000, 40_000, 10*time.Second)
+	require.Zero(t, len(m.refusalDelays)+len(m.reads.refusalDelays))
+}
