@@ -41,6 +41,16 @@ func (s *Store) surveyReplicas(survey *protocol.ReplicaSurvey) (replicas []proto
 	return replicas
 }
 
+func (s *Store) listReplicaBounds() [][2][]byte {
+	bounds := [][2][]byte{}
+	for _, r := range s.byStartKey.Values() {
+		if r.isRunning() {
+			bounds = append(bounds, [2][]byte{r.descriptor.StartKey, r.descriptor.EndKey})
+		}
+	}
+	return bounds
+}
+
 func (s *Store) surveyDamagedReplicas() (replicas []protocol.SurveyedReplica) {
 	for _, failed := range s.repairer.ListFailures() {
 		if failed.LacksSource() {

@@ -83,6 +83,9 @@ func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.Recov
 		answer.Store, answer.AbandonedStores, answer.Replicas = s.id, s.monitor.ListAbandonedStores(), s.surveyReplicas(query.Survey)
 		answer.DamagedReplicas, answer.UnconvertedOracle, answer.Disk = s.surveyDamagedReplicas(), s.handshake.probeDescriptor, s.handshake.describeDisk()
 		answer.UnknownRanges = s.listUnknownRanges(query.Survey.Spans)
+		if query.Survey.LacksQuorum {
+			answer.ReplicaBounds = s.listReplicaBounds()
+		}
 	}
 	answer.Reports, answer.SharedAnchorCount = s.handshake.observerGroup.ListWaits()
 	return answer

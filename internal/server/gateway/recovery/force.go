@@ -56,10 +56,10 @@ func (f *survivorForcer) planForces() (*planner, error) {
 			spans = append(spans, replica.Descriptor)
 		}
 	}
-	firstStores, firstNames := p.stores, p.names
+	firstSurvey := p.clusterSurvey
 	if len(spans) > 0 {
 		p.clusterSurvey = f.surveyor.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{Spans: spans}})
-		maps.Copy(p.names, firstNames) // The nodes that have a registry may have missed this survey.
+		maps.Copy(p.names, firstSurvey.names) // The nodes that have a registry may have missed this survey.
 	}
 	p.known = spans
 	p.waiting = slices.DeleteFunc(slices.Concat(p.replicas, p.damaged), func(replica surveyedReplica) bool { return len(replica.Waits) == 0 })
@@ -82,8 +82,14 @@ func (f *survivorForcer) planForces() (*planner, error) {
 	}
 	// A placement range that has just been forced has yet to learn what its survivor has missed.
 	if f.lacksDirectory = f.lacksDirectory || directoryErr != nil; len(p.commands) > 0 {
-		if err := cmp.Or(p.requireNoConflict(), p.requireSurveyedRanges(firstStores, f.lacksDirectory)); err != nil {
+		if err := cmp.Or(p.requireNoConflict(), p.requireSurveyedRanges(firstSurvey.stores, f.lacksDirectory)); err != nil {
 			return nil, err
+		}
+		// The first force excludes the lost stores, so a later refusal could not be resolved with their disks.
+		if directoryErr != nil && !f.hasForced && len(p.adoptedStores) == 0 {
+			if err := firstSurvey.requireSurvivorOfEachKey(); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if len(p.ranges) > 0 {

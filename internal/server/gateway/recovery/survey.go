@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -44,6 +46,32 @@ func (c *clusterSurvey) isUp(member protocol.Replica) bool {
 
 func (c *clusterSurvey) lacksQuorum(descriptor *protocol.Descriptor) bool {
 	return !descriptor.HasQuorum(c.isUp)
+}
+
+// requireSurvivorOfEachKey finds the ranges without a survivor, which only the directory would list.
+func (c *clusterSurvey) requireSurvivorOfEachKey() error {
+	var bounds [][2][]byte
+	for _, answer := range c.answers {
+		if slices.Contains(c.abandoned, answer.Store) || answer.Store == 0 {
+			continue
+		}
+		if answer.ReplicaBounds == nil {
+			return nil
+		}
+		bounds = append(bounds, answer.ReplicaBounds...)
+	}
+	slices.SortFunc(bounds, func(first, second [2][]byte) int { return bytes.Compare(first[0], second[0]) })
+	key := keyspace.TablePlacement.GetStartKey()
+	for _, next := range bounds {
+		if bytes.Compare(next[0], key) <= 0 && bytes.Compare(next[1], key) > 0 {
+			key = next[1]
+		}
+	}
+	if bytes.Compare(key, keyspace.TableJournal.GetEndKey()) >= 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the %s range at key=%x has no surviving replica; bring back one of its disks, or restore a backup",
+		ErrRefused, convertRange(&protocol.Descriptor{StartKey: key}, "").Table, key)
 }
 
 // gatewayRegistry unites the registries of all surveyed nodes.
