@@ -16,6 +16,8 @@ type Opening struct {
 	OverdraftLimit int64 `json:"overdraft_limit,string,omitempty"`
 	// OriginalTime is when another ledger opened an imported account, in RFC 3339. It may be empty.
 	OriginalTime string `json:"original_time,omitempty"`
+	// OwnerID names the customer that the account belongs to. It may be empty.
+	OwnerID string `json:"owner_id,omitempty"`
 }
 
 // The flags of an opening.
@@ -27,6 +29,7 @@ const (
 
 // AppendBody appends the canonical encoding of the opening.
 func (o *Opening) AppendBody(buffer []byte) []byte {
+	buffer = tagged.NewWriter(buffer).AddString(tagOwnerID, o.OwnerID).FinishBlock()
 	buffer = append(appendString(appendString(buffer, o.AccountID), o.Currency), getFlag(o.AllowNegative, openingAllowNegative)|
 		getFlag(o.OverdraftLimit != 0, openingOverdraftLimit)|getFlag(o.OriginalTime != "", openingOriginalTime))
 	if o.OverdraftLimit != 0 {
@@ -41,15 +44,16 @@ func (o *Opening) AppendBody(buffer []byte) []byte {
 // ParseOpening decodes the result of Opening.AppendBody.
 func ParseOpening(body []byte) (Opening, error) {
 	input := decoder{rest: string(body)}
+	var fields taggedFields
 	if tagged.HasBlock(body) {
-		input.readTaggedFields()
+		fields = input.readTaggedFields(TypeOpening)
 	}
-	opening := readOpening(&input)
+	opening := readOpening(&input, fields)
 	return opening, input.finishDecoding()
 }
 
-func readOpening(input *decoder) Opening {
-	opening := Opening{AccountID: input.readString("account_id"), Currency: input.readString("currency")}
+func readOpening(input *decoder, fields taggedFields) Opening {
+	opening := Opening{AccountID: input.readString("account_id"), Currency: input.readString("currency"), OwnerID: fields.ownerID}
 	flags := input.readBoundedUvarint("flags", 0, openingOriginalTime|openingOverdraftLimit)
 	if opening.AllowNegative = flags&openingAllowNegative != 0; flags&openingOverdraftLimit != 0 {
 		if opening.OverdraftLimit = input.readAmount("overdraft_limit", 1); opening.AllowNegative {

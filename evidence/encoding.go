@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math"
 	"time"
-
-	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 func appendString(buffer []byte, value string) []byte {
@@ -94,18 +92,6 @@ func (d *decoder) readTime(field string) string {
 		d.setError("%s=%q is not in RFC 3339", field, value)
 	}
 	return value
-}
-
-// readTaggedFields requires a block of tagged fields. No record type has a tag so far, so the error names the first.
-func (d *decoder) readTaggedFields() {
-	if !tagged.HasBlock(d.rest) {
-		d.setError("version=%d requires tagged fields", TaggedRecordVersion)
-	}
-	fields := tagged.NewReader(d.rest)
-	var err error
-	if d.rest, err = fields.FinishBlock(); err != nil {
-		d.setError("%w", err)
-	}
 }
 
 // getFlag returns flag if isSet, and otherwise 0.

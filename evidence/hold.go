@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+
+	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 // Hold is the body of a TypeHold record, whose transfer ID is the hold's ID. It adds Amount to the held
@@ -12,6 +14,8 @@ type Hold struct {
 	Posting
 	TimeoutSeconds uint32 `json:"timeout_seconds"`
 	Reference      string `json:"reference"`
+	// ExternalID may be empty. Each capture has it too.
+	ExternalID string `json:"external_id,omitempty"`
 }
 
 // GetExpireTimestamp returns the lowest transfer ID of the hold's expiry. Captures and voids have lower ones.
@@ -20,14 +24,16 @@ func (h *Hold) GetExpireTimestamp(holdID uint64) uint64 {
 }
 
 func (h *Hold) appendTo(buffer []byte) []byte {
+	buffer = tagged.NewWriter(buffer).AddString(tagExternalID, h.ExternalID).FinishBlock()
 	return appendString(binary.AppendUvarint(h.Posting.appendTo(buffer), uint64(h.TimeoutSeconds)), h.Reference)
 }
 
-func readHold(input *decoder) *Hold {
+func readHold(input *decoder, fields taggedFields) *Hold {
 	return &Hold{
 		Posting:        readPosting(input),
 		TimeoutSeconds: uint32(input.readBoundedUvarint("timeout_seconds", 1, math.MaxUint32)),
 		Reference:      input.readString("reference"),
+		ExternalID:     fields.externalID,
 	}
 }
 

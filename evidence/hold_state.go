@@ -59,8 +59,8 @@ func (h *HoldState) computeCapture(transfer *Transfer, expected *HoldChange) err
 	if posting.Amount = h.Remaining; !transfer.Capture.IsRemainder {
 		posting.Amount = amount
 	}
-	if transfer.Postings[0] != posting || transfer.Reference != h.Reference {
-		return fmt.Errorf("a capture of hold %d must have the posting %+v and reference %q", h.ID, posting, h.Reference)
+	if transfer.Postings[0] != posting || transfer.Reference != h.Reference || transfer.ExternalID != h.ExternalID {
+		return fmt.Errorf("a capture of hold %d must have the posting %+v and reference %q, with external_id=%q", h.ID, posting, h.Reference, h.ExternalID)
 	}
 	if amount < h.Remaining && !transfer.Capture.IsFinal {
 		expected.Released, expected.Remaining = amount, h.Remaining-amount

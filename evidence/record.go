@@ -21,7 +21,7 @@ const (
 	// ImmediateRevocationVersion has the fields of RecordVersion, and marks Record.IsImmediate.
 	ImmediateRevocationVersion = 3
 	// TaggedRecordVersion is SaltedRecordVersion for a body that starts with tagged fields, so that a request's fingerprint
-	// covers them. Each record type numbers its own tags.
+	// covers them.
 	TaggedRecordVersion = 4
 )
 
@@ -200,16 +200,17 @@ func ParseRecord(data []byte) (Record, error) {
 		}
 	}
 	record.Caller = input.readString("caller")
+	var fields taggedFields
 	if version == TaggedRecordVersion {
-		input.readTaggedFields()
+		fields = input.readTaggedFields(record.Type)
 	}
 	switch record.Type {
 	case TypeTransfer:
-		record.Transfer = readTransfer(&input)
+		record.Transfer = readTransfer(&input, fields)
 	case TypeOpening:
-		record.Opening = readOpening(&input)
+		record.Opening = readOpening(&input, fields)
 	case TypeHold:
-		record.Hold = readHold(&input)
+		record.Hold = readHold(&input, fields)
 	case TypeVoid, TypeExpiry:
 		record.Release = readRelease(&input)
 	case TypeAccountUpdate:

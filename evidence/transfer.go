@@ -3,6 +3,8 @@ package evidence
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 // Posting subtracts Amount, which is positive, from one account and adds it to another.
@@ -26,6 +28,8 @@ type Transfer struct {
 	Reverses uint64 `json:"reverses,string,omitempty"`
 	// Capture requires exactly one posting, and excludes the three fields above.
 	Capture *Capture `json:"capture,omitempty"`
+	// ExternalID identifies the payment in another system, and need not be unique. It excludes Reverses.
+	ExternalID string `json:"external_id,omitempty"`
 }
 
 // ListCounterparties returns the other account of each posting that names accountID, in order and without
@@ -74,6 +78,7 @@ func readPosting(input *decoder) Posting {
 
 // AppendBody appends the canonical encoding of the transfer.
 func (t *Transfer) AppendBody(buffer []byte) []byte {
+	buffer = tagged.NewWriter(buffer).AddString(tagExternalID, t.ExternalID).FinishBlock()
 	buffer = binary.AppendUvarint(buffer, uint64(len(t.Postings)))
 	for index := range t.Postings {
 		buffer = t.Postings[index].appendTo(buffer)
@@ -96,13 +101,13 @@ func (t *Transfer) AppendBody(buffer []byte) []byte {
 	return buffer
 }
 
-func readTransfer(input *decoder) Transfer {
+func readTransfer(input *decoder, fields taggedFields) Transfer {
 	const minimumPostingSize = 4
 	postings := make([]Posting, input.readBoundedUvarint("posting_count", 1, uint64(len(input.rest)/minimumPostingSize)))
 	for index := range postings {
 		postings[index] = readPosting(input)
 	}
-	transfer := Transfer{Postings: postings, ValueDate: input.readString("value_date"), Reference: input.readString("reference")}
+	transfer := Transfer{Postings: postings, ValueDate: input.readString("value_date"), Reference: input.readString("reference"), ExternalID: fields.externalID}
 	if input.rest == "" {
 		return transfer
 	}
@@ -111,7 +116,9 @@ func readTransfer(input *decoder) Transfer {
 	case options&^optionForce == optionOriginalTime:
 		transfer.OriginalTime = input.readTime("original_time")
 	case options&^optionForce == optionReverses:
-		transfer.Reverses = input.readTimestamp("reverses")
+		if transfer.Reverses = input.readTimestamp("reverses"); transfer.ExternalID != "" {
+			input.setError("external_id=%q is not valid in a reversal", transfer.ExternalID)
+		}
 	case options == optionCapture && len(postings) == 1:
 		transfer.Capture = readCapture(input)
 	case options != optionForce:

@@ -37,6 +37,7 @@ func newAccountOpenCommand() *cobra.Command {
 			return printAccount(command, account)
 		})
 	command.Flags().StringVar(&request.Currency, "currency", "", "currency, such as EUR")
+	command.Flags().StringVar(&request.OwnerId, "owner-id", "", "the customer that the account belongs to, permanently")
 	command.Flags().BoolVar(&request.AllowNegative, "allow-negative", false, "let the balance fall below zero")
 	command.Flags().Int64Var(&request.OverdraftLimit, "overdraft-limit", 0, "how far the balance may fall below zero, in minor units")
 	cobra.CheckErr(command.MarkFlagRequired("currency"))

@@ -35,6 +35,7 @@ func newHoldCreateCommand() *cobra.Command {
 	})
 	command.Flags().DurationVar(&timeout, "expires-in", 0, "time until the hold expires, such as 90s or 168h")
 	command.Flags().StringVar(&request.Reference, "reference", "", referenceUsage)
+	command.Flags().StringVar(&request.ExternalId, "external-id", "", externalIDUsage)
 	cobra.CheckErr(command.MarkFlagRequired("expires-in"))
 	return command
 }
@@ -77,6 +78,7 @@ func newHoldShowCommand() *cobra.Command {
 			return printResult(command, hold, func(output io.Writer) {
 				fmt.Fprintf(output, "Hold ID\t%d\nState\t%s\nReserves\t%d %s from %s to %s\nCaptured\t%d\nExpires\t%s\nReference\t%q\n", hold.HoldId, hold.State,
 					hold.Amount, hold.Currency, hold.DebitAccountId, hold.CreditAccountId, hold.CapturedAmount, hold.ExpireTime, hold.Reference)
+				printIfSet(output, "External ID", hold.ExternalId)
 			})
 		})
 }

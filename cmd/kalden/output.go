@@ -92,3 +92,10 @@ func printIfSet[T comparable](output io.Writer, label string, value T) {
 		fmt.Fprintf(output, "%s\t%v\n", label, value)
 	}
 }
+
+// printQuotedIfSet is printIfSet for text that may hold a tab or a line break.
+func printQuotedIfSet(output io.Writer, label, text string) {
+	if text != "" {
+		fmt.Fprintf(output, "%s\t%q\n", label, text)
+	}
+}

@@ -41,8 +41,9 @@ func parseRecordID(field, text string) (uint64, error) {
 }
 
 const (
-	referenceUsage = "up to 140 characters; permanent, so not for personal data"
-	forceUsage     = "skip the check of funds; needs the role force"
+	referenceUsage  = "up to 140 characters; permanent, so not for personal data"
+	externalIDUsage = "the ID of the payment in another system, up to 35 characters"
+	forceUsage      = "skip the check of funds; needs the role force"
 )
 
 // newOperationCommand makes command post operation once parseArguments has completed it, and fail unless it
@@ -87,6 +88,7 @@ func newTransferCommand() *cobra.Command {
 	})
 	flags.StringVar(&request.ValueDate, "value-date", "", "value date as YYYY-MM-DD")
 	flags.StringVar(&request.Reference, "reference", "", referenceUsage)
+	flags.StringVar(&request.ExternalId, "external-id", "", externalIDUsage)
 	flags.BoolVar(&request.Force, "force", false, forceUsage)
 	flags.StringVar(&request.OriginalTime, "original-time", "", "when another ledger posted the transfer, as an RFC 3339 `TIME`; needs the role import")
 	command.AddCommand(newTransferReverseCommand(), newTransferShowCommand())
@@ -122,6 +124,7 @@ func newTransferShowCommand() *cobra.Command {
 					fmt.Fprintf(output, "Posting\t%d %s from %s to %s\n", posting.Amount, posting.Currency, posting.DebitAccountId, posting.CreditAccountId)
 				}
 				fmt.Fprintf(output, "Reference\t%q\n", transfer.Reference)
+				printIfSet(output, "External ID", transfer.ExternalId)
 				printIfSet(output, "Value date", transfer.ValueDate)
 				printIfSet(output, "Original time", transfer.OriginalTime)
 				printIfSet(output, "Forced", transfer.Force)

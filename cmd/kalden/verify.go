@@ -230,6 +230,7 @@ func printRecordBody(output io.Writer, record *evidence.Record) {
 			fmt.Fprintf(output, "Posting\t%s\n", formatPosting(posting))
 		}
 		fmt.Fprintf(output, "Value date\t%q\nReference\t%q\n", transfer.ValueDate, transfer.Reference)
+		printQuotedIfSet(output, "External ID", transfer.ExternalID)
 		printIfSet(output, "Forced", transfer.Force)
 		printIfSet(output, "Reverses", transfer.Reverses)
 		printIfSet(output, "Original time", transfer.OriginalTime)
@@ -239,10 +240,12 @@ func printRecordBody(output io.Writer, record *evidence.Record) {
 	case evidence.TypeOpening:
 		fmt.Fprintf(output, "Opened account\t%q in %q, allow_negative=%t\n", opening.AccountID, opening.Currency, opening.AllowNegative)
 		printIfSet(output, "Overdraft limit", opening.OverdraftLimit)
+		printQuotedIfSet(output, "Owner ID", opening.OwnerID)
 		printIfSet(output, "Original time", opening.OriginalTime)
 	case evidence.TypeHold:
 		fmt.Fprintf(output, "Hold, not a payment\t%s\nExpires\t%s\nReference\t%q\n",
 			formatPosting(record.Hold.Posting), formatTimestamp(record.Hold.GetExpireTimestamp(record.TransferID)), record.Hold.Reference)
+		printQuotedIfSet(output, "External ID", record.Hold.ExternalID)
 	case evidence.TypeVoid, evidence.TypeExpiry:
 		fmt.Fprintf(output, "Released\t%d minor units of hold %d on %q, by a %s\n", record.Release.Released, record.Release.HoldID, record.Release.DebitAccountID, record.Type)
 	case evidence.TypeAccountUpdate:

@@ -428,6 +428,7 @@ type SealedRecord struct {
 	Force        bool   `protobuf:"varint,13,opt,name=force,proto3" json:"force,omitempty"`
 	OriginalTime string `protobuf:"bytes,14,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
 	Reverses     uint64 `protobuf:"varint,15,opt,name=reverses,proto3" json:"reverses,omitempty"`
+	ExternalId   string `protobuf:"bytes,25,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	// Set for a hold, without a request key.
 	Hold *CreateHoldRequest `protobuf:"bytes,16,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Set for a capture, a void and an expiry.
@@ -575,6 +576,13 @@ func (x *SealedRecord) GetReverses() uint64 {
 		return x.Reverses
 	}
 	return 0
+}
+
+func (x *SealedRecord) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
 }
 
 func (x *SealedRecord) GetHold() *CreateHoldRequest {
@@ -1905,7 +1913,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1f\n" +
 	"\vleaves_only\x18\x03 \x01(\bR\n" +
 	"leavesOnly\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xc7\x05\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xe8\x05\n" +
 	"\fSealedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\fR\x04leaf\x12\x12\n" +
@@ -1924,7 +1932,9 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\aaccount\x18\f \x01(\v2\x1d.kalden.v1.OpenAccountRequestR\aaccount\x12\x14\n" +
 	"\x05force\x18\r \x01(\bR\x05force\x12#\n" +
 	"\roriginal_time\x18\x0e \x01(\tR\foriginalTime\x12\x1a\n" +
-	"\breverses\x18\x0f \x01(\x04R\breverses\x120\n" +
+	"\breverses\x18\x0f \x01(\x04R\breverses\x12\x1f\n" +
+	"\vexternal_id\x18\x19 \x01(\tR\n" +
+	"externalId\x120\n" +
 	"\x04hold\x18\x10 \x01(\v2\x1c.kalden.v1.CreateHoldRequestR\x04hold\x126\n" +
 	"\vhold_change\x18\x11 \x01(\v2\x15.kalden.v1.HoldChangeR\n" +
 	"holdChange\x127\n" +

@@ -29,7 +29,9 @@ type ImportedTransfer struct {
 	ValueDate string     `protobuf:"bytes,2,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
 	Reference string     `protobuf:"bytes,3,opt,name=reference,proto3" json:"reference,omitempty"`
 	// When the other ledger posted it, in RFC 3339. Required.
-	OriginalTime  string `protobuf:"bytes,4,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	OriginalTime string `protobuf:"bytes,4,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	// As in TransferRequest.
+	ExternalId    string `protobuf:"bytes,5,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *ImportedTransfer) GetReference() string {
 func (x *ImportedTransfer) GetOriginalTime() string {
 	if x != nil {
 		return x.OriginalTime
+	}
+	return ""
+}
+
+func (x *ImportedTransfer) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
 	}
 	return ""
 }
@@ -234,13 +243,15 @@ var File_kalden_v1_import_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_import_proto_rawDesc = "" +
 	"\n" +
-	"\x16kalden/v1/import.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x16kalden/v1/ledger.proto\"\xa4\x01\n" +
+	"\x16kalden/v1/import.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x16kalden/v1/ledger.proto\"\xc5\x01\n" +
 	"\x10ImportedTransfer\x12.\n" +
 	"\bpostings\x18\x01 \x03(\v2\x12.kalden.v1.PostingR\bpostings\x12\x1d\n" +
 	"\n" +
 	"value_date\x18\x02 \x01(\tR\tvalueDate\x12\x1c\n" +
 	"\treference\x18\x03 \x01(\tR\treference\x12#\n" +
-	"\roriginal_time\x18\x04 \x01(\tR\foriginalTime\"\xd7\x01\n" +
+	"\roriginal_time\x18\x04 \x01(\tR\foriginalTime\x12\x1f\n" +
+	"\vexternal_id\x18\x05 \x01(\tR\n" +
+	"externalId\"\xd7\x01\n" +
 	"\x16ImportTransfersRequest\x12\x1b\n" +
 	"\timport_id\x18\x01 \x01(\tR\bimportId\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +

@@ -404,7 +404,9 @@ type OpenAccountRequest struct {
 	// How far the balance, less the held amount, may fall below zero. It must be 0 with allow_negative.
 	OverdraftLimit int64 `protobuf:"varint,4,opt,name=overdraft_limit,json=overdraftLimit,proto3" json:"overdraft_limit,omitempty"`
 	// For an import: when another ledger opened the account, in RFC 3339. It needs the role import.
-	OriginalTime  string `protobuf:"bytes,5,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	OriginalTime string `protobuf:"bytes,5,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	// Optional and permanent: the customer that ListAccounts finds the account by, with the syntax of id.
+	OwnerId       string `protobuf:"bytes,6,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +472,13 @@ func (x *OpenAccountRequest) GetOverdraftLimit() int64 {
 func (x *OpenAccountRequest) GetOriginalTime() string {
 	if x != nil {
 		return x.OriginalTime
+	}
+	return ""
+}
+
+func (x *OpenAccountRequest) GetOwnerId() string {
+	if x != nil {
+		return x.OwnerId
 	}
 	return ""
 }
@@ -1159,6 +1168,7 @@ type Entry struct {
 	HoldId uint64 `protobuf:"varint,11,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	// For an imported transfer, when another ledger posted it, in the format of commit_time; otherwise empty.
 	OriginalTime  string `protobuf:"bytes,12,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	ExternalId    string `protobuf:"bytes,13,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1283,13 @@ func (x *Entry) GetHoldId() uint64 {
 func (x *Entry) GetOriginalTime() string {
 	if x != nil {
 		return x.OriginalTime
+	}
+	return ""
+}
+
+func (x *Entry) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
 	}
 	return ""
 }
@@ -1425,7 +1442,10 @@ type TransferRequest struct {
 	// Skips the check of funds, and debits an account with DEBITS_FROZEN. It needs the role force.
 	Force bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
 	// For an import: when another ledger posted the transfer, in RFC 3339. It needs the role import.
-	OriginalTime  string `protobuf:"bytes,6,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	OriginalTime string `protobuf:"bytes,6,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	// Optional: the ID of the payment in another system, which ListTransfers finds it by. Up to 35 characters, none of them
+	// a control character. It is stored permanently, and need not be unique.
+	ExternalId    string `protobuf:"bytes,7,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1518,13 @@ func (x *TransferRequest) GetForce() bool {
 func (x *TransferRequest) GetOriginalTime() string {
 	if x != nil {
 		return x.OriginalTime
+	}
+	return ""
+}
+
+func (x *TransferRequest) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
 	}
 	return ""
 }
@@ -1587,7 +1614,9 @@ type CreateHoldRequest struct {
 	// The time until the hold expires. Required.
 	TimeoutSeconds uint32 `protobuf:"varint,6,opt,name=timeout_seconds,json=timeoutSeconds,proto3" json:"timeout_seconds,omitempty"`
 	// As in TransferRequest. Each capture has it too.
-	Reference     string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	// As in TransferRequest. Each capture has it too.
+	ExternalId    string `protobuf:"bytes,8,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1667,6 +1696,13 @@ func (x *CreateHoldRequest) GetTimeoutSeconds() uint32 {
 func (x *CreateHoldRequest) GetReference() string {
 	if x != nil {
 		return x.Reference
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
 	}
 	return ""
 }
@@ -1853,6 +1889,7 @@ type Hold struct {
 	// From when captures are refused, in RFC 3339, in UTC with nine fractional digits.
 	ExpireTime    string     `protobuf:"bytes,9,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	State         Hold_State `protobuf:"varint,10,opt,name=state,proto3,enum=kalden.v1.Hold_State" json:"state,omitempty"`
+	ExternalId    string     `protobuf:"bytes,15,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1955,6 +1992,13 @@ func (x *Hold) GetState() Hold_State {
 		return x.State
 	}
 	return Hold_STATE_UNSPECIFIED
+}
+
+func (x *Hold) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
 }
 
 type TransferResult struct {
@@ -2339,6 +2383,7 @@ type Transfer struct {
 	Force  bool   `protobuf:"varint,11,opt,name=force,proto3" json:"force,omitempty"`
 	// For an imported transfer, in RFC 3339, in UTC with nine fractional digits; otherwise empty.
 	OriginalTime  string `protobuf:"bytes,12,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	ExternalId    string `protobuf:"bytes,15,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2457,6 +2502,13 @@ func (x *Transfer) GetOriginalTime() string {
 	return ""
 }
 
+func (x *Transfer) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
+	}
+	return ""
+}
+
 type GetEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransferId    uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
@@ -2520,6 +2572,7 @@ type TransferEvidence struct {
 	Postings      []*Posting `protobuf:"bytes,8,rep,name=postings,proto3" json:"postings,omitempty"`
 	ValueDate     string     `protobuf:"bytes,9,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
 	Reference     string     `protobuf:"bytes,10,opt,name=reference,proto3" json:"reference,omitempty"`
+	ExternalId    string     `protobuf:"bytes,12,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2627,6 +2680,13 @@ func (x *TransferEvidence) GetValueDate() string {
 func (x *TransferEvidence) GetReference() string {
 	if x != nil {
 		return x.Reference
+	}
+	return ""
+}
+
+func (x *TransferEvidence) GetExternalId() string {
+	if x != nil {
+		return x.ExternalId
 	}
 	return ""
 }
@@ -3401,13 +3461,14 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x16kalden/v1/ledger.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xb5\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xd0\x01\n" +
 	"\x12OpenAccountRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
 	"\x0eallow_negative\x18\x03 \x01(\bR\rallowNegative\x12'\n" +
 	"\x0foverdraft_limit\x18\x04 \x01(\x03R\x0eoverdraftLimit\x12#\n" +
-	"\roriginal_time\x18\x05 \x01(\tR\foriginalTime\"\xf9\x02\n" +
+	"\roriginal_time\x18\x05 \x01(\tR\foriginalTime\x12\x19\n" +
+	"\bowner_id\x18\x06 \x01(\tR\aownerId\"\xf9\x02\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
@@ -3471,7 +3532,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x02to\x18\b \x01(\tR\x02to\x12\x1b\n" +
 	"\ttime_zone\x18\t \x01(\tR\btimeZone\x12!\n" +
 	"\famounts_only\x18\n" +
-	" \x01(\bR\vamountsOnly\"\xa0\x03\n" +
+	" \x01(\bR\vamountsOnly\"\xc1\x03\n" +
 	"\x05Entry\x12'\n" +
 	"\x0fsequence_number\x18\x01 \x01(\x04R\x0esequenceNumber\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -3488,7 +3549,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\breverses\x18\n" +
 	" \x01(\x04R\breverses\x12\x17\n" +
 	"\ahold_id\x18\v \x01(\x04R\x06holdId\x12#\n" +
-	"\roriginal_time\x18\f \x01(\tR\foriginalTime\"\x87\x01\n" +
+	"\roriginal_time\x18\f \x01(\tR\foriginalTime\x12\x1f\n" +
+	"\vexternal_id\x18\r \x01(\tR\n" +
+	"externalId\"\x87\x01\n" +
 	"\x13ListEntriesResponse\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.kalden.v1.EntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1c\n" +
@@ -3497,7 +3560,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x10debit_account_id\x18\x01 \x01(\tR\x0edebitAccountId\x12*\n" +
 	"\x11credit_account_id\x18\x02 \x01(\tR\x0fcreditAccountId\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1a\n" +
-	"\bcurrency\x18\x04 \x01(\tR\bcurrency\"\xda\x01\n" +
+	"\bcurrency\x18\x04 \x01(\tR\bcurrency\"\xfb\x01\n" +
 	"\x0fTransferRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12.\n" +
@@ -3506,14 +3569,16 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"value_date\x18\x03 \x01(\tR\tvalueDate\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\tR\treference\x12\x14\n" +
 	"\x05force\x18\x05 \x01(\bR\x05force\x12#\n" +
-	"\roriginal_time\x18\x06 \x01(\tR\foriginalTime\"\x8e\x01\n" +
+	"\roriginal_time\x18\x06 \x01(\tR\foriginalTime\x12\x1f\n" +
+	"\vexternal_id\x18\a \x01(\tR\n" +
+	"externalId\"\x8e\x01\n" +
 	"\x16ReverseTransferRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
 	"transferId\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x1c\n" +
-	"\treference\x18\x04 \x01(\tR\treference\"\x85\x02\n" +
+	"\treference\x18\x04 \x01(\tR\treference\"\xa6\x02\n" +
 	"\x11CreateHoldRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12(\n" +
@@ -3522,7 +3587,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1a\n" +
 	"\bcurrency\x18\x05 \x01(\tR\bcurrency\x12'\n" +
 	"\x0ftimeout_seconds\x18\x06 \x01(\rR\x0etimeoutSeconds\x12\x1c\n" +
-	"\treference\x18\a \x01(\tR\treference\"\xb2\x01\n" +
+	"\treference\x18\a \x01(\tR\treference\x12\x1f\n" +
+	"\vexternal_id\x18\b \x01(\tR\n" +
+	"externalId\"\xb2\x01\n" +
 	"\x12CaptureHoldRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12\x17\n" +
@@ -3536,7 +3603,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"requestKey\x12\x17\n" +
 	"\ahold_id\x18\x02 \x01(\x04R\x06holdId\")\n" +
 	"\x0eGetHoldRequest\x12\x17\n" +
-	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\"\xbb\x03\n" +
+	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\"\xdc\x03\n" +
 	"\x04Hold\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\x12(\n" +
 	"\x10debit_account_id\x18\x02 \x01(\tR\x0edebitAccountId\x12*\n" +
@@ -3549,7 +3616,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\vexpire_time\x18\t \x01(\tR\n" +
 	"expireTime\x12+\n" +
 	"\x05state\x18\n" +
-	" \x01(\x0e2\x15.kalden.v1.Hold.StateR\x05state\"R\n" +
+	" \x01(\x0e2\x15.kalden.v1.Hold.StateR\x05state\x12\x1f\n" +
+	"\vexternal_id\x18\x0f \x01(\tR\n" +
+	"externalId\"R\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\f\n" +
@@ -3586,7 +3655,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"requestKey\"5\n" +
 	"\x12GetTransferRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
-	"transferId\"\x91\x03\n" +
+	"transferId\"\xb2\x03\n" +
 	"\bTransfer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12.\n" +
@@ -3604,10 +3673,12 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\ahold_id\x18\n" +
 	" \x01(\x04R\x06holdId\x12\x14\n" +
 	"\x05force\x18\v \x01(\bR\x05force\x12#\n" +
-	"\roriginal_time\x18\f \x01(\tR\foriginalTime\"5\n" +
+	"\roriginal_time\x18\f \x01(\tR\foriginalTime\x12\x1f\n" +
+	"\vexternal_id\x18\x0f \x01(\tR\n" +
+	"externalId\"5\n" +
 	"\x12GetEvidenceRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
-	"transferId\"\xf8\x02\n" +
+	"transferId\"\x99\x03\n" +
 	"\x10TransferEvidence\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1f\n" +
@@ -3623,7 +3694,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"value_date\x18\t \x01(\tR\tvalueDate\x12\x1c\n" +
 	"\treference\x18\n" +
-	" \x01(\tR\treference\"\xce\x03\n" +
+	" \x01(\tR\treference\x12\x1f\n" +
+	"\vexternal_id\x18\f \x01(\tR\n" +
+	"externalId\"\xce\x03\n" +
 	"\fTransferItem\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\n" +

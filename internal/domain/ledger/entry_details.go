@@ -23,8 +23,9 @@ const (
 	detailsHasOriginalTime
 	detailsHasReverses
 	detailsHasHoldID
+	detailsHasExternalID
 	// detailsUnknownFlags are free for further fields.
-	detailsUnknownFlags = 0x60
+	detailsUnknownFlags = 0x40
 	detailsHasFlags     = 0x80
 )
 
@@ -40,14 +41,14 @@ var packedCodes = func() (codes [256]byte) {
 }()
 
 // maxDetailsTextSize bounds the sum of the texts in an entry's details. Beyond it the entry has none, and a statement reads
-// its record. It admits six of the longest account IDs beside the longest other fields, and keeps a page within one message.
+// its record. It admits four of the longest account IDs beside the longest other fields, and keeps a page within one message.
 const maxDetailsTextSize = 1024
 
 // setDetails sets the Details of the adds of transfer, using the capacity of buffer.
 func setDetails(adds []txn.Add, buffer []byte, transfer *evidence.Transfer) {
 	buffer = buffer[:0]
-	if len(adds) > 2 || transfer.Reference != "" {
-		buffer = slices.Grow(buffer, len(adds)*(len(transfer.Reference)+len(adds[0].AccountID)))
+	if len(adds) > 2 || transfer.Reference != "" || transfer.ExternalID != "" {
+		buffer = slices.Grow(buffer, len(adds)*(len(transfer.Reference)+len(transfer.ExternalID)+len(adds[0].AccountID)))
 	}
 	for index := range adds {
 		offset := len(buffer)
@@ -59,7 +60,7 @@ func setDetails(adds []txn.Add, buffer []byte, transfer *evidence.Transfer) {
 // appendDetails appends nothing beyond maxDetailsTextSize.
 func appendDetails(buffer []byte, accountID string, transfer *evidence.Transfer) []byte {
 	counterpartyIDs := transfer.AppendCounterparties(make([]string, 0, 4), accountID)
-	textSize := len(transfer.Reference) + len(transfer.ValueDate) + len(transfer.OriginalTime)
+	textSize := len(transfer.Reference) + len(transfer.ValueDate) + len(transfer.OriginalTime) + len(transfer.ExternalID)
 	for _, counterpartyID := range counterpartyIDs {
 		textSize += len(counterpartyID)
 	}
@@ -89,6 +90,9 @@ func appendOptionalDetails(buffer []byte, transfer *evidence.Transfer) []byte {
 		if id != 0 {
 			buffer, flags = codec.AppendUint64(buffer, id), flags|detailsHasReverses<<index
 		}
+	}
+	if transfer.ExternalID != "" {
+		buffer, flags = appendText(buffer, transfer.ExternalID), flags|detailsHasExternalID
 	}
 	if buffer[flagOffset] = flags | detailsHasFlags; flags == 0 {
 		return buffer[:flagOffset]
@@ -165,6 +169,9 @@ func (d *detailsDecoder) readOptionalDetails(entry *kaldenv1.Entry, reader *code
 	if flags&detailsHasHoldID != 0 {
 		entry.HoldId = reader.ReadUint64()
 	}
+	if flags&detailsHasExternalID != 0 {
+		entry.ExternalId = d.readText(reader, "")
+	}
 }
 
 // readText returns prefix followed by the input of appendText.
@@ -210,6 +217,7 @@ func putDigits(digits []byte, value uint64) {
 // copyDetails is decodeDetails for an entry without stored details. A substring would keep the whole record in memory.
 func copyDetails(entry *kaldenv1.Entry, accountID string, transfer *evidence.Transfer) {
 	entry.Reference, entry.ValueDate, entry.OriginalTime = strings.Clone(transfer.Reference), strings.Clone(transfer.ValueDate), strings.Clone(transfer.OriginalTime)
+	entry.ExternalId = strings.Clone(transfer.ExternalID)
 	entry.Reverses, entry.HoldId, entry.CounterpartyAccountIds = transfer.Reverses, getHoldID(transfer), transfer.ListCounterparties(accountID)
 	for index, counterpartyID := range entry.CounterpartyAccountIds {
 		entry.CounterpartyAccountIds[index] = strings.Clone(counterpartyID)

@@ -50,7 +50,7 @@ func TestDetailsKeepTheirEncoding(t *testing.T) {
 }
 
 func TestMalformedDetailsAreAnError(t *testing.T) {
-	for _, details := range []string{"\x06\x00", "\x00", "\x00\x04a", "\x00\x07\x12", "\xa0\x00\x02a", "\x88\x01", "\x00\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"} {
+	for _, details := range []string{"\x06\x00", "\x00", "\x00\x04a", "\x00\x07\x12", "\xa0\x00\x02a", "\xc0\x00\x02a", "\x88\x01", "\x00\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"} {
 		require.Error(t, new(detailsDecoder).decodeDetails(&kaldenv1.Entry{}, "alice", []byte(details)), "details=%x", details)
 	}
 }

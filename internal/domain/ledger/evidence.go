@@ -51,6 +51,7 @@ func convertEvidence(row txn.Evidence) (*kaldenv1.TransferEvidence, error) {
 		Postings:        convertPostings(record.Transfer.Postings),
 		ValueDate:       record.Transfer.ValueDate,
 		Reference:       record.Transfer.Reference,
+		ExternalId:      record.Transfer.ExternalID,
 	}
 	return response, nil
 }

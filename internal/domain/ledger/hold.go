@@ -168,14 +168,14 @@ func NewCreateHoldCall(caller string, request *kaldenv1.CreateHoldRequest) Call[
 	posting := &kaldenv1.Posting{
 		DebitAccountId: request.GetDebitAccountId(), CreditAccountId: request.GetCreditAccountId(), Amount: request.GetAmount(), Currency: request.GetCurrency(),
 	}
-	err := cmp.Or(validateRequestKey(request.GetRequestKey()), validatePosting(posting), validateReference(request.GetReference()))
+	err := cmp.Or(validateRequestKey(request.GetRequestKey()), validatePosting(posting), validateReference(request.GetReference()), ValidateExternalID(request.GetExternalId()))
 	if seconds := request.GetTimeoutSeconds(); err == nil && (seconds == 0 || seconds > MaxHoldTimeoutSeconds) {
 		err = newFieldError("timeout_seconds=%d must be 1 to %d, which is 366 days", seconds, MaxHoldTimeoutSeconds)
 	}
 	if err != nil {
 		return newInvalidCall(caller, request.GetRequestKey(), err)
 	}
-	hold := &evidence.Hold{Posting: convertPosting(posting), TimeoutSeconds: request.TimeoutSeconds, Reference: request.Reference}
+	hold := &evidence.Hold{Posting: convertPosting(posting), TimeoutSeconds: request.TimeoutSeconds, Reference: request.Reference, ExternalID: request.ExternalId}
 	return newCompleteRecordCall(caller, request.RequestKey, &evidence.Record{Type: evidence.TypeHold, Hold: hold})
 }
 
@@ -199,7 +199,9 @@ func NewCaptureHoldCall(caller string, request *kaldenv1.CaptureHoldRequest) Cal
 		if posting.Amount = cmp.Or(requestedAmount, hold.Remaining); posting.Amount > math.MaxInt64-hold.Captured {
 			return draft{refusal: &txn.Refusal{Reason: txn.ReasonOverflow, Subject: hold.DebitAccountID}}
 		}
-		return draft{record: newCapture(posting, hold.newChange(posting.Amount, isFinal), hold.body.Reference)}
+		record := newCapture(posting, hold.newChange(posting.Amount, isFinal), hold.body.Reference)
+		record.Transfer.ExternalID = hold.body.ExternalID
+		return draft{record: record}
 	}))
 }
 
@@ -237,7 +239,7 @@ func NewGetHoldCall(request *kaldenv1.GetHoldRequest) Call[*kaldenv1.Hold] {
 			body := hold.body
 			return &kaldenv1.Hold{
 				HoldId: holdID, DebitAccountId: body.DebitAccountID, CreditAccountId: body.CreditAccountID, Amount: body.Amount, Currency: body.Currency,
-				TimeoutSeconds: body.TimeoutSeconds, Reference: body.Reference,
+				TimeoutSeconds: body.TimeoutSeconds, Reference: body.Reference, ExternalId: body.ExternalID,
 				CapturedAmount: hold.Captured, ExpireTime: FormatTimestamp(hold.id.DueTimestamp), State: hold.State,
 			}, nil
 		},

@@ -34,7 +34,7 @@ func ComputeImportDigest(importID string, index uint64) (digest txn.Digest) {
 func convertImportedTransfer(importID string, transfer *kaldenv1.ImportedTransfer) *kaldenv1.TransferRequest {
 	return &kaldenv1.TransferRequest{
 		RequestKey: importID, Postings: transfer.GetPostings(), ValueDate: transfer.GetValueDate(), Reference: transfer.GetReference(),
-		OriginalTime: transfer.GetOriginalTime(), Force: true,
+		OriginalTime: transfer.GetOriginalTime(), ExternalId: transfer.GetExternalId(), Force: true,
 	}
 }
 
@@ -152,6 +152,13 @@ func (c *importCall) limitSequenceNumbers() error {
 
 // Start implements Call.
 func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	for _, call := range c.calls {
+		if err := call.checkVersion(ledger); err != nil {
+			c.calls[0].result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}
+			done()
+			return
+		}
+	}
 	if ledger.transactions.RequireVersion(versions.Extensions) != nil {
 		for _, transaction := range c.transactions {
 			for _, add := range transaction.Adds {

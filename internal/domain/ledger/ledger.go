@@ -17,6 +17,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // Ledger holds what calls need on the loop.
@@ -97,7 +98,7 @@ func (c *queryCall[V, R]) HasTimedOut() bool { return errors.Is(c.err, protocol.
 
 // convertError gives a gRPC status to an error of package txn that the request did not cause.
 func convertError(err error) error {
-	if errors.Is(err, protocol.ErrDeadlineExceeded) || errors.Is(err, txn.ErrUnavailable) || errors.Is(err, txn.ErrCannotSign) {
+	if errors.Is(err, protocol.ErrDeadlineExceeded) || errors.Is(err, txn.ErrUnavailable) || errors.Is(err, txn.ErrCannotSign) || errors.Is(err, versions.ErrInactive) {
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	return status.Error(codes.Internal, err.Error())

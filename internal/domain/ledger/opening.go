@@ -43,6 +43,9 @@ func NewOpenAccountCall(caller string, request *kaldenv1.OpenAccountRequest) Cal
 // ValidateOpening returns an InvalidArgument error that names the first malformed field, other than original_time.
 func ValidateOpening(request *kaldenv1.OpenAccountRequest) error {
 	err := cmp.Or(ValidateAccountID("id", request.GetId()), validateCurrency(request.GetCurrency()), validateOverdraftLimit(request.GetOverdraftLimit()))
+	if err == nil && request.OwnerId != "" {
+		err = ValidateAccountID("owner_id", request.OwnerId)
+	}
 	if err == nil && request.AllowNegative && request.OverdraftLimit != 0 {
 		return newFieldError("overdraft_limit=%d must be 0 with allow_negative", request.OverdraftLimit)
 	}
@@ -57,7 +60,9 @@ func NewPrivilegedOpenAccountCall(caller string, request *kaldenv1.OpenAccountRe
 	}
 	call := &openingCall{body: evidence.Opening{
 		AccountID: request.Id, Currency: request.Currency, AllowNegative: request.AllowNegative, OverdraftLimit: request.OverdraftLimit, OriginalTime: originalTime,
+		OwnerID: request.OwnerId,
 	}}
+	call.needsExtensions = request.OwnerId != ""
 	call.put = NewPut(&call.body)
 	call.transaction.Put = &call.put
 	call.prepareTransaction(call, caller, evidence.ComputeOpeningDigest(request.Id), ComputeOpeningFingerprint(&call.body))
@@ -106,8 +111,8 @@ func (c *openingCall) GetResult() (*kaldenv1.Account, error) {
 	case txn.OutcomeCommitted:
 		return convertAccount(&txn.Account{ID: body.AccountID, Guard: body.Currency, Minimum: c.put.Minimum}, c.result.Timestamp), nil
 	case txn.OutcomeKeyReused, txn.OutcomeRefused:
-		return nil, status.Errorf(codes.AlreadyExists, "account id=%q exists with settings other than currency=%q and allow_negative=%t, with overdraft_limit=%d and original_time=%q",
-			body.AccountID, body.Currency, body.AllowNegative, body.OverdraftLimit, body.OriginalTime)
+		return nil, status.Errorf(codes.AlreadyExists, "account id=%q exists with settings other than currency=%q and allow_negative=%t, with overdraft_limit=%d, owner_id=%q and original_time=%q",
+			body.AccountID, body.Currency, body.AllowNegative, body.OverdraftLimit, body.OwnerID, body.OriginalTime)
 	case txn.OutcomeNotAttempted, txn.OutcomeUnknown:
 		return nil, convertError(fmt.Errorf("open account id=%q (repeating the request is safe): %w", body.AccountID, c.result.Err))
 	default:

@@ -34,6 +34,7 @@ type recordWrite struct {
 func newRecordWrite(caller string, digest txn.Digest, fingerprint Fingerprint, drafted draft) *recordWrite {
 	write := &recordWrite{record: drafted.record}
 	if transaction := &write.transaction; drafted.record != nil {
+		write.needsExtensions = drafted.record.Hold != nil && drafted.record.Hold.ExternalID != ""
 		writes := planWrites(drafted.record)
 		if transaction.Adds, transaction.Cell = writes.Adds, writes.Cell; writes.Cell != nil {
 			writes.Cell.AbsenceBound = drafted.absenceBound

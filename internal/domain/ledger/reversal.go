@@ -93,6 +93,7 @@ func NewGetTransferCall(request *kaldenv1.GetTransferRequest) Call[*kaldenv1.Tra
 				TransferId: transferID, Postings: convertPostings(body.Postings), Reference: body.Reference, ValueDate: body.ValueDate,
 				CommitTimestamp: stored.commitTimestamp, CommitTime: FormatTimestamp(stored.commitTimestamp), Identity: stored.record.Caller,
 				Reverses: body.Reverses, ReversedBy: stored.reversal.StartTimestamp, Force: body.Force, OriginalTime: body.OriginalTime,
+				ExternalId: body.ExternalID,
 			}
 			if body.Capture != nil {
 				transfer.HoldId = body.Capture.HoldID

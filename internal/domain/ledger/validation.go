@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
@@ -27,6 +30,7 @@ const (
 	maxAccountIDLength  = 64
 	maxRequestKeyLength = 128
 	maxReferenceLength  = 140
+	maxExternalIDLength = 35
 	minCurrencyLength   = 3
 	maxCurrencyLength   = 12
 	// maxQuotedLength bounds the bytes of a rejected value that an error message repeats.
@@ -134,7 +138,7 @@ func validateTransfer(request *kaldenv1.TransferRequest) error {
 			return newFieldError("value_date=%s must be a calendar date in the format YYYY-MM-DD", quoteValue(request.ValueDate))
 		}
 	}
-	return validateReference(request.Reference)
+	return cmp.Or(validateReference(request.Reference), ValidateExternalID(request.ExternalId))
 }
 
 func validateRecordID(field string, id uint64) error {
@@ -170,6 +174,20 @@ func validateReference(reference string) error {
 	if length := utf8.RuneCountInString(reference); length > maxReferenceLength {
 		return newFieldError("reference=%s has %d characters, expected at most %d",
 			quoteValue(reference), length, maxReferenceLength)
+	}
+	return nil
+}
+
+// ValidateExternalID returns an InvalidArgument error unless externalID is empty or fits camt.053's EndToEndId unchanged.
+func ValidateExternalID(externalID string) error {
+	isForbidden := func(character rune) bool {
+		return unicode.IsControl(character) || character == 0xfffe || character == 0xffff
+	}
+	if !utf8.ValidString(externalID) || strings.ContainsFunc(externalID, isForbidden) {
+		return newFieldError("external_id=%s must be valid UTF-8 without control characters", quoteValue(externalID))
+	}
+	if length := utf8.RuneCountInString(externalID); length > maxExternalIDLength {
+		return newFieldError("external_id=%s has %d characters, expected at most %d", quoteValue(externalID), length, maxExternalIDLength)
 	}
 	return nil
 }

@@ -284,7 +284,7 @@ func (i *importer) checkAccount(ctx context.Context, checked *account, openingLi
 	}
 	fault := checked.checkSettings(existing)
 	// A closed account refuses every opening, so its time cannot be compared.
-	if fault == nil && checked.exists && existing.Status != kaldenv1.Account_CLOSED && checked.opening.GetOriginalTime() != "" {
+	if fault == nil && checked.exists && existing.Status != kaldenv1.Account_CLOSED && checked.opening.GetOriginalTime()+checked.opening.GetOwnerId() != "" {
 		if fault, err = i.checkOpeningTime(ctx, checked, openingLimit); err != nil {
 			return err
 		}
@@ -330,7 +330,11 @@ func (i *importer) checkOpeningTime(ctx context.Context, checked *account, limit
 			return nil, err
 		}
 	}
-	return newLineError(checked.openingLine, "account %q was opened with another original_time than %s, or another limit; an opening cannot change, so correct or remove this row", checked.id, checked.opening.OriginalTime), nil
+	if opening.OwnerId != "" {
+		return newLineError(checked.openingLine, "account %q was not opened with owner_id=%q, original_time=%q and this limit; an opening cannot change, so correct or remove this row",
+			checked.id, opening.OwnerId, checked.opening.OriginalTime), nil
+	}
+	return newLineError(checked.openingLine, "account %q was opened with another original_time than %s, or another limit or owner_id; an opening cannot change, so correct or remove this row", checked.id, checked.opening.OriginalTime), nil
 }
 
 // checkHistory refuses transfers that cannot follow lastEntry, which is nil if the account has none.

@@ -133,6 +133,8 @@ func (r *record) addPosting(next record) {
 		r.fault = fmt.Errorf("line %d also has id=%.60q, which is a rounded number or a placeholder, so it may be another transfer; restore the IDs, or leave them empty", next.line, id)
 	case !next.time.Equal(r.time) || next.transfer.ValueDate != transfer.ValueDate || next.transfer.Reference != transfer.Reference:
 		r.fault = fmt.Errorf("line %d continues the transfer id=%.60q, but has another original_time, value_date or reference", next.line, id)
+	case next.transfer.ExternalId != transfer.ExternalId:
+		r.fault = fmt.Errorf("line %d continues the transfer id=%.60q, but has external_id=%.60q instead of %.60q", next.line, id, next.transfer.ExternalId, transfer.ExternalId)
 	case len(transfer.Postings) == ledger.MaxPostingCount:
 		r.fault = fmt.Errorf("the transfer has more than %d postings", ledger.MaxPostingCount)
 	default:
@@ -153,10 +155,10 @@ func (f *Format) convertRow(current *row) (converted record) {
 		values[index] = strings.TrimSpace(value)
 	}
 	values[columnCurrency] = strings.ToUpper(values[columnCurrency])
-	convert, foreignColumns, kind := f.convertOpening, []column{columnDebitAccountID, columnCreditAccountID, columnAmount, columnValueDate, columnReference}, "an account"
+	convert, foreignColumns, kind := f.convertOpening, []column{columnDebitAccountID, columnCreditAccountID, columnAmount, columnValueDate, columnReference, columnExternalID}, "an account"
 	switch rowType := strings.ToLower(values[columnType]); {
 	case rowType == "transfer", rowType == "" && values[columnDebitAccountID]+values[columnCreditAccountID]+values[columnAmount] != "":
-		convert, foreignColumns, kind = f.convertPosting, []column{columnAllowNegative, columnOverdraftLimit, columnAccountID}, "a transfer"
+		convert, foreignColumns, kind = f.convertPosting, []column{columnAllowNegative, columnOverdraftLimit, columnAccountID, columnOwnerID}, "a transfer"
 	case rowType != "account" && rowType != "":
 		return record{line: current.line, fault: fmt.Errorf("type=%.40q must be account or transfer", values[columnType])}
 	}
@@ -178,7 +180,7 @@ func (f *Format) convertOpening(current *row) (converted record, err error) {
 	if values[columnID] != "" && values[columnAccountID] != "" {
 		return record{}, fmt.Errorf("id=%.60q and account_id=%.60q both name the account; skip one with --ignore-columns", values[columnID], values[columnAccountID])
 	}
-	opening := &kaldenv1.OpenAccountRequest{Id: cmp.Or(values[columnID], values[columnAccountID]), Currency: values[columnCurrency]}
+	opening := &kaldenv1.OpenAccountRequest{Id: cmp.Or(values[columnID], values[columnAccountID]), Currency: values[columnCurrency], OwnerId: values[columnOwnerID]}
 	if opening.AllowNegative, err = parseBool(columnAllowNegative, values[columnAllowNegative]); err != nil {
 		return record{}, err
 	}
@@ -203,7 +205,7 @@ func (f *Format) convertPosting(current *row) (converted record, err error) {
 	if posting.Amount, err = f.parseAmount(columnAmount, values[columnAmount], posting.Currency); err != nil {
 		return record{}, err
 	}
-	converted.transfer = &kaldenv1.ImportedTransfer{Postings: []*kaldenv1.Posting{posting}, Reference: values[columnReference]}
+	converted.transfer = &kaldenv1.ImportedTransfer{Postings: []*kaldenv1.Posting{posting}, Reference: values[columnReference], ExternalId: values[columnExternalID]}
 	converted.timeText, converted.valueDateText = values[columnOriginalTime], values[columnValueDate]
 	converted.id, converted.partLine = values[columnID], current.partLine
 	err = f.parseDates(&converted)

@@ -25,6 +25,8 @@ const (
 	columnReference
 	// columnAccountID is another name for the id of an account.
 	columnAccountID
+	columnOwnerID
+	columnExternalID
 	columnCount
 	// columnIgnored is a field that Format.IgnoredColumns names.
 	columnIgnored = columnCount
@@ -32,6 +34,7 @@ const (
 
 var columnNames = [columnCount]string{
 	"type", "id", "currency", "original_time", "allow_negative", "overdraft_limit", "debit_account_id", "credit_account_id", "amount", "value_date", "reference", "account_id",
+	"owner_id", "external_id",
 }
 
 // row is one account or one posting, as text.

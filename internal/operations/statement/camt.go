@@ -68,6 +68,7 @@ type (
 	}
 	camtTransaction struct {
 		TransferID uint64 `xml:"Refs>AcctSvcrRef"`
+		ExternalID string `xml:"Refs>EndToEndId,omitempty"`
 		camtSignedAmount
 		Parties    *camtParties    `xml:"RltdPties"`
 		Remittance *camtRemittance `xml:"RmtInf"`
@@ -178,7 +179,7 @@ func (s *Statement) convertEntry(entry Entry) (camtEntry, error) {
 	converted := camtEntry{
 		SequenceNumber: entry.SequenceNumber, camtSignedAmount: amount, IsReversal: entry.Reverses != 0, Status: "BOOK", BookingDate: bookingDate,
 		ValueDate: &camtDate{cmp.Or(entry.ValueDate, bookingDate)}, TransferID: entry.TransferId, TransactionCode: "TRANSFER",
-		Transaction: camtTransaction{TransferID: entry.TransferId, camtSignedAmount: amount},
+		Transaction: camtTransaction{TransferID: entry.TransferId, ExternalID: entry.ExternalId, camtSignedAmount: amount},
 	}
 	if entry.HoldId != 0 {
 		converted.TransactionCode = "CAPTURE"

@@ -23,7 +23,7 @@ func (s *Statement) WriteCSV(output io.Writer) error {
 	writer := csv.NewWriter(output)
 	err := writer.Write([]string{
 		"sequence_number", "booking_date", "value_date", "amount", "currency", "balance", "counterparty_account_ids", "reference",
-		"transfer_id", "reverses", "hold_id", "commit_time", "original_time",
+		"transfer_id", "reverses", "hold_id", "commit_time", "original_time", "external_id",
 	})
 	if err != nil {
 		return err
@@ -33,7 +33,7 @@ func (s *Statement) WriteCSV(output io.Writer) error {
 			err = writer.Write([]string{
 				formatID(entry.SequenceNumber), entry.BookingTime.Format(time.DateOnly), entry.ValueDate, s.formatAmount(entry.Amount), s.Currency,
 				s.formatAmount(entry.Balance), escapeFormula(strings.Join(entry.CounterpartyAccountIds, " ")), escapeFormula(entry.Reference),
-				formatID(entry.TransferId), formatID(entry.Reverses), formatID(entry.HoldId), entry.CommitTime, entry.OriginalTime,
+				formatID(entry.TransferId), formatID(entry.Reverses), formatID(entry.HoldId), entry.CommitTime, entry.OriginalTime, escapeFormula(entry.ExternalId),
 			})
 		}
 		if err != nil {

@@ -33,6 +33,7 @@ type jsonEntry struct {
 	HoldID                 uint64   `json:"hold_id,string,omitzero"`
 	CommitTime             string   `json:"commit_time"`
 	OriginalTime           string   `json:"original_time,omitzero"`
+	ExternalID             string   `json:"external_id,omitzero"`
 }
 
 // jsonEntries encodes the entries of a statement as it reads them.
@@ -48,7 +49,7 @@ func (e jsonEntries) MarshalJSONTo(encoder *jsontext.Encoder) error {
 			err = json.MarshalEncode(encoder, jsonEntry{
 				entry.SequenceNumber, entry.BookingTime.Format(time.DateOnly), entry.ValueDate,
 				e.statement.formatAmount(entry.Amount), e.statement.formatAmount(entry.Balance), entry.CounterpartyAccountIds, entry.Reference,
-				entry.TransferId, entry.Reverses, entry.HoldId, entry.CommitTime, entry.OriginalTime,
+				entry.TransferId, entry.Reverses, entry.HoldId, entry.CommitTime, entry.OriginalTime, entry.ExternalId,
 			})
 		}
 		if err != nil {

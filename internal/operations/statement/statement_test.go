@@ -42,7 +42,7 @@ func newMockLedger(currency string) *mockLedger {
 	m.addEntry("2027-01-05T10:00:00Z", &kaldenv1.Entry{Amount: 100_000, OriginalTime: "1998-06-30T12:00:00Z", CounterpartyAccountIds: []string{"bank"}})
 	m.addEntry("2027-01-05T10:00:01Z", &kaldenv1.Entry{Amount: -5, OriginalTime: "2019-03-01T00:00:00Z", CounterpartyAccountIds: []string{"-fees"}})
 	m.addEntry("2027-01-31T22:59:59Z", &kaldenv1.Entry{Amount: -1250, Reference: "=1+1", ValueDate: "2027-02-01", CounterpartyAccountIds: []string{longAccountID}, HoldId: 7})
-	m.addEntry("2027-01-31T23:00:00Z", &kaldenv1.Entry{Amount: 1250, Reference: "Miete <März> & \"Strom\"\x00;@x", CounterpartyAccountIds: []string{"shop"}, Reverses: 3})
+	m.addEntry("2027-01-31T23:00:00Z", &kaldenv1.Entry{Amount: 1250, Reference: "Miete <März> & \"Strom\"\x00;@x", CounterpartyAccountIds: []string{"shop"}, Reverses: 3, ExternalId: "=E2E<1>"})
 	m.addEntry("2027-02-02T08:00:00Z", &kaldenv1.Entry{Amount: -200_000, Reference: strings.Repeat("💶", 140), CounterpartyAccountIds: []string{"bob", "carol"}})
 	return m
 }
@@ -168,9 +168,9 @@ func TestCSVHasNoFormula(t *testing.T) {
 	rows, err := csv.NewReader(bytes.NewReader(captureOutput(t, readStatement(t, newMockLedger("EUR"), "2019-01-01", "2027-02-01", "Europe/Berlin").WriteCSV))).ReadAll()
 	require.NoError(t, err)
 	require.Equal(t, [][]string{
-		{"2", "2019-03-01", "", "-0.05", "EUR", "999.95", "'-fees", "", "2", "", "", "2027-01-05T10:00:01Z", "2019-03-01T00:00:00Z"},
-		{"3", "2027-01-31", "2027-02-01", "-12.50", "EUR", "987.45", longAccountID, "'=1+1", "3", "", "7", "2027-01-31T22:59:59Z", ""},
-		{"4", "2027-02-01", "", "12.50", "EUR", "999.95", "shop", "Miete <März> & \"Strom\"\x00;'@x", "4", "3", "", "2027-01-31T23:00:00Z", ""},
+		{"2", "2019-03-01", "", "-0.05", "EUR", "999.95", "'-fees", "", "2", "", "", "2027-01-05T10:00:01Z", "2019-03-01T00:00:00Z", ""},
+		{"3", "2027-01-31", "2027-02-01", "-12.50", "EUR", "987.45", longAccountID, "'=1+1", "3", "", "7", "2027-01-31T22:59:59Z", "", ""},
+		{"4", "2027-02-01", "", "12.50", "EUR", "999.95", "shop", "Miete <März> & \"Strom\"\x00;'@x", "4", "3", "", "2027-01-31T23:00:00Z", "", "'=E2E<1>"},
 	}, rows[1:])
 	for _, text := range []string{"+1", "@SUM(A1)", "  -2", `"=1`} {
 		require.Equal(t, "'"+text, escapeFormula(text))
@@ -213,6 +213,8 @@ func TestIndependentParserReadsCamt053(t *testing.T) {
 		{12.5, "CRDT", true, "2027-02-01", "2027-02-01", "Miete <März> & \"Strom\"\ufffd;@x"},
 		{2000.0, "DBIT", false, "2027-02-02", "2027-02-02", strings.Repeat("💶", 140)},
 	}, entries)
+	require.Nil(t, parsed.Ntry[0].NtryDtls[0].TxDtls[0].Refs.EndToEndId)
+	require.EqualValues(t, "=E2E<1>", *parsed.Ntry[1].NtryDtls[0].TxDtls[0].Refs.EndToEndId)
 	creditor := parsed.Ntry[0].NtryDtls[0].TxDtls[0].RltdPties.CdtrAcct
 	require.EqualValues(t, longAccountID, *creditor.Nm)
 	require.Regexp(t, "^/[0-9a-f]{32}$", creditor.Id.Othr.Id)

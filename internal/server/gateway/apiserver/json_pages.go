@@ -36,5 +36,6 @@ func appendJSONEntry(buffer []byte, entry *kaldenv1.Entry) []byte {
 	buffer = strconv.AppendUint(append(buffer, `,"reverses":"`...), entry.Reverses, 10)
 	buffer = strconv.AppendUint(append(buffer, `","hold_id":"`...), entry.HoldId, 10)
 	buffer = appendJSONString(append(buffer, `","original_time":`...), entry.OriginalTime)
+	buffer = appendJSONString(append(buffer, `,"external_id":`...), entry.ExternalId)
 	return append(buffer, '}')
 }

@@ -13,7 +13,7 @@ func decodeSealedRecord(record *kaldenv1.SealedRecord) error {
 	}
 	record.Type, record.TransferId, record.CommitTimestamp = leaf.Type.String(), leaf.TransferID, leaf.CommitTimestamp
 	record.KeyId, record.Caller, record.RequestDigest = leaf.KeyID.String(), leaf.Caller, leaf.RequestDigest[:]
-	record.ValueDate, record.Reference = leaf.Transfer.ValueDate, leaf.Transfer.Reference
+	record.ValueDate, record.Reference, record.ExternalId = leaf.Transfer.ValueDate, leaf.Transfer.Reference, leaf.Transfer.ExternalID
 	for _, posting := range leaf.Transfer.Postings {
 		record.Postings = append(record.Postings, &kaldenv1.Posting{
 			DebitAccountId: posting.DebitAccountID, CreditAccountId: posting.CreditAccountID, Amount: posting.Amount, Currency: posting.Currency,
@@ -24,11 +24,12 @@ func decodeSealedRecord(record *kaldenv1.SealedRecord) error {
 	case leaf.Type == evidence.TypeOpening:
 		record.Account = &kaldenv1.OpenAccountRequest{
 			Id: opening.AccountID, Currency: opening.Currency, AllowNegative: opening.AllowNegative, OverdraftLimit: opening.OverdraftLimit, OriginalTime: opening.OriginalTime,
+			OwnerId: opening.OwnerID,
 		}
 	case hold != nil:
 		record.Hold = &kaldenv1.CreateHoldRequest{
 			DebitAccountId: hold.DebitAccountID, CreditAccountId: hold.CreditAccountID, Amount: hold.Amount, Currency: hold.Currency,
-			TimeoutSeconds: hold.TimeoutSeconds, Reference: hold.Reference,
+			TimeoutSeconds: hold.TimeoutSeconds, Reference: hold.Reference, ExternalId: hold.ExternalID,
 		}
 	case update != nil:
 		record.Update = &kaldenv1.UpdateAccountRequest{Id: update.AccountID, OverdraftLimit: update.OverdraftLimit, Status: kaldenv1.Account_Status(update.Status)}

@@ -1,0 +1,31 @@
+package evidence
+
+import "github.com/kalden/kalden/internal/base/tagged"
+
+// The tags of the optional fields of records. Each is valid only in the record types that readTaggedFields reads it for.
+const (
+	tagOwnerID tagged.Tag = iota + 1
+	tagExternalID
+)
+
+// taggedFields holds the tagged fields of a record until its body is decoded.
+type taggedFields struct{ ownerID, externalID string }
+
+// readTaggedFields requires a block of tagged fields.
+func (d *decoder) readTaggedFields(recordType RecordType) (values taggedFields) {
+	if !tagged.HasBlock(d.rest) {
+		d.setError("version=%d requires tagged fields", TaggedRecordVersion)
+	}
+	fields := tagged.NewReader(d.rest)
+	switch recordType {
+	case TypeOpening:
+		values.ownerID = fields.ReadString(tagOwnerID)
+	case TypeTransfer, TypeHold:
+		values.externalID = fields.ReadString(tagExternalID)
+	}
+	var err error
+	if d.rest, err = fields.FinishBlock(); err != nil {
+		d.setError("%w", err)
+	}
+	return values
+}
