@@ -27,3 +27,16 @@ loop:
 	CMPQ AX, BX
 	JB   loop
 	RET
+
+// func loadExclusiveLines(addresses *uintptr, count uintptr)
+TEXT ·loadExclusiveLines(SB), NOSPLIT, $0-16
+	MOVQ addresses+0(FP), SI
+	MOVQ count+8(FP), BX
+
+loop:
+	MOVQ (SI), AX
+	BYTE $0x0F; BYTE $0x0D; BYTE $0x08 // PREFETCHW (AX)
+	ADDQ $8, SI
+	DECQ BX
+	JNZ  loop
+	RET

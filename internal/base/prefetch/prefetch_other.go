@@ -7,3 +7,5 @@ import "unsafe"
 func loadShared(unsafe.Pointer, uintptr) {}
 
 func loadExclusive(unsafe.Pointer, uintptr) {}
+
+func loadExclusiveLines(*uintptr, uintptr) {}

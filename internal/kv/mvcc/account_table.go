@@ -78,12 +78,12 @@ func (t *accountTable) executeQuery(operationCode code, key, arguments, result [
 	}
 }
 
-func (t *accountTable) prefetchWrite(w *write) {
+func (t *accountTable) addUsedLines(lines *prefetch.List, w *write) {
 	if keyspace.IsInCellShard(w.key) {
 		return
 	}
-	t.cache.prefetchSlot(getCachePosition(t.id, w.key))
-	prefetch.ForWrite(t.accounts.getBucket(w.keyHash))
+	t.cache.addSlotLines(lines, getCachePosition(t.id, w.key))
+	prefetch.AddLine(lines, t.accounts.getBucket(w.keyHash))
 }
 
 // alignSplitKey never separates an account row from its locks and its newest numbered entry. It never divides

@@ -71,8 +71,8 @@ type cacheShard struct {
 type Cache struct {
 	shards     [1 << shardBits]cacheShard
 	pageShards [1 << shardBits]pageShard
-	// tables repeats the slots of each shard for prefetchSlot, which takes no mutex.
-	tables [1 << shardBits]atomic.Pointer[[]cacheSlot]
+	// tables repeats the slots of each shard for addSlotLines, which takes no mutex.
+	tables [1 << shardBits]prefetch.Table[cacheSlot]
 	// maxSlotCount is per shard.
 	maxSlotCount atomic.Int64
 	loadCount    atomic.Uint64
@@ -149,13 +149,13 @@ func getFirstSlotIndex(slotCount int, position uint32) int {
 	return int(uint64(position<<shardBits) * uint64(slotCount) >> 32)
 }
 
-func (c *Cache) prefetchSlot(position uint32) {
+func (c *Cache) addSlotLines(lines *prefetch.List, position uint32) {
 	shardIndex := getShardIndex(position)
-	prefetch.ForWrite(&c.shards[shardIndex].mutex)
-	if slots := c.tables[shardIndex].Load(); slots != nil {
-		index := getFirstSlotIndex(len(*slots), position)
-		prefetch.ForWrite(&(*slots)[index])
-		prefetch.ForWrite(&(*slots)[min(index+1, len(*slots)-1)])
+	prefetch.AddLine(lines, &c.shards[shardIndex].mutex)
+	if table := &c.tables[shardIndex]; table.GetLength() > 0 {
+		index := getFirstSlotIndex(table.GetLength(), position)
+		table.AddElement(lines, index)
+		table.AddElement(lines, index+1)
 	}
 }
 
@@ -270,5 +270,5 @@ func (c *Cache) resizeShard(shardIndex uint32, slotCount int) {
 			}
 		}
 	}
-	c.tables[shardIndex].Store(&slots)
+	c.tables[shardIndex].SetElements(slots)
 }

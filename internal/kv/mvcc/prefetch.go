@@ -11,10 +11,10 @@ func (m *Machine) hashWrite(w *write) {
 	}
 }
 
-// prefetchBuckets starts to load what the hashes of w select.
-func (m *Machine) prefetchBuckets(w *write) {
-	prefetch.ForWrite(m.index.getBucket(w.lockHash))
-	m.table.prefetchWrite(w)
+// addHashedLines adds the cache lines that the hashes of w select.
+func (m *Machine) addHashedLines(lines *prefetch.List, w *write) {
+	prefetch.AddLine(lines, m.index.getBucket(w.lockHash))
+	m.table.addUsedLines(lines, w)
 }
 
 // prefetchLock starts to load the first lock in the bucket of lockHash.

@@ -6,6 +6,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/base/prefetch"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -55,9 +56,9 @@ func (t *requestTable) executeQuery(operationCode code, key, arguments, result [
 	}
 }
 
-func (t *requestTable) prefetchWrite(w *write) {
+func (t *requestTable) addUsedLines(lines *prefetch.List, w *write) {
 	if w.code == codePrewriteRequest || w.code == codeCommitRequest {
-		t.rows.PrefetchFilter(w.key)
+		t.rows.AddFilterLines(lines, w.key)
 	}
 }
 

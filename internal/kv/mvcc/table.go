@@ -3,6 +3,7 @@ package mvcc
 import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/base/prefetch"
 )
 
 // table is the part of a Machine that depends on the table of its range. An implementation embeds
@@ -16,8 +17,8 @@ type table interface {
 	executeQuery(operationCode code, key, arguments, result []byte, wait *lockWait) []byte
 	// observeWrite shows a leader a write other than a prewrite, which is queued and may never be applied.
 	observeWrite(w *write)
-	// prefetchWrite starts to load what a write will use besides its lock.
-	prefetchWrite(w *write)
+	// addUsedLines adds the cache lines that a write will use besides its lock.
+	addUsedLines(lines *prefetch.List, w *write)
 	// readAhead implements Machine.ReadAhead.
 	readAhead(batches [][]byte)
 	// alignSplitKey returns the valid split key that is closest to key.
@@ -67,7 +68,7 @@ func (baseTable) executeQuery(_ code, _, _, result []byte, _ *lockWait) []byte {
 
 func (baseTable) observeWrite(*write) {}
 
-func (baseTable) prefetchWrite(*write) {}
+func (baseTable) addUsedLines(*prefetch.List, *write) {}
 
 func (baseTable) readAhead([][]byte) {}
 

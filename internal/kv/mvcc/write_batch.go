@@ -6,6 +6,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/base/prefetch"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -15,6 +16,8 @@ import (
 const (
 	stageDistance  = 6
 	pipelineLength = 3 * stageDistance
+	// The first stage takes chunkLength writes at once, so that their TLB misses overlap.
+	chunkLength = 24
 	// ringSize is a power of two. The ring also holds the single prewrites of a whole signed batch, which are decoded together.
 	ringSize = 2 * evidence.MaxBatchSize
 )
@@ -23,6 +26,7 @@ const (
 type writeBatch struct {
 	machine *Machine
 	decoder entryDecoder
+	lines   prefetch.List
 	// writes is a ring. Each count is the number of writes that have passed one stage.
 	writes                                                  [ringSize]write
 	decodedCount, lockCount, lockedStateCount, appliedCount uint
@@ -45,17 +49,25 @@ func (b *writeBatch) Close() error {
 	return b.decoder.finishEntry()
 }
 
+// decodeChunk decodes the next chunkLength writes, and the rest of their signed batch.
+func (b *writeBatch) decodeChunk() {
+	firstCount := b.decodedCount
+	for ; b.decoder.hasWrite() && b.decodedCount < b.appliedCount+ringSize && (b.decodedCount < firstCount+chunkLength || b.decoder.lacksProofs()); b.decodedCount++ {
+		b.decoder.readWrite(&b.writes[b.decodedCount%ringSize])
+	}
+	for count := firstCount; count < b.decodedCount; count++ {
+		w := &b.writes[count%ringSize]
+		b.machine.hashWrite(w)
+		b.machine.addHashedLines(&b.lines, w)
+	}
+	b.lines.LoadLines()
+}
+
 // takeWrite returns nil after the last write.
 func (b *writeBatch) takeWrite() *write {
 	m := b.machine
-	for ; b.decoder.hasWrite(); b.decodedCount++ {
-		if pendingCount := b.decodedCount - b.appliedCount; pendingCount >= pipelineLength && (!b.decoder.lacksProofs() || pendingCount == ringSize) {
-			break
-		}
-		w := &b.writes[b.decodedCount%ringSize]
-		b.decoder.readWrite(w)
-		m.hashWrite(w)
-		m.prefetchBuckets(w)
+	for b.decodedCount < b.appliedCount+pipelineLength && b.decoder.hasWrite() {
+		b.decodeChunk()
 	}
 	for ; b.lockCount < min(b.decodedCount, b.appliedCount+2*stageDistance); b.lockCount++ {
 		if w := &b.writes[b.lockCount%ringSize]; w.code.hasTrait(prefetchesLock) {

@@ -98,12 +98,12 @@ func (f *filterState) isAbsent(key []byte) bool {
 	return *word&mask != mask
 }
 
-// PrefetchFilter prepares a Get of key in any column.
-func (r *Range) PrefetchFilter(key []byte) {
+// AddFilterLines adds the cache lines that a Get of key in any column reads first.
+func (r *Range) AddFilterLines(lines *prefetch.List, key []byte) {
 	for _, state := range r.filters {
 		if state != nil && state.filter != nil {
 			word, _ := state.filter.locate(xxhash.Sum64(key))
-			prefetch.ForWrite(word)
+			prefetch.AddLine(lines, word)
 		}
 	}
 }
