@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -42,6 +43,13 @@ func (i item) comparePrefix(other item) int {
 		return cmp.Compare(i.prefix, other.prefix)
 	}
 	return cmp.Compare(i.prefixTail, other.prefixTail)
+}
+
+// getPrecedenceMask returns -1 if the prefix of i is below that of other, and otherwise 0. It has no branch to mispredict.
+func (i item) getPrecedenceMask(other item) int {
+	_, borrow := bits.Sub64(uint64(i.prefixTail), uint64(other.prefixTail), 0)
+	_, borrow = bits.Sub64(i.prefix, other.prefix, borrow)
+	return -int(borrow)
 }
 
 // buffer maps keys to values or tombstones. A write only appends a record and an item. The two

@@ -1,6 +1,10 @@
 package storage
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/prefetch"
+)
 
 const maxLeafItems = 128
 
@@ -106,6 +110,9 @@ func (b *buffer) getLeaf(position int) []item { return b.leaves[b.separators[pos
 // first item at or after key. The buffer must not be empty.
 func (b *buffer) searchKey(key []byte) (position, index int, found bool) {
 	probe := newSearchItem(key)
+	if position, index, isDecided := b.searchFirstOfPrefix(probe, key); isDecided {
+		return position, index, false
+	}
 	low, high := 1, len(b.separators)
 	for low < high {
 		middle := int(uint(low+high) >> 1)
@@ -130,6 +137,27 @@ func (b *buffer) searchKey(key []byte) (position, index int, found bool) {
 		}
 	}
 	return position, low, false
+}
+
+// searchFirstOfPrefix is searchKey for a key below all others with its prefix, as the newest entry of an account is. It
+// reads at most one record, where a search by keys reads one for each step among those entries.
+func (b *buffer) searchFirstOfPrefix(probe item, key []byte) (position, index int, isDecided bool) {
+	for count := len(b.separators); count > 1; count -= count / 2 {
+		position += count / 2 & b.separators[position+count/2].getPrecedenceMask(probe)
+	}
+	leaf := b.getLeaf(position)
+	prefetch.ForElements(leaf)
+	for count := len(leaf) + 1; count > 1; count -= count / 2 {
+		index += count / 2 & leaf[index+count/2-1].getPrecedenceMask(probe)
+	}
+	switch {
+	case index < len(leaf):
+		return position, index, b.compareItem(leaf[index], probe, key) > 0
+	case position+1 < len(b.separators):
+		return position, index, b.compareItem(b.separators[position+1].item, probe, key) > 0
+	default:
+		return position, index, true
+	}
 }
 
 // followsLastItem reports whether key belongs directly after the last inserted item, as archived rows and evidence usually do.
