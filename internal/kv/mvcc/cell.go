@@ -137,7 +137,7 @@ func (t *accountTable) readCell(key []byte, reader *codec.Reader, result []byte,
 // scanOpenCells runs outside the range's own work, because it steps over the tombstones of final cells.
 func (t *accountTable) scanOpenCells(scan Scan, result []byte) []byte {
 	var lockedRows []storedRow
-	for held := t.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+	for held := t.locks.oldest; held != nil && t.cellLockCount > 0; held = held.links[scopeRange].newer {
 		if held.kind == lockCell && bytes.Compare(scan.StartKey, held.key) <= 0 && bytes.Compare(held.key, scan.EndKey) < 0 {
 			lockedRows = append(lockedRows, storedRow{key: bytes.Clone(held.key)})
 		}

@@ -202,7 +202,7 @@ func (m *Machine) insertLock(content lockContent, key, value []byte, lockedAccou
 		added.value = added.valueBuffer
 	}
 	m.locks.pushLock(added, scopeRange)
-	m.countLocks(content.Owner, 1)
+	m.countLocks(added, 1)
 	if added.hash = content.StartTimestamp; m.isExclusiveKey(key) {
 		added.hash = hashKey(key)
 	}
@@ -220,7 +220,7 @@ func (m *Machine) removeLock(removed *lock) {
 	}
 	m.releaseReads(removed)
 	m.locks.removeLock(removed, scopeRange)
-	m.countLocks(removed.Owner, -1)
+	m.countLocks(removed, -1)
 	m.index.removeLink(&removed.indexLink)
 	if removed.account != nil {
 		removed.account.detachLock(removed)
@@ -228,7 +228,11 @@ func (m *Machine) removeLock(removed *lock) {
 	m.lockArena.releaseObject(&lockBlocks, removed.block, (*lock).clearReferences)
 }
 
-func (m *Machine) countLocks(owner protocol.OwnerID, change int) {
+func (m *Machine) countLocks(counted *lock, change int) {
+	owner := counted.Owner
+	if counted.kind == lockCell {
+		m.cellLockCount += change
+	}
 	for index := range m.owners {
 		if counter := &m.owners[index]; counter.owner == owner {
 			if counter.count += change; counter.count == 0 {

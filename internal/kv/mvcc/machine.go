@@ -56,6 +56,8 @@ type Machine struct {
 	queue  writeQueue
 
 	lockArena arena[lock]
+	// cellLockCount counts the locks of the kind lockCell.
+	cellLockCount int
 
 	isLeader      bool
 	electedAt     time.Duration
@@ -65,6 +67,8 @@ type Machine struct {
 	lastReadPage  atomic.Pointer[readPage]
 	readyReads    []*deferredRead
 	load          loadSampler
+	// nextOrphanSearchTime postpones CollectOrphans.
+	nextOrphanSearchTime time.Duration
 	// extraOperationCount is the next result of TakeExtraOperationCount.
 	extraOperationCount int
 	// predecessor is Cache.closed as of Open, until restoreLocks has run.

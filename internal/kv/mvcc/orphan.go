@@ -8,6 +8,13 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
+// Under overload most locks exceed BlockerAgeLimit, and searching them at every tick would occupy the loop. A search that visits
+// minLongSearchLockCount locks and finds no orphan therefore postpones the next by searchIntervalPerLock for each, unless an owner is down.
+const (
+	minLongSearchLockCount = 4096
+	searchIntervalPerLock  = 10 * time.Microsecond
+)
+
 // OrphanPolicy decides which locks a range leader hands to the resolver. It affects latency only:
 // checking the primary of any lock is safe.
 type OrphanPolicy struct {
@@ -52,7 +59,11 @@ func (m *Machine) CollectOrphans(orphans []Orphan, maxCount int, now time.Durati
 			}
 		}
 	}
-	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+	if now < m.nextOrphanSearchTime && len(deadOwners) == 0 {
+		return orphans
+	}
+	firstIndex, visitedCount := len(orphans), 0
+	for held := m.locks.oldest; held != nil; held, visitedCount = held.links[scopeRange].newer, visitedCount+1 {
 		age, isReservation := now-held.createdAt, held.kind == lockReservation
 		if age < policy.BlockerAgeLimit && len(deadOwners) == 0 {
 			break
@@ -78,6 +89,9 @@ func (m *Machine) CollectOrphans(orphans []Orphan, maxCount int, now time.Durati
 			held.wasPrimaryRead = true
 			orphans = append(orphans, Orphan{Attempt: held.Attempt, Key: bytes.Clone(held.key), MayCommit: true})
 		}
+	}
+	if len(orphans) == firstIndex && visitedCount >= minLongSearchLockCount {
+		m.nextOrphanSearchTime = now + min(time.Duration(visitedCount)*searchIntervalPerLock, policy.BlockerAgeLimit)
 	}
 	return orphans
 }

@@ -18,7 +18,8 @@ const (
 	// can be deleted whole when the range is cleared or removed.
 	separateFileBytes = 1 << 20
 	flushConcurrency  = 2
-	// tailDivisor gives the share of appended rows that the next flush's late rows are expected to overlap.
+	// tailDivisor gives the share of appended rows that the next flush's late rows are expected to overlap,
+	// unless those of this flush show a backlog.
 	tailDivisor = 16
 )
 
@@ -250,7 +251,8 @@ func (p *flushPart) writeToBase(writer *tableWriter, base *baseProbe) error {
 	items := p.listItems()
 	headCount, tailStart := 0, 0
 	if p.getSection() == evidenceSection && p.byteCount >= separateFileBytes {
-		headCount, tailStart = p.countLateItems(writer.engine, items), len(items)-len(items)/tailDivisor
+		headCount = p.countLateItems(writer.engine, items)
+		tailStart = len(items) - min(max(len(items)/tailDivisor, 2*headCount), len(items)/2)
 	}
 	for index, location := range items {
 		p.prefetchRecord(items[min(index+prefetchDistance, len(items)-1)])
