@@ -20,10 +20,13 @@ const (
 	maxBatchItemCount = 512
 	maxBatchBytes     = 1 << 20
 	reopenDelay       = 50 * time.Millisecond
-	// With lingerCallCount calls in flight, the sender waits lingerDelay after a partial batch, so
-	// that the cost of a message is shared by more calls.
+	// openPollInterval is how often the first large batch checks whether its streams are open.
+	openPollInterval = 200 * time.Microsecond
+	// From lingerCallCount calls in flight on, the sender waits lingerPerCall for each of them after a partial
+	// batch, so that the cost of a message is shared by more calls (journal/batch-intervals.md).
 	lingerCallCount = 128
-	lingerDelay     = 200 * time.Microsecond
+	lingerPerCall   = 2 * time.Microsecond
+	maxLingerDelay  = 1500 * time.Microsecond
 )
 
 // stream is one streaming call to one gateway, reopened whenever it ends.
@@ -215,10 +218,10 @@ func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.
 		}
 		var message grpc.PreparedMsg
 		var firstID uint64
-		var shouldLinger bool
+		var lingerDelay time.Duration
 		var err error
 		s.encodeMutex.Lock()
-		if batch, firstID, shouldLinger = s.takeBatch(batch[:0]); len(batch) > 0 {
+		if batch, firstID, lingerDelay = s.takeBatch(batch[:0]); len(batch) > 0 {
 			err = message.Encode(rpc, s.dispatcher.protocol.buildMessage(batch, firstID, s.dispatcher.client.getTime()))
 		}
 		s.encodeMutex.Unlock()
@@ -234,14 +237,14 @@ func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.
 			return // The receiver gets the remaining results and the status.
 		} else if err != nil {
 			cancel(s.describeError(err))
-		} else if shouldLinger {
+		} else {
 			time.Sleep(lingerDelay)
 		}
 	}
 }
 
 // takeBatch moves the next calls from unsent to inFlight, and appends them to batch.
-func (s *stream[Request, Result]) takeBatch(batch []*call[Request, Result]) (_ []*call[Request, Result], firstID uint64, shouldLinger bool) {
+func (s *stream[Request, Result]) takeBatch(batch []*call[Request, Result]) (_ []*call[Request, Result], firstID uint64, lingerDelay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	byteCount, minDeadline := 0, time.Duration(math.MaxInt64)
@@ -263,7 +266,10 @@ func (s *stream[Request, Result]) takeBatch(batch []*call[Request, Result]) (_ [
 	} else {
 		s.unsent = s.unsent[len(batch):]
 	}
-	return batch, firstID, len(s.unsent) == 0 && s.inFlight.callCount >= lingerCallCount
+	if len(s.unsent) == 0 && s.inFlight.callCount >= lingerCallCount {
+		lingerDelay = min(time.Duration(s.inFlight.callCount)*lingerPerCall, maxLingerDelay)
+	}
+	return batch, firstID, lingerDelay
 }
 
 func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {

@@ -103,7 +103,7 @@ func (c *Client) selectDispatcher(transfers []*kaldenv1.TransferRequest) *transf
 		c.bulkTransfers = startDispatcher(c.ctx, c, transferProtocol{isBulk: true}, transferSilenceTimeout)
 		// The whole batch would otherwise go to the first gateway that answers, even if that is not ready.
 		for endTime := c.getTime() + maxBulkOpenDelay; c.getTime() < endTime && c.isOpeningBulkStream(); {
-			time.Sleep(lingerDelay)
+			time.Sleep(openPollInterval)
 		}
 	}
 	return cmp.Or(c.bulkTransfers, c.transfers)
