@@ -337,6 +337,7 @@ func (q *Queue[I]) recordCompletion(ended I, startTick int, startTime time.Durat
 
 func (q *Queue[I]) advanceTick() {
 	q.tick++
+	q.window.setUsualLatency(q.latency.usualTarget, q.tickInterval)
 	q.window.beginTick(q.tick)
 	q.congestion.beginTick(q.tick)
 	activeCost := q.active.total

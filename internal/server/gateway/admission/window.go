@@ -1,6 +1,9 @@
 package admission
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// The window is the work that the cluster completes in windowTickCount ticks, measured over
@@ -13,11 +16,16 @@ const (
 	// what the gateway's processors can coordinate in about 100 ms.
 	minMaxWindowCost       = 8192
 	windowCostPerProcessor = 4096
+	// Beyond minMaxWindowCost, the window covers only usualLatencyFactor times the usual latency. More work
+	// would wait in the nodes, whose flushes write each of its locks (journal/overload-goodput.md).
+	usualLatencyFactor = 2
 )
 
 // window estimates how much work may be in flight.
 type window struct {
 	maxCost int
+	// neededShare is the part of windowTickCount ticks that usualLatencyFactor allows.
+	neededShare float64
 	// served counts all completions, and timely those within windowTickCount ticks of their start.
 	served, timely slidingSum
 	// peakCost is the maximum of timelyCostByTick, the history of timely.
@@ -30,8 +38,9 @@ type window struct {
 
 func newWindow(processorCount int) window {
 	return window{
-		maxCost: min(max(minMaxWindowCost, processorCount*windowCostPerProcessor), MaxInFlightCost/2),
-		served:  newSlidingSum(historyTickCount), timely: newSlidingSum(windowTickCount),
+		maxCost:     min(max(minMaxWindowCost, processorCount*windowCostPerProcessor), MaxInFlightCost/2),
+		neededShare: 1,
+		served:      newSlidingSum(historyTickCount), timely: newSlidingSum(windowTickCount),
 	}
 }
 
@@ -39,7 +48,15 @@ func newWindow(processorCount int) window {
 // within a few round trips, and ignores slow completions: those that arrive as one batch would
 // otherwise confirm a window of any size.
 func (w *window) getCost() int {
-	return min(w.maxCost, max(minWindowCost, w.served.total*windowTickCount/historyTickCount, w.peakCost, w.timely.total))
+	cost := max(minWindowCost, w.served.total*windowTickCount/historyTickCount, w.peakCost, w.timely.total)
+	return min(cost, w.maxCost, max(minMaxWindowCost, int(float64(cost)*w.neededShare)))
+}
+
+// setUsualLatency ignores a latency of zero, which has not been measured.
+func (w *window) setUsualLatency(latency, tickInterval time.Duration) {
+	if latency > 0 {
+		w.neededShare = float64(usualLatencyFactor*latency) / float64(windowTickCount*tickInterval)
+	}
 }
 
 func (w *window) recordCompletion(cost, startTick, tick int) {
