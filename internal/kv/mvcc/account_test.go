@@ -215,6 +215,28 @@ func TestPrimaryOfABlockingLockIsReadOnceAndDelaysNoCheck(t *testing.T) {
 	require.Equal(t, []mvcc.Orphan{{Attempt: *newAttempt(10), Key: accountKey}, {Attempt: *newAttempt(30), Key: accountKey}}, collectOrphans(7))
 }
 
+func TestLongSearchWithoutOrphansPostponesTheNext(t *testing.T) {
+	f := newFundedFixture(t, 100)
+	for index := range uint64(10_000) {
+		f.prewriteAdd(mvcc.StatusOK, 10+index, 1)
+	}
+	isAlive := true
+	policy := &mvcc.OrphanPolicy{
+		IsOwnerAlive:    func(protocol.OwnerID) bool { return isAlive },
+		BlockerAgeLimit: 250 * time.Millisecond, AgeLimit: time.Second, RetryInterval: time.Second,
+	}
+	countOrphans := func(milliseconds time.Duration) int {
+		return len(f.GetMachine(accountKey).CollectOrphans(nil, 10, milliseconds*time.Millisecond, policy))
+	}
+	require.Zero(t, countOrphans(990))
+	require.Zero(t, countOrphans(1010))
+	isAlive = false
+	require.Equal(t, 10, countOrphans(1020), "the locks of a dead owner never wait")
+	isAlive = true
+	require.Equal(t, 10, countOrphans(1090))
+	require.Equal(t, 10, countOrphans(1100), "a search with a result postpones nothing")
+}
+
 func TestLockAgeSurvivesSplit(t *testing.T) {
 	f := newFundedFixture(t, 100)
 	f.prewriteAdd(mvcc.StatusOK, 10, 1)
