@@ -74,6 +74,9 @@ func (r *Runner) Run(ctx context.Context) {
 		waitTime := r.Now()
 		r.busyDuration += waitTime - batchTime
 		r.pauses.checkInterval(batchTime, waitTime, true)
+		if delay := r.waits.getBatchDelay(waitTime - batchTime); delay > 0 {
+			sleepThread(delay)
+		}
 		r.waitForWork(ctx, waitTime)
 		nextBatchTime := r.Now()
 		r.pauses.checkInterval(max(waitTime, r.timers.getNextDueTime()), nextBatchTime, false)

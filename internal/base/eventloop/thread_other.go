@@ -2,4 +2,8 @@
 
 package eventloop
 
+import "time"
+
 func yieldThread() {}
+
+func sleepThread(duration time.Duration) { time.Sleep(duration) }

@@ -21,6 +21,8 @@ type waitPolicy struct {
 	isPinned bool
 	// isSharing means that other goroutines need the processor while the loop has no work.
 	isSharing bool
+	// batchInterval is the argument of SetBatchInterval.
+	batchInterval time.Duration
 	// isBusy and isActive describe the previous window.
 	isBusy, isActive bool
 	window           loadWindow
@@ -37,6 +39,18 @@ func (p *waitPolicy) shouldKeepProcessor(waitDuration time.Duration) bool {
 
 // ShareProcessor sets whether the loop gives up its processor whenever it waits. Call it on the loop.
 func (r *Runner) ShareProcessor(isSharing bool) { r.waits.isSharing = isSharing }
+
+// SetBatchInterval sets the least time between the starts of two batches, so that more events share each frame and
+// wake-up. It applies only while the loop keeps its processor. Call it on the loop.
+func (r *Runner) SetBatchInterval(interval time.Duration) { r.waits.batchInterval = interval }
+
+// getBatchDelay returns the time for which the loop ignores events after a batch of batchDuration.
+func (p *waitPolicy) getBatchDelay(batchDuration time.Duration) time.Duration {
+	if !p.shouldKeepProcessor(0) {
+		return 0
+	}
+	return max(p.batchInterval-batchDuration, 0)
+}
 
 // recordCycle reports whether the cycle ends a window.
 func (p *waitPolicy) recordCycle(batchDuration, waitDuration time.Duration) bool {

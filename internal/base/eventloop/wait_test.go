@@ -31,3 +31,13 @@ func TestWaitPolicyFollowsTheLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestBatchIntervalAppliesOnlyWhileTheLoopKeepsItsProcessor(t *testing.T) {
+	policy := waitPolicy{canKeepProcessor: true, batchInterval: time.Millisecond}
+	require.Zero(t, policy.getBatchDelay(0), "the loop is idle")
+	policy.isActive = true
+	require.Equal(t, 700*time.Microsecond, policy.getBatchDelay(300*time.Microsecond))
+	require.Zero(t, policy.getBatchDelay(2*time.Millisecond))
+	policy.isSharing = true
+	require.Zero(t, policy.getBatchDelay(0))
+}

@@ -104,7 +104,9 @@ func New(options Options) *Server {
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), s.core.Health)
 	s.writes.IsImmediateResult, s.reads.IsImmediateResult = s.core.Coordinators.IsImmediateResult, s.core.Coordinators.IsImmediateResult
 	s.core.Coordinators.AdaptShardCount(options.Loop, runtime.GOMAXPROCS(0))
-	s.cohorts = core.NewCohortScheduler(s.core.Loop, func() int { return s.writes.GetOnlineCost() + s.reads.GetOnlineCost() })
+	getOnlineCost := func() int { return s.writes.GetOnlineCost() + s.reads.GetOnlineCost() }
+	s.cohorts = core.NewCohortScheduler(s.core.Loop, getOnlineCost)
+	core.AdaptBatchInterval(options.Loop, getOnlineCost)
 	eventloop.Repeat(options.Loop, admission.TickInterval, func() { options.Loop.ShareProcessor(s.pacer.SampleLoad(admission.TickInterval)) })
 	s.startTracing(options.Loop)
 	s.publishReadiness(options.Registry)
