@@ -39,6 +39,15 @@ func ParseLeaf(data []byte) (leaf Leaf, err error) {
 	return leaf, err
 }
 
+// PeekRecordType returns the type of the record in a log entry without decoding it, or zero if the entry is malformed.
+func PeekRecordType(leaf []byte) RecordType {
+	_, stored, _ := CutLeaf(leaf)
+	if signed, err := ParseSigned(stored); err == nil && len(signed.Record) > 1 {
+		return RecordType(signed.Record[1])
+	}
+	return 0
+}
+
 // CheckSignature returns an error unless the key in certificate signed the record. The caller has
 // checked the certificate's issuer. cache may be nil.
 func (l *Leaf) CheckSignature(certificate *KeyChange, cache *SignatureCache) error {

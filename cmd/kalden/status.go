@@ -84,6 +84,9 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 				scan = "the last complete pass checked all files up to " + formatTimestamp(status.BackupScanTimestamp)
 			}
 			fmt.Fprintf(output, "Backup scan\t%s\n", scan)
+			if status.BackupSnapshotTimestamp > 0 {
+				fmt.Fprintf(output, "Backup snapshot\tthe state at %s\n", formatTimestamp(status.BackupSnapshotTimestamp))
+			}
 		}
 		printCosigningStatus(output, status.Cosigning)
 		printDifferences(output, status)

@@ -292,6 +292,8 @@ type ClusterStatus struct {
 	IsBackupAttached *bool `protobuf:"varint,60,opt,name=is_backup_attached,json=isBackupAttached,proto3,oneof" json:"is_backup_attached,omitempty"`
 	// The recovery point up to which the last complete scan checked the attached backup's files, or zero.
 	BackupScanTimestamp uint64 `protobuf:"varint,61,opt,name=backup_scan_timestamp,json=backupScanTimestamp,proto3" json:"backup_scan_timestamp,omitempty"`
+	// The cutoff of the attached backup's newest state snapshot, or zero.
+	BackupSnapshotTimestamp uint64 `protobuf:"varint,62,opt,name=backup_snapshot_timestamp,json=backupSnapshotTimestamp,proto3" json:"backup_snapshot_timestamp,omitempty"`
 	// The age of the newest checkpoint in the attached backup. Zero if none is attached, or if that is unknown.
 	BackupLagMs uint32 `protobuf:"varint,16,opt,name=backup_lag_ms,json=backupLagMs,proto3" json:"backup_lag_ms,omitempty"`
 	// Absent if the cluster has no witnesses, or if their state is unknown.
@@ -519,6 +521,13 @@ func (x *ClusterStatus) GetIsBackupAttached() bool {
 func (x *ClusterStatus) GetBackupScanTimestamp() uint64 {
 	if x != nil {
 		return x.BackupScanTimestamp
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetBackupSnapshotTimestamp() uint64 {
+	if x != nil {
+		return x.BackupSnapshotTimestamp
 	}
 	return 0
 }
@@ -2885,7 +2894,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\">\n" +
 	"\x13PreferRacksResponse\x12'\n" +
 	"\x0fpreferred_racks\x18\x01 \x03(\tR\x0epreferredRacks\"\x12\n" +
-	"\x10GetStatusRequest\"\x8e\x0e\n" +
+	"\x10GetStatusRequest\"\xca\x0e\n" +
 	"\rClusterStatus\x123\n" +
 	"\tdiagnosis\x18\x96\x01 \x01(\v2\x14.kalden.v1.DiagnosisR\tdiagnosis\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
@@ -2916,7 +2925,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x10sealed_timestamp\x18\x0e \x01(\x04R\x0fsealedTimestamp\x12$\n" +
 	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\x121\n" +
 	"\x12is_backup_attached\x18< \x01(\bH\x00R\x10isBackupAttached\x88\x01\x01\x122\n" +
-	"\x15backup_scan_timestamp\x18= \x01(\x04R\x13backupScanTimestamp\x12\"\n" +
+	"\x15backup_scan_timestamp\x18= \x01(\x04R\x13backupScanTimestamp\x12:\n" +
+	"\x19backup_snapshot_timestamp\x18> \x01(\x04R\x17backupSnapshotTimestamp\x12\"\n" +
 	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\x129\n" +
 	"\tcosigning\x18\xbe\x01 \x01(\v2\x1a.kalden.v1.CosigningStatusR\tcosigning\x12-\n" +
 	"\x13purged_bound_age_ms\x18n \x01(\rR\x10purgedBoundAgeMs\x12-\n" +

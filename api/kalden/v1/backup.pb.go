@@ -118,7 +118,13 @@ type PrepareBackupResponse struct {
 	// A restore has created this cluster. False if an earlier release made that restore.
 	IsRestored bool `protobuf:"varint,12,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	// This gateway signs attestations. One of an earlier release rejects the fields of the scans that concern them.
-	CanAttest     bool `protobuf:"varint,13,opt,name=can_attest,json=canAttest,proto3" json:"can_attest,omitempty"`
+	CanAttest bool `protobuf:"varint,13,opt,name=can_attest,json=canAttest,proto3" json:"can_attest,omitempty"`
+	// All gateways know SignSnapshotCatalog and ConfirmBackupRequest.snapshot_timestamp.
+	CanSignSnapshots bool `protobuf:"varint,20,opt,name=can_sign_snapshots,json=canSignSnapshots,proto3" json:"can_sign_snapshots,omitempty"`
+	// The cutoff of the newest state root that the gateway knows, or 0.
+	StateRootTimestamp uint64 `protobuf:"varint,21,opt,name=state_root_timestamp,json=stateRootTimestamp,proto3" json:"state_root_timestamp,omitempty"`
+	// The keys that the log revokes.
+	RevokedKeyIds []uint64 `protobuf:"varint,22,rep,packed,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +241,27 @@ func (x *PrepareBackupResponse) GetCanAttest() bool {
 		return x.CanAttest
 	}
 	return false
+}
+
+func (x *PrepareBackupResponse) GetCanSignSnapshots() bool {
+	if x != nil {
+		return x.CanSignSnapshots
+	}
+	return false
+}
+
+func (x *PrepareBackupResponse) GetStateRootTimestamp() uint64 {
+	if x != nil {
+		return x.StateRootTimestamp
+	}
+	return 0
+}
+
+func (x *PrepareBackupResponse) GetRevokedKeyIds() []uint64 {
+	if x != nil {
+		return x.RevokedKeyIds
+	}
+	return nil
 }
 
 type ReadBackupLeavesRequest struct {
@@ -823,8 +850,10 @@ type ConfirmBackupRequest struct {
 	RestoreNotice []byte `protobuf:"bytes,4,opt,name=restore_notice,json=restoreNotice,proto3" json:"restore_notice,omitempty"`
 	// The timestamp of a stored checkpoint to which this one adds no record, refusal or cancellation, or 0 if unknown.
 	ChangeTimestamp uint64 `protobuf:"varint,5,opt,name=change_timestamp,json=changeTimestamp,proto3" json:"change_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cutoff of the backup's newest state snapshot, or 0.
+	SnapshotTimestamp uint64 `protobuf:"varint,20,opt,name=snapshot_timestamp,json=snapshotTimestamp,proto3" json:"snapshot_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ConfirmBackupRequest) Reset() {
@@ -892,6 +921,13 @@ func (x *ConfirmBackupRequest) GetChangeTimestamp() uint64 {
 	return 0
 }
 
+func (x *ConfirmBackupRequest) GetSnapshotTimestamp() uint64 {
+	if x != nil {
+		return x.SnapshotTimestamp
+	}
+	return 0
+}
+
 type ConfirmBackupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -928,6 +964,96 @@ func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
 	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
+type SignSnapshotCatalogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 hash of the catalog.
+	CatalogHash   []byte `protobuf:"bytes,1,opt,name=catalog_hash,json=catalogHash,proto3" json:"catalog_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignSnapshotCatalogRequest) Reset() {
+	*x = SignSnapshotCatalogRequest{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignSnapshotCatalogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignSnapshotCatalogRequest) ProtoMessage() {}
+
+func (x *SignSnapshotCatalogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignSnapshotCatalogRequest.ProtoReflect.Descriptor instead.
+func (*SignSnapshotCatalogRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SignSnapshotCatalogRequest) GetCatalogHash() []byte {
+	if x != nil {
+		return x.CatalogHash
+	}
+	return nil
+}
+
+type SignSnapshotCatalogResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signature, the key's certificate and `catalog_hash`.
+	Signature     []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignSnapshotCatalogResponse) Reset() {
+	*x = SignSnapshotCatalogResponse{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignSnapshotCatalogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignSnapshotCatalogResponse) ProtoMessage() {}
+
+func (x *SignSnapshotCatalogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignSnapshotCatalogResponse.ProtoReflect.Descriptor instead.
+func (*SignSnapshotCatalogResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SignSnapshotCatalogResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type GetBackupAttachmentRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -936,7 +1062,7 @@ type GetBackupAttachmentRequest struct {
 
 func (x *GetBackupAttachmentRequest) Reset() {
 	*x = GetBackupAttachmentRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[12]
+	mi := &file_kalden_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1074,7 @@ func (x *GetBackupAttachmentRequest) String() string {
 func (*GetBackupAttachmentRequest) ProtoMessage() {}
 
 func (x *GetBackupAttachmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[12]
+	mi := &file_kalden_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1087,7 @@ func (x *GetBackupAttachmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupAttachmentRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupAttachmentRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 type BackupAttachment struct {
@@ -976,7 +1102,7 @@ type BackupAttachment struct {
 
 func (x *BackupAttachment) Reset() {
 	*x = BackupAttachment{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[13]
+	mi := &file_kalden_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1114,7 @@ func (x *BackupAttachment) String() string {
 func (*BackupAttachment) ProtoMessage() {}
 
 func (x *BackupAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[13]
+	mi := &file_kalden_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1127,7 @@ func (x *BackupAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupAttachment.ProtoReflect.Descriptor instead.
 func (*BackupAttachment) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupAttachment) GetBackupId() uint64 {
@@ -1028,7 +1154,7 @@ type DetachBackupRequest struct {
 
 func (x *DetachBackupRequest) Reset() {
 	*x = DetachBackupRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[14]
+	mi := &file_kalden_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1166,7 @@ func (x *DetachBackupRequest) String() string {
 func (*DetachBackupRequest) ProtoMessage() {}
 
 func (x *DetachBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[14]
+	mi := &file_kalden_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1179,7 @@ func (x *DetachBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachBackupRequest.ProtoReflect.Descriptor instead.
 func (*DetachBackupRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DetachBackupRequest) GetEpoch() uint64 {
@@ -1071,7 +1197,7 @@ type DetachBackupResponse struct {
 
 func (x *DetachBackupResponse) Reset() {
 	*x = DetachBackupResponse{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[15]
+	mi := &file_kalden_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1209,7 @@ func (x *DetachBackupResponse) String() string {
 func (*DetachBackupResponse) ProtoMessage() {}
 
 func (x *DetachBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[15]
+	mi := &file_kalden_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1222,7 @@ func (x *DetachBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachBackupResponse.ProtoReflect.Descriptor instead.
 func (*DetachBackupResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 var File_kalden_v1_backup_proto protoreflect.FileDescriptor
@@ -1108,7 +1234,7 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x16\n" +
 	"\x06attach\x18\x02 \x01(\bR\x06attach\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xf4\x03\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xfc\x04\n" +
 	"\x15PrepareBackupResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.kalden.v1.SignedCheckpointR\n" +
@@ -1129,7 +1255,10 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\vis_restored\x18\f \x01(\bR\n" +
 	"isRestored\x12\x1d\n" +
 	"\n" +
-	"can_attest\x18\r \x01(\bR\tcanAttest\"P\n" +
+	"can_attest\x18\r \x01(\bR\tcanAttest\x12,\n" +
+	"\x12can_sign_snapshots\x18\x14 \x01(\bR\x10canSignSnapshots\x120\n" +
+	"\x14state_root_timestamp\x18\x15 \x01(\x04R\x12stateRootTimestamp\x12&\n" +
+	"\x0frevoked_key_ids\x18\x16 \x03(\x04R\rrevokedKeyIds\"P\n" +
 	"\x17ReadBackupLeavesRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x14\n" +
@@ -1175,7 +1304,7 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\vattestation\x18\b \x01(\fR\vattestation\"a\n" +
 	"\x0fUndecidedImport\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12%\n" +
-	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\"\xcc\x01\n" +
+	"\x0erequest_digest\x18\x02 \x01(\fR\rrequestDigest\"\xfb\x01\n" +
 	"\x14ConfirmBackupRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x1e\n" +
 	"\n" +
@@ -1183,21 +1312,27 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"checkpoint\x12%\n" +
 	"\x0escan_timestamp\x18\x03 \x01(\x04R\rscanTimestamp\x12%\n" +
 	"\x0erestore_notice\x18\x04 \x01(\fR\rrestoreNotice\x12)\n" +
-	"\x10change_timestamp\x18\x05 \x01(\x04R\x0fchangeTimestamp\"\x17\n" +
-	"\x15ConfirmBackupResponse\"\x1c\n" +
+	"\x10change_timestamp\x18\x05 \x01(\x04R\x0fchangeTimestamp\x12-\n" +
+	"\x12snapshot_timestamp\x18\x14 \x01(\x04R\x11snapshotTimestamp\"\x17\n" +
+	"\x15ConfirmBackupResponse\"?\n" +
+	"\x1aSignSnapshotCatalogRequest\x12!\n" +
+	"\fcatalog_hash\x18\x01 \x01(\fR\vcatalogHash\";\n" +
+	"\x1bSignSnapshotCatalogResponse\x12\x1c\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x1c\n" +
 	"\x1aGetBackupAttachmentRequest\"E\n" +
 	"\x10BackupAttachment\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"+\n" +
 	"\x13DetachBackupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x16\n" +
-	"\x14DetachBackupResponse2\xc9\x06\n" +
+	"\x14DetachBackupResponse2\xd5\a\n" +
 	"\x06Backup\x12q\n" +
 	"\rPrepareBackup\x12\x1f.kalden.v1.PrepareBackupRequest\x1a .kalden.v1.PrepareBackupResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/backup:prepare\x12w\n" +
 	"\x10ReadBackupLeaves\x12\".kalden.v1.ReadBackupLeavesRequest\x1a#.kalden.v1.ReadBackupLeavesResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/backup:read\x12\x8c\x01\n" +
 	"\x17ScanUncommittedRequests\x12).kalden.v1.ScanUncommittedRequestsRequest\x1a*.kalden.v1.ScanUncommittedRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/backup:scan\x12s\n" +
 	"\fScanUnsealed\x12\x1e.kalden.v1.ScanUnsealedRequest\x1a\x1f.kalden.v1.ScanUnsealedResponse\"\"\x82\xd3\xe4\x93\x02\x1c:\x01*\"\x17/v1/backup:scanUnsealed\x12q\n" +
-	"\rConfirmBackup\x12\x1f.kalden.v1.ConfirmBackupRequest\x1a .kalden.v1.ConfirmBackupResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/backup:confirm\x12m\n" +
+	"\rConfirmBackup\x12\x1f.kalden.v1.ConfirmBackupRequest\x1a .kalden.v1.ConfirmBackupResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/backup:confirm\x12\x89\x01\n" +
+	"\x13SignSnapshotCatalog\x12%.kalden.v1.SignSnapshotCatalogRequest\x1a&.kalden.v1.SignSnapshotCatalogResponse\"#\x82\xd3\xe4\x93\x02\x1d:\x01*\"\x18/v1/backup:signSnapshots\x12m\n" +
 	"\x13GetBackupAttachment\x12%.kalden.v1.GetBackupAttachmentRequest\x1a\x1b.kalden.v1.BackupAttachment\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/backup\x12m\n" +
 	"\fDetachBackup\x12\x1e.kalden.v1.DetachBackupRequest\x1a\x1f.kalden.v1.DetachBackupResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/backup:detachBH\n" +
@@ -1215,7 +1350,7 @@ func file_kalden_v1_backup_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_backup_proto_rawDescData
 }
 
-var file_kalden_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_kalden_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_kalden_v1_backup_proto_goTypes = []any{
 	(*PrepareBackupRequest)(nil),            // 0: kalden.v1.PrepareBackupRequest
 	(*PrepareBackupResponse)(nil),           // 1: kalden.v1.PrepareBackupResponse
@@ -1229,14 +1364,16 @@ var file_kalden_v1_backup_proto_goTypes = []any{
 	(*UndecidedImport)(nil),                 // 9: kalden.v1.UndecidedImport
 	(*ConfirmBackupRequest)(nil),            // 10: kalden.v1.ConfirmBackupRequest
 	(*ConfirmBackupResponse)(nil),           // 11: kalden.v1.ConfirmBackupResponse
-	(*GetBackupAttachmentRequest)(nil),      // 12: kalden.v1.GetBackupAttachmentRequest
-	(*BackupAttachment)(nil),                // 13: kalden.v1.BackupAttachment
-	(*DetachBackupRequest)(nil),             // 14: kalden.v1.DetachBackupRequest
-	(*DetachBackupResponse)(nil),            // 15: kalden.v1.DetachBackupResponse
-	(*SignedCheckpoint)(nil),                // 16: kalden.v1.SignedCheckpoint
+	(*SignSnapshotCatalogRequest)(nil),      // 12: kalden.v1.SignSnapshotCatalogRequest
+	(*SignSnapshotCatalogResponse)(nil),     // 13: kalden.v1.SignSnapshotCatalogResponse
+	(*GetBackupAttachmentRequest)(nil),      // 14: kalden.v1.GetBackupAttachmentRequest
+	(*BackupAttachment)(nil),                // 15: kalden.v1.BackupAttachment
+	(*DetachBackupRequest)(nil),             // 16: kalden.v1.DetachBackupRequest
+	(*DetachBackupResponse)(nil),            // 17: kalden.v1.DetachBackupResponse
+	(*SignedCheckpoint)(nil),                // 18: kalden.v1.SignedCheckpoint
 }
 var file_kalden_v1_backup_proto_depIdxs = []int32{
-	16, // 0: kalden.v1.PrepareBackupResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
+	18, // 0: kalden.v1.PrepareBackupResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
 	5,  // 1: kalden.v1.ScanUncommittedRequestsResponse.requests:type_name -> kalden.v1.UncommittedRequest
 	5,  // 2: kalden.v1.ScanUnsealedResponse.requests:type_name -> kalden.v1.UncommittedRequest
 	9,  // 3: kalden.v1.ScanUnsealedResponse.undecided_imports:type_name -> kalden.v1.UndecidedImport
@@ -1245,17 +1382,19 @@ var file_kalden_v1_backup_proto_depIdxs = []int32{
 	4,  // 6: kalden.v1.Backup.ScanUncommittedRequests:input_type -> kalden.v1.ScanUncommittedRequestsRequest
 	7,  // 7: kalden.v1.Backup.ScanUnsealed:input_type -> kalden.v1.ScanUnsealedRequest
 	10, // 8: kalden.v1.Backup.ConfirmBackup:input_type -> kalden.v1.ConfirmBackupRequest
-	12, // 9: kalden.v1.Backup.GetBackupAttachment:input_type -> kalden.v1.GetBackupAttachmentRequest
-	14, // 10: kalden.v1.Backup.DetachBackup:input_type -> kalden.v1.DetachBackupRequest
-	1,  // 11: kalden.v1.Backup.PrepareBackup:output_type -> kalden.v1.PrepareBackupResponse
-	3,  // 12: kalden.v1.Backup.ReadBackupLeaves:output_type -> kalden.v1.ReadBackupLeavesResponse
-	6,  // 13: kalden.v1.Backup.ScanUncommittedRequests:output_type -> kalden.v1.ScanUncommittedRequestsResponse
-	8,  // 14: kalden.v1.Backup.ScanUnsealed:output_type -> kalden.v1.ScanUnsealedResponse
-	11, // 15: kalden.v1.Backup.ConfirmBackup:output_type -> kalden.v1.ConfirmBackupResponse
-	13, // 16: kalden.v1.Backup.GetBackupAttachment:output_type -> kalden.v1.BackupAttachment
-	15, // 17: kalden.v1.Backup.DetachBackup:output_type -> kalden.v1.DetachBackupResponse
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
+	12, // 9: kalden.v1.Backup.SignSnapshotCatalog:input_type -> kalden.v1.SignSnapshotCatalogRequest
+	14, // 10: kalden.v1.Backup.GetBackupAttachment:input_type -> kalden.v1.GetBackupAttachmentRequest
+	16, // 11: kalden.v1.Backup.DetachBackup:input_type -> kalden.v1.DetachBackupRequest
+	1,  // 12: kalden.v1.Backup.PrepareBackup:output_type -> kalden.v1.PrepareBackupResponse
+	3,  // 13: kalden.v1.Backup.ReadBackupLeaves:output_type -> kalden.v1.ReadBackupLeavesResponse
+	6,  // 14: kalden.v1.Backup.ScanUncommittedRequests:output_type -> kalden.v1.ScanUncommittedRequestsResponse
+	8,  // 15: kalden.v1.Backup.ScanUnsealed:output_type -> kalden.v1.ScanUnsealedResponse
+	11, // 16: kalden.v1.Backup.ConfirmBackup:output_type -> kalden.v1.ConfirmBackupResponse
+	13, // 17: kalden.v1.Backup.SignSnapshotCatalog:output_type -> kalden.v1.SignSnapshotCatalogResponse
+	15, // 18: kalden.v1.Backup.GetBackupAttachment:output_type -> kalden.v1.BackupAttachment
+	17, // 19: kalden.v1.Backup.DetachBackup:output_type -> kalden.v1.DetachBackupResponse
+	12, // [12:20] is the sub-list for method output_type
+	4,  // [4:12] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1273,7 +1412,7 @@ func file_kalden_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_backup_proto_rawDesc), len(file_kalden_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

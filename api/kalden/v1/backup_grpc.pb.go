@@ -24,6 +24,7 @@ const (
 	Backup_ScanUncommittedRequests_FullMethodName = "/kalden.v1.Backup/ScanUncommittedRequests"
 	Backup_ScanUnsealed_FullMethodName            = "/kalden.v1.Backup/ScanUnsealed"
 	Backup_ConfirmBackup_FullMethodName           = "/kalden.v1.Backup/ConfirmBackup"
+	Backup_SignSnapshotCatalog_FullMethodName     = "/kalden.v1.Backup/SignSnapshotCatalog"
 	Backup_GetBackupAttachment_FullMethodName     = "/kalden.v1.Backup/GetBackupAttachment"
 	Backup_DetachBackup_FullMethodName            = "/kalden.v1.Backup/DetachBackup"
 )
@@ -44,6 +45,8 @@ type BackupClient interface {
 	ScanUnsealed(ctx context.Context, in *ScanUnsealedRequest, opts ...grpc.CallOption) (*ScanUnsealedResponse, error)
 	// Releases a checkpoint that the attached backup has stored.
 	ConfirmBackup(ctx context.Context, in *ConfirmBackupRequest, opts ...grpc.CallOption) (*ConfirmBackupResponse, error)
+	// Signs the catalog of a backup's state snapshots with the gateway's checkpoint key.
+	SignSnapshotCatalog(ctx context.Context, in *SignSnapshotCatalogRequest, opts ...grpc.CallOption) (*SignSnapshotCatalogResponse, error)
 	// Returns the attached backup.
 	GetBackupAttachment(ctx context.Context, in *GetBackupAttachmentRequest, opts ...grpc.CallOption) (*BackupAttachment, error)
 	// Makes the cluster release checkpoints without waiting for a backup.
@@ -108,6 +111,16 @@ func (c *backupClient) ConfirmBackup(ctx context.Context, in *ConfirmBackupReque
 	return out, nil
 }
 
+func (c *backupClient) SignSnapshotCatalog(ctx context.Context, in *SignSnapshotCatalogRequest, opts ...grpc.CallOption) (*SignSnapshotCatalogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SignSnapshotCatalogResponse)
+	err := c.cc.Invoke(ctx, Backup_SignSnapshotCatalog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) GetBackupAttachment(ctx context.Context, in *GetBackupAttachmentRequest, opts ...grpc.CallOption) (*BackupAttachment, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BackupAttachment)
@@ -144,6 +157,8 @@ type BackupServer interface {
 	ScanUnsealed(context.Context, *ScanUnsealedRequest) (*ScanUnsealedResponse, error)
 	// Releases a checkpoint that the attached backup has stored.
 	ConfirmBackup(context.Context, *ConfirmBackupRequest) (*ConfirmBackupResponse, error)
+	// Signs the catalog of a backup's state snapshots with the gateway's checkpoint key.
+	SignSnapshotCatalog(context.Context, *SignSnapshotCatalogRequest) (*SignSnapshotCatalogResponse, error)
 	// Returns the attached backup.
 	GetBackupAttachment(context.Context, *GetBackupAttachmentRequest) (*BackupAttachment, error)
 	// Makes the cluster release checkpoints without waiting for a backup.
@@ -172,6 +187,9 @@ func (UnimplementedBackupServer) ScanUnsealed(context.Context, *ScanUnsealedRequ
 }
 func (UnimplementedBackupServer) ConfirmBackup(context.Context, *ConfirmBackupRequest) (*ConfirmBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmBackup not implemented")
+}
+func (UnimplementedBackupServer) SignSnapshotCatalog(context.Context, *SignSnapshotCatalogRequest) (*SignSnapshotCatalogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SignSnapshotCatalog not implemented")
 }
 func (UnimplementedBackupServer) GetBackupAttachment(context.Context, *GetBackupAttachmentRequest) (*BackupAttachment, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBackupAttachment not implemented")
@@ -290,6 +308,24 @@ func _Backup_ConfirmBackup_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_SignSnapshotCatalog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SignSnapshotCatalogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).SignSnapshotCatalog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_SignSnapshotCatalog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).SignSnapshotCatalog(ctx, req.(*SignSnapshotCatalogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_GetBackupAttachment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetBackupAttachmentRequest)
 	if err := dec(in); err != nil {
@@ -352,6 +388,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmBackup",
 			Handler:    _Backup_ConfirmBackup_Handler,
+		},
+		{
+			MethodName: "SignSnapshotCatalog",
+			Handler:    _Backup_SignSnapshotCatalog_Handler,
 		},
 		{
 			MethodName: "GetBackupAttachment",

@@ -32,6 +32,8 @@ type Attachment struct {
 	Release Release `json:"release"`
 	// ScanTimestamp is the recovery point up to which the backup's last complete scan checked its files.
 	ScanTimestamp uint64 `json:"scan_timestamp"`
+	// SnapshotTimestamp is the cutoff of the backup's newest state snapshot.
+	SnapshotTimestamp uint64 `json:"snapshot_timestamp,omitempty"`
 	// MinReleaseTimestamp withholds an earlier Release. The recovery of a journal sets it if a newer one may have been served.
 	MinReleaseTimestamp uint64 `json:"min_release_timestamp,omitempty"`
 	// ConfirmedTimestamp equals that of Release if the backup has confirmed it.

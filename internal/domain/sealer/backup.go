@@ -61,6 +61,7 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 		IsFork: head.IsFork, IsRestored: head.IsRestored,
 		CanAttest: !s.HasRevokedCheckpointKey(),
 	}
+	s.describeSnapshotSigning(head, response)
 	if current.ConfirmedTimestamp == current.Release.Timestamp {
 		response.ConfirmedTreeSize, response.ConfirmedTimestamp = current.Release.TreeSize, current.Release.Timestamp
 	}
@@ -210,6 +211,7 @@ func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBa
 		}
 		current.Release = Release{SignedCheckpoint: []byte(request.Checkpoint), TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}
 		current.ScanTimestamp, current.ConfirmedTimestamp, current.ChangeTimestamp = request.ScanTimestamp, checkpoint.Timestamp, request.ChangeTimestamp
+		current.SnapshotTimestamp = request.SnapshotTimestamp
 		return true
 	})
 }

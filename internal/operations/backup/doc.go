@@ -14,4 +14,6 @@
 //  6. Progress. A round reads only the oracle, the journal and the evidence of its interval. If an
 //     unavailable request range stops the sealer, it copies the outcomes beyond the checkpoint (unsealed.go).
 //  7. Authenticity. A gateway signs the list of what the log lacks, and extends it only without a gap (request_copy.go).
+//  8. State snapshots. A catalog is signed after all its files are stored, and counts once a manifest has it. Files are removed
+//     only after a stored manifest has dropped them. No round waits for a snapshot (snapshots.go, snapshot_repair.go).
 package backup

@@ -18,6 +18,13 @@ import (
 // minScanPassInterval keeps a small backup from being read over and over at the full rate.
 const minScanPassInterval = 10 * time.Second
 
+const (
+	// snapshotScanDivisor gives the files of the snapshots about their share of the bytes of a backup.
+	snapshotScanDivisor = 8
+	// maxSnapshotRetryDelay limits the delay after a failed snapshot, which doubles with each failure.
+	maxSnapshotRetryDelay = 15 * time.Minute
+)
+
 // ErrIncomplete reports that RunOnce has stored all that the cluster can tell, which may not be all that it has acknowledged.
 var ErrIncomplete = errors.New("the backup may lack acknowledged requests")
 
@@ -30,6 +37,7 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 	ctx, stopScan := context.WithCancel(ctx)
 	defer stopScan()
 	scan.Go(func() { w.runScan(ctx, scanBytesPerSecond) })
+	scan.Go(func() { w.runSnapshots(ctx, interval, scanBytesPerSecond/snapshotScanDivisor) })
 
 	var options RoundOptions
 	var wasAttached, wasSealing, wasAttestationMissing bool
@@ -95,8 +103,9 @@ func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (backupfor
 		case err != nil:
 			return status, err
 		case status.CompleteTimestamp >= w.firstTimestamp:
+			snapshotErr := w.commitSnapshots(ctx, &status)
 			stored := w.shared.getManifest()
-			return status, errors.Join(w.scan.storeScanPosition(stored.BackupID, w.shared.getScanResult().progress), checkHasAttestation(stored, w.RootKey))
+			return status, errors.Join(snapshotErr, w.scan.storeScanPosition(stored.BackupID, w.shared.getScanResult().progress), checkHasAttestation(stored, w.RootKey))
 		case status.Timestamp >= w.firstTimestamp+sealingStallSpan:
 			return status, fmt.Errorf("%w: it is valid and has the other outcomes, but only an unavailable range knows those of %d attempts since %s; repeat this command when the range is back",
 				ErrIncomplete, status.UndecidedCount, backupformat.FormatTime(backupformat.ConvertTimestamp(status.CompleteTimestamp)))
@@ -120,6 +129,44 @@ func (w *Writer) runScan(ctx context.Context, bytesPerSecond float64) {
 			delay += time.Second
 		}
 		wait.Sleep(ctx, delay-time.Since(startTime))
+	}
+}
+
+// commitSnapshots writes the snapshots that are due, and updates status if they need a further round.
+func (w *Writer) commitSnapshots(ctx context.Context, status *backupformat.Status) error {
+	err := w.WriteSnapshots(ctx)
+	if !w.snapshotExchange.isCommittedBy(w.shared.getManifest()) {
+		committed, roundErr := w.RunRound(ctx, RoundOptions{})
+		if err = errors.Join(err, roundErr); roundErr == nil {
+			*status = committed
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the backup has all acknowledged requests, but not the newest state snapshot: %w", err)
+	}
+	return nil
+}
+
+// runSnapshots looks for a new state root every interval, and checks the snapshots' files in between.
+func (w *Writer) runSnapshots(ctx context.Context, interval time.Duration, scanBytesPerSecond float64) {
+	var nextCheckTime time.Time
+	for retryDelay := time.Second; ctx.Err() == nil; {
+		err := w.WriteSnapshots(ctx)
+		if startTime := time.Now(); err == nil && !startTime.Before(nextCheckTime) {
+			var step ScanStep
+			step, err = w.CheckSnapshotFile(ctx)
+			if nextCheckTime = startTime.Add(time.Duration(float64(step.ByteCount) / scanBytesPerSecond * float64(time.Second))); step.IsPassComplete {
+				nextCheckTime = nextCheckTime.Add(minScanPassInterval)
+			}
+		}
+		if err == nil || ctx.Err() != nil {
+			retryDelay = time.Second
+			wait.Sleep(ctx, min(interval, time.Until(nextCheckTime)))
+			continue
+		}
+		w.Logger.Error("writing or checking a state snapshot failed", "error", err, "retry_delay", retryDelay.String())
+		wait.Sleep(ctx, retryDelay)
+		retryDelay = min(2*retryDelay, maxSnapshotRetryDelay)
 	}
 }
 

@@ -36,12 +36,14 @@ type Options struct {
 }
 
 // Writer extends and repairs a backup. Store must have no other Writer; see objectstore.RunAsOnlyWriter. One call of
-// RunRound and one of RunScanStep may run at a time.
+// RunRound, one of RunScanStep and one of WriteSnapshots may run at a time.
 type Writer struct {
 	Options
-	shared    sharedState
-	scan      scan
-	manifests manifestWriter
+	shared           sharedState
+	scan             scan
+	manifests        manifestWriter
+	snapshots        snapshotWriter
+	snapshotExchange snapshotExchange
 
 	// The other fields belong to the rounds.
 	attachment attachmentView
@@ -60,6 +62,7 @@ type Writer struct {
 func NewWriter(options Options) *Writer {
 	w := &Writer{Options: options}
 	w.scan, w.manifests = scan{Options: &w.Options, shared: &w.shared}, manifestWriter{Options: &w.Options}
+	w.snapshots = snapshotWriter{Options: &w.Options, shared: &w.shared, exchange: &w.snapshotExchange}
 	return w
 }
 
@@ -113,6 +116,8 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	w.firstTimestamp = cmp.Or(w.firstTimestamp, prepared.CurrentTimestamp)
 	w.attachment.observeResponse(prepared)
 	w.shared.canAttest.Store(prepared.CanAttest)
+	w.snapshotExchange.observeResponse(prepared)
+	w.snapshotExchange.copyCatalogTo(&next)
 	if err := w.updateAttachment(&next, locationID); err != nil {
 		return backupformat.Status{}, err
 	}
@@ -225,7 +230,7 @@ func (w *Writer) exportLog(ctx context.Context, previousCheckpoint, signedCheckp
 	if err != nil {
 		return err
 	}
-	options := tiles.ExportOptions{RootKey: w.RootKey, SignedCheckpoint: []byte(signedCheckpoint), FetchLeaves: w.fetchLeaves, WorkerCount: w.WorkerCount}
+	options := tiles.ExportOptions{RootKey: w.RootKey, SignedCheckpoint: []byte(signedCheckpoint), FetchLeaves: w.fetchNewLeaves, WorkerCount: w.WorkerCount}
 	if _, err = tiles.Export(ctx, w.Store, options); err == nil {
 		return nil
 	}
@@ -234,6 +239,12 @@ func (w *Writer) exportLog(ctx context.Context, previousCheckpoint, signedCheckp
 	}
 	_, err = tiles.Export(ctx, w.Store, options)
 	return err
+}
+
+func (w *Writer) fetchNewLeaves(ctx context.Context, startIndex uint64, count int) ([][]byte, error) {
+	leaves, err := w.fetchLeaves(ctx, startIndex, count)
+	w.snapshotExchange.observeLeaves(leaves)
+	return leaves, err
 }
 
 func (o *Options) fetchLeaves(ctx context.Context, startIndex uint64, count int) (leaves [][]byte, _ error) {
@@ -258,6 +269,9 @@ func (w *Writer) confirmRound(ctx context.Context, stored *backupformat.Manifest
 	}
 	request := &kaldenv1.ConfirmBackupRequest{
 		BackupId: stored.BackupID, Checkpoint: stored.SignedCheckpoint, ScanTimestamp: stored.Scan.CompletedTimestamp, ChangeTimestamp: w.changeTimestamp,
+	}
+	if w.snapshotExchange.getView().canSign {
+		request.SnapshotTimestamp = stored.SnapshotTimestamp
 	}
 	if _, err := w.Service.ConfirmBackup(ctx, request); err != nil {
 		return fmt.Errorf("confirm checkpoint: %w", err)

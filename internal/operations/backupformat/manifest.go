@@ -62,6 +62,8 @@ type Manifest struct {
 	Attestation []byte `json:"attestation,omitempty"`
 	// Snapshots is the input of statesnapshot.Backup.OpenCatalog. Earlier writers drop it.
 	Snapshots []byte `json:"snapshots,omitempty"`
+	// SnapshotTimestamp repeats the newest cutoff in Snapshots, without a signature.
+	SnapshotTimestamp uint64 `json:"snapshot_timestamp,string,omitempty"`
 	// ClusterID repeats the content of OwnerPath, which may be lost.
 	ClusterID string `json:"cluster_id,omitempty"`
 	// GatewayURLs is empty in the manifest of an earlier writer.
@@ -102,6 +104,8 @@ type Status struct {
 	CompleteTimestamp uint64 `json:"complete_timestamp,string"`
 	// LossID identifies those attempts, and is empty without any.
 	LossID string `json:"loss_id,omitempty"`
+	// SnapshotTimestamp is the cutoff of the newest state snapshot, or zero.
+	SnapshotTimestamp uint64 `json:"snapshot_timestamp,string"`
 	// IsAttached reports that the backup holds every checkpoint that the cluster has released.
 	IsAttached bool `json:"is_attached"`
 }
@@ -129,6 +133,7 @@ func (m *Manifest) GetStatus() Status {
 	return Status{
 		TreeSize: m.TreeSize, Timestamp: m.GetRecoveryPoint(), SealedTimestamp: m.Timestamp, ReleaseLimit: m.ReleaseLimit,
 		UndecidedCount: len(m.Unsealed.UndecidedTimestamps), CompleteTimestamp: completeTimestamp, LossID: m.computeLossID(), IsAttached: m.IsAttached,
+		SnapshotTimestamp: m.SnapshotTimestamp,
 	}
 }
 

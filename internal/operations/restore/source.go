@@ -67,6 +67,8 @@ type source struct {
 	export        *tiles.Snapshot
 	workDirectory string
 	report        Report
+	// keys is set by verifyExport.
+	keys []verifier.KeySummary
 	// callers holds the identities of the replayed transfers.
 	callers map[string]bool
 	// comparesRemoteTiles makes downloadExport check the stored hash tiles, which only a parallel restore needs.
@@ -78,6 +80,10 @@ type source struct {
 // Verify checks everything that a restore reads, and changes nothing. It writes temporary files to workDirectory.
 func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*Report, error) {
 	backup, err := openSource(options, workDirectory)
+	if err != nil {
+		return nil, err
+	}
+	catalog, err := backup.checkSnapshotFiles(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +105,9 @@ func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*
 	}
 	if err != nil {
 		return nil, backup.addSealedOnlyAdvice(err)
+	}
+	if err := backup.recomputeSnapshots(ctx, catalog); err != nil {
+		return nil, err
 	}
 	return &backup.report, nil
 }
@@ -195,7 +204,7 @@ func (s *source) verifyExport(ctx context.Context, options verifier.Options) err
 	if err != nil {
 		return fmt.Errorf("NOT VERIFIED: %w", err)
 	}
-	s.report.Counts = verified.Counts
+	s.report.Counts, s.keys = verified.Counts, verified.Keys
 	for _, key := range verified.Keys {
 		err = cmp.Or(err, checkAttestingKey(&s.attested, key.KeyID, key.RevocationTimestamp))
 	}

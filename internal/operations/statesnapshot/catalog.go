@@ -50,6 +50,14 @@ type Catalog struct {
 	KeyID evidence.KeyID `json:"-"`
 }
 
+// GetNewestTimestamp returns the cutoff of the last entry, or zero.
+func (c Catalog) GetNewestTimestamp() uint64 {
+	if len(c.Entries) == 0 {
+		return 0
+	}
+	return c.Entries[len(c.Entries)-1].CutoffTimestamp
+}
+
 // Entry identifies a snapshot.
 type Entry struct {
 	CutoffTimestamp uint64 `json:"cutoff_timestamp,string"`

@@ -77,9 +77,9 @@ func (s *Snapshot) ListAddedFiles(previous *Snapshot) ([]string, error) {
 }
 
 // CheckFile fails with ErrFileLost if the file with hash is missing or damaged.
-func (b *Backup) CheckFile(hash string) (byteCount int, _ error) {
+func (b *Backup) CheckFile(hash string) (byteCount int64, _ error) {
 	content, err := b.readFile(hash)
-	return len(content), err
+	return int64(len(content)), err
 }
 
 // removeFiles removes the files of s, except its key runs and those that the kept snapshots before and after it have. A chunk

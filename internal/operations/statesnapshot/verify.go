@@ -71,9 +71,9 @@ func (b *Backup) CheckFiles(ctx context.Context, entries []Entry) error {
 		}
 		hashes, err := current.ListAddedFiles(previous)
 		if err == nil {
-			err = tiles.RunPipeline(ctx, 0, uint64(len(hashes)), b.getWorkerCount(), func(index uint64) func() (int, error) {
-				return func() (int, error) { return b.CheckFile(hashes[index]) }
-			}, func(int) error { return nil })
+			err = tiles.RunPipeline(ctx, 0, uint64(len(hashes)), b.getWorkerCount(), func(index uint64) func() (int64, error) {
+				return func() (int64, error) { return b.CheckFile(hashes[index]) }
+			}, func(int64) error { return nil })
 		}
 		if previous = current; err != nil {
 			return fmt.Errorf("snapshot with cutoff_timestamp=%d: %w", entry.CutoffTimestamp, err)

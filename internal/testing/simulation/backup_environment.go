@@ -176,6 +176,8 @@ func callBackupService(task *eventloop.Task, service *sealer.Sealer, message pro
 		return service.ScanUnsealed(task, request, deadline)
 	case *kaldenv1.ConfirmBackupRequest:
 		return service.ConfirmBackup(task, request, deadline)
+	case *kaldenv1.SignSnapshotCatalogRequest:
+		return service.SignSnapshotCatalog(task, request, deadline)
 	case *kaldenv1.GetBackupAttachmentRequest:
 		return service.GetBackupAttachment(task, request, deadline)
 	default:

@@ -36,6 +36,8 @@ type Cluster struct {
 	Timestamp                      uint64
 	AttachedID, Epoch              uint64
 	ReleasedCheckpoint             string
+	RevokedKeyIDs                  []uint64
+	rootState                      rootState
 }
 
 // GetAccountID returns the ID of an account that NewCluster has opened.
@@ -128,6 +130,7 @@ func (c *Cluster) PrepareBackup(_ context.Context, request *kaldenv1.PrepareBack
 	return &kaldenv1.PrepareBackupResponse{
 		Checkpoint: &kaldenv1.SignedCheckpoint{Checkpoint: string(c.SignCheckpoint())}, AttachedBackupId: c.AttachedID, Epoch: c.Epoch,
 		CurrentTimestamp: c.Timestamp, MinUnsealedTimestamp: c.Timestamp + 1,
+		CanSignSnapshots: true, StateRootTimestamp: c.rootState.cutoffTimestamp, RevokedKeyIds: c.RevokedKeyIDs,
 	}, nil
 }
 

@@ -101,6 +101,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		BackupLagMs:               convertToMilliseconds(backupLag),
 		IsBackupAttached:          isBackupAttached,
 		BackupScanTimestamp:       probed.attachment.ScanTimestamp,
+		BackupSnapshotTimestamp:   probed.attachment.SnapshotTimestamp,
 		Cosigning:                 buildCosigningStatus(probed.cosigning, clock),
 	}
 }

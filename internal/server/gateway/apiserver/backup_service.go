@@ -21,6 +21,7 @@ var backupRoles = map[string]config.Role{
 	kaldenv1.Backup_ScanUncommittedRequests_FullMethodName: config.RoleBackup,
 	kaldenv1.Backup_ScanUnsealed_FullMethodName:            config.RoleBackup,
 	kaldenv1.Backup_ConfirmBackup_FullMethodName:           config.RoleBackup,
+	kaldenv1.Backup_SignSnapshotCatalog_FullMethodName:     config.RoleBackup,
 	kaldenv1.Backup_GetBackupAttachment_FullMethodName:     config.RoleAdmin,
 	kaldenv1.Backup_DetachBackup_FullMethodName:            config.RoleAdmin,
 }
@@ -44,7 +45,14 @@ func readBackupPage[Request, Response any](
 }
 
 func (s *backupService) PrepareBackup(ctx context.Context, request *kaldenv1.PrepareBackupRequest) (*kaldenv1.PrepareBackupResponse, error) {
-	response, err := runBackupCall(ctx, s, request, s.core.Sealer.PrepareBackup)
+	response, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.PrepareBackupResponse, error) {
+		rootTimestamp := s.core.Proofs.GetLastHead().Newest.CutoffTimestamp // Its record precedes the response's current_timestamp.
+		response, err := s.core.Sealer.PrepareBackup(task, request, deadline)
+		if err == nil {
+			response.StateRootTimestamp = rootTimestamp
+		}
+		return response, err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +77,10 @@ func (s *backupService) ScanUnsealed(ctx context.Context, request *kaldenv1.Scan
 
 func (s *backupService) ConfirmBackup(ctx context.Context, request *kaldenv1.ConfirmBackupRequest) (*kaldenv1.ConfirmBackupResponse, error) {
 	return runBackupCall(ctx, s, request, s.core.Sealer.ConfirmBackup)
+}
+
+func (s *backupService) SignSnapshotCatalog(ctx context.Context, request *kaldenv1.SignSnapshotCatalogRequest) (*kaldenv1.SignSnapshotCatalogResponse, error) {
+	return runBackupCall(ctx, s, request, s.core.Sealer.SignSnapshotCatalog)
 }
 
 func (s *backupService) GetBackupAttachment(ctx context.Context, request *kaldenv1.GetBackupAttachmentRequest) (*kaldenv1.BackupAttachment, error) {
