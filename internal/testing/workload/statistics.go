@@ -103,7 +103,7 @@ func (c callClass) String() string {
 type statistics struct {
 	transfers, reads window
 	classes          map[callClass]*latencies
-	// timeline covers transfers.
+	// timeline covers transfers, and counts failed reads too.
 	timeline []window
 	// pageCount statement pages of the measurement had entryCount entries.
 	pageCount, entryCount int64
@@ -146,6 +146,10 @@ func (s *statistics) addResult(load *Load, result *Result) {
 		}
 		if index, exists := load.findInterval(result.Completed); exists && !result.IsMiss {
 			s.getInterval(index).answeredCount++
+		}
+	} else if result.IsMiss {
+		if index, exists := load.findInterval(result.Scheduled); exists {
+			s.getInterval(index).missCount++
 		}
 	}
 	if load.isMeasured(result.Scheduled) {
