@@ -74,8 +74,8 @@ type Cache struct {
 	// tables repeats the slots of each shard for addSlotLines, which takes no mutex.
 	tables [1 << shardBits]prefetch.Table[cacheSlot]
 	// maxSlotCount is per shard.
-	maxSlotCount atomic.Int64
-	loadCount    atomic.Uint64
+	maxSlotCount         atomic.Int64
+	loadCount, pageCount atomic.Uint64
 	// leaderEpoch counts the terms that leaders of account ranges have ended.
 	leaderEpoch atomic.Uint32
 	secret      [2]uint64
@@ -119,11 +119,13 @@ type CacheStatistics struct {
 	WriteCount, EvictionCount uint64
 	// LoadCount counts the accounts that were read from storage. Openings rarely read a block, and do not count.
 	LoadCount uint64
+	// PageCount counts the reads of entries.
+	PageCount uint64
 }
 
 // GetStatistics returns the sums over all shards.
 func (c *Cache) GetStatistics() CacheStatistics {
-	statistics := CacheStatistics{SlotCount: uint64(c.maxSlotCount.Load()) << shardBits, LoadCount: c.loadCount.Load()}
+	statistics := CacheStatistics{SlotCount: uint64(c.maxSlotCount.Load()) << shardBits, LoadCount: c.loadCount.Load(), PageCount: c.pageCount.Load()}
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()

@@ -169,6 +169,7 @@ func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []by
 	default:
 		next.ArchivedHigh = min(next.ArchivedHigh, getHistorySplit(t.span.StartKey, read.accountKey))
 	}
+	t.cache.pageCount.Add(1)
 	read.beginResult(result)
 	t.visitEntries(&read, target, func(entry Entry, tail []byte) bool {
 		if next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp-1); read.isFirst(&entry) {

@@ -24,6 +24,8 @@ const (
 	minEvictionRatio, maxEvictionRatio = 0.05, 0.5
 	// maxAccountLoadRate accounts a second take a node half a core or more, and as many reads of its disk.
 	maxAccountLoadRate = 5000
+	// maxPageRate statement pages a second take a leader about as much CPU time.
+	maxPageRate = 15_000
 	// maxStoredAccountBytes covers an account's row, and the outdated copies that no merge has dropped.
 	maxStoredAccountBytes = 200
 )
@@ -34,7 +36,7 @@ type usage struct {
 	Load   float64 `json:"load,omitempty"`
 	Disk   float64 `json:"disk,omitempty"`
 	Memory float64 `json:"memory,omitempty"`
-	// Reads is that of the accounts which it loads from storage, mostly as their leader.
+	// Reads is that of the accounts which it loads from storage, mostly as their leader, and of the statement pages that it reads.
 	Reads float64 `json:"reads,omitempty"`
 	// HasUncachedAccounts is set if the stored accounts cannot fit the cache. Unlike evictions it shows at once after a restart.
 	HasUncachedAccounts bool `json:"has_uncached_accounts,omitempty"`
@@ -84,15 +86,16 @@ type cacheMeter struct {
 	// isWarm is false in the first window after a replica has stopped, which evicts that replica's accounts.
 	isWarm        bool
 	evictionRatio float64
-	// loadRate is the accounts read from storage per second, up to sampleTime.
-	loadRate   float64
-	sampleTime time.Duration
+	// loadRate is the accounts read from storage per second, and pageRate the statement pages, up to sampleTime.
+	loadRate, pageRate float64
+	sampleTime         time.Duration
 }
 
 // updateLoadRate must precede addSample.
 func (m *cacheMeter) updateLoadRate(sample mvcc.CacheStatistics, now time.Duration) {
 	if now > m.sampleTime {
-		m.loadRate, m.sampleTime = float64(sample.LoadCount-m.latest.LoadCount)/(now-m.sampleTime).Seconds(), now
+		seconds := (now - m.sampleTime).Seconds()
+		m.loadRate, m.pageRate, m.sampleTime = float64(sample.LoadCount-m.latest.LoadCount)/seconds, float64(sample.PageCount-m.latest.PageCount)/seconds, now
 	}
 }
 
@@ -107,6 +110,10 @@ func (m *cacheMeter) addSample(sample mvcc.CacheStatistics) {
 }
 
 func (m *cacheMeter) restartWindow() { m.windowStart, m.isWarm, m.evictionRatio = m.latest, false, 0 }
+
+func (m *cacheMeter) getReadUsage() float64 {
+	return m.loadRate/maxAccountLoadRate + m.pageRate/maxPageRate
+}
 
 func (m *cacheMeter) getUsage() float64 {
 	if m.evictionRatio >= minEvictionRatio {
@@ -129,7 +136,7 @@ func (a *Agent) computeUsage(load float64) usage {
 		Load:   roundFraction(delayFactor * load / a.getOperationRate()),
 		Disk:   roundFraction(float64(a.disk.accounts+a.disk.requests) / hashedDiskFraction / float64(max(1, a.disk.stored+a.disk.available))),
 		Memory: roundFraction(max(a.cache.getUsage(), filterUsage)),
-		Reads:  roundFraction(a.cache.loadRate / maxAccountLoadRate),
+		Reads:  roundFraction(a.cache.getReadUsage()),
 
 		HasUncachedAccounts: a.disk.accounts/maxStoredAccountBytes > a.cache.latest.SlotCount,
 	}

@@ -64,3 +64,9 @@ func TestLoadRateCoversTheLatestSample(t *testing.T) {
 	}
 	require.Equal(t, 4000.0, meter.loadRate)
 }
+
+func TestStatementPagesCountAsReadsOfTheLeader(t *testing.T) {
+	var meter cacheMeter
+	meter.updateLoadRate(mvcc.CacheStatistics{LoadCount: 5000, PageCount: 60_000}, 2*time.Second)
+	require.Equal(t, 2.5, meter.getReadUsage())
+}
