@@ -60,11 +60,18 @@ type announcement struct {
 	expiryTime time.Duration
 }
 
-// AnnounceGateway tells the placement leader that gateway is running. It returns the number of preferred racks
-// that can lead and precede that of gateway, or nil if that is unknown.
-func (c Client) AnnounceGateway(gateway Gateway) (rank *int, err error) {
+// AnnouncementAnswer describes the other gateways to one of them.
+type AnnouncementAnswer struct {
+	// GatewayRank is the number of preferred racks that can lead and precede that of the gateway, or nil if that is unknown.
+	GatewayRank *int `json:"gateway_rank,omitempty"`
+	// PeerTransferRate is the highest TransferRates.Committed of another running gateway.
+	PeerTransferRate int `json:"peer_transfer_rate,omitempty"`
+}
+
+// AnnounceGateway tells the placement leader that gateway is running.
+func (c Client) AnnounceGateway(gateway Gateway) (AnnouncementAnswer, error) {
 	result, err := c.executeRequest(protocol.KindRead, request{Action: actionAnnounceGateway, Gateway: gateway})
-	return result.GatewayRank, err
+	return result.AnnouncementAnswer, err
 }
 
 // ListGateways returns the gateways of the cluster.
@@ -78,6 +85,16 @@ func (l *leader) handleAnnouncement(gateway Gateway) {
 	if gateway.Tails.ChangeCount > l.announcedTails.ChangeCount {
 		l.announcedTails = gateway.Tails
 	}
+}
+
+func (l *leader) answerAnnouncement(gateway Gateway) AnnouncementAnswer {
+	answer := AnnouncementAnswer{GatewayRank: l.getGatewayRank(gateway.Rack)}
+	for _, peer := range l.announcements.Values() {
+		if peer.Name != gateway.Name && !l.isGatewayDown(peer.Name) {
+			answer.PeerTransferRate = max(answer.PeerTransferRate, peer.Rates.Committed)
+		}
+	}
+	return answer
 }
 
 // isGatewayDown is false while a new leader may not have heard from a running gateway.

@@ -96,9 +96,9 @@ type response struct {
 
 	CheckIn   checkInAnswer `json:"check_in,omitzero"`
 	Processes ProcessList   `json:"processes,omitzero"`
-	// RackPreference answers actionCheckRacks, and GatewayRank actionAnnounceGateway.
+	// RackPreference answers actionCheckRacks, and AnnouncementAnswer actionAnnounceGateway.
 	RackPreference rackPreference `json:"rack_preference,omitzero"`
-	GatewayRank    *int           `json:"gateway_rank,omitempty"`
+	AnnouncementAnswer
 	// IsCheckOutdated stands for ErrCheckOutdated.
 	IsCheckOutdated bool `json:"is_check_outdated,omitempty"`
 }

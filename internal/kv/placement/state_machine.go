@@ -206,7 +206,7 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 		return response{Feedback: feedback}, err
 	case actionAnnounceGateway:
 		m.leader.handleAnnouncement(read.Gateway)
-		return response{GatewayRank: m.leader.getGatewayRank(read.Gateway.Rack)}, nil
+		return response{AnnouncementAnswer: m.leader.answerAnnouncement(read.Gateway)}, nil
 	case actionCheckRacks:
 		return m.checkRackPreference(read.RackPreference.Racks)
 	case actionAnnounceTails:

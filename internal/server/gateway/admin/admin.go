@@ -62,8 +62,9 @@ type Service struct {
 	checkReadiness func() error
 	// startTime is that of placement.Gateway.
 	startTime uint64
-	// gatewayRank is the latest answer to an announcement.
-	gatewayRank atomic.Uint32
+	// gatewayRank and peerTransferRate come from the answers to announcements.
+	gatewayRank      atomic.Uint32
+	peerTransferRate int
 
 	// These fields hold the last answers of placement, and are used only on the loop.
 	nodesByStore map[protocol.StoreID]placement.NodeStatus

@@ -17,15 +17,24 @@ func (s *Service) StartAnnouncements(checkReadiness func() error) {
 		eventloop.Spawn(loop, func(task *eventloop.Task) {
 			client := placement.Client{Loop: loop, Task: task, Sender: s.core.Router, Timing: s.core.Timing, Deadline: loop.Now() + interval}
 			// After an error, the next announcement is the retry.
-			if rank, _ := client.AnnounceGateway(gateway); rank != nil {
-				s.gatewayRank.Store(uint32(*rank))
+			answer, err := client.AnnounceGateway(gateway)
+			if err != nil {
+				return
 			}
+			if answer.GatewayRank != nil {
+				s.gatewayRank.Store(uint32(*answer.GatewayRank))
+			}
+			// A new placement leader knows nothing of the gateways that have failed with its predecessor.
+			s.peerTransferRate = max(answer.PeerTransferRate, s.peerTransferRate/2)
 		})
 	}
 	// No gateway is ready at its start, which is not a problem to report.
 	loop.Post(func() { announce(placement.Gateway{Name: s.settings.Name, Rack: s.settings.Rack}) })
 	eventloop.Repeat(loop, interval, func() { announce(s.describeGateway()) })
 }
+
+// GetPeerTransferRate returns the recent transfers per second of the busiest other gateway. Call it on the loop.
+func (s *Service) GetPeerTransferRate() int { return s.peerTransferRate }
 
 // SetTransferRates sets the rates of the next announcements. Call it on the loop.
 func (s *Service) SetTransferRates(rates placement.TransferRates) { s.transferRates = rates }

@@ -8,6 +8,8 @@ type Peers interface {
 	ExchangeOnlineMask(ownMask uint64) uint64
 	// GetMaxWriteCost returns this gateway's share of the writes in flight whose locks fit the nodes' memory.
 	GetMaxWriteCost() int
+	// GetPeerTransferRate returns the recent transfers per second of the busiest other gateway.
+	GetPeerTransferRate() int
 }
 
 // onlineBit is set in the mask of a gateway with any online flow. The other bits are a Bloom filter of

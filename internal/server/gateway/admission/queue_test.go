@@ -26,7 +26,8 @@ type admissionModel struct {
 	onlineMask uint64
 	peer       *admissionModel
 	// maxWriteCost, unless it is zero, is the limit of the nodes.
-	maxWriteCost int
+	maxWriteCost     int
+	peerTransferRate int
 	// reads drives the other queue. cluster is the model whose fields describe the cluster that serves queue.
 	reads, cluster *admissionModel
 	capacity       int
@@ -89,6 +90,8 @@ func (m *admissionModel) ExchangeOnlineMask(ownMask uint64) uint64 {
 	}
 	return m.peer.onlineMask
 }
+
+func (m *admissionModel) GetPeerTransferRate() int { return m.peerTransferRate }
 
 func (m *admissionModel) GetMaxWriteCost() int { return cmp.Or(m.maxWriteCost, MaxInFlightCost) }
 

@@ -65,9 +65,10 @@ func (f *flow[I]) isSurgePossible() bool {
 	return f.queue == s.reads && !f.IsBulk && s.hasProtectedTransfers && f.active.total > max(minYieldCost, readsPerWrite*(s.writes.active.total-s.writes.activeBulk.total))
 }
 
+// hasOrdinaryRate also compares with the busiest gateway, because clients need not spread reads and transfers alike.
 func (f *flow[I]) hasOrdinaryRate() bool {
-	writes := &f.queue.share.writeArrivals
-	return f.arrivals.getRecentCost() <= maxOrdinaryReadFactor*max(writes.getRecentCost(), int(2*writes.usualCostPerTick))
+	s := f.queue.share
+	return f.arrivals.getRecentCost() <= maxOrdinaryReadFactor*max(s.writeArrivals.getRecentCost(), int(2*s.writeArrivals.usualCostPerTick), 2*s.peerCostPerTick)
 }
 
 func (f *flow[I]) hasGrown() bool {

@@ -69,7 +69,7 @@ func TestReadsOnAnotherGatewaySpareTransfers(t *testing.T) {
 	m := newAdmissionModel(t, 20_000)
 	m.latency = 20 * time.Millisecond
 	remote := m.addGateway(m.class)
-	m.peer = &admissionModel{peer: m}
+	m.peer = &admissionModel{peer: m, peerTransferRate: 2_000}
 	_, remote.queue = NewQueues[*item](m.loop, protocol.Timing{}, 2, m.peer)
 	m.offerLoadBeside(2_000, time.Second, func() { remote.submitItems(10) })
 	usualP99 := m.getP99()
@@ -115,10 +115,13 @@ func TestTrialEndsTheSurgeOfReadsThatFit(t *testing.T) {
 
 // These reads fit only at over three times their unloaded latency, so no trial would end their surge.
 func TestOrdinaryReadsThatStartSuddenlyAreNotRefused(t *testing.T) {
-	m := newModelWithProcessors(t, 1_000_000, 8)
-	m.reads.cluster, m.reads.capacity, m.reads.latency, m.reads.latencyPerItem = m.reads, 1_000_000, 10*time.Millisecond, 18*time.Microsecond
-	m.offerMixedLoad(10_000, 1_000, 2*time.Second)
-	m.reads.busyUntil = m.loop.Now() + 200*time.Millisecond
-	m.offerMixedLoad(10_000, 40_000, 10*time.Second)
-	require.Zero(t, len(m.refusalDelays)+len(m.reads.refusalDelays))
+	for writeRate, peerTransferRate := range map[int]int{10_000: 0, 1_000: 10_000} {
+		m := newModelWithProcessors(t, 1_000_000, 8)
+		m.peerTransferRate = peerTransferRate
+		m.reads.cluster, m.reads.capacity, m.reads.latency, m.reads.latencyPerItem = m.reads, 1_000_000, 10*time.Millisecond, 18*time.Microsecond
+		m.offerMixedLoad(writeRate, 1_000, 2*time.Second)
+		m.reads.busyUntil = m.loop.Now() + 200*time.Millisecond
+		m.offerMixedLoad(writeRate, 40_000, 10*time.Second)
+		require.Zero(t, len(m.refusalDelays)+len(m.reads.refusalDelays), "writeRate=%d", writeRate)
+	}
 }

@@ -13,6 +13,8 @@ const (
 	// Writes that are ahead of their share keep this fraction of their window, because reads may be
 	// overloaded for a reason that fewer writes do not remove.
 	aheadWindowDivisor = 4
+	// A standby gateway has less than this fraction of the transfers of the busiest one.
+	standbyRateDivisor = 8
 )
 
 // capacityShare divides the cluster's capacity between the flows of two queues. It runs on the loop.
@@ -37,6 +39,8 @@ type capacityShare[I Item] struct {
 	// writeArrivals counts online writes. hasProtectedTransfers is the latest result of findProtectedTransfers.
 	writeArrivals         arrivalRate
 	hasProtectedTransfers bool
+	// peerCostPerTick is that of the transfers of the busiest other gateway.
+	peerCostPerTick int
 }
 
 // NewQueues returns two queues that share the cluster's capacity, for a gateway of processorCount CPUs.
@@ -51,9 +55,15 @@ func NewQueues[I Item](loop eventloop.Loop, timing protocol.Timing, processorCou
 
 func (s *capacityShare[I]) advanceTick() {
 	s.writes.maxInFlightCost = min(max(s.peers.GetMaxWriteCost(), minWindowCost), MaxInFlightCost)
+	s.peerCostPerTick = int(float64(s.peers.GetPeerTransferRate()) * s.yield.tickInterval.Seconds())
 	s.writeArrivals.beginTick()
 	s.writes.advanceTick()
 	s.reads.advanceTick()
+	// A standby gateway gets the clients of a failed one at once, with their backlog, so it cannot wait for its windows to grow.
+	if standbyRateDivisor*s.writeArrivals.usualCostPerTick < float64(s.peerCostPerTick) {
+		s.writes.window.assumeCapacity(s.writes.tick, s.peerCostPerTick)
+		s.reads.window.assumeCapacity(s.reads.tick, readsPerWrite*s.peerCostPerTick)
+	}
 	s.classifyFlows()
 	s.yield.beginTick(s.writes.yieldingCount+s.reads.yieldingCount > 0)
 	s.writes.startJobs()

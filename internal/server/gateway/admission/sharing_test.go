@@ -232,3 +232,13 @@ func TestOversizedBatchesRefuseNoOtherIdentity(t *testing.T) {
 	require.Empty(t, m.refusalDelays)
 	require.True(t, m.queue.IsRefusing(Class{Identity: "payroll", IsBulk: true}))
 }
+
+func TestIdleGatewayStartsWithTheWindowOfItsPeer(t *testing.T) {
+	m := newModelWithProcessors(t, 100_000, 8)
+	m.latency, m.peerTransferRate = 50*time.Millisecond, 20_000
+	m.offerMixedLoad(0, 0, 2*time.Second)
+	m.submitItems(6_000)
+	m.offerMixedLoad(20_000, 0, 2*time.Second)
+	require.Empty(t, m.refusalDelays)
+	require.Less(t, slices.Max(m.latencies), 3*m.latency)
+}

@@ -75,3 +75,9 @@ func (w *window) beginTick(tick int) {
 	w.served.beginTick(tick)
 	w.timely.beginTick(tick)
 }
+
+// assumeCapacity sizes the window for costPerTick, for the next historyTickCount ticks.
+func (w *window) assumeCapacity(tick, costPerTick int) {
+	timelyCost := &w.timelyCostByTick[tick%historyTickCount]
+	*timelyCost = max(*timelyCost, costPerTick*windowTickCount)
+}

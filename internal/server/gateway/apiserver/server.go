@@ -101,7 +101,7 @@ func New(options Options) *Server {
 	s.credentialsFile = options.Settings.CredentialsFile
 	s.admin = admin.NewService(s.core, options.Settings, s)
 	s.admin.StartAnnouncements(s.checkReadiness)
-	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), s.core.Health)
+	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), admissionPeers{s.core.Health, s.admin})
 	s.writes.IsImmediateResult, s.reads.IsImmediateResult = s.core.Coordinators.IsImmediateResult, s.core.Coordinators.IsImmediateResult
 	s.core.Coordinators.AdaptShardCount(options.Loop, runtime.GOMAXPROCS(0))
 	getOnlineCost := func() int { return s.writes.GetOnlineCost() + s.reads.GetOnlineCost() }

@@ -18,6 +18,7 @@ import (
 type absentPeers struct{}
 
 func (absentPeers) ExchangeOnlineMask(uint64) uint64 { return 0 }
+func (absentPeers) GetPeerTransferRate() int         { return 0 }
 func (absentPeers) GetMaxWriteCost() int             { return admission.MaxInFlightCost }
 
 func TestShutdownAnswersABatchThatCannotFinish(t *testing.T) {

@@ -7,9 +7,17 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/health"
+	"github.com/kalden/kalden/internal/server/gateway/admin"
 )
 
 const rateInterval = time.Second
+
+// admissionPeers implements admission.Peers.
+type admissionPeers struct {
+	*health.GatewayMonitor
+	*admin.Service
+}
 
 // sampleTransferRates derives rates from the histograms until ctx is done, so a transfer costs nothing more.
 // Reading a histogram can wait for a goroutine, so it does not run on the loop.
