@@ -3,6 +3,7 @@ package evidence
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/kalden/kalden/internal/base/tagged"
 )
@@ -75,7 +76,7 @@ const (
 	StatusOpen
 	// StatusDebitsFrozen admits credits, captures within a hold and forced transfers.
 	StatusDebitsFrozen
-	// StatusFrozen admits only voids, expiries and updates.
+	// StatusFrozen admits only voids, expiries, account updates, and hold updates that raise no amount.
 	StatusFrozen
 	// StatusClosed admits nothing.
 	StatusClosed
@@ -92,24 +93,39 @@ func (s AccountStatus) String() string {
 // MarshalText implements encoding.TextMarshaler.
 func (s AccountStatus) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
-// AccountUpdate is the body of a TypeAccountUpdate record. It sets at least one of the two settings.
+// AccountUpdate is the body of a TypeAccountUpdate record. It sets at least one of the three settings.
 type AccountUpdate struct {
 	AccountID string        `json:"id"`
 	Status    AccountStatus `json:"status,omitempty"`
 	// OverdraftLimit is nil if it is unchanged. Otherwise it also ends Opening.AllowNegative.
 	OverdraftLimit *int64 `json:"overdraft_limit,string,omitempty"`
+	// BlockedAmount is nil if it is unchanged.
+	BlockedAmount *int64 `json:"blocked_amount,string,omitempty"`
+	// Reference states the cause, such as a court order. It may be empty.
+	Reference string `json:"reference,omitempty"`
 }
 
 func (u *AccountUpdate) appendTo(buffer []byte) []byte {
+	fields := tagged.NewWriter(buffer)
+	if u.BlockedAmount != nil {
+		fields = fields.AddUint(tagBlockedAmount, uint64(*u.BlockedAmount)+1)
+	}
+	buffer = fields.AddString(tagUpdateReference, u.Reference).FinishBlock()
 	if buffer = append(appendString(buffer, u.AccountID), byte(u.Status)); u.OverdraftLimit == nil {
 		return buffer
 	}
 	return binary.AppendUvarint(buffer, uint64(*u.OverdraftLimit))
 }
 
-func readAccountUpdate(input *decoder) *AccountUpdate {
-	update := &AccountUpdate{AccountID: input.readString("account_id")}
-	if update.Status = AccountStatus(input.readBoundedUvarint("status", 0, uint64(StatusClosed))); input.rest != "" || update.Status == StatusUnchanged {
+func readAccountUpdate(input *decoder, fields taggedFields) *AccountUpdate {
+	update := &AccountUpdate{AccountID: input.readString("account_id"), Reference: fields.updateReference}
+	if fields.blockedAmount != 0 {
+		if update.BlockedAmount = new(int64(fields.blockedAmount - 1)); *update.BlockedAmount < 0 {
+			input.setError("blocked_amount=%d is outside [0, %d]", fields.blockedAmount-1, int64(math.MaxInt64))
+		}
+	}
+	update.Status = AccountStatus(input.readBoundedUvarint("status", 0, uint64(StatusClosed)))
+	if input.rest != "" || update.Status == StatusUnchanged && update.BlockedAmount == nil {
 		update.OverdraftLimit = new(input.readAmount("overdraft_limit", 0))
 	}
 	return update

@@ -37,18 +37,29 @@ func readHold(input *decoder, fields taggedFields) *Hold {
 	}
 }
 
-// HoldChange is the effect of a capture, a void or an expiry on its hold.
+// HoldChange is the effect of a capture, a void, an expiry or a hold update on its hold.
 type HoldChange struct {
 	HoldID          uint64 `json:"hold_id,string"`
 	ExpireTimestamp uint64 `json:"expire_timestamp,string"`
-	// PreviousID is the transfer ID of the hold's previous record, which is HoldID before the first capture.
+	// PreviousID is the transfer ID of the hold's previous record, which is HoldID before the first change.
 	PreviousID uint64 `json:"previous_id,string"`
-	// Released is the positive amount by which the held amount of the debit account falls.
+	// Released is the amount by which the held amount of the debit account falls. It is positive, except in a hold update.
 	Released int64 `json:"released_amount,string"`
 	// Remaining is the amount that stays held. Zero closes the hold.
 	Remaining int64 `json:"remaining_amount,string"`
 	// Captured is the sum of the hold's captures, including this record.
 	Captured int64 `json:"captured_amount,string"`
+	// UpdatedAmount is the total amount of the hold since its newest update, or 0 if it has had none.
+	UpdatedAmount int64 `json:"updated_amount,string,omitempty"`
+}
+
+func (c *HoldChange) addFields(fields tagged.Writer) tagged.Writer {
+	return fields.AddUint(tagUpdatedAmount, uint64(c.UpdatedAmount))
+}
+
+// appendBody appends the body of a void, an expiry or a hold update.
+func (c *HoldChange) appendBody(buffer []byte, debitAccountID string) []byte {
+	return appendString(c.appendTo(c.addFields(tagged.NewWriter(buffer)).FinishBlock()), debitAccountID)
 }
 
 func (c *HoldChange) appendTo(buffer []byte) []byte {
@@ -61,11 +72,19 @@ func (c *HoldChange) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func readHoldChange(input *decoder) HoldChange {
-	return HoldChange{
+func readHoldChange(input *decoder, updatedAmount uint64, minReleased int64) HoldChange {
+	change := HoldChange{
 		HoldID: input.readTimestamp("hold_id"), ExpireTimestamp: input.readTimestamp("expire_timestamp"), PreviousID: input.readTimestamp("previous_id"),
-		Released: input.readAmount("released_amount", 1), Remaining: input.readAmount("remaining_amount", 0), Captured: input.readAmount("captured_amount", 0),
+		Released:  int64(input.readBoundedUvarint("released_amount", 0, math.MaxUint64)),
+		Remaining: input.readAmount("remaining_amount", 0), Captured: input.readAmount("captured_amount", 0), UpdatedAmount: int64(updatedAmount),
 	}
+	if change.Released < minReleased {
+		input.setError("released_amount=%d is outside [%d, %d]", change.Released, minReleased, int64(math.MaxInt64))
+	}
+	if change.UpdatedAmount < 0 {
+		input.setError("updated_amount=%d is outside [1, %d]", updatedAmount, int64(math.MaxInt64))
+	}
+	return change
 }
 
 // Capture marks a transfer that spends a hold.
@@ -85,8 +104,8 @@ func (c *Capture) appendTo(buffer []byte) []byte {
 	return append(c.HoldChange.appendTo(buffer), getFlag(c.IsRemainder, captureRemainder)|getFlag(c.IsFinal, captureFinal))
 }
 
-func readCapture(input *decoder) *Capture {
-	change, flags := readHoldChange(input), input.readBoundedUvarint("capture_flags", 0, captureRemainder|captureFinal)
+func readCapture(input *decoder, updatedAmount uint64) *Capture {
+	change, flags := readHoldChange(input, updatedAmount, 1), input.readBoundedUvarint("capture_flags", 0, captureRemainder|captureFinal)
 	return &Capture{HoldChange: change, IsRemainder: flags&captureRemainder != 0, IsFinal: flags&captureFinal != 0}
 }
 
@@ -96,14 +115,25 @@ type Release struct {
 	DebitAccountID string `json:"debit_account_id"`
 }
 
-func (r *Release) appendTo(buffer []byte) []byte {
-	return appendString(r.HoldChange.appendTo(buffer), r.DebitAccountID)
-}
-
-func readRelease(input *decoder) *Release {
-	release := &Release{HoldChange: readHoldChange(input), DebitAccountID: input.readString("debit_account_id")}
+func readRelease(input *decoder, updatedAmount uint64) *Release {
+	release := &Release{HoldChange: readHoldChange(input, updatedAmount, 1), DebitAccountID: input.readString("debit_account_id")}
 	if release.Remaining != 0 {
 		input.setError("remaining_amount=%d must be 0 in a void or an expiry", release.Remaining)
 	}
 	return release
+}
+
+// HoldUpdate is the body of a TypeHoldUpdate record. Its Remaining is positive, and is UpdatedAmount less Captured.
+// Released is negative if the amount rises.
+type HoldUpdate struct {
+	HoldChange
+	DebitAccountID string `json:"debit_account_id"`
+}
+
+func readHoldUpdate(input *decoder, updatedAmount uint64) *HoldUpdate {
+	update := &HoldUpdate{HoldChange: readHoldChange(input, updatedAmount, -math.MaxInt64), DebitAccountID: input.readString("debit_account_id")}
+	if update.Remaining == 0 || update.Remaining != update.UpdatedAmount-update.Captured {
+		input.setError("remaining_amount=%d must be positive, and equal updated_amount=%d less captured_amount=%d", update.Remaining, update.UpdatedAmount, update.Captured)
+	}
+	return update
 }

@@ -5,11 +5,13 @@ import (
 	"fmt"
 )
 
-// GetHoldChange returns the hold change of a capture, a void or an expiry, and otherwise nil.
+// GetHoldChange returns the hold change of a capture, a void, an expiry or a hold update, and otherwise nil.
 func (r *Record) GetHoldChange() *HoldChange {
 	switch {
 	case r.Release != nil:
 		return &r.Release.HoldChange
+	case r.HoldUpdate != nil:
+		return &r.HoldUpdate.HoldChange
 	case r.Transfer.Capture != nil:
 		return &r.Transfer.Capture.HoldChange
 	}
@@ -18,12 +20,15 @@ func (r *Record) GetHoldChange() *HoldChange {
 
 // HoldState is a hold after a prefix of the log.
 type HoldState struct {
+	// Hold.Amount follows the updates.
 	Hold
 	ID uint64
 	// LastID is the transfer ID of the hold's newest record.
 	LastID uint64
 	// Remaining is zero once the hold is captured, voided or expired.
 	Remaining, Captured int64
+	// UpdatedAmount is zero until the first update, and then Hold.Amount.
+	UpdatedAmount int64
 }
 
 // NewHoldState returns the hold that a record of TypeHold creates.
@@ -34,22 +39,36 @@ func NewHoldState(record *Record) *HoldState {
 // ApplyRecord advances the hold by its next record in commit order, which must have a hold change.
 // If that breaks rule 11 of docs/evidence-format.md, it returns an error and leaves the hold unchanged.
 func (h *HoldState) ApplyRecord(record *Record) error {
-	expected := HoldChange{HoldID: h.ID, ExpireTimestamp: h.GetExpireTimestamp(h.ID), PreviousID: h.LastID, Released: h.Remaining, Captured: h.Captured}
+	expected := HoldChange{
+		HoldID: h.ID, ExpireTimestamp: h.GetExpireTimestamp(h.ID), PreviousID: h.LastID, Released: h.Remaining, Captured: h.Captured, UpdatedAmount: h.UpdatedAmount,
+	}
 	var err error
 	switch {
 	case h.Remaining == 0:
 		return fmt.Errorf("hold %d was already closed by transfer %d", h.ID, h.LastID)
 	case (record.Type == TypeExpiry) != (record.TransferID >= expected.ExpireTimestamp):
 		return fmt.Errorf("hold %d expires at timestamp %d, so it admits no %s with this transfer ID", h.ID, expected.ExpireTimestamp, record.Type)
+	case record.HoldUpdate != nil:
+		update := record.HoldUpdate
+		expected.UpdatedAmount, expected.Remaining = update.UpdatedAmount, update.UpdatedAmount-h.Captured
+		expected.Released, err = h.Remaining-expected.Remaining, h.checkDebitAccount(update.DebitAccountID)
 	case record.Release == nil:
 		err = h.computeCapture(&record.Transfer, &expected)
-	case record.Release.DebitAccountID != h.DebitAccountID:
-		err = fmt.Errorf("hold %d debits account %q, not %q", h.ID, h.DebitAccountID, record.Release.DebitAccountID)
+	default:
+		err = h.checkDebitAccount(record.Release.DebitAccountID)
 	}
 	if actual := *record.GetHoldChange(); err != nil || actual != expected {
 		return cmp.Or(err, fmt.Errorf("it changes hold %d by %+v, expected %+v", h.ID, actual, expected))
 	}
 	h.LastID, h.Remaining, h.Captured = record.TransferID, expected.Remaining, expected.Captured
+	h.UpdatedAmount, h.Amount = expected.UpdatedAmount, cmp.Or(expected.UpdatedAmount, h.Amount)
+	return nil
+}
+
+func (h *HoldState) checkDebitAccount(accountID string) error {
+	if accountID != h.DebitAccountID {
+		return fmt.Errorf("hold %d debits account %q, not %q", h.ID, h.DebitAccountID, accountID)
+	}
 	return nil
 }
 

@@ -46,6 +46,7 @@ const (
 	// TypeStateSecret has no body. Its Header.Salt is a secret from which salts of statement proofs derive.
 	TypeStateSecret RecordType = 8
 	TypeStateRoot   RecordType = 9
+	TypeHoldUpdate  RecordType = 10
 )
 
 // String returns the name of the type in the API.
@@ -69,6 +70,8 @@ func (t RecordType) String() string {
 		return "state_secret"
 	case TypeStateRoot:
 		return "state_root"
+	case TypeHoldUpdate:
+		return "hold_update"
 	}
 	return fmt.Sprintf("unknown(%d)", byte(t))
 }
@@ -98,9 +101,10 @@ type Record struct {
 	IsImmediate bool
 	Hold        *Hold
 	// Release is the body of a void or an expiry.
-	Release   *Release
-	Update    *AccountUpdate
-	StateRoot *StateRoot
+	Release    *Release
+	HoldUpdate *HoldUpdate
+	Update     *AccountUpdate
+	StateRoot  *StateRoot
 }
 
 // ComputeRequestDigest returns the digest of the request that caller submitted with requestKey.
@@ -161,7 +165,9 @@ func (r *Record) AppendBody(buffer []byte) []byte {
 	case TypeHold:
 		return r.Hold.appendTo(buffer)
 	case TypeVoid, TypeExpiry:
-		return r.Release.appendTo(buffer)
+		return r.Release.appendBody(buffer, r.Release.DebitAccountID)
+	case TypeHoldUpdate:
+		return r.HoldUpdate.appendBody(buffer, r.HoldUpdate.DebitAccountID)
 	case TypeAccountUpdate:
 		return r.Update.appendTo(buffer)
 	case TypeStateRoot:
@@ -212,9 +218,11 @@ func ParseRecord(data []byte) (Record, error) {
 	case TypeHold:
 		record.Hold = readHold(&input, fields)
 	case TypeVoid, TypeExpiry:
-		record.Release = readRelease(&input)
+		record.Release = readRelease(&input, fields.updatedAmount)
+	case TypeHoldUpdate:
+		record.HoldUpdate = readHoldUpdate(&input, fields.updatedAmount)
 	case TypeAccountUpdate:
-		record.Update = readAccountUpdate(&input)
+		record.Update = readAccountUpdate(&input, fields)
 	case TypeStateSecret:
 	case TypeStateRoot:
 		record.StateRoot = readStateRoot(&input)

@@ -37,6 +37,10 @@ func TestParseRecordNamesTheMalformedField(t *testing.T) {
 		"version=4 requires tagged":      slices.Concat(taggedHeader, valid[35:]),
 		"tag=200 is not supported":       slices.Concat(taggedHeader, unknownField, valid[35:]),
 		"posting_count is not a minimal": slices.Concat(valid[:35], unknownField, valid[35:]),
+		"valid only in a reversal":       slices.Concat(taggedHeader, []byte{0x80, 0, 7, 1, 0}, valid[35:]),
+		"index=1, previous_id=0":         slices.Concat(taggedHeader, []byte{0x80, 0, 5, 1, 0}, valid[35:], []byte{4, 8: 7}),
+		"none is positive":               slices.Concat(taggedHeader, []byte{0x80, 0, 3, 1, 0, 0}, valid[35:], []byte{4, 8: 7}),
+		"updated_amount=1 is not valid":  slices.Concat(taggedHeader, []byte{0x80, 0, 8, 1, 0}, valid[35:]),
 		"type=99 is not supported":       append([]byte{1, 99}, valid[2:]...),
 		"1 trailing bytes":               append(bytes.Clone(valid), 1, 0),
 		"options=0 is outside":           append(bytes.Clone(valid), 0),
@@ -55,6 +59,9 @@ func TestParseRecordNamesTheMalformedField(t *testing.T) {
 func listSaltedRecords() []evidence.Record {
 	postings := testlog.NewTransfer("a", "b", 5).Postings
 	change := evidence.HoldChange{HoldID: 1, ExpireTimestamp: 2, PreviousID: 3, Released: 4, Captured: 5}
+	increase := evidence.HoldChange{HoldID: 1, ExpireTimestamp: 2, PreviousID: 3, Released: -4, Remaining: 6, Captured: 5, UpdatedAmount: 11}
+	laterChange := evidence.HoldChange{HoldID: 1, ExpireTimestamp: 2, PreviousID: 4, Released: 6, Captured: 5, UpdatedAmount: 11}
+	reversal := &evidence.Reversal{Amounts: evidence.Amounts{0, 5}, Remaining: evidence.Amounts{300, 0}, Index: 2, PreviousID: 9, HasValueDate: true}
 	records := []evidence.Record{
 		{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: postings}},
 		{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: postings, Force: true}},
@@ -70,6 +77,12 @@ func listSaltedRecords() []evidence.Record {
 		{Type: evidence.TypeExpiry, Release: &evidence.Release{HoldChange: change, DebitAccountID: "a"}},
 		{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "a", Status: evidence.StatusClosed}},
 		{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "a", OverdraftLimit: new(int64(0))}},
+		{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: postings, Reverses: 7, Reversal: reversal}},
+		{Type: evidence.TypeHoldUpdate, HoldUpdate: &evidence.HoldUpdate{HoldChange: increase, DebitAccountID: "a"}},
+		{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{Postings: postings, Capture: &evidence.Capture{HoldChange: laterChange}, ExternalID: "E2E-2"}},
+		{Type: evidence.TypeVoid, Release: &evidence.Release{HoldChange: laterChange, DebitAccountID: "a"}},
+		{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "a", BlockedAmount: new(int64(0))}},
+		{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "a", OverdraftLimit: new(int64(0)), BlockedAmount: new(int64(math.MaxInt64)), Reference: "order 17"}},
 	}
 	for index := range records {
 		records[index].Header = evidence.Header{TransferID: 8, Caller: "shop", Salt: [evidence.SaltSize]byte{15: 1}}

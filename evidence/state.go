@@ -10,17 +10,20 @@ import (
 type Effect struct {
 	Type RecordType
 	// Entry.Amount is zero unless Type is TypeTransfer, the only type that adds to a statement.
-	// Entry.Currency is empty in a void, an expiry and an update.
+	// Entry.Currency is empty in a void, an expiry, a hold update and an account update.
 	Entry
 	// HeldChange is zero for the credit account of a hold or a capture.
 	HeldChange int64
 	// Force and IsImported are set only by a transfer.
 	Force, IsImported bool
-	// Status is set by an opening or an update, and so are the last two fields if SetsLimit is.
+	// Status is set by an opening or an update, and so are AllowNegative and OverdraftLimit if SetsLimit is.
 	Status         AccountStatus
 	SetsLimit      bool
 	AllowNegative  bool
 	OverdraftLimit int64
+	// Blocked applies with SetsBlocked, which only an account update sets.
+	SetsBlocked bool
+	Blocked     int64
 }
 
 // ComputeEffects returns one effect for each account that the record names. It reuses the capacity of buffer.
@@ -40,10 +43,15 @@ func (r *Record) ComputeEffects(buffer []Effect) ([]Effect, error) {
 			Effect{Type: r.Type, Entry: Entry{AccountID: r.Hold.CreditAccountID, Currency: r.Hold.Currency}})
 	case TypeVoid, TypeExpiry:
 		effects = append(effects, Effect{Type: r.Type, Entry: Entry{AccountID: r.Release.DebitAccountID}, HeldChange: -r.Release.Released})
+	case TypeHoldUpdate:
+		effects = append(effects, Effect{Type: r.Type, Entry: Entry{AccountID: r.HoldUpdate.DebitAccountID}, HeldChange: -r.HoldUpdate.Released})
 	case TypeAccountUpdate:
 		effect := Effect{Type: r.Type, Entry: Entry{AccountID: r.Update.AccountID}, Status: r.Update.Status}
 		if limit := r.Update.OverdraftLimit; limit != nil {
 			effect.SetsLimit, effect.OverdraftLimit = true, *limit
+		}
+		if blocked := r.Update.BlockedAmount; blocked != nil {
+			effect.SetsBlocked, effect.Blocked = true, *blocked
 		}
 		effects = append(effects, effect)
 	}
@@ -67,6 +75,8 @@ type Terms struct {
 	Status         AccountStatus
 	AllowNegative  bool
 	OverdraftLimit int64
+	// Blocked lowers the available amount, and may exceed the balance.
+	Blocked int64
 }
 
 // ApplyEffect sets the terms that effect sets. It checks no rule.
@@ -76,6 +86,9 @@ func (t *Terms) ApplyEffect(effect *Effect) {
 	}
 	if effect.SetsLimit {
 		t.AllowNegative, t.OverdraftLimit = effect.AllowNegative, effect.OverdraftLimit
+	}
+	if effect.SetsBlocked {
+		t.Blocked = effect.Blocked
 	}
 }
 
@@ -146,10 +159,12 @@ func (a *AccountState) checkAdmission(effect *Effect, unheldBalance int64) error
 	switch {
 	case a.Status == StatusClosed,
 		a.Status == StatusFrozen && (effect.Type == TypeTransfer || effect.Type == TypeHold),
-		a.Status == StatusDebitsFrozen && isCheckedDebit:
+		a.Status != StatusOpen && isCheckedDebit:
 		return fmt.Errorf("has status %s, which does not admit this %s", a.Status, effect.Type)
 	case isCheckedDebit && !a.AllowNegative && unheldBalance < -a.OverdraftLimit:
 		return fmt.Errorf("may not go negative beyond its overdraft limit of %d, but balance - held becomes %d", a.OverdraftLimit, unheldBalance)
+	case isCheckedDebit && !a.AllowNegative && unheldBalance < a.Blocked-a.OverdraftLimit:
+		return fmt.Errorf("has blocked_amount=%d and overdraft_limit=%d, but balance - held becomes %d", a.Blocked, a.OverdraftLimit, unheldBalance)
 	case effect.Status == StatusClosed && (a.Balance != 0 || a.Held != 0):
 		return fmt.Errorf("cannot close with balance %d and held=%d", a.Balance, a.Held)
 	case effect.IsImported && a.HasLiveEntry:

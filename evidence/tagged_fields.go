@@ -6,10 +6,23 @@ import "github.com/kalden/kalden/internal/base/tagged"
 const (
 	tagOwnerID tagged.Tag = iota + 1
 	tagExternalID
+	tagReversalAmounts
+	tagReversalRemaining
+	tagReversalIndex
+	tagPreviousReversalID
+	tagHasValueDate
+	tagUpdatedAmount
+	tagBlockedAmount
+	tagUpdateReference
 )
 
 // taggedFields holds the tagged fields of a record until its body is decoded.
-type taggedFields struct{ ownerID, externalID string }
+type taggedFields struct {
+	ownerID, externalID, updateReference string
+	reversal                             reversalFields
+	// blockedAmount is 1 above AccountUpdate.BlockedAmount, because a field cannot be zero.
+	updatedAmount, blockedAmount uint64
+}
 
 // readTaggedFields requires a block of tagged fields.
 func (d *decoder) readTaggedFields(recordType RecordType) (values taggedFields) {
@@ -20,8 +33,14 @@ func (d *decoder) readTaggedFields(recordType RecordType) (values taggedFields) 
 	switch recordType {
 	case TypeOpening:
 		values.ownerID = fields.ReadString(tagOwnerID)
-	case TypeTransfer, TypeHold:
+	case TypeTransfer:
+		values.externalID, values.reversal, values.updatedAmount = fields.ReadString(tagExternalID), readReversalFields(&fields), fields.ReadUint(tagUpdatedAmount)
+	case TypeHold:
 		values.externalID = fields.ReadString(tagExternalID)
+	case TypeVoid, TypeExpiry, TypeHoldUpdate:
+		values.updatedAmount = fields.ReadUint(tagUpdatedAmount)
+	case TypeAccountUpdate:
+		values.blockedAmount, values.updateReference = fields.ReadUint(tagBlockedAmount), fields.ReadString(tagUpdateReference)
 	}
 	var err error
 	if d.rest, err = fields.FinishBlock(); err != nil {

@@ -26,7 +26,9 @@ type Transfer struct {
 	OriginalTime string `json:"original_time,omitempty"`
 	// Reverses is the ID of the transfer that this one reverses. It excludes OriginalTime.
 	Reverses uint64 `json:"reverses,string,omitempty"`
-	// Capture requires exactly one posting, and excludes the three fields above.
+	// Reversal requires Reverses. It is nil instead of the zero value.
+	Reversal *Reversal `json:"reversal,omitempty"`
+	// Capture requires exactly one posting, and excludes the four fields above.
 	Capture *Capture `json:"capture,omitempty"`
 	// ExternalID identifies the payment in another system, and need not be unique. It excludes Reverses.
 	ExternalID string `json:"external_id,omitempty"`
@@ -78,8 +80,14 @@ func readPosting(input *decoder) Posting {
 
 // AppendBody appends the canonical encoding of the transfer.
 func (t *Transfer) AppendBody(buffer []byte) []byte {
-	buffer = tagged.NewWriter(buffer).AddString(tagExternalID, t.ExternalID).FinishBlock()
-	buffer = binary.AppendUvarint(buffer, uint64(len(t.Postings)))
+	fields := tagged.NewWriter(buffer).AddString(tagExternalID, t.ExternalID)
+	if t.Reversal != nil {
+		fields = t.Reversal.addFields(fields)
+	}
+	if t.Capture != nil {
+		fields = t.Capture.addFields(fields)
+	}
+	buffer = binary.AppendUvarint(fields.FinishBlock(), uint64(len(t.Postings)))
 	for index := range t.Postings {
 		buffer = t.Postings[index].appendTo(buffer)
 	}
@@ -108,9 +116,17 @@ func readTransfer(input *decoder, fields taggedFields) Transfer {
 		postings[index] = readPosting(input)
 	}
 	transfer := Transfer{Postings: postings, ValueDate: input.readString("value_date"), Reference: input.readString("reference"), ExternalID: fields.externalID}
-	if input.rest == "" {
-		return transfer
+	if input.rest != "" {
+		readOptions(input, &transfer, fields.updatedAmount)
 	}
+	if fields.updatedAmount != 0 && transfer.Capture == nil {
+		input.setError("updated_amount=%d is not valid in a transfer that is no capture", fields.updatedAmount)
+	}
+	transfer.Reversal = input.decodeReversal(fields.reversal, transfer.Reverses)
+	return transfer
+}
+
+func readOptions(input *decoder, transfer *Transfer, updatedAmount uint64) {
 	options := input.readBoundedUvarint("options", 1, optionCapture)
 	switch transfer.Force = options&optionForce != 0; {
 	case options&^optionForce == optionOriginalTime:
@@ -119,10 +135,9 @@ func readTransfer(input *decoder, fields taggedFields) Transfer {
 		if transfer.Reverses = input.readTimestamp("reverses"); transfer.ExternalID != "" {
 			input.setError("external_id=%q is not valid in a reversal", transfer.ExternalID)
 		}
-	case options == optionCapture && len(postings) == 1:
-		transfer.Capture = readCapture(input)
+	case options == optionCapture && len(transfer.Postings) == 1:
+		transfer.Capture = readCapture(input, updatedAmount)
 	case options != optionForce:
-		input.setError("options=%d is not valid with posting_count=%d", options, len(postings))
+		input.setError("options=%d is not valid with posting_count=%d", options, len(transfer.Postings))
 	}
-	return transfer
 }

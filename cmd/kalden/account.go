@@ -21,7 +21,9 @@ func printAccount(command *cobra.Command, account *kaldenv1.Account) error {
 	return printResult(command, account, func(output io.Writer) {
 		fmt.Fprintf(output, "Account\t%s\nCurrency\t%s\nStatus\t%s\nAllow negative\t%t\nOverdraft limit\t%d\n",
 			account.Id, account.Currency, account.Status, account.AllowNegative, account.OverdraftLimit)
-		fmt.Fprintf(output, "Balance\t%d\nHeld\t%d\nAvailable\t%d\nAs of\t%s\n", account.Balance, account.Held, account.Available, formatTimestamp(account.Timestamp))
+		fmt.Fprintf(output, "Balance\t%d\nHeld\t%d\n", account.Balance, account.Held)
+		printIfSet(output, "Blocked", account.BlockedAmount)
+		fmt.Fprintf(output, "Available\t%d\nAs of\t%s\n", account.Available, formatTimestamp(account.Timestamp))
 	})
 }
 
@@ -47,10 +49,11 @@ func newAccountOpenCommand() *cobra.Command {
 func newAccountUpdateCommand() *cobra.Command {
 	request := &kaldenv1.UpdateAccountRequest{}
 	command := newOperationCommand(&cobra.Command{
-		Use:     "update ID",
-		Short:   "Change the overdraft limit, or freeze, unfreeze or close an account; fails unless it commits",
-		Example: "  kalden account update alice --overdraft-limit 50000\n  kalden account update alice --status frozen --request-key court-order-17",
-		Args:    cobra.ExactArgs(1),
+		Use:   "update ID",
+		Short: "Change the overdraft limit or the blocked amount, or freeze, unfreeze or close an account; fails unless it commits",
+		Example: "  kalden account update alice --overdraft-limit 50000\n  kalden account update alice --status frozen --request-key court-order-17\n" +
+			"  kalden account update alice --blocked-amount 120000 --reference 'Garnishment 4 M 17/27'",
+		Args: cobra.ExactArgs(1),
 	}, "account update", request, &request.RequestKey, func(command *cobra.Command, args []string) error {
 		if request.Id = args[0]; !command.Flags().Changed("overdraft-limit") {
 			request.OverdraftLimit = nil
@@ -64,7 +67,13 @@ func newAccountUpdateCommand() *cobra.Command {
 		}
 		return nil
 	})
-	command.MarkFlagsOneRequired("overdraft-limit", "status")
+	command.Flags().Func("blocked-amount", "the total `AMOUNT` in minor units that debits must leave, which may exceed the balance; 0 ends the block", func(value string) error {
+		amount, err := parseAmount("blocked_amount", value)
+		request.BlockedAmount = &amount
+		return err
+	})
+	command.Flags().StringVar(&request.Reference, "reference", "", referenceUsage)
+	command.MarkFlagsOneRequired("overdraft-limit", "status", "blocked-amount")
 	return command
 }
 

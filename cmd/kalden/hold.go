@@ -13,8 +13,8 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newGroupCommand("hold", "Reserve funds, and capture or release them",
-		newHoldCreateCommand(), newHoldCaptureCommand(), newHoldVoidCommand(), newHoldShowCommand()))
+	rootCommand.AddCommand(newGroupCommand("hold", "Reserve funds, and capture, change or release them",
+		newHoldCreateCommand(), newHoldUpdateCommand(), newHoldCaptureCommand(), newHoldVoidCommand(), newHoldShowCommand()))
 }
 
 func newHoldCreateCommand() *cobra.Command {
@@ -37,6 +37,23 @@ func newHoldCreateCommand() *cobra.Command {
 	command.Flags().StringVar(&request.Reference, "reference", "", referenceUsage)
 	command.Flags().StringVar(&request.ExternalId, "external-id", "", externalIDUsage)
 	cobra.CheckErr(command.MarkFlagRequired("expires-in"))
+	return command
+}
+
+func newHoldUpdateCommand() *cobra.Command {
+	request := &kaldenv1.UpdateHoldRequest{}
+	command := newOperationCommand(&cobra.Command{
+		Use: "update HOLD_ID", Short: "Change the amount of a pending hold; fails unless it commits", Args: cobra.ExactArgs(1),
+		Example: "  kalden hold update 1800000000000001000 --amount 2500 --request-key minibar-17",
+	}, "hold update", request, &request.RequestKey, func(_ *cobra.Command, args []string) (err error) {
+		request.HoldId, err = parseRecordID("hold_id", args[0])
+		return err
+	})
+	command.Flags().Func("amount", "the new total `AMOUNT` in minor units, including what is already captured", func(value string) (err error) {
+		request.Amount, err = parseAmount("amount", value)
+		return err
+	})
+	cobra.CheckErr(command.MarkFlagRequired("amount"))
 	return command
 }
 

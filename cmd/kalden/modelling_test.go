@@ -23,7 +23,7 @@ func runModellingGuide(t *testing.T, clusterFile string) {
 	guide, err := os.ReadFile("../../docs/modelling.md")
 	require.NoError(t, err)
 	examples := examplePattern.FindAllStringSubmatch(string(guide), -1)
-	require.Len(t, examples, 7)
+	require.Len(t, examples, 10)
 	script := `kalden() { "$KALDEN" "$@" --timeout 30s; }` + "\n"
 	for _, example := range examples {
 		script += example[1] + "echo " + separator + "\n"

@@ -48,6 +48,32 @@ func (l *operationLedger) repeatCommands() (outputs []string) {
 	return outputs
 }
 
+// startAmountChanges leaves a partly reversed transfer, an updated hold and a blocked amount. The result takes each to its bound.
+func (l *operationLedger) startAmountChanges(keyFlag string) (continueChanges func()) {
+	runKalden(l.t, "account", "open", "erin", "--currency=EUR")
+	paymentID := l.commitOperation("transfer --posting=cash-eur,erin,1000,EUR --posting=cash-eur,bob,30,EUR")
+	refundID := l.commitOperation("transfer reverse " + paymentID + " --amounts=0,10 --value-date=2027-02-01")
+	l.commitOperation("transfer reverse " + paymentID + " --amounts=600,5")
+	holdID := l.commitOperation("hold create erin bob 50 EUR --expires-in=1h")
+	increaseID := l.commitOperation("hold update " + holdID + " --amount=80")
+	l.commitOperation("hold update " + holdID + " --amount=80")
+	blockID := l.commitOperation("account update erin --blocked-amount=300 --reference=order-17")
+	l.refuseOperation("REVERSAL_EXCEEDS_AMOUNT", "transfer reverse "+paymentID+" --amounts=600,0")
+	l.addRead("transfer show "+paymentID, map[string]any{"reversed_amounts": []any{"600", "15"}})
+	for recordID, text := range map[string]string{refundID: "1000,20", increaseID: "to 80 minor units", blockID: "order-17"} {
+		require.Contains(l.t, runKalden(l.t, "verify", writeTemporaryFile(l.t, runKalden(l.t, "evidence", "receipt", recordID)), keyFlag), text)
+	}
+	return func() {
+		l.refuseOperation("REVERSAL_EXCEEDS_AMOUNT", "transfer reverse "+paymentID+" --amounts=0,16")
+		l.commitOperation("transfer reverse " + paymentID + " --amounts=0,15")
+		l.refuseOperation("INSUFFICIENT_FUNDS", "hold update "+holdID+" --amount=101")
+		l.commitOperation("hold update " + holdID + " --amount=100")
+		l.commitOperation("hold capture " + holdID)
+		l.addRead("hold show "+holdID, map[string]any{"state": "CAPTURED", "amount": "100", "captured_amount": "100"})
+		l.addRead("account show erin", map[string]any{"balance": "300", "blocked_amount": "300", "available": "0"})
+	}
+}
+
 // TestOperationsSurviveRestore leaves accounts, holds and reversals in each state, and continues them in a restored cluster.
 func TestOperationsSurviveRestore(t *testing.T) {
 	runWithEachRestore(t, checkOperationsSurviveRestore)
@@ -95,6 +121,7 @@ func checkOperationsSurviveRestore(t *testing.T, restore restoreFunction) {
 	for recordID, text := range map[string]string{pendingID: "Hold, not a payment", captureID: "of which 70 stay held", voidID: "by a hold_void", updateID: "DEBITS_FROZEN"} {
 		require.Contains(t, runKalden(t, "verify", writeTemporaryFile(t, runKalden(t, "evidence", "receipt", recordID)), keyFlag), text)
 	}
+	continueAmountChanges := l.startAmountChanges(keyFlag)
 	expectedOutputs := l.repeatCommands()
 	require.Subset(t, runKaldenJSON(t, "audit"), map[string]any{"consistent": true})
 
@@ -107,6 +134,7 @@ func checkOperationsSurviveRestore(t *testing.T, restore restoreFunction) {
 	require.Equal(t, expectedOutputs, l.repeatCommands())
 
 	l.refuseOperation("ALREADY_REVERSED", "transfer reverse "+captureID)
+	continueAmountChanges()
 	l.refuseOperation("HOLD_EXPIRED", "hold void "+expiredID)
 	l.refuseOperation("ACCOUNT_FROZEN", "transfer bob dave 1 EUR")
 	l.refuseOperation("ACCOUNT_CLOSED", "transfer bob payroll-2027-01 1 EUR")
@@ -118,13 +146,15 @@ func checkOperationsSurviveRestore(t *testing.T, restore restoreFunction) {
 	require.Subset(t, runKaldenJSON(t, "audit"), map[string]any{"consistent": true})
 	exportDirectory := t.TempDir()
 	runKalden(t, "evidence", "export", "--no-wait", "--output", exportDirectory)
-	require.Subset(t, runKaldenJSON(t, "verify", exportDirectory, keyFlag), map[string]any{"hold_count": 5.0, "release_count": 2.0, "forced_count": 2.0, "update_count": 5.0})
+	require.Subset(t, runKaldenJSON(t, "verify", exportDirectory, keyFlag), map[string]any{
+		"hold_count": 7.0, "hold_update_count": 4.0, "release_count": 3.0, "forced_count": 3.0, "update_count": 8.0,
+	})
 }
 
 func TestOperationCommandsRejectBadArguments(t *testing.T) {
 	t.Parallel()
 	requireKaldenFailure(t, `"expires-in" not set`, "hold", "create", "a", "b", "1", "EUR")
-	requireKaldenFailure(t, "[overdraft-limit status] is required", "account", "update", "a")
+	requireKaldenFailure(t, "[overdraft-limit status blocked-amount] is required", "account", "update", "a")
 	requireKaldenFailure(t, "expected open, debits_frozen, frozen or closed", "account", "update", "a", "--status=blocked")
 	requireKaldenFailure(t, "12.50", "hold", "capture", "1", "--amount=12.50")
 }

@@ -24,11 +24,19 @@ func parsePosting(fields []string) (*kaldenv1.Posting, error) {
 	if len(fields) != 4 {
 		return nil, fmt.Errorf("posting %q must have four fields: debit account, credit account, amount and currency", fields)
 	}
-	amount, err := strconv.ParseInt(fields[2], 10, 64)
+	amount, err := parseAmount("amount", fields[2])
 	if err != nil {
-		return nil, fmt.Errorf("amount=%q must be a 64-bit whole number of minor units, such as 1250 for 12.50", fields[2])
+		return nil, err
 	}
 	return &kaldenv1.Posting{DebitAccountId: fields[0], CreditAccountId: fields[1], Amount: amount, Currency: fields[3]}, nil
+}
+
+func parseAmount(field, text string) (int64, error) {
+	amount, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s=%q must be a 64-bit whole number of minor units, such as 1250 for 12.50", field, text)
+	}
+	return amount, nil
 }
 
 // parseRecordID reads the ID of a transfer or a hold.
@@ -97,13 +105,24 @@ func newTransferCommand() *cobra.Command {
 
 func newTransferReverseCommand() *cobra.Command {
 	request := &kaldenv1.ReverseTransferRequest{}
-	command := newOperationCommand(&cobra.Command{Use: "reverse TRANSFER_ID", Short: "Reverse a whole transfer or capture; fails unless it commits", Args: cobra.ExactArgs(1)},
+	command := newOperationCommand(&cobra.Command{Use: "reverse TRANSFER_ID", Short: "Reverse a transfer or capture, or a part of it; fails unless it commits", Args: cobra.ExactArgs(1)},
 		"reversal", request, &request.RequestKey, func(_ *cobra.Command, args []string) (err error) {
 			request.TransferId, err = parseRecordID("transfer_id", args[0])
 			return err
 		})
 	command.Flags().StringVar(&request.Reference, "reference", "", referenceUsage)
 	command.Flags().BoolVar(&request.Force, "force", false, forceUsage)
+	command.Flags().StringVar(&request.ValueDate, "value-date", "", "value date as YYYY-MM-DD (default: that of the transfer)")
+	command.Flags().Func("amounts", "comma-separated `AMOUNTS` in minor units, one per posting of the transfer; 0 skips a posting (default: all that remains)", func(value string) error {
+		for text := range strings.SplitSeq(value, ",") {
+			amount, err := parseAmount(fmt.Sprintf("amounts[%d]", len(request.Amounts)), strings.TrimSpace(text))
+			if err != nil {
+				return err
+			}
+			request.Amounts = append(request.Amounts, amount)
+		}
+		return nil
+	})
 	return command
 }
 
@@ -130,9 +149,20 @@ func newTransferShowCommand() *cobra.Command {
 				printIfSet(output, "Forced", transfer.Force)
 				printIfSet(output, "Captures hold", transfer.HoldId)
 				printIfSet(output, "Reverses", transfer.Reverses)
+				printIfSet(output, "Previous reversal", transfer.PreviousReversalId)
 				printIfSet(output, "Reversed by", transfer.ReversedBy)
+				printIfSet(output, "Reversed amounts", formatAmounts(transfer.ReversedAmounts))
 			})
 		})
+}
+
+// formatAmounts returns the syntax of --amounts.
+func formatAmounts(amounts []int64) string {
+	texts := make([]string, len(amounts))
+	for index, amount := range amounts {
+		texts[index] = strconv.FormatInt(amount, 10)
+	}
+	return strings.Join(texts, ",")
 }
 
 // checkCommitted says that the operation had no effect only if the request key has a final outcome.

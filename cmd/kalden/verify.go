@@ -130,10 +130,13 @@ func printExportSummary(output io.Writer, report *verifier.Report) {
 	if report.HoldCount+report.UpdateCount > 0 {
 		fmt.Fprintf(output, "The others are %d holds, %d voids or expiries, and %d account updates.\n", report.HoldCount, report.ReleaseCount, report.UpdateCount)
 	}
+	if report.HoldUpdateCount > 0 {
+		fmt.Fprintf(output, "A further %d records change the amount of a hold.\n", report.HoldUpdateCount)
+	}
 	fmt.Fprintln(output, "- Every record was signed with a key that the bank's key vouches for.")
 	fmt.Fprintln(output, "- No record was changed, removed, reordered or added after the bank signed the ledger.")
-	fmt.Fprintln(output, "- No request was applied twice, no transfer was reversed twice, and no record broke a freeze, a closure or a hold.")
-	fmt.Fprintf(output, "- No debit went beyond its account's limit, apart from forced transfers (%d).\n", report.ForcedCount)
+	fmt.Fprintln(output, "- No request was applied twice, no transfer was reversed beyond its amount, and no record broke a freeze, a closure or a hold.")
+	fmt.Fprintf(output, "- No debit went beyond its account's limit or blocked amount, apart from forced transfers (%d).\n", report.ForcedCount)
 	if report.StateRootCount > 0 {
 		fmt.Fprintf(output, "- Every state root (%d) is that of the records, so the statement proofs against them are true.\n", report.StateRootCount)
 	}
@@ -161,6 +164,9 @@ func printExportSummary(output io.Writer, report *verifier.Report) {
 func printStatement(output io.Writer, statement *verifier.Statement) {
 	fmt.Fprintf(output, "\nAccount %q has %d entries and a balance of %d, in minor units of %q. It is %s, with %d held.\n\n",
 		statement.AccountID, len(statement.Entries), statement.Balance, statement.Currency, statement.Status, statement.Held)
+	if statement.BlockedAmount != 0 {
+		fmt.Fprintf(output, "It has a blocked amount of %d.\n\n", statement.BlockedAmount)
+	}
 	fmt.Fprintln(output, "ENTRY\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE\tVALUE DATE\tREFERENCE")
 	for _, entry := range statement.Entries {
 		fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\t%q\t%q\n", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp),
@@ -183,6 +189,7 @@ type receiptSummary struct {
 	Account         *evidence.Opening       `json:"account,omitempty"`
 	Hold            *evidence.Hold          `json:"hold,omitempty"`
 	Release         *evidence.Release       `json:"release,omitempty"`
+	HoldUpdate      *evidence.HoldUpdate    `json:"hold_update,omitempty"`
 	Update          *evidence.AccountUpdate `json:"update,omitempty"`
 	StateRoot       *evidence.StateRoot     `json:"state_root,omitempty"`
 }
@@ -200,7 +207,7 @@ func verifyReceipt(command *cobra.Command, input io.Reader, path string, rootKey
 	summary := receiptSummary{
 		Index: receipt.Index, TreeSize: receipt.Checkpoint.TreeSize, Type: leaf.Type.String(), TransferID: leaf.TransferID,
 		CommitTimestamp: leaf.CommitTimestamp, KeyID: leaf.KeyID, Caller: leaf.Caller, RequestDigest: leaf.RequestDigest[:],
-		Hold: leaf.Hold, Release: leaf.Release, Update: leaf.Update, StateRoot: leaf.StateRoot,
+		Hold: leaf.Hold, Release: leaf.Release, HoldUpdate: leaf.HoldUpdate, Update: leaf.Update, StateRoot: leaf.StateRoot,
 	}
 	if summary.trustSummary, err = trust.checkReceipt(receipt, rootKey); err != nil {
 		return err
@@ -233,6 +240,7 @@ func printRecordBody(output io.Writer, record *evidence.Record) {
 		printQuotedIfSet(output, "External ID", transfer.ExternalID)
 		printIfSet(output, "Forced", transfer.Force)
 		printIfSet(output, "Reverses", transfer.Reverses)
+		printIfSet(output, "Left to reverse", formatAmounts(transfer.GetReversal().Remaining))
 		printIfSet(output, "Original time", transfer.OriginalTime)
 		if capture := transfer.Capture; capture != nil {
 			fmt.Fprintf(output, "Captures hold\t%d, of which %d stay held\n", capture.HoldID, capture.Remaining)
@@ -248,12 +256,19 @@ func printRecordBody(output io.Writer, record *evidence.Record) {
 		printQuotedIfSet(output, "External ID", record.Hold.ExternalID)
 	case evidence.TypeVoid, evidence.TypeExpiry:
 		fmt.Fprintf(output, "Released\t%d minor units of hold %d on %q, by a %s\n", record.Release.Released, record.Release.HoldID, record.Release.DebitAccountID, record.Type)
+	case evidence.TypeHoldUpdate:
+		update := record.HoldUpdate
+		fmt.Fprintf(output, "Updated hold\t%d on %q to %d minor units, of which %d stay held\n", update.HoldID, update.DebitAccountID, update.UpdatedAmount, update.Remaining)
 	case evidence.TypeAccountUpdate:
 		fmt.Fprintf(output, "Updated account\t%q\n", record.Update.AccountID)
 		printIfSet(output, "Status", record.Update.Status)
 		if limit := record.Update.OverdraftLimit; limit != nil {
 			fmt.Fprintf(output, "Overdraft limit\t%d\n", *limit)
 		}
+		if blocked := record.Update.BlockedAmount; blocked != nil {
+			fmt.Fprintf(output, "Blocked amount\t%d\n", *blocked)
+		}
+		printQuotedIfSet(output, "Reference", record.Update.Reference)
 	case evidence.TypeStateRoot:
 		fmt.Fprintf(output, "State root\t%s, of %s\n", record.StateRoot.RootHash, formatTimestamp(record.StateRoot.CutoffTimestamp))
 	case evidence.TypeKeyChange:

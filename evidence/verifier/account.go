@@ -62,7 +62,9 @@ func (a *Account) AppendEncoding(buffer []byte) []byte {
 	return statetree.HashList(a.olderEntries.Subtrees).AppendBytes(buffer)
 }
 
-func (a *Account) listAmounts() []*int64 { return []*int64{&a.Balance, &a.Held, &a.OverdraftLimit} }
+func (a *Account) listAmounts() []*int64 {
+	return []*int64{&a.Balance, &a.Held, &a.OverdraftLimit, &a.Blocked}
+}
 
 // ParseAccount decodes the result of Account.AppendEncoding. The result does not alias data.
 func ParseAccount(data []byte) (_ *Account, err error) {
@@ -90,8 +92,8 @@ func ParseAccount(data []byte) (_ *Account, err error) {
 
 // appendHistoryEvent appends the event in namespaceHistory that follows that of effect. secrets must cover leaf.
 func appendHistoryEvent(buffer []byte, secrets statetree.Secrets, index uint64, leaf *evidence.Leaf, effect *evidence.Effect) []byte {
-	if effect.Type == evidence.TypeHold && effect.HeldChange == 0 {
-		return buffer // A hold does not change its credit account.
+	if (effect.Type == evidence.TypeHold || effect.Type == evidence.TypeHoldUpdate) && effect.HeldChange == 0 {
+		return buffer // A hold does not change its credit account, nor an update to the same amount its debit account.
 	}
 	event := appendRecordPosition(beginEvent(buffer, namespaceHistory, effect.AccountID), index, leaf.TransferID)
 	switch event = append(codec.AppendUint64(event, leaf.CommitTimestamp), byte(leaf.Type)); leaf.Type {

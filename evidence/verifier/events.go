@@ -1,7 +1,6 @@
 package verifier
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -27,7 +26,7 @@ const uncommittedIndex = math.MaxUint64
 // The kind of an event in namespaceRecord follows.
 const (
 	kindIrreversible = iota
-	// These two continue with the result of hashPostings for the reversal.
+	// These two continue with the results of appendReversible and appendReversal.
 	kindReversible
 	kindReversal
 	// These two continue with the encoded record.
@@ -41,25 +40,8 @@ const (
 	flagSetsLimit
 	flagAllowNegative
 	flagImported
+	flagSetsBlocked
 )
-
-// hashPostings returns the hash of the value date and postings of transfer or, if isSwapped, of its reversal.
-// seed is random, so that no log can be constructed to have two transfers with one hash.
-func hashPostings(seed string, transfer *evidence.Transfer, isSwapped bool) uint64 {
-	input := append(make([]byte, 0, 256), seed...)
-	input = append(binary.AppendUvarint(input, uint64(len(transfer.ValueDate))), transfer.ValueDate...)
-	for _, posting := range transfer.Postings {
-		if isSwapped {
-			posting.DebitAccountID, posting.CreditAccountID = posting.CreditAccountID, posting.DebitAccountID
-		}
-		for _, field := range [...]string{posting.DebitAccountID, posting.CreditAccountID, posting.Currency} {
-			input = append(binary.AppendUvarint(input, uint64(len(field))), field...)
-		}
-		input = binary.AppendVarint(input, posting.Amount)
-	}
-	hash := sha256.Sum256(input)
-	return binary.BigEndian.Uint64(hash[:])
-}
 
 func appendRecordPosition(buffer []byte, index, transferID uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.AppendUvarint(buffer, index), transferID)
@@ -73,7 +55,7 @@ func appendRecordEvents(buffer []byte, postingSeed string, index uint64, leaf *e
 		event := appendRecordPosition(beginEvent(buffer, namespaceRecord, key), index, leaf.TransferID)
 		buffer = endEvent(append(append(event, kind), content...), len(buffer))
 	}
-	hash := make([]byte, 0, 8)
+	content := make([]byte, 0, 64)
 	switch transfer := &leaf.Transfer; {
 	case leaf.Type == evidence.TypeHold:
 		appendEvent(leaf.TransferID, kindHold, leaf.Signed.Record)
@@ -81,9 +63,9 @@ func appendRecordEvents(buffer []byte, postingSeed string, index uint64, leaf *e
 		appendEvent(leaf.TransferID, kindIrreversible, nil)
 	case transfer.Reverses != 0:
 		appendEvent(leaf.TransferID, kindIrreversible, nil)
-		appendEvent(transfer.Reverses, kindReversal, binary.BigEndian.AppendUint64(hash, hashPostings(postingSeed, transfer, false)))
+		appendEvent(transfer.Reverses, kindReversal, appendReversal(content, postingSeed, &leaf.Record))
 	default:
-		appendEvent(leaf.TransferID, kindReversible, binary.BigEndian.AppendUint64(hash, hashPostings(postingSeed, transfer, true)))
+		appendEvent(leaf.TransferID, kindReversible, appendReversible(content, postingSeed, transfer))
 	}
 	if change := leaf.GetHoldChange(); change != nil {
 		appendEvent(change.HoldID, kindHoldChange, leaf.Signed.Record)
@@ -93,14 +75,14 @@ func appendRecordEvents(buffer []byte, postingSeed string, index uint64, leaf *e
 
 func appendAccountEvent(buffer []byte, index, transferID uint64, effect *evidence.Effect) []byte {
 	var flags byte
-	for bit, isSet := range [...]bool{effect.Force, effect.SetsLimit, effect.AllowNegative, effect.IsImported} {
+	for bit, isSet := range [...]bool{effect.Force, effect.SetsLimit, effect.AllowNegative, effect.IsImported, effect.SetsBlocked} {
 		if isSet {
 			flags |= 1 << bit
 		}
 	}
 	event := appendRecordPosition(beginEvent(buffer, namespaceAccount, effect.AccountID), index, transferID)
 	event = append(event, byte(effect.Type), byte(effect.Status), flags)
-	for _, number := range [...]int64{effect.Amount, effect.HeldChange, effect.OverdraftLimit} {
+	for _, number := range [...]int64{effect.Amount, effect.HeldChange, effect.OverdraftLimit, effect.Blocked} {
 		event = binary.AppendVarint(event, number)
 	}
 	return endEvent(append(event, effect.Currency...), len(buffer))
@@ -109,7 +91,7 @@ func appendAccountEvent(buffer []byte, index, transferID uint64, effect *evidenc
 // decodeEffect leaves out the account ID and the currency, and returns the latter.
 func decodeEffect(content []byte) (_ evidence.Effect, currency []byte) {
 	flags, rest := content[2], content[3:]
-	var numbers [3]int64
+	var numbers [4]int64
 	for index := range numbers {
 		var length int
 		numbers[index], length = binary.Varint(rest)
@@ -119,21 +101,23 @@ func decodeEffect(content []byte) (_ evidence.Effect, currency []byte) {
 		Type: evidence.RecordType(content[0]), Status: evidence.AccountStatus(content[1]),
 		Force: flags&flagForce != 0, SetsLimit: flags&flagSetsLimit != 0, AllowNegative: flags&flagAllowNegative != 0,
 		Entry: evidence.Entry{Amount: numbers[0]}, HeldChange: numbers[1], OverdraftLimit: numbers[2], IsImported: flags&flagImported != 0,
+		SetsBlocked: flags&flagSetsBlocked != 0, Blocked: numbers[3],
 	}, rest
 }
 
 // recordState is what later records need of an earlier one.
 type recordState struct {
-	// index is that of the record, and reversalIndex that of its reversal or zero.
-	index, reversalIndex uint64
-	reversalHash         uint64
-	isReversible         bool
+	index uint64
+	// These bound the result of appendReversible in partitionState.reversibles. They are equal if the record has none.
+	startOffset, endOffset int
 }
 
 // partitionState is the state of the keys of one partition.
 type partitionState struct {
 	requestIndexes map[[evidence.DigestSize]byte]uint64
 	records        map[uint64]recordState
+	reversibles    []byte
+	reversals      map[uint64]reversalState
 	holds          map[uint64]*evidence.HoldState
 	accounts       map[string]*evidence.AccountState
 	// histories holds the Account to which an element of accounts belongs, if there is one.
@@ -142,7 +126,7 @@ type partitionState struct {
 
 func newPartitionState() *partitionState {
 	return &partitionState{
-		requestIndexes: map[[evidence.DigestSize]byte]uint64{}, records: map[uint64]recordState{},
+		requestIndexes: map[[evidence.DigestSize]byte]uint64{}, records: map[uint64]recordState{}, reversals: map[uint64]reversalState{},
 		holds: map[uint64]*evidence.HoldState{}, accounts: map[string]*evidence.AccountState{}, histories: map[string]*Account{},
 	}
 }
@@ -150,13 +134,15 @@ func newPartitionState() *partitionState {
 func (s *partitionState) clearKeys() {
 	clear(s.requestIndexes)
 	clear(s.records)
+	clear(s.reversals)
+	s.reversibles = s.reversibles[:0]
 	clear(s.holds)
 	clear(s.accounts)
 	clear(s.histories)
 }
 
 func (s *partitionState) countKeys() int {
-	return len(s.requestIndexes) + len(s.records) + len(s.holds) + len(s.accounts)
+	return len(s.requestIndexes) + len(s.records) + len(s.holds) + len(s.accounts) + len(s.reversibles)/reversibleBytesPerKey
 }
 
 func (s *partitionState) applyEvent(event []byte) error {
@@ -196,7 +182,7 @@ func (s *partitionState) applyRequestEvent(digest [evidence.DigestSize]byte, ind
 func (s *partitionState) applyRecordEvent(subjectID, index uint64, kind byte, content []byte) error {
 	switch kind {
 	case kindReversal:
-		return s.applyReversal(subjectID, index, binary.BigEndian.Uint64(content))
+		return s.applyReversal(subjectID, index, content)
 	case kindHoldChange:
 		hold := s.holds[subjectID]
 		if hold == nil {
@@ -211,10 +197,12 @@ func (s *partitionState) applyRecordEvent(subjectID, index uint64, kind byte, co
 	if first, isDuplicate := s.records[subjectID]; isDuplicate {
 		return fmt.Errorf("its transfer ID is also that of record %d", first.index)
 	}
-	state := recordState{index: index, isReversible: kind == kindReversible}
-	if state.isReversible {
-		state.reversalHash = binary.BigEndian.Uint64(content)
-	} else if kind == kindHold {
+	state := recordState{index: index}
+	switch kind {
+	case kindReversible:
+		state.startOffset, state.endOffset = len(s.reversibles), len(s.reversibles)+len(content)
+		s.reversibles = append(s.reversibles, content...)
+	case kindHold:
 		record, err := evidence.ParseRecord(content)
 		if err != nil {
 			return err
@@ -223,23 +211,6 @@ func (s *partitionState) applyRecordEvent(subjectID, index uint64, kind byte, co
 	}
 	s.records[subjectID] = state
 	return nil
-}
-
-func (s *partitionState) applyReversal(originalID, index, hash uint64) error {
-	switch original, exists := s.records[originalID]; {
-	case !exists:
-		return fmt.Errorf("it reverses transfer %d, which no earlier record is", originalID)
-	case !original.isReversible:
-		return fmt.Errorf("it reverses record %d, which is a reversal or no transfer", original.index)
-	case original.reversalIndex != 0:
-		return fmt.Errorf("transfer %d was already reversed by record %d", originalID, original.reversalIndex)
-	case original.reversalHash != hash:
-		return fmt.Errorf("its postings or value date are not those of the reversal of record %d", original.index)
-	default:
-		original.reversalIndex = index
-		s.records[originalID] = original
-		return nil
-	}
 }
 
 func (s *partitionState) applyAccountEvent(accountID, content []byte) error {

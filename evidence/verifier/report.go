@@ -27,9 +27,10 @@ func (e *RecordError) Error() string {
 // Counts holds numbers of records.
 type Counts struct {
 	// TransferCount includes captures, reversals and the ForcedCount forced transfers.
-	TransferCount uint64 `json:"transfer_count"`
-	ForcedCount   uint64 `json:"forced_count"`
-	HoldCount     uint64 `json:"hold_count"`
+	TransferCount   uint64 `json:"transfer_count"`
+	ForcedCount     uint64 `json:"forced_count"`
+	HoldCount       uint64 `json:"hold_count"`
+	HoldUpdateCount uint64 `json:"hold_update_count"`
 	// ReleaseCount counts voids and expiries.
 	ReleaseCount   uint64 `json:"release_count"`
 	UpdateCount    uint64 `json:"update_count"`
@@ -81,6 +82,7 @@ type Statement struct {
 	AllowNegative  bool             `json:"allow_negative"`
 	Balance        int64            `json:"balance,string"`
 	Held           int64            `json:"held,string"`
+	BlockedAmount  int64            `json:"blocked_amount,string"`
 	OverdraftLimit int64            `json:"overdraft_limit,string"`
 	Status         string           `json:"status"`
 	Entries        []StatementEntry `json:"entries"`
@@ -112,6 +114,8 @@ func (c *Counts) addRecord(record *evidence.Record) {
 		c.KeyChangeCount++
 	case evidence.TypeHold:
 		c.HoldCount++
+	case evidence.TypeHoldUpdate:
+		c.HoldUpdateCount++
 	case evidence.TypeVoid, evidence.TypeExpiry:
 		c.ReleaseCount++
 	case evidence.TypeAccountUpdate:
@@ -125,6 +129,7 @@ func (c *Counts) AddCounts(other Counts) {
 	c.ForcedCount += other.ForcedCount
 	c.AccountCount += other.AccountCount
 	c.HoldCount += other.HoldCount
+	c.HoldUpdateCount += other.HoldUpdateCount
 	c.ReleaseCount += other.ReleaseCount
 	c.UpdateCount += other.UpdateCount
 	c.KeyChangeCount += other.KeyChangeCount
@@ -143,7 +148,7 @@ func (r *Report) addBundle(result *bundleResult) {
 
 func (s *Statement) addEffect(added *statementEffect) {
 	_ = s.account.ApplyEffect(&added.effect) // replayEvents reports the same error.
-	s.Currency, s.Balance, s.Held = s.account.Currency, s.account.Balance, s.account.Held
+	s.Currency, s.Balance, s.Held, s.BlockedAmount = s.account.Currency, s.account.Balance, s.account.Held, s.account.Blocked
 	s.Status, s.AllowNegative, s.OverdraftLimit = s.account.Status.String(), s.account.AllowNegative, s.account.OverdraftLimit
 	if added.effect.Type == evidence.TypeTransfer {
 		added.entry.SequenceNumber, added.entry.Balance = uint64(len(s.Entries))+1, s.Balance

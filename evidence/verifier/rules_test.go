@@ -80,11 +80,13 @@ var (
 	imported = evidence.Transfer{OriginalTime: "2019-03-01T09:00:00Z"}
 )
 
-// In each case, only the last record breaks a rule.
-var ruleViolations = map[string]struct {
+// ruleViolation adds records, of which only the last breaks a rule.
+type ruleViolation struct {
 	reason     string
 	addRecords func(l *ruleLog)
-}{
+}
+
+var ruleViolations = map[string]ruleViolation{
 	"transfer of held funds": {"overdraft limit of 0", func(l *ruleLog) { l.AddTransfer("alice", "bob", 40); l.AddTransfer("alice", "bob", 1) }},
 	"hold of held funds":     {"overdraft limit of 0", func(l *ruleLog) { l.addHold("alice", "bob", 40); l.addHold("alice", "bob", 1) }},
 	"beyond a raised limit": {"overdraft limit of 5", func(l *ruleLog) {

@@ -411,7 +411,7 @@ type SealedRecord struct {
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// The log entry. The remaining fields are decoded from it.
 	Leaf []byte `protobuf:"bytes,2,opt,name=leaf,proto3" json:"leaf,omitempty"`
-	// "transfer", which includes captures and reversals, "account_opening", "account_update", "hold", "hold_void",
+	// "transfer", which includes captures and reversals, "account_opening", "account_update", "hold", "hold_update", "hold_void",
 	// "hold_expiry", "key_change", "state_secret" or "state_root". Only a transfer moves money, and has postings.
 	Type            string     `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
 	TransferId      uint64     `protobuf:"varint,4,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
@@ -431,7 +431,7 @@ type SealedRecord struct {
 	ExternalId   string `protobuf:"bytes,25,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	// Set for a hold, without a request key.
 	Hold *CreateHoldRequest `protobuf:"bytes,16,opt,name=hold,proto3" json:"hold,omitempty"`
-	// Set for a capture, a void and an expiry.
+	// Set for a capture, a hold update, a void and an expiry.
 	HoldChange *HoldChange `protobuf:"bytes,17,opt,name=hold_change,json=holdChange,proto3" json:"hold_change,omitempty"`
 	// Set for an account update, without a request key.
 	Update *UpdateAccountRequest `protobuf:"bytes,18,opt,name=update,proto3" json:"update,omitempty"`
@@ -624,14 +624,16 @@ type HoldChange struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	HoldId         uint64                 `protobuf:"varint,1,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	DebitAccountId string                 `protobuf:"bytes,2,opt,name=debit_account_id,json=debitAccountId,proto3" json:"debit_account_id,omitempty"`
-	// By how much the held amount of the debit account falls.
+	// By how much the held amount of the debit account falls. It is negative if a hold update raises it.
 	ReleasedAmount int64 `protobuf:"varint,3,opt,name=released_amount,json=releasedAmount,proto3" json:"released_amount,omitempty"`
 	// What stays held; 0 closes the hold.
 	RemainingAmount int64 `protobuf:"varint,4,opt,name=remaining_amount,json=remainingAmount,proto3" json:"remaining_amount,omitempty"`
 	// The sum of the hold's captures, including this record.
 	CapturedAmount int64 `protobuf:"varint,5,opt,name=captured_amount,json=capturedAmount,proto3" json:"captured_amount,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The total amount of the hold since its newest update, or 0 if it has had none.
+	UpdatedAmount int64 `protobuf:"varint,6,opt,name=updated_amount,json=updatedAmount,proto3" json:"updated_amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldChange) Reset() {
@@ -695,6 +697,13 @@ func (x *HoldChange) GetRemainingAmount() int64 {
 func (x *HoldChange) GetCapturedAmount() int64 {
 	if x != nil {
 		return x.CapturedAmount
+	}
+	return 0
+}
+
+func (x *HoldChange) GetUpdatedAmount() int64 {
+	if x != nil {
+		return x.UpdatedAmount
 	}
 	return 0
 }
@@ -1081,6 +1090,7 @@ type AuditAccount struct {
 	OverdraftLimit int64                  `protobuf:"varint,7,opt,name=overdraft_limit,json=overdraftLimit,proto3" json:"overdraft_limit,omitempty"`
 	Status         Account_Status         `protobuf:"varint,8,opt,name=status,proto3,enum=kalden.v1.Account_Status" json:"status,omitempty"`
 	Held           int64                  `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
+	BlockedAmount  int64                  `protobuf:"varint,10,opt,name=blocked_amount,json=blockedAmount,proto3" json:"blocked_amount,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1174,6 +1184,13 @@ func (x *AuditAccount) GetStatus() Account_Status {
 func (x *AuditAccount) GetHeld() int64 {
 	if x != nil {
 		return x.Held
+	}
+	return 0
+}
+
+func (x *AuditAccount) GetBlockedAmount() int64 {
+	if x != nil {
+		return x.BlockedAmount
 	}
 	return 0
 }
@@ -1377,7 +1394,7 @@ func (x *ScanEntriesResponse) GetNextPageToken() []byte {
 	return nil
 }
 
-// The row of a hold, or of a reversed transfer.
+// The row of a hold, or of one reversal of a transfer.
 type AuditCell struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of the hold or of the reversed transfer.
@@ -1387,14 +1404,20 @@ type AuditCell struct {
 	// The record that wrote this version. It may have committed after the snapshot.
 	TransferId      uint64 `protobuf:"varint,3,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// The number of earlier reversals of the transfer.
+	ReversalIndex uint64 `protobuf:"varint,9,opt,name=reversal_index,json=reversalIndex,proto3" json:"reversal_index,omitempty"`
+	// What this reversal has left of each posting; empty if nothing.
+	RemainingAmounts []int64 `protobuf:"varint,10,rep,packed,name=remaining_amounts,json=remainingAmounts,proto3" json:"remaining_amounts,omitempty"`
 	// The remaining fields are those of a hold.
 	State           Hold_State `protobuf:"varint,5,opt,name=state,proto3,enum=kalden.v1.Hold_State" json:"state,omitempty"`
 	RemainingAmount int64      `protobuf:"varint,6,opt,name=remaining_amount,json=remainingAmount,proto3" json:"remaining_amount,omitempty"`
 	CapturedAmount  int64      `protobuf:"varint,7,opt,name=captured_amount,json=capturedAmount,proto3" json:"captured_amount,omitempty"`
 	// Empty unless the hold is pending.
 	DebitAccountId string `protobuf:"bytes,8,opt,name=debit_account_id,json=debitAccountId,proto3" json:"debit_account_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// 0 unless the hold has had an update.
+	UpdatedAmount int64 `protobuf:"varint,11,opt,name=updated_amount,json=updatedAmount,proto3" json:"updated_amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditCell) Reset() {
@@ -1455,6 +1478,20 @@ func (x *AuditCell) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+func (x *AuditCell) GetReversalIndex() uint64 {
+	if x != nil {
+		return x.ReversalIndex
+	}
+	return 0
+}
+
+func (x *AuditCell) GetRemainingAmounts() []int64 {
+	if x != nil {
+		return x.RemainingAmounts
+	}
+	return nil
+}
+
 func (x *AuditCell) GetState() Hold_State {
 	if x != nil {
 		return x.State
@@ -1481,6 +1518,13 @@ func (x *AuditCell) GetDebitAccountId() string {
 		return x.DebitAccountId
 	}
 	return ""
+}
+
+func (x *AuditCell) GetUpdatedAmount() int64 {
+	if x != nil {
+		return x.UpdatedAmount
+	}
+	return 0
 }
 
 type ScanCellsResponse struct {
@@ -1941,14 +1985,15 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\x06update\x18\x12 \x01(\v2\x1f.kalden.v1.UpdateAccountRequestR\x06update\x12\x16\n" +
 	"\x06cursor\x18\x1e \x01(\tR\x06cursor\x12\x1f\n" +
 	"\vcommit_time\x18\x1f \x01(\tR\n" +
-	"commitTime\"\xcc\x01\n" +
+	"commitTime\"\xf3\x01\n" +
 	"\n" +
 	"HoldChange\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\x12(\n" +
 	"\x10debit_account_id\x18\x02 \x01(\tR\x0edebitAccountId\x12'\n" +
 	"\x0freleased_amount\x18\x03 \x01(\x03R\x0ereleasedAmount\x12)\n" +
 	"\x10remaining_amount\x18\x04 \x01(\x03R\x0fremainingAmount\x12'\n" +
-	"\x0fcaptured_amount\x18\x05 \x01(\x03R\x0ecapturedAmount\"\xcb\x01\n" +
+	"\x0fcaptured_amount\x18\x05 \x01(\x03R\x0ecapturedAmount\x12%\n" +
+	"\x0eupdated_amount\x18\x06 \x01(\x03R\rupdatedAmount\"\xcb\x01\n" +
 	"\x19ListSealedRecordsResponse\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.kalden.v1.SealedRecordR\arecords\x12\x1d\n" +
 	"\n" +
@@ -1982,7 +2027,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12#\n" +
 	"\rsegment_count\x18\x03 \x01(\rR\fsegmentCount\x12#\n" +
-	"\rsegment_index\x18\x04 \x01(\rR\fsegmentIndex\"\xb3\x02\n" +
+	"\rsegment_index\x18\x04 \x01(\rR\fsegmentIndex\"\xda\x02\n" +
 	"\fAuditAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
@@ -1993,7 +2038,9 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"entryCount\x12'\n" +
 	"\x0foverdraft_limit\x18\a \x01(\x03R\x0eoverdraftLimit\x121\n" +
 	"\x06status\x18\b \x01(\x0e2\x19.kalden.v1.Account.StatusR\x06status\x12\x12\n" +
-	"\x04held\x18\t \x01(\x03R\x04held\"s\n" +
+	"\x04held\x18\t \x01(\x03R\x04held\x12%\n" +
+	"\x0eblocked_amount\x18\n" +
+	" \x01(\x03R\rblockedAmount\"s\n" +
 	"\x14ScanAccountsResponse\x123\n" +
 	"\baccounts\x18\x01 \x03(\v2\x17.kalden.v1.AuditAccountR\baccounts\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xfe\x01\n" +
@@ -2010,17 +2057,21 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\adetails\x18\a \x01(\v2\x10.kalden.v1.EntryR\adetails\"n\n" +
 	"\x13ScanEntriesResponse\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.kalden.v1.AuditEntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xca\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xc5\x03\n" +
 	"\tAuditCell\x12\x1b\n" +
 	"\trecord_id\x18\x01 \x01(\x04R\brecordId\x12)\n" +
 	"\x10expire_timestamp\x18\x02 \x01(\x04R\x0fexpireTimestamp\x12\x1f\n" +
 	"\vtransfer_id\x18\x03 \x01(\x04R\n" +
 	"transferId\x12)\n" +
-	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\x12+\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\x12%\n" +
+	"\x0ereversal_index\x18\t \x01(\x04R\rreversalIndex\x12+\n" +
+	"\x11remaining_amounts\x18\n" +
+	" \x03(\x03R\x10remainingAmounts\x12+\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x15.kalden.v1.Hold.StateR\x05state\x12)\n" +
 	"\x10remaining_amount\x18\x06 \x01(\x03R\x0fremainingAmount\x12'\n" +
 	"\x0fcaptured_amount\x18\a \x01(\x03R\x0ecapturedAmount\x12(\n" +
-	"\x10debit_account_id\x18\b \x01(\tR\x0edebitAccountId\"g\n" +
+	"\x10debit_account_id\x18\b \x01(\tR\x0edebitAccountId\x12%\n" +
+	"\x0eupdated_amount\x18\v \x01(\x03R\rupdatedAmount\"g\n" +
 	"\x11ScanCellsResponse\x12*\n" +
 	"\x05cells\x18\x01 \x03(\v2\x14.kalden.v1.AuditCellR\x05cells\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xe9\x01\n" +

@@ -137,7 +137,7 @@ const (
 	Reason_HOLD_EXPIRED Reason = 16
 	// With REFUSED.
 	Reason_TRANSFER_NOT_FOUND Reason = 17
-	// With REFUSED.
+	// With REFUSED: the request has no amounts, and nothing remains to reverse.
 	Reason_ALREADY_REVERSED Reason = 18
 	// With REFUSED: the record is a reversal, or has moved no money.
 	Reason_NOT_REVERSIBLE Reason = 19
@@ -145,6 +145,10 @@ const (
 	Reason_PERMISSION_DENIED Reason = 20
 	// With REFUSED: the account has an entry with a later original_time, or with none.
 	Reason_IMPORT_OUT_OF_ORDER Reason = 21
+	// With REFUSED: one of the amounts exceeds what earlier reversals have left of its posting.
+	Reason_REVERSAL_EXCEEDS_AMOUNT Reason = 22
+	// With REFUSED: the new amount of a hold does not exceed the sum of its captures.
+	Reason_AMOUNT_ALREADY_CAPTURED Reason = 23
 )
 
 // Enum value maps for Reason.
@@ -172,30 +176,34 @@ var (
 		19: "NOT_REVERSIBLE",
 		20: "PERMISSION_DENIED",
 		21: "IMPORT_OUT_OF_ORDER",
+		22: "REVERSAL_EXCEEDS_AMOUNT",
+		23: "AMOUNT_ALREADY_CAPTURED",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":  0,
-		"INSUFFICIENT_FUNDS":  1,
-		"ACCOUNT_NOT_FOUND":   2,
-		"CURRENCY_MISMATCH":   3,
-		"BALANCE_OVERFLOW":    4,
-		"INVALID_FIELD":       5,
-		"REQUEST_KEY_REUSED":  6,
-		"OVERLOADED":          7,
-		"UNAVAILABLE":         8,
-		"DEADLINE_EXCEEDED":   9,
-		"ACCOUNT_FROZEN":      10,
-		"ACCOUNT_CLOSED":      11,
-		"ACCOUNT_NOT_EMPTY":   12,
-		"HOLD_NOT_FOUND":      13,
-		"HOLD_CAPTURED":       14,
-		"HOLD_VOIDED":         15,
-		"HOLD_EXPIRED":        16,
-		"TRANSFER_NOT_FOUND":  17,
-		"ALREADY_REVERSED":    18,
-		"NOT_REVERSIBLE":      19,
-		"PERMISSION_DENIED":   20,
-		"IMPORT_OUT_OF_ORDER": 21,
+		"REASON_UNSPECIFIED":      0,
+		"INSUFFICIENT_FUNDS":      1,
+		"ACCOUNT_NOT_FOUND":       2,
+		"CURRENCY_MISMATCH":       3,
+		"BALANCE_OVERFLOW":        4,
+		"INVALID_FIELD":           5,
+		"REQUEST_KEY_REUSED":      6,
+		"OVERLOADED":              7,
+		"UNAVAILABLE":             8,
+		"DEADLINE_EXCEEDED":       9,
+		"ACCOUNT_FROZEN":          10,
+		"ACCOUNT_CLOSED":          11,
+		"ACCOUNT_NOT_EMPTY":       12,
+		"HOLD_NOT_FOUND":          13,
+		"HOLD_CAPTURED":           14,
+		"HOLD_VOIDED":             15,
+		"HOLD_EXPIRED":            16,
+		"TRANSFER_NOT_FOUND":      17,
+		"ALREADY_REVERSED":        18,
+		"NOT_REVERSIBLE":          19,
+		"PERMISSION_DENIED":       20,
+		"IMPORT_OUT_OF_ORDER":     21,
+		"REVERSAL_EXCEEDS_AMOUNT": 22,
+		"AMOUNT_ALREADY_CAPTURED": 23,
 	}
 )
 
@@ -231,9 +239,9 @@ type Account_Status int32
 const (
 	Account_STATUS_UNSPECIFIED Account_Status = 0
 	Account_OPEN               Account_Status = 1
-	// Admits credits, captures within a hold, forced postings, voids and expiries.
+	// Admits credits, captures within a hold, forced postings, decreases of holds, voids and expiries.
 	Account_DEBITS_FROZEN Account_Status = 2
-	// Admits only voids, expiries and account updates.
+	// Admits only decreases of holds, voids, expiries and account updates.
 	Account_FROZEN Account_Status = 3
 	// Final. Closing needs a balance of zero and no pending hold.
 	Account_CLOSED Account_Status = 4
@@ -336,7 +344,7 @@ func (x Hold_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_State.Descriptor instead.
 func (Hold_State) EnumDescriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{21, 0}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // The failure of one item of a batch or stream.
@@ -496,8 +504,9 @@ type Account struct {
 	Status         Account_Status `protobuf:"varint,7,opt,name=status,proto3,enum=kalden.v1.Account_Status" json:"status,omitempty"`
 	// The sum of the remainders of the pending holds that debit the account.
 	Held int64 `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
-	// balance - held + overdraft_limit. It is negative after a forced posting or a lowered limit.
+	// balance - held - blocked_amount + overdraft_limit. A forced posting, a lowered limit or a blocked amount can make it negative.
 	Available     int64 `protobuf:"varint,9,opt,name=available,proto3" json:"available,omitempty"`
+	BlockedAmount int64 `protobuf:"varint,10,opt,name=blocked_amount,json=blockedAmount,proto3" json:"blocked_amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,7 +604,14 @@ func (x *Account) GetAvailable() int64 {
 	return 0
 }
 
-// At least one of overdraft_limit and status is required; an omitted one is unchanged.
+func (x *Account) GetBlockedAmount() int64 {
+	if x != nil {
+		return x.BlockedAmount
+	}
+	return 0
+}
+
+// At least one of overdraft_limit, status and blocked_amount is required; an omitted one is unchanged.
 type UpdateAccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in TransferRequest.
@@ -604,8 +620,13 @@ type UpdateAccountRequest struct {
 	Id             string         `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	OverdraftLimit *int64         `protobuf:"varint,3,opt,name=overdraft_limit,json=overdraftLimit,proto3,oneof" json:"overdraft_limit,omitempty"`
 	Status         Account_Status `protobuf:"varint,4,opt,name=status,proto3,enum=kalden.v1.Account_Status" json:"status,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The new total that debits must leave, or 0 for none. It may exceed the balance, and later credits then fill it first.
+	// Like a hold, it refuses no debit of an account with allow_negative; set overdraft_limit with it to end that.
+	BlockedAmount *int64 `protobuf:"varint,5,opt,name=blocked_amount,json=blockedAmount,proto3,oneof" json:"blocked_amount,omitempty"`
+	// As in TransferRequest: the cause of the update, such as a court order.
+	Reference     string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateAccountRequest) Reset() {
@@ -664,6 +685,20 @@ func (x *UpdateAccountRequest) GetStatus() Account_Status {
 		return x.Status
 	}
 	return Account_STATUS_UNSPECIFIED
+}
+
+func (x *UpdateAccountRequest) GetBlockedAmount() int64 {
+	if x != nil && x.BlockedAmount != nil {
+		return *x.BlockedAmount
+	}
+	return 0
+}
+
+func (x *UpdateAccountRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
 }
 
 type BatchOpenAccountsRequest struct {
@@ -1538,7 +1573,11 @@ type ReverseTransferRequest struct {
 	// As in TransferRequest.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// As in TransferRequest.
-	Reference     string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
+	// One per posting of the transfer, in its order; 0 skips a posting. By default, all that earlier reversals have left.
+	Amounts []int64 `protobuf:"varint,5,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
+	// As YYYY-MM-DD; by default that of the transfer.
+	ValueDate     string `protobuf:"bytes,6,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1597,6 +1636,20 @@ func (x *ReverseTransferRequest) GetForce() bool {
 func (x *ReverseTransferRequest) GetReference() string {
 	if x != nil {
 		return x.Reference
+	}
+	return ""
+}
+
+func (x *ReverseTransferRequest) GetAmounts() []int64 {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
+func (x *ReverseTransferRequest) GetValueDate() string {
+	if x != nil {
+		return x.ValueDate
 	}
 	return ""
 }
@@ -1778,6 +1831,68 @@ func (x *CaptureHoldRequest) GetFinalCapture() bool {
 	return false
 }
 
+type UpdateHoldRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in TransferRequest.
+	RequestKey string `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	HoldId     uint64 `protobuf:"varint,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	// The new total, which includes the captures so far and must exceed them.
+	Amount        int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateHoldRequest) Reset() {
+	*x = UpdateHoldRequest{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateHoldRequest) ProtoMessage() {}
+
+func (x *UpdateHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateHoldRequest.ProtoReflect.Descriptor instead.
+func (*UpdateHoldRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *UpdateHoldRequest) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *UpdateHoldRequest) GetHoldId() uint64 {
+	if x != nil {
+		return x.HoldId
+	}
+	return 0
+}
+
+func (x *UpdateHoldRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type VoidHoldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in TransferRequest.
@@ -1789,7 +1904,7 @@ type VoidHoldRequest struct {
 
 func (x *VoidHoldRequest) Reset() {
 	*x = VoidHoldRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[19]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1916,7 @@ func (x *VoidHoldRequest) String() string {
 func (*VoidHoldRequest) ProtoMessage() {}
 
 func (x *VoidHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[19]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1929,7 @@ func (x *VoidHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidHoldRequest.ProtoReflect.Descriptor instead.
 func (*VoidHoldRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VoidHoldRequest) GetRequestKey() string {
@@ -1840,7 +1955,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1967,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[20]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1980,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetHoldRequest) GetHoldId() uint64 {
@@ -1880,10 +1995,11 @@ type Hold struct {
 	HoldId          uint64                 `protobuf:"varint,1,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	DebitAccountId  string                 `protobuf:"bytes,2,opt,name=debit_account_id,json=debitAccountId,proto3" json:"debit_account_id,omitempty"`
 	CreditAccountId string                 `protobuf:"bytes,3,opt,name=credit_account_id,json=creditAccountId,proto3" json:"credit_account_id,omitempty"`
-	Amount          int64                  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	Currency        string                 `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
-	TimeoutSeconds  uint32                 `protobuf:"varint,6,opt,name=timeout_seconds,json=timeoutSeconds,proto3" json:"timeout_seconds,omitempty"`
-	Reference       string                 `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The total after the newest update, including captured_amount.
+	Amount         int64  `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Currency       string `protobuf:"bytes,5,opt,name=currency,proto3" json:"currency,omitempty"`
+	TimeoutSeconds uint32 `protobuf:"varint,6,opt,name=timeout_seconds,json=timeoutSeconds,proto3" json:"timeout_seconds,omitempty"`
+	Reference      string `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	// The sum of its captures.
 	CapturedAmount int64 `protobuf:"varint,8,opt,name=captured_amount,json=capturedAmount,proto3" json:"captured_amount,omitempty"`
 	// From when captures are refused, in RFC 3339, in UTC with nine fractional digits.
@@ -1896,7 +2012,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2024,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[21]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2037,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hold) GetHoldId() uint64 {
@@ -2030,7 +2146,7 @@ type TransferResult struct {
 
 func (x *TransferResult) Reset() {
 	*x = TransferResult{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2158,7 @@ func (x *TransferResult) String() string {
 func (*TransferResult) ProtoMessage() {}
 
 func (x *TransferResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[22]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2171,7 @@ func (x *TransferResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResult.ProtoReflect.Descriptor instead.
 func (*TransferResult) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferResult) GetRequestKey() string {
@@ -2151,7 +2267,7 @@ type BatchPostTransfersRequest struct {
 
 func (x *BatchPostTransfersRequest) Reset() {
 	*x = BatchPostTransfersRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2279,7 @@ func (x *BatchPostTransfersRequest) String() string {
 func (*BatchPostTransfersRequest) ProtoMessage() {}
 
 func (x *BatchPostTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[23]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2292,7 @@ func (x *BatchPostTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPostTransfersRequest.ProtoReflect.Descriptor instead.
 func (*BatchPostTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BatchPostTransfersRequest) GetTransfers() []*TransferRequest {
@@ -2196,7 +2312,7 @@ type BatchPostTransfersResponse struct {
 
 func (x *BatchPostTransfersResponse) Reset() {
 	*x = BatchPostTransfersResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2324,7 @@ func (x *BatchPostTransfersResponse) String() string {
 func (*BatchPostTransfersResponse) ProtoMessage() {}
 
 func (x *BatchPostTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[24]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2337,7 @@ func (x *BatchPostTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchPostTransfersResponse.ProtoReflect.Descriptor instead.
 func (*BatchPostTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BatchPostTransfersResponse) GetResults() []*TransferResult {
@@ -2240,7 +2356,7 @@ type GetRequestRequest struct {
 
 func (x *GetRequestRequest) Reset() {
 	*x = GetRequestRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2368,7 @@ func (x *GetRequestRequest) String() string {
 func (*GetRequestRequest) ProtoMessage() {}
 
 func (x *GetRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[25]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2381,7 @@ func (x *GetRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRequestRequest) GetRequestKey() string {
@@ -2284,7 +2400,7 @@ type CancelRequestRequest struct {
 
 func (x *CancelRequestRequest) Reset() {
 	*x = CancelRequestRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2412,7 @@ func (x *CancelRequestRequest) String() string {
 func (*CancelRequestRequest) ProtoMessage() {}
 
 func (x *CancelRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[26]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2425,7 @@ func (x *CancelRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequestRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequestRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CancelRequestRequest) GetRequestKey() string {
@@ -2328,7 +2444,7 @@ type GetTransferRequest struct {
 
 func (x *GetTransferRequest) Reset() {
 	*x = GetTransferRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2456,7 @@ func (x *GetTransferRequest) String() string {
 func (*GetTransferRequest) ProtoMessage() {}
 
 func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[27]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2469,7 @@ func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferRequest.ProtoReflect.Descriptor instead.
 func (*GetTransferRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetTransferRequest) GetTransferId() uint64 {
@@ -2376,8 +2492,12 @@ type Transfer struct {
 	Identity string `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
 	// For a reversal, the transfer that it reverses; otherwise 0.
 	Reverses uint64 `protobuf:"varint,8,opt,name=reverses,proto3" json:"reverses,omitempty"`
-	// The reversal of this transfer, or 0.
+	// The newest reversal of this transfer, which may be partial, or 0.
 	ReversedBy uint64 `protobuf:"varint,9,opt,name=reversed_by,json=reversedBy,proto3" json:"reversed_by,omitempty"`
+	// The sum of all reversals for each posting; empty without a reversal.
+	ReversedAmounts []int64 `protobuf:"varint,13,rep,packed,name=reversed_amounts,json=reversedAmounts,proto3" json:"reversed_amounts,omitempty"`
+	// For a reversal, the previous one of the same transfer; otherwise 0.
+	PreviousReversalId uint64 `protobuf:"varint,14,opt,name=previous_reversal_id,json=previousReversalId,proto3" json:"previous_reversal_id,omitempty"`
 	// For a capture, its hold; otherwise 0.
 	HoldId uint64 `protobuf:"varint,10,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	Force  bool   `protobuf:"varint,11,opt,name=force,proto3" json:"force,omitempty"`
@@ -2390,7 +2510,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2522,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[28]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2535,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Transfer) GetTransferId() uint64 {
@@ -2481,6 +2601,20 @@ func (x *Transfer) GetReversedBy() uint64 {
 	return 0
 }
 
+func (x *Transfer) GetReversedAmounts() []int64 {
+	if x != nil {
+		return x.ReversedAmounts
+	}
+	return nil
+}
+
+func (x *Transfer) GetPreviousReversalId() uint64 {
+	if x != nil {
+		return x.PreviousReversalId
+	}
+	return 0
+}
+
 func (x *Transfer) GetHoldId() uint64 {
 	if x != nil {
 		return x.HoldId
@@ -2518,7 +2652,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2664,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[29]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2677,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetEvidenceRequest) GetTransferId() uint64 {
@@ -2579,7 +2713,7 @@ type TransferEvidence struct {
 
 func (x *TransferEvidence) Reset() {
 	*x = TransferEvidence{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[30]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2725,7 @@ func (x *TransferEvidence) String() string {
 func (*TransferEvidence) ProtoMessage() {}
 
 func (x *TransferEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[30]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2738,7 @@ func (x *TransferEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferEvidence.ProtoReflect.Descriptor instead.
 func (*TransferEvidence) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransferEvidence) GetRecord() []byte {
@@ -2704,13 +2838,14 @@ type TransferItem struct {
 	VoidHold        *VoidHoldRequest        `protobuf:"bytes,6,opt,name=void_hold,json=voidHold,proto3" json:"void_hold,omitempty"`
 	ReverseTransfer *ReverseTransferRequest `protobuf:"bytes,7,opt,name=reverse_transfer,json=reverseTransfer,proto3" json:"reverse_transfer,omitempty"`
 	UpdateAccount   *UpdateAccountRequest   `protobuf:"bytes,8,opt,name=update_account,json=updateAccount,proto3" json:"update_account,omitempty"`
+	UpdateHold      *UpdateHoldRequest      `protobuf:"bytes,9,opt,name=update_hold,json=updateHold,proto3" json:"update_hold,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TransferItem) Reset() {
 	*x = TransferItem{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[31]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2857,7 @@ func (x *TransferItem) String() string {
 func (*TransferItem) ProtoMessage() {}
 
 func (x *TransferItem) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[31]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2870,7 @@ func (x *TransferItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferItem.ProtoReflect.Descriptor instead.
 func (*TransferItem) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransferItem) GetItemId() uint64 {
@@ -2794,6 +2929,13 @@ func (x *TransferItem) GetUpdateAccount() *UpdateAccountRequest {
 	return nil
 }
 
+func (x *TransferItem) GetUpdateHold() *UpdateHoldRequest {
+	if x != nil {
+		return x.UpdateHold
+	}
+	return nil
+}
+
 type TransferItemResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ItemId        uint64                 `protobuf:"varint,1,opt,name=item_id,json=itemId,proto3" json:"item_id,omitempty"`
@@ -2804,7 +2946,7 @@ type TransferItemResult struct {
 
 func (x *TransferItemResult) Reset() {
 	*x = TransferItemResult{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[32]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2958,7 @@ func (x *TransferItemResult) String() string {
 func (*TransferItemResult) ProtoMessage() {}
 
 func (x *TransferItemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[32]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2971,7 @@ func (x *TransferItemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferItemResult.ProtoReflect.Descriptor instead.
 func (*TransferItemResult) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TransferItemResult) GetItemId() uint64 {
@@ -2858,7 +3000,7 @@ type StreamTransfersRequest struct {
 
 func (x *StreamTransfersRequest) Reset() {
 	*x = StreamTransfersRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[33]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +3012,7 @@ func (x *StreamTransfersRequest) String() string {
 func (*StreamTransfersRequest) ProtoMessage() {}
 
 func (x *StreamTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[33]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +3025,7 @@ func (x *StreamTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamTransfersRequest.ProtoReflect.Descriptor instead.
 func (*StreamTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamTransfersRequest) GetItems() []*TransferItem {
@@ -2916,7 +3058,7 @@ type StreamTransfersResponse struct {
 
 func (x *StreamTransfersResponse) Reset() {
 	*x = StreamTransfersResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[34]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3070,7 @@ func (x *StreamTransfersResponse) String() string {
 func (*StreamTransfersResponse) ProtoMessage() {}
 
 func (x *StreamTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[34]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3083,7 @@ func (x *StreamTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamTransfersResponse.ProtoReflect.Descriptor instead.
 func (*StreamTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StreamTransfersResponse) GetResults() []*TransferItemResult {
@@ -2994,7 +3136,7 @@ type ReadItem struct {
 
 func (x *ReadItem) Reset() {
 	*x = ReadItem{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[35]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3148,7 @@ func (x *ReadItem) String() string {
 func (*ReadItem) ProtoMessage() {}
 
 func (x *ReadItem) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[35]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3161,7 @@ func (x *ReadItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItem.ProtoReflect.Descriptor instead.
 func (*ReadItem) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadItem) GetItemId() uint64 {
@@ -3172,7 +3314,7 @@ type ReadItemResult struct {
 
 func (x *ReadItemResult) Reset() {
 	*x = ReadItemResult{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[36]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3326,7 @@ func (x *ReadItemResult) String() string {
 func (*ReadItemResult) ProtoMessage() {}
 
 func (x *ReadItemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[36]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3339,7 @@ func (x *ReadItemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItemResult.ProtoReflect.Descriptor instead.
 func (*ReadItemResult) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadItemResult) GetItemId() uint64 {
@@ -3348,7 +3490,7 @@ type StreamReadsRequest struct {
 
 func (x *StreamReadsRequest) Reset() {
 	*x = StreamReadsRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[37]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3502,7 @@ func (x *StreamReadsRequest) String() string {
 func (*StreamReadsRequest) ProtoMessage() {}
 
 func (x *StreamReadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[37]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3515,7 @@ func (x *StreamReadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReadsRequest.ProtoReflect.Descriptor instead.
 func (*StreamReadsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StreamReadsRequest) GetItems() []*ReadItem {
@@ -3398,7 +3540,7 @@ type StreamReadsResponse struct {
 
 func (x *StreamReadsResponse) Reset() {
 	*x = StreamReadsResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[38]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3552,7 @@ func (x *StreamReadsResponse) String() string {
 func (*StreamReadsResponse) ProtoMessage() {}
 
 func (x *StreamReadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[38]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3565,7 @@ func (x *StreamReadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReadsResponse.ProtoReflect.Descriptor instead.
 func (*StreamReadsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamReadsResponse) GetResults() []*ReadItemResult {
@@ -3468,7 +3610,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x0eallow_negative\x18\x03 \x01(\bR\rallowNegative\x12'\n" +
 	"\x0foverdraft_limit\x18\x04 \x01(\x03R\x0eoverdraftLimit\x12#\n" +
 	"\roriginal_time\x18\x05 \x01(\tR\foriginalTime\x12\x19\n" +
-	"\bowner_id\x18\x06 \x01(\tR\aownerId\"\xf9\x02\n" +
+	"\bowner_id\x18\x06 \x01(\tR\aownerId\"\xa0\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
@@ -3478,7 +3620,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x0foverdraft_limit\x18\x06 \x01(\x03R\x0eoverdraftLimit\x121\n" +
 	"\x06status\x18\a \x01(\x0e2\x19.kalden.v1.Account.StatusR\x06status\x12\x12\n" +
 	"\x04held\x18\b \x01(\x03R\x04held\x12\x1c\n" +
-	"\tavailable\x18\t \x01(\x03R\tavailable\"U\n" +
+	"\tavailable\x18\t \x01(\x03R\tavailable\x12%\n" +
+	"\x0eblocked_amount\x18\n" +
+	" \x01(\x03R\rblockedAmount\"U\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\x11\n" +
@@ -3486,14 +3630,17 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x03\x12\n" +
 	"\n" +
-	"\x06CLOSED\x10\x04\"\xbc\x01\n" +
+	"\x06CLOSED\x10\x04\"\x99\x02\n" +
 	"\x14UpdateAccountRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12,\n" +
 	"\x0foverdraft_limit\x18\x03 \x01(\x03H\x00R\x0eoverdraftLimit\x88\x01\x01\x121\n" +
-	"\x06status\x18\x04 \x01(\x0e2\x19.kalden.v1.Account.StatusR\x06statusB\x12\n" +
-	"\x10_overdraft_limit\"U\n" +
+	"\x06status\x18\x04 \x01(\x0e2\x19.kalden.v1.Account.StatusR\x06status\x12*\n" +
+	"\x0eblocked_amount\x18\x05 \x01(\x03H\x01R\rblockedAmount\x88\x01\x01\x12\x1c\n" +
+	"\treference\x18\x06 \x01(\tR\treferenceB\x12\n" +
+	"\x10_overdraft_limitB\x11\n" +
+	"\x0f_blocked_amount\"U\n" +
 	"\x18BatchOpenAccountsRequest\x129\n" +
 	"\baccounts\x18\x01 \x03(\v2\x1d.kalden.v1.OpenAccountRequestR\baccounts\"\x89\x01\n" +
 	"\x11OpenAccountResult\x121\n" +
@@ -3571,14 +3718,17 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x05force\x18\x05 \x01(\bR\x05force\x12#\n" +
 	"\roriginal_time\x18\x06 \x01(\tR\foriginalTime\x12\x1f\n" +
 	"\vexternal_id\x18\a \x01(\tR\n" +
-	"externalId\"\x8e\x01\n" +
+	"externalId\"\xc7\x01\n" +
 	"\x16ReverseTransferRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
 	"transferId\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x1c\n" +
-	"\treference\x18\x04 \x01(\tR\treference\"\xa6\x02\n" +
+	"\treference\x18\x04 \x01(\tR\treference\x12\x18\n" +
+	"\aamounts\x18\x05 \x03(\x03R\aamounts\x12\x1d\n" +
+	"\n" +
+	"value_date\x18\x06 \x01(\tR\tvalueDate\"\xa6\x02\n" +
 	"\x11CreateHoldRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12(\n" +
@@ -3597,7 +3747,12 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x06amount\x18\x03 \x01(\x03H\x00R\x06amount\x88\x01\x01\x12(\n" +
 	"\rfinal_capture\x18\x04 \x01(\bH\x01R\ffinalCapture\x88\x01\x01B\t\n" +
 	"\a_amountB\x10\n" +
-	"\x0e_final_capture\"K\n" +
+	"\x0e_final_capture\"e\n" +
+	"\x11UpdateHoldRequest\x12\x1f\n" +
+	"\vrequest_key\x18\x01 \x01(\tR\n" +
+	"requestKey\x12\x17\n" +
+	"\ahold_id\x18\x02 \x01(\x04R\x06holdId\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\"K\n" +
 	"\x0fVoidHoldRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12\x17\n" +
@@ -3655,7 +3810,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"requestKey\"5\n" +
 	"\x12GetTransferRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
-	"transferId\"\xb2\x03\n" +
+	"transferId\"\x8f\x04\n" +
 	"\bTransfer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12.\n" +
@@ -3669,7 +3824,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\bidentity\x18\a \x01(\tR\bidentity\x12\x1a\n" +
 	"\breverses\x18\b \x01(\x04R\breverses\x12\x1f\n" +
 	"\vreversed_by\x18\t \x01(\x04R\n" +
-	"reversedBy\x12\x17\n" +
+	"reversedBy\x12)\n" +
+	"\x10reversed_amounts\x18\r \x03(\x03R\x0freversedAmounts\x120\n" +
+	"\x14previous_reversal_id\x18\x0e \x01(\x04R\x12previousReversalId\x12\x17\n" +
 	"\ahold_id\x18\n" +
 	" \x01(\x04R\x06holdId\x12\x14\n" +
 	"\x05force\x18\v \x01(\bR\x05force\x12#\n" +
@@ -3696,7 +3853,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\treference\x18\n" +
 	" \x01(\tR\treference\x12\x1f\n" +
 	"\vexternal_id\x18\f \x01(\tR\n" +
-	"externalId\"\xce\x03\n" +
+	"externalId\"\x8d\x04\n" +
 	"\fTransferItem\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\n" +
@@ -3707,7 +3864,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\fcapture_hold\x18\x05 \x01(\v2\x1d.kalden.v1.CaptureHoldRequestR\vcaptureHold\x127\n" +
 	"\tvoid_hold\x18\x06 \x01(\v2\x1a.kalden.v1.VoidHoldRequestR\bvoidHold\x12L\n" +
 	"\x10reverse_transfer\x18\a \x01(\v2!.kalden.v1.ReverseTransferRequestR\x0freverseTransfer\x12F\n" +
-	"\x0eupdate_account\x18\b \x01(\v2\x1f.kalden.v1.UpdateAccountRequestR\rupdateAccount\"`\n" +
+	"\x0eupdate_account\x18\b \x01(\v2\x1f.kalden.v1.UpdateAccountRequestR\rupdateAccount\x12=\n" +
+	"\vupdate_hold\x18\t \x01(\v2\x1c.kalden.v1.UpdateHoldRequestR\n" +
+	"updateHold\"`\n" +
 	"\x12TransferItemResult\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x121\n" +
 	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"`\n" +
@@ -3761,7 +3920,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\rNOT_ATTEMPTED\x10\x05\x12\v\n" +
 	"\aUNKNOWN\x10\x06\x12\v\n" +
 	"\aPENDING\x10\a\x12\r\n" +
-	"\tNOT_FOUND\x10\b*\xda\x03\n" +
+	"\tNOT_FOUND\x10\b*\x94\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12INSUFFICIENT_FUNDS\x10\x01\x12\x15\n" +
@@ -3786,7 +3945,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x10ALREADY_REVERSED\x10\x12\x12\x12\n" +
 	"\x0eNOT_REVERSIBLE\x10\x13\x12\x15\n" +
 	"\x11PERMISSION_DENIED\x10\x14\x12\x17\n" +
-	"\x13IMPORT_OUT_OF_ORDER\x10\x152\xe8\x0f\n" +
+	"\x13IMPORT_OUT_OF_ORDER\x10\x15\x12\x1b\n" +
+	"\x17REVERSAL_EXCEEDS_AMOUNT\x10\x16\x12\x1b\n" +
+	"\x17AMOUNT_ALREADY_CAPTURED\x10\x172\xd6\x10\n" +
 	"\x06Ledger\x12Y\n" +
 	"\vOpenAccount\x12\x1d.kalden.v1.OpenAccountRequest\x1a\x12.kalden.v1.Account\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12}\n" +
 	"\x11BatchOpenAccounts\x12#.kalden.v1.BatchOpenAccountsRequest\x1a$.kalden.v1.BatchOpenAccountsResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/accounts:batch\x12p\n" +
@@ -3800,7 +3961,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x0fReverseTransfer\x12!.kalden.v1.ReverseTransferRequest\x1a\x19.kalden.v1.TransferResult\".\x82\xd3\xe4\x93\x02(:\x01*\"#/v1/transfers/{transfer_id}:reverse\x12[\n" +
 	"\n" +
 	"CreateHold\x12\x1c.kalden.v1.CreateHoldRequest\x1a\x19.kalden.v1.TransferResult\"\x14\x82\xd3\xe4\x93\x02\x0e:\x01*\"\t/v1/holds\x12o\n" +
-	"\vCaptureHold\x12\x1d.kalden.v1.CaptureHoldRequest\x1a\x19.kalden.v1.TransferResult\"&\x82\xd3\xe4\x93\x02 :\x01*\"\x1b/v1/holds/{hold_id}:capture\x12f\n" +
+	"\vCaptureHold\x12\x1d.kalden.v1.CaptureHoldRequest\x1a\x19.kalden.v1.TransferResult\"&\x82\xd3\xe4\x93\x02 :\x01*\"\x1b/v1/holds/{hold_id}:capture\x12l\n" +
+	"\n" +
+	"UpdateHold\x12\x1c.kalden.v1.UpdateHoldRequest\x1a\x19.kalden.v1.TransferResult\"%\x82\xd3\xe4\x93\x02\x1f:\x01*\"\x1a/v1/holds/{hold_id}:update\x12f\n" +
 	"\bVoidHold\x12\x1a.kalden.v1.VoidHoldRequest\x1a\x19.kalden.v1.TransferResult\"#\x82\xd3\xe4\x93\x02\x1d:\x01*\"\x18/v1/holds/{hold_id}:void\x12R\n" +
 	"\aGetHold\x12\x19.kalden.v1.GetHoldRequest\x1a\x0f.kalden.v1.Hold\"\x1b\x82\xd3\xe4\x93\x02\x15\x12\x13/v1/holds/{hold_id}\x12i\n" +
 	"\n" +
@@ -3825,7 +3988,7 @@ func file_kalden_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_kalden_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kalden_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_kalden_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_kalden_v1_ledger_proto_goTypes = []any{
 	(Outcome)(0),                       // 0: kalden.v1.Outcome
 	(Reason)(0),                        // 1: kalden.v1.Reason
@@ -3850,26 +4013,27 @@ var file_kalden_v1_ledger_proto_goTypes = []any{
 	(*ReverseTransferRequest)(nil),     // 20: kalden.v1.ReverseTransferRequest
 	(*CreateHoldRequest)(nil),          // 21: kalden.v1.CreateHoldRequest
 	(*CaptureHoldRequest)(nil),         // 22: kalden.v1.CaptureHoldRequest
-	(*VoidHoldRequest)(nil),            // 23: kalden.v1.VoidHoldRequest
-	(*GetHoldRequest)(nil),             // 24: kalden.v1.GetHoldRequest
-	(*Hold)(nil),                       // 25: kalden.v1.Hold
-	(*TransferResult)(nil),             // 26: kalden.v1.TransferResult
-	(*BatchPostTransfersRequest)(nil),  // 27: kalden.v1.BatchPostTransfersRequest
-	(*BatchPostTransfersResponse)(nil), // 28: kalden.v1.BatchPostTransfersResponse
-	(*GetRequestRequest)(nil),          // 29: kalden.v1.GetRequestRequest
-	(*CancelRequestRequest)(nil),       // 30: kalden.v1.CancelRequestRequest
-	(*GetTransferRequest)(nil),         // 31: kalden.v1.GetTransferRequest
-	(*Transfer)(nil),                   // 32: kalden.v1.Transfer
-	(*GetEvidenceRequest)(nil),         // 33: kalden.v1.GetEvidenceRequest
-	(*TransferEvidence)(nil),           // 34: kalden.v1.TransferEvidence
-	(*TransferItem)(nil),               // 35: kalden.v1.TransferItem
-	(*TransferItemResult)(nil),         // 36: kalden.v1.TransferItemResult
-	(*StreamTransfersRequest)(nil),     // 37: kalden.v1.StreamTransfersRequest
-	(*StreamTransfersResponse)(nil),    // 38: kalden.v1.StreamTransfersResponse
-	(*ReadItem)(nil),                   // 39: kalden.v1.ReadItem
-	(*ReadItemResult)(nil),             // 40: kalden.v1.ReadItemResult
-	(*StreamReadsRequest)(nil),         // 41: kalden.v1.StreamReadsRequest
-	(*StreamReadsResponse)(nil),        // 42: kalden.v1.StreamReadsResponse
+	(*UpdateHoldRequest)(nil),          // 23: kalden.v1.UpdateHoldRequest
+	(*VoidHoldRequest)(nil),            // 24: kalden.v1.VoidHoldRequest
+	(*GetHoldRequest)(nil),             // 25: kalden.v1.GetHoldRequest
+	(*Hold)(nil),                       // 26: kalden.v1.Hold
+	(*TransferResult)(nil),             // 27: kalden.v1.TransferResult
+	(*BatchPostTransfersRequest)(nil),  // 28: kalden.v1.BatchPostTransfersRequest
+	(*BatchPostTransfersResponse)(nil), // 29: kalden.v1.BatchPostTransfersResponse
+	(*GetRequestRequest)(nil),          // 30: kalden.v1.GetRequestRequest
+	(*CancelRequestRequest)(nil),       // 31: kalden.v1.CancelRequestRequest
+	(*GetTransferRequest)(nil),         // 32: kalden.v1.GetTransferRequest
+	(*Transfer)(nil),                   // 33: kalden.v1.Transfer
+	(*GetEvidenceRequest)(nil),         // 34: kalden.v1.GetEvidenceRequest
+	(*TransferEvidence)(nil),           // 35: kalden.v1.TransferEvidence
+	(*TransferItem)(nil),               // 36: kalden.v1.TransferItem
+	(*TransferItemResult)(nil),         // 37: kalden.v1.TransferItemResult
+	(*StreamTransfersRequest)(nil),     // 38: kalden.v1.StreamTransfersRequest
+	(*StreamTransfersResponse)(nil),    // 39: kalden.v1.StreamTransfersResponse
+	(*ReadItem)(nil),                   // 40: kalden.v1.ReadItem
+	(*ReadItemResult)(nil),             // 41: kalden.v1.ReadItemResult
+	(*StreamReadsRequest)(nil),         // 42: kalden.v1.StreamReadsRequest
+	(*StreamReadsResponse)(nil),        // 43: kalden.v1.StreamReadsResponse
 }
 var file_kalden_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: kalden.v1.Account.status:type_name -> kalden.v1.Account.Status
@@ -3886,78 +4050,81 @@ var file_kalden_v1_ledger_proto_depIdxs = []int32{
 	1,  // 11: kalden.v1.TransferResult.reason:type_name -> kalden.v1.Reason
 	0,  // 12: kalden.v1.TransferResult.original_outcome:type_name -> kalden.v1.Outcome
 	19, // 13: kalden.v1.BatchPostTransfersRequest.transfers:type_name -> kalden.v1.TransferRequest
-	26, // 14: kalden.v1.BatchPostTransfersResponse.results:type_name -> kalden.v1.TransferResult
+	27, // 14: kalden.v1.BatchPostTransfersResponse.results:type_name -> kalden.v1.TransferResult
 	18, // 15: kalden.v1.Transfer.postings:type_name -> kalden.v1.Posting
 	18, // 16: kalden.v1.TransferEvidence.postings:type_name -> kalden.v1.Posting
 	19, // 17: kalden.v1.TransferItem.transfer:type_name -> kalden.v1.TransferRequest
 	21, // 18: kalden.v1.TransferItem.create_hold:type_name -> kalden.v1.CreateHoldRequest
 	22, // 19: kalden.v1.TransferItem.capture_hold:type_name -> kalden.v1.CaptureHoldRequest
-	23, // 20: kalden.v1.TransferItem.void_hold:type_name -> kalden.v1.VoidHoldRequest
+	24, // 20: kalden.v1.TransferItem.void_hold:type_name -> kalden.v1.VoidHoldRequest
 	20, // 21: kalden.v1.TransferItem.reverse_transfer:type_name -> kalden.v1.ReverseTransferRequest
 	7,  // 22: kalden.v1.TransferItem.update_account:type_name -> kalden.v1.UpdateAccountRequest
-	26, // 23: kalden.v1.TransferItemResult.result:type_name -> kalden.v1.TransferResult
-	35, // 24: kalden.v1.StreamTransfersRequest.items:type_name -> kalden.v1.TransferItem
-	36, // 25: kalden.v1.StreamTransfersResponse.results:type_name -> kalden.v1.TransferItemResult
-	11, // 26: kalden.v1.ReadItem.get_account:type_name -> kalden.v1.GetAccountRequest
-	12, // 27: kalden.v1.ReadItem.read_balances:type_name -> kalden.v1.ReadBalancesRequest
-	15, // 28: kalden.v1.ReadItem.list_entries:type_name -> kalden.v1.ListEntriesRequest
-	29, // 29: kalden.v1.ReadItem.get_request:type_name -> kalden.v1.GetRequestRequest
-	33, // 30: kalden.v1.ReadItem.get_evidence:type_name -> kalden.v1.GetEvidenceRequest
-	24, // 31: kalden.v1.ReadItem.get_hold:type_name -> kalden.v1.GetHoldRequest
-	31, // 32: kalden.v1.ReadItem.get_transfer:type_name -> kalden.v1.GetTransferRequest
-	4,  // 33: kalden.v1.ReadItemResult.error:type_name -> kalden.v1.Error
-	6,  // 34: kalden.v1.ReadItemResult.account:type_name -> kalden.v1.Account
-	14, // 35: kalden.v1.ReadItemResult.balances:type_name -> kalden.v1.ReadBalancesResponse
-	17, // 36: kalden.v1.ReadItemResult.entries:type_name -> kalden.v1.ListEntriesResponse
-	26, // 37: kalden.v1.ReadItemResult.request:type_name -> kalden.v1.TransferResult
-	34, // 38: kalden.v1.ReadItemResult.evidence:type_name -> kalden.v1.TransferEvidence
-	25, // 39: kalden.v1.ReadItemResult.hold:type_name -> kalden.v1.Hold
-	32, // 40: kalden.v1.ReadItemResult.transfer:type_name -> kalden.v1.Transfer
-	39, // 41: kalden.v1.StreamReadsRequest.items:type_name -> kalden.v1.ReadItem
-	40, // 42: kalden.v1.StreamReadsResponse.results:type_name -> kalden.v1.ReadItemResult
-	5,  // 43: kalden.v1.Ledger.OpenAccount:input_type -> kalden.v1.OpenAccountRequest
-	8,  // 44: kalden.v1.Ledger.BatchOpenAccounts:input_type -> kalden.v1.BatchOpenAccountsRequest
-	7,  // 45: kalden.v1.Ledger.UpdateAccount:input_type -> kalden.v1.UpdateAccountRequest
-	11, // 46: kalden.v1.Ledger.GetAccount:input_type -> kalden.v1.GetAccountRequest
-	12, // 47: kalden.v1.Ledger.ReadBalances:input_type -> kalden.v1.ReadBalancesRequest
-	15, // 48: kalden.v1.Ledger.ListEntries:input_type -> kalden.v1.ListEntriesRequest
-	19, // 49: kalden.v1.Ledger.PostTransfer:input_type -> kalden.v1.TransferRequest
-	27, // 50: kalden.v1.Ledger.BatchPostTransfers:input_type -> kalden.v1.BatchPostTransfersRequest
-	20, // 51: kalden.v1.Ledger.ReverseTransfer:input_type -> kalden.v1.ReverseTransferRequest
-	21, // 52: kalden.v1.Ledger.CreateHold:input_type -> kalden.v1.CreateHoldRequest
-	22, // 53: kalden.v1.Ledger.CaptureHold:input_type -> kalden.v1.CaptureHoldRequest
-	23, // 54: kalden.v1.Ledger.VoidHold:input_type -> kalden.v1.VoidHoldRequest
-	24, // 55: kalden.v1.Ledger.GetHold:input_type -> kalden.v1.GetHoldRequest
-	29, // 56: kalden.v1.Ledger.GetRequest:input_type -> kalden.v1.GetRequestRequest
-	30, // 57: kalden.v1.Ledger.CancelRequest:input_type -> kalden.v1.CancelRequestRequest
-	31, // 58: kalden.v1.Ledger.GetTransfer:input_type -> kalden.v1.GetTransferRequest
-	33, // 59: kalden.v1.Ledger.GetEvidence:input_type -> kalden.v1.GetEvidenceRequest
-	37, // 60: kalden.v1.Ledger.StreamTransfers:input_type -> kalden.v1.StreamTransfersRequest
-	41, // 61: kalden.v1.Ledger.StreamReads:input_type -> kalden.v1.StreamReadsRequest
-	6,  // 62: kalden.v1.Ledger.OpenAccount:output_type -> kalden.v1.Account
-	10, // 63: kalden.v1.Ledger.BatchOpenAccounts:output_type -> kalden.v1.BatchOpenAccountsResponse
-	26, // 64: kalden.v1.Ledger.UpdateAccount:output_type -> kalden.v1.TransferResult
-	6,  // 65: kalden.v1.Ledger.GetAccount:output_type -> kalden.v1.Account
-	14, // 66: kalden.v1.Ledger.ReadBalances:output_type -> kalden.v1.ReadBalancesResponse
-	17, // 67: kalden.v1.Ledger.ListEntries:output_type -> kalden.v1.ListEntriesResponse
-	26, // 68: kalden.v1.Ledger.PostTransfer:output_type -> kalden.v1.TransferResult
-	28, // 69: kalden.v1.Ledger.BatchPostTransfers:output_type -> kalden.v1.BatchPostTransfersResponse
-	26, // 70: kalden.v1.Ledger.ReverseTransfer:output_type -> kalden.v1.TransferResult
-	26, // 71: kalden.v1.Ledger.CreateHold:output_type -> kalden.v1.TransferResult
-	26, // 72: kalden.v1.Ledger.CaptureHold:output_type -> kalden.v1.TransferResult
-	26, // 73: kalden.v1.Ledger.VoidHold:output_type -> kalden.v1.TransferResult
-	25, // 74: kalden.v1.Ledger.GetHold:output_type -> kalden.v1.Hold
-	26, // 75: kalden.v1.Ledger.GetRequest:output_type -> kalden.v1.TransferResult
-	26, // 76: kalden.v1.Ledger.CancelRequest:output_type -> kalden.v1.TransferResult
-	32, // 77: kalden.v1.Ledger.GetTransfer:output_type -> kalden.v1.Transfer
-	34, // 78: kalden.v1.Ledger.GetEvidence:output_type -> kalden.v1.TransferEvidence
-	38, // 79: kalden.v1.Ledger.StreamTransfers:output_type -> kalden.v1.StreamTransfersResponse
-	42, // 80: kalden.v1.Ledger.StreamReads:output_type -> kalden.v1.StreamReadsResponse
-	62, // [62:81] is the sub-list for method output_type
-	43, // [43:62] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	23, // 23: kalden.v1.TransferItem.update_hold:type_name -> kalden.v1.UpdateHoldRequest
+	27, // 24: kalden.v1.TransferItemResult.result:type_name -> kalden.v1.TransferResult
+	36, // 25: kalden.v1.StreamTransfersRequest.items:type_name -> kalden.v1.TransferItem
+	37, // 26: kalden.v1.StreamTransfersResponse.results:type_name -> kalden.v1.TransferItemResult
+	11, // 27: kalden.v1.ReadItem.get_account:type_name -> kalden.v1.GetAccountRequest
+	12, // 28: kalden.v1.ReadItem.read_balances:type_name -> kalden.v1.ReadBalancesRequest
+	15, // 29: kalden.v1.ReadItem.list_entries:type_name -> kalden.v1.ListEntriesRequest
+	30, // 30: kalden.v1.ReadItem.get_request:type_name -> kalden.v1.GetRequestRequest
+	34, // 31: kalden.v1.ReadItem.get_evidence:type_name -> kalden.v1.GetEvidenceRequest
+	25, // 32: kalden.v1.ReadItem.get_hold:type_name -> kalden.v1.GetHoldRequest
+	32, // 33: kalden.v1.ReadItem.get_transfer:type_name -> kalden.v1.GetTransferRequest
+	4,  // 34: kalden.v1.ReadItemResult.error:type_name -> kalden.v1.Error
+	6,  // 35: kalden.v1.ReadItemResult.account:type_name -> kalden.v1.Account
+	14, // 36: kalden.v1.ReadItemResult.balances:type_name -> kalden.v1.ReadBalancesResponse
+	17, // 37: kalden.v1.ReadItemResult.entries:type_name -> kalden.v1.ListEntriesResponse
+	27, // 38: kalden.v1.ReadItemResult.request:type_name -> kalden.v1.TransferResult
+	35, // 39: kalden.v1.ReadItemResult.evidence:type_name -> kalden.v1.TransferEvidence
+	26, // 40: kalden.v1.ReadItemResult.hold:type_name -> kalden.v1.Hold
+	33, // 41: kalden.v1.ReadItemResult.transfer:type_name -> kalden.v1.Transfer
+	40, // 42: kalden.v1.StreamReadsRequest.items:type_name -> kalden.v1.ReadItem
+	41, // 43: kalden.v1.StreamReadsResponse.results:type_name -> kalden.v1.ReadItemResult
+	5,  // 44: kalden.v1.Ledger.OpenAccount:input_type -> kalden.v1.OpenAccountRequest
+	8,  // 45: kalden.v1.Ledger.BatchOpenAccounts:input_type -> kalden.v1.BatchOpenAccountsRequest
+	7,  // 46: kalden.v1.Ledger.UpdateAccount:input_type -> kalden.v1.UpdateAccountRequest
+	11, // 47: kalden.v1.Ledger.GetAccount:input_type -> kalden.v1.GetAccountRequest
+	12, // 48: kalden.v1.Ledger.ReadBalances:input_type -> kalden.v1.ReadBalancesRequest
+	15, // 49: kalden.v1.Ledger.ListEntries:input_type -> kalden.v1.ListEntriesRequest
+	19, // 50: kalden.v1.Ledger.PostTransfer:input_type -> kalden.v1.TransferRequest
+	28, // 51: kalden.v1.Ledger.BatchPostTransfers:input_type -> kalden.v1.BatchPostTransfersRequest
+	20, // 52: kalden.v1.Ledger.ReverseTransfer:input_type -> kalden.v1.ReverseTransferRequest
+	21, // 53: kalden.v1.Ledger.CreateHold:input_type -> kalden.v1.CreateHoldRequest
+	22, // 54: kalden.v1.Ledger.CaptureHold:input_type -> kalden.v1.CaptureHoldRequest
+	23, // 55: kalden.v1.Ledger.UpdateHold:input_type -> kalden.v1.UpdateHoldRequest
+	24, // 56: kalden.v1.Ledger.VoidHold:input_type -> kalden.v1.VoidHoldRequest
+	25, // 57: kalden.v1.Ledger.GetHold:input_type -> kalden.v1.GetHoldRequest
+	30, // 58: kalden.v1.Ledger.GetRequest:input_type -> kalden.v1.GetRequestRequest
+	31, // 59: kalden.v1.Ledger.CancelRequest:input_type -> kalden.v1.CancelRequestRequest
+	32, // 60: kalden.v1.Ledger.GetTransfer:input_type -> kalden.v1.GetTransferRequest
+	34, // 61: kalden.v1.Ledger.GetEvidence:input_type -> kalden.v1.GetEvidenceRequest
+	38, // 62: kalden.v1.Ledger.StreamTransfers:input_type -> kalden.v1.StreamTransfersRequest
+	42, // 63: kalden.v1.Ledger.StreamReads:input_type -> kalden.v1.StreamReadsRequest
+	6,  // 64: kalden.v1.Ledger.OpenAccount:output_type -> kalden.v1.Account
+	10, // 65: kalden.v1.Ledger.BatchOpenAccounts:output_type -> kalden.v1.BatchOpenAccountsResponse
+	27, // 66: kalden.v1.Ledger.UpdateAccount:output_type -> kalden.v1.TransferResult
+	6,  // 67: kalden.v1.Ledger.GetAccount:output_type -> kalden.v1.Account
+	14, // 68: kalden.v1.Ledger.ReadBalances:output_type -> kalden.v1.ReadBalancesResponse
+	17, // 69: kalden.v1.Ledger.ListEntries:output_type -> kalden.v1.ListEntriesResponse
+	27, // 70: kalden.v1.Ledger.PostTransfer:output_type -> kalden.v1.TransferResult
+	29, // 71: kalden.v1.Ledger.BatchPostTransfers:output_type -> kalden.v1.BatchPostTransfersResponse
+	27, // 72: kalden.v1.Ledger.ReverseTransfer:output_type -> kalden.v1.TransferResult
+	27, // 73: kalden.v1.Ledger.CreateHold:output_type -> kalden.v1.TransferResult
+	27, // 74: kalden.v1.Ledger.CaptureHold:output_type -> kalden.v1.TransferResult
+	27, // 75: kalden.v1.Ledger.UpdateHold:output_type -> kalden.v1.TransferResult
+	27, // 76: kalden.v1.Ledger.VoidHold:output_type -> kalden.v1.TransferResult
+	26, // 77: kalden.v1.Ledger.GetHold:output_type -> kalden.v1.Hold
+	27, // 78: kalden.v1.Ledger.GetRequest:output_type -> kalden.v1.TransferResult
+	27, // 79: kalden.v1.Ledger.CancelRequest:output_type -> kalden.v1.TransferResult
+	33, // 80: kalden.v1.Ledger.GetTransfer:output_type -> kalden.v1.Transfer
+	35, // 81: kalden.v1.Ledger.GetEvidence:output_type -> kalden.v1.TransferEvidence
+	39, // 82: kalden.v1.Ledger.StreamTransfers:output_type -> kalden.v1.StreamTransfersResponse
+	43, // 83: kalden.v1.Ledger.StreamReads:output_type -> kalden.v1.StreamReadsResponse
+	64, // [64:84] is the sub-list for method output_type
+	44, // [44:64] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_ledger_proto_init() }
@@ -3968,7 +4135,7 @@ func file_kalden_v1_ledger_proto_init() {
 	file_kalden_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
 	file_kalden_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_kalden_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
-	file_kalden_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{
+	file_kalden_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{
 		(*ReadItem_GetAccount)(nil),
 		(*ReadItem_ReadBalances)(nil),
 		(*ReadItem_ListEntries)(nil),
@@ -3977,7 +4144,7 @@ func file_kalden_v1_ledger_proto_init() {
 		(*ReadItem_GetHold)(nil),
 		(*ReadItem_GetTransfer)(nil),
 	}
-	file_kalden_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{
+	file_kalden_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{
 		(*ReadItemResult_Error)(nil),
 		(*ReadItemResult_Account)(nil),
 		(*ReadItemResult_Balances)(nil),
@@ -3993,7 +4160,7 @@ func file_kalden_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_ledger_proto_rawDesc), len(file_kalden_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Ledger_ReverseTransfer_FullMethodName    = "/kalden.v1.Ledger/ReverseTransfer"
 	Ledger_CreateHold_FullMethodName         = "/kalden.v1.Ledger/CreateHold"
 	Ledger_CaptureHold_FullMethodName        = "/kalden.v1.Ledger/CaptureHold"
+	Ledger_UpdateHold_FullMethodName         = "/kalden.v1.Ledger/UpdateHold"
 	Ledger_VoidHold_FullMethodName           = "/kalden.v1.Ledger/VoidHold"
 	Ledger_GetHold_FullMethodName            = "/kalden.v1.Ledger/GetHold"
 	Ledger_GetRequest_FullMethodName         = "/kalden.v1.Ledger/GetRequest"
@@ -56,7 +57,7 @@ type LedgerClient interface {
 	OpenAccount(ctx context.Context, in *OpenAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// Opens up to 10,000 accounts, each independently.
 	BatchOpenAccounts(ctx context.Context, in *BatchOpenAccountsRequest, opts ...grpc.CallOption) (*BatchOpenAccountsResponse, error)
-	// Changes the overdraft limit or the status of an account, at the commit timestamp of the result.
+	// Changes the overdraft limit, the status or the blocked amount of an account, at the commit timestamp of the result.
 	UpdateAccount(ctx context.Context, in *UpdateAccountRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Reads an account and its balance.
 	GetAccount(ctx context.Context, in *GetAccountRequest, opts ...grpc.CallOption) (*Account, error)
@@ -71,12 +72,14 @@ type LedgerClient interface {
 	PostTransfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Posts up to 10,000 transfers, each independently and in no particular order.
 	BatchPostTransfers(ctx context.Context, in *BatchPostTransfersRequest, opts ...grpc.CallOption) (*BatchPostTransfersResponse, error)
-	// Posts the inverse of a committed transfer or capture, at most once.
+	// Posts the inverse of a committed transfer or capture, or of a part of it. Its reversals together never exceed it.
 	ReverseTransfer(ctx context.Context, in *ReverseTransferRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Reserves funds of the debit account. The transfer_id of the result is the ID of the hold.
 	CreateHold(ctx context.Context, in *CreateHoldRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Moves money from the debit account of a pending hold to its credit account.
 	CaptureHold(ctx context.Context, in *CaptureHoldRequest, opts ...grpc.CallOption) (*TransferResult, error)
+	// Changes the total amount of a pending hold. An increase is checked like a debit.
+	UpdateHold(ctx context.Context, in *UpdateHoldRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Releases the remainder of a pending hold.
 	VoidHold(ctx context.Context, in *VoidHoldRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Reads a hold.
@@ -213,6 +216,16 @@ func (c *ledgerClient) CaptureHold(ctx context.Context, in *CaptureHoldRequest, 
 	return out, nil
 }
 
+func (c *ledgerClient) UpdateHold(ctx context.Context, in *UpdateHoldRequest, opts ...grpc.CallOption) (*TransferResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TransferResult)
+	err := c.cc.Invoke(ctx, Ledger_UpdateHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) VoidHold(ctx context.Context, in *VoidHoldRequest, opts ...grpc.CallOption) (*TransferResult, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TransferResult)
@@ -315,7 +328,7 @@ type LedgerServer interface {
 	OpenAccount(context.Context, *OpenAccountRequest) (*Account, error)
 	// Opens up to 10,000 accounts, each independently.
 	BatchOpenAccounts(context.Context, *BatchOpenAccountsRequest) (*BatchOpenAccountsResponse, error)
-	// Changes the overdraft limit or the status of an account, at the commit timestamp of the result.
+	// Changes the overdraft limit, the status or the blocked amount of an account, at the commit timestamp of the result.
 	UpdateAccount(context.Context, *UpdateAccountRequest) (*TransferResult, error)
 	// Reads an account and its balance.
 	GetAccount(context.Context, *GetAccountRequest) (*Account, error)
@@ -330,12 +343,14 @@ type LedgerServer interface {
 	PostTransfer(context.Context, *TransferRequest) (*TransferResult, error)
 	// Posts up to 10,000 transfers, each independently and in no particular order.
 	BatchPostTransfers(context.Context, *BatchPostTransfersRequest) (*BatchPostTransfersResponse, error)
-	// Posts the inverse of a committed transfer or capture, at most once.
+	// Posts the inverse of a committed transfer or capture, or of a part of it. Its reversals together never exceed it.
 	ReverseTransfer(context.Context, *ReverseTransferRequest) (*TransferResult, error)
 	// Reserves funds of the debit account. The transfer_id of the result is the ID of the hold.
 	CreateHold(context.Context, *CreateHoldRequest) (*TransferResult, error)
 	// Moves money from the debit account of a pending hold to its credit account.
 	CaptureHold(context.Context, *CaptureHoldRequest) (*TransferResult, error)
+	// Changes the total amount of a pending hold. An increase is checked like a debit.
+	UpdateHold(context.Context, *UpdateHoldRequest) (*TransferResult, error)
 	// Releases the remainder of a pending hold.
 	VoidHold(context.Context, *VoidHoldRequest) (*TransferResult, error)
 	// Reads a hold.
@@ -394,6 +409,9 @@ func (UnimplementedLedgerServer) CreateHold(context.Context, *CreateHoldRequest)
 }
 func (UnimplementedLedgerServer) CaptureHold(context.Context, *CaptureHoldRequest) (*TransferResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method CaptureHold not implemented")
+}
+func (UnimplementedLedgerServer) UpdateHold(context.Context, *UpdateHoldRequest) (*TransferResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateHold not implemented")
 }
 func (UnimplementedLedgerServer) VoidHold(context.Context, *VoidHoldRequest) (*TransferResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method VoidHold not implemented")
@@ -638,6 +656,24 @@ func _Ledger_CaptureHold_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_UpdateHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).UpdateHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_UpdateHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).UpdateHold(ctx, req.(*UpdateHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_VoidHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VoidHoldRequest)
 	if err := dec(in); err != nil {
@@ -810,6 +846,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CaptureHold",
 			Handler:    _Ledger_CaptureHold_Handler,
+		},
+		{
+			MethodName: "UpdateHold",
+			Handler:    _Ledger_UpdateHold_Handler,
 		},
 		{
 			MethodName: "VoidHold",

@@ -3,7 +3,7 @@ package kaldenv1
 import "google.golang.org/protobuf/proto"
 
 // Operation is a request that executes at most once per request key, and whose response is a TransferResult:
-// a TransferRequest, CreateHoldRequest, CaptureHoldRequest, VoidHoldRequest, ReverseTransferRequest or UpdateAccountRequest.
+// a TransferRequest, CreateHoldRequest, CaptureHoldRequest, UpdateHoldRequest, VoidHoldRequest, ReverseTransferRequest or UpdateAccountRequest.
 type Operation interface {
 	proto.Message
 	GetRequestKey() string
@@ -14,6 +14,7 @@ type Operation interface {
 func (x *TransferRequest) assignTo(item *TransferItem)        { item.Transfer = x }
 func (x *CreateHoldRequest) assignTo(item *TransferItem)      { item.CreateHold = x }
 func (x *CaptureHoldRequest) assignTo(item *TransferItem)     { item.CaptureHold = x }
+func (x *UpdateHoldRequest) assignTo(item *TransferItem)      { item.UpdateHold = x }
 func (x *VoidHoldRequest) assignTo(item *TransferItem)        { item.VoidHold = x }
 func (x *ReverseTransferRequest) assignTo(item *TransferItem) { item.ReverseTransfer = x }
 func (x *UpdateAccountRequest) assignTo(item *TransferItem)   { item.UpdateAccount = x }
@@ -31,6 +32,7 @@ func (x *TransferItem) GetOperation() (operation Operation, operationCount int) 
 	addOperation(x.Transfer != nil, x.Transfer)
 	addOperation(x.CreateHold != nil, x.CreateHold)
 	addOperation(x.CaptureHold != nil, x.CaptureHold)
+	addOperation(x.UpdateHold != nil, x.UpdateHold)
 	addOperation(x.VoidHold != nil, x.VoidHold)
 	addOperation(x.ReverseTransfer != nil, x.ReverseTransfer)
 	addOperation(x.UpdateAccount != nil, x.UpdateAccount)

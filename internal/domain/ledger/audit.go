@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
@@ -12,7 +13,7 @@ func NewAuditAccount(row *txn.Account) *kaldenv1.AuditAccount {
 	account := convertAccount(row, 0)
 	return &kaldenv1.AuditAccount{
 		Id: account.Id, Currency: account.Currency, AllowNegative: account.AllowNegative, OverdraftLimit: account.OverdraftLimit, Status: account.Status,
-		Balance: account.Balance, Held: account.Held, OpenTimestamp: row.OpenTimestamp, EntryCount: row.EntryCount,
+		Balance: account.Balance, Held: account.Held, BlockedAmount: account.BlockedAmount, OpenTimestamp: row.OpenTimestamp, EntryCount: row.EntryCount,
 	}
 }
 
@@ -37,13 +38,16 @@ func NewAuditEntries(rows []txn.AccountEntry) ([]*kaldenv1.AuditEntry, error) {
 // NewAuditCell converts a row of txn.Client.ScanCells.
 func NewAuditCell(row *txn.CellRow) (*kaldenv1.AuditCell, error) {
 	cell := &kaldenv1.AuditCell{RecordId: row.ID.RecordID, ExpireTimestamp: row.ID.DueTimestamp, TransferId: row.StartTimestamp, CommitTimestamp: row.CommitTimestamp}
-	if row.ID == getReversalCellID(row.ID.RecordID) {
-		return cell, nil
+	if isReversalCell(row.ID) {
+		remaining, err := evidence.ParseAmounts(row.Value)
+		cell.ExpireTimestamp, cell.ReversalIndex, cell.RemainingAmounts = 0, row.ID.DueTimestamp, remaining
+		return cell, err
 	}
 	hold, err := decodeHold(row)
 	if err != nil {
 		return nil, err
 	}
 	cell.State, cell.RemainingAmount, cell.CapturedAmount, cell.DebitAccountId = hold.State, hold.Remaining, hold.Captured, hold.DebitAccountID
+	cell.UpdatedAmount = hold.UpdatedAmount
 	return cell, nil
 }

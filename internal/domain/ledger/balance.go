@@ -26,12 +26,13 @@ func NewGetAccountCall(request *kaldenv1.GetAccountRequest) Call[*kaldenv1.Accou
 func convertAccount(source *txn.Account, timestamp uint64) *kaldenv1.Account {
 	account := &kaldenv1.Account{
 		Id: source.ID, Currency: source.Guard, AllowNegative: source.Minimum == math.MinInt64, Balance: source.Balance, Timestamp: timestamp,
-		Status: kaldenv1.Account_OPEN + kaldenv1.Account_Status(source.Status), Held: source.Held,
+		Status: kaldenv1.Account_OPEN + kaldenv1.Account_Status(source.Status), Held: source.Held, BlockedAmount: source.Blocked,
 	}
 	if !account.AllowNegative {
 		account.OverdraftLimit = -source.Minimum
 	}
-	account.Available = min(account.Balance-account.Held, math.MaxInt64-account.OverdraftLimit) + account.OverdraftLimit
+	allowance := account.OverdraftLimit - account.BlockedAmount // The sum saturates.
+	account.Available = min(max(account.Balance-account.Held, math.MinInt64-min(allowance, 0)), math.MaxInt64-max(allowance, 0)) + allowance
 	return account
 }
 

@@ -36,7 +36,7 @@ func convertEvidence(row txn.Evidence) (*kaldenv1.TransferEvidence, error) {
 	if err != nil {
 		return nil, status.Errorf(codes.Internal, "decode evidence of transfer_id=%d: %v", row.StartTimestamp, err)
 	}
-	if record.Type != evidence.TypeTransfer && record.Hold == nil && record.Release == nil && record.Update == nil {
+	if record.Type != evidence.TypeTransfer && record.Hold == nil && record.GetHoldChange() == nil && record.Update == nil {
 		return nil, status.Errorf(codes.NotFound, "transfer_id=%d identifies a record of type %s, not a transfer", row.StartTimestamp, record.Type)
 	}
 	response := &kaldenv1.TransferEvidence{
@@ -52,6 +52,9 @@ func convertEvidence(row txn.Evidence) (*kaldenv1.TransferEvidence, error) {
 		ValueDate:       record.Transfer.ValueDate,
 		Reference:       record.Transfer.Reference,
 		ExternalId:      record.Transfer.ExternalID,
+	}
+	if record.Update != nil {
+		response.Reference = record.Update.Reference
 	}
 	return response, nil
 }

@@ -38,12 +38,21 @@ func computeFingerprint(record *evidence.Record) Fingerprint {
 	switch transfer := &record.Transfer; {
 	case record.Release != nil:
 		input = codec.AppendUint64(input, record.Release.HoldID)
+	case record.HoldUpdate != nil:
+		input = codec.AppendUint64(codec.AppendUint64(input, record.HoldUpdate.HoldID), uint64(record.HoldUpdate.UpdatedAmount))
 	case transfer.Capture != nil:
 		input = codec.AppendBool(codec.AppendUint64(append(input, 0, 'c'), transfer.Capture.HoldID), transfer.Capture.IsFinal)
 		if !transfer.Capture.IsRemainder {
 			input = codec.AppendUint64(input, uint64(transfer.Postings[0].Amount))
 		}
 	case transfer.Reverses != 0:
+		reversal := transfer.GetReversal()
+		if len(reversal.Amounts) > 0 {
+			input = codec.AppendBytes(append(input, 0, 'a'), reversal.Amounts.AppendEncoding(nil))
+		}
+		if reversal.HasValueDate {
+			input = codec.AppendBytes(append(input, 0, 'd'), transfer.ValueDate)
+		}
 		input = append(codec.AppendBool(codec.AppendUint64(append(input, 0, 'r'), transfer.Reverses), transfer.Force), transfer.Reference...)
 	default:
 		input = record.AppendBody(input)

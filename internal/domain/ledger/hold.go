@@ -34,6 +34,8 @@ const (
 type HoldState struct {
 	State               holdStatus
 	Captured, Remaining int64
+	// UpdatedAmount is that of evidence.HoldChange.
+	UpdatedAmount int64
 	// DebitAccountID is empty unless the hold is pending. With it, an expiry needs no read of the hold's record.
 	DebitAccountID string
 }
@@ -42,8 +44,15 @@ func newHoldState(hold *evidence.Hold) HoldState {
 	return HoldState{State: holdPending, Remaining: hold.Amount, DebitAccountID: hold.DebitAccountID}
 }
 
+// holdUpdatedFlag, in the byte of the state, means that UpdatedAmount follows.
+const holdUpdatedFlag = 0x80
+
 func (s *HoldState) encodeValue() []byte {
 	value := append(make([]byte, 0, 16+len(s.DebitAccountID)), byte(s.State))
+	if s.UpdatedAmount != 0 {
+		value[0] |= holdUpdatedFlag
+		value = codec.AppendUvarint(value, uint64(s.UpdatedAmount))
+	}
 	return append(codec.AppendUvarint(codec.AppendUvarint(value, uint64(s.Captured)), uint64(s.Remaining)), s.DebitAccountID...)
 }
 
@@ -58,9 +67,11 @@ type storedHold struct {
 
 func decodeHold(row *txn.CellRow) (*storedHold, error) {
 	reader := codec.NewReader(row.Value)
-	hold := &storedHold{id: row.ID, version: row.StartTimestamp, HoldState: HoldState{
-		State: holdStatus(reader.ReadUint8()), Captured: int64(reader.ReadUvarint()), Remaining: int64(reader.ReadUvarint()), DebitAccountID: string(reader.ReadRest()),
-	}}
+	hold, flags := &storedHold{id: row.ID, version: row.StartTimestamp}, reader.ReadUint8()
+	if hold.State = holdStatus(flags &^ holdUpdatedFlag); flags&holdUpdatedFlag != 0 {
+		hold.UpdatedAmount = int64(reader.ReadUvarint())
+	}
+	hold.Captured, hold.Remaining, hold.DebitAccountID = int64(reader.ReadUvarint()), int64(reader.ReadUvarint()), string(reader.ReadRest())
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode the state of hold_id=%d: %w", row.ID.RecordID, err)
 	}
@@ -130,7 +141,7 @@ func (h *storedHold) newChange(amount int64, isFinal bool) evidence.HoldChange {
 	}
 	return evidence.HoldChange{
 		HoldID: h.id.RecordID, ExpireTimestamp: h.id.DueTimestamp, PreviousID: h.version,
-		Released: released, Remaining: h.Remaining - released, Captured: h.Captured + amount,
+		Released: released, Remaining: h.Remaining - released, Captured: h.Captured + amount, UpdatedAmount: h.UpdatedAmount,
 	}
 }
 
@@ -238,7 +249,7 @@ func NewGetHoldCall(request *kaldenv1.GetHoldRequest) Call[*kaldenv1.Hold] {
 			}
 			body := hold.body
 			return &kaldenv1.Hold{
-				HoldId: holdID, DebitAccountId: body.DebitAccountID, CreditAccountId: body.CreditAccountID, Amount: body.Amount, Currency: body.Currency,
+				HoldId: holdID, DebitAccountId: body.DebitAccountID, CreditAccountId: body.CreditAccountID, Amount: cmp.Or(hold.UpdatedAmount, body.Amount), Currency: body.Currency,
 				TimeoutSeconds: body.TimeoutSeconds, Reference: body.Reference, ExternalId: body.ExternalID,
 				CapturedAmount: hold.Captured, ExpireTime: FormatTimestamp(hold.id.DueTimestamp), State: hold.State,
 			}, nil

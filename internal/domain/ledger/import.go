@@ -153,7 +153,7 @@ func (c *importCall) limitSequenceNumbers() error {
 // Start implements Call.
 func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
 	for _, call := range c.calls {
-		if err := call.checkVersion(ledger); err != nil {
+		if err := ledger.checkVersion(call.needsExtensions); err != nil {
 			c.calls[0].result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}
 			done()
 			return

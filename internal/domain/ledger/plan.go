@@ -71,6 +71,12 @@ func planWrites(record *evidence.Record) Writes {
 		}
 		writes.Adds = []txn.Add{{AccountID: release.DebitAccountID, Modifiers: &txn.Modifiers{HeldChange: -release.Released}}}
 		writes.Cell = planHoldChange(&release.HoldChange, state, release.DebitAccountID)
+	case evidence.TypeHoldUpdate:
+		update := record.HoldUpdate
+		// An Add that changes nothing would be an entry of amount 0.
+		if writes.Cell = planHoldChange(&update.HoldChange, holdPending, update.DebitAccountID); update.Released != 0 {
+			writes.Adds = []txn.Add{{AccountID: update.DebitAccountID, Modifiers: &txn.Modifiers{HeldChange: -update.Released}}}
+		}
 	case evidence.TypeAccountUpdate:
 		writes.Adds = []txn.Add{planUpdate(record.Update)}
 	default:
@@ -95,7 +101,7 @@ func planTransfer(buffer []txn.Add, detailsBuffer []byte, transfer *evidence.Tra
 		return adds, planHoldChange(&capture.HoldChange, holdCaptured, debitAccountID)
 	}
 	if transfer.Reverses != 0 {
-		return adds, &txn.CellWrite{ID: getReversalCellID(transfer.Reverses), CellWrite: mvcc.CellWrite{IsFinal: true}}
+		return adds, planReversalCell(transfer)
 	}
 	return adds, nil
 }
@@ -111,13 +117,8 @@ func convertOriginalTime(text string) uint64 {
 	return uint64(max(parsed.Unix()+epochOffset, 1))
 }
 
-// getReversalCellID names the cell whose existence means that transferID is reversed, by the record that wrote it.
-func getReversalCellID(transferID uint64) keyspace.CellID {
-	return keyspace.CellID{RecordID: transferID}
-}
-
 func planHoldChange(change *evidence.HoldChange, finalState holdStatus, debitAccountID string) *txn.CellWrite {
-	state := HoldState{State: finalState, Captured: change.Captured}
+	state := HoldState{State: finalState, Captured: change.Captured, UpdatedAmount: change.UpdatedAmount}
 	if change.Remaining > 0 {
 		state.State, state.Remaining, state.DebitAccountID = holdPending, change.Remaining, debitAccountID
 	}
@@ -134,6 +135,9 @@ func planUpdate(update *evidence.AccountUpdate) txn.Add {
 	}
 	if modifiers.SetsMinimum {
 		modifiers.Minimum = -*update.OverdraftLimit
+	}
+	if update.BlockedAmount != nil {
+		modifiers.SetsBlocked, modifiers.Blocked = true, *update.BlockedAmount
 	}
 	return txn.Add{AccountID: update.AccountID, Modifiers: modifiers}
 }

@@ -7,6 +7,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/slowtrace"
+	"github.com/kalden/kalden/internal/base/tagged"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
@@ -34,7 +35,6 @@ type recordWrite struct {
 func newRecordWrite(caller string, digest txn.Digest, fingerprint Fingerprint, drafted draft) *recordWrite {
 	write := &recordWrite{record: drafted.record}
 	if transaction := &write.transaction; drafted.record != nil {
-		write.needsExtensions = drafted.record.Hold != nil && drafted.record.Hold.ExternalID != ""
 		writes := planWrites(drafted.record)
 		if transaction.Adds, transaction.Cell = writes.Adds, writes.Cell; writes.Cell != nil {
 			writes.Cell.AbsenceBound = drafted.absenceBound
@@ -62,13 +62,15 @@ type recordCall struct {
 	conflictCount      int
 	timeline           slowtrace.Timeline
 	result             txn.Result
+	// needsExtensions is set if the request has a tagged field. Any other such field of a draft follows from an earlier record with one.
+	needsExtensions bool
 }
 
 // newRecordCall takes a record with the fields that the request determines.
 func newRecordCall(caller, requestKey string, requested *evidence.Record, draftRecord drafter) Call[*kaldenv1.TransferResult] {
 	return &recordCall{
 		caller: caller, requestKey: requestKey, digest: evidence.ComputeRequestDigest(caller, requestKey),
-		fingerprint: computeFingerprint(requested), draftRecord: draftRecord,
+		fingerprint: computeFingerprint(requested), draftRecord: draftRecord, needsExtensions: tagged.HasBlock(requested.AppendBody(make([]byte, 0, inputBufferSize))),
 	}
 }
 
@@ -85,6 +87,11 @@ func newInvalidCall(caller, requestKey string, err error) Call[*kaldenv1.Transfe
 
 // Start implements Call.
 func (c *recordCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	if err := ledger.checkVersion(c.needsExtensions); err != nil {
+		c.result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}
+		done()
+		return
+	}
 	c.draftRecord(ledger.transactions, deadline, func(drafted draft, err error) {
 		if err != nil {
 			c.result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}
@@ -115,6 +122,9 @@ func (c *recordCall) GetTimeline() *slowtrace.Timeline { return &c.timeline }
 
 // GetResult implements Call.
 func (c *recordCall) GetResult() (*kaldenv1.TransferResult, error) {
+	if isFieldError(c.result.Err) {
+		return newInvalidCall(c.caller, c.requestKey, c.result.Err).GetResult()
+	}
 	result := convertResult(c.caller, c.requestKey, &c.result)
 	result.Replayed = c.result.IsReplayed
 	return result, nil

@@ -73,6 +73,9 @@ const (
 	reasonTransferNotFound
 	reasonAlreadyReversed
 	reasonNotReversible
+	// The subjects of these two compare the requested amount with its bound.
+	reasonReversalExceedsAmount
+	reasonAmountAlreadyCaptured
 )
 
 func describeRefusal(reason txn.Reason, accountID string) (kaldenv1.Reason, string) {
@@ -108,6 +111,10 @@ func describeRefusal(reason txn.Reason, accountID string) (kaldenv1.Reason, stri
 		return kaldenv1.Reason_ALREADY_REVERSED, "transfer_id=" + accountID + " is already reversed"
 	case reasonNotReversible:
 		return kaldenv1.Reason_NOT_REVERSIBLE, "transfer_id=" + accountID + " identifies a reversal, or a record that has moved no money"
+	case reasonReversalExceedsAmount:
+		return kaldenv1.Reason_REVERSAL_EXCEEDS_AMOUNT, "the reversal exceeds what remains of a posting: " + accountID
+	case reasonAmountAlreadyCaptured:
+		return kaldenv1.Reason_AMOUNT_ALREADY_CAPTURED, "the new total must exceed the captures of the hold, but " + accountID + ": void the hold to release its remainder"
 	default:
 		// A newer gateway can store a reason that this one does not define.
 		return kaldenv1.Reason_REASON_UNSPECIFIED, fmt.Sprintf("%s caused a refusal with stored reason=%d", account, reason)

@@ -133,12 +133,20 @@ func validateTransfer(request *kaldenv1.TransferRequest) error {
 			return newFieldError("postings[%d].%v", index, err)
 		}
 	}
-	if request.ValueDate != "" {
-		if _, err := time.Parse(time.DateOnly, request.ValueDate); err != nil {
-			return newFieldError("value_date=%s must be a calendar date in the format YYYY-MM-DD", quoteValue(request.ValueDate))
-		}
+	if err := validateValueDate(request.ValueDate); err != nil {
+		return err
 	}
 	return cmp.Or(validateReference(request.Reference), ValidateExternalID(request.ExternalId))
+}
+
+func validateValueDate(valueDate string) error {
+	if valueDate == "" {
+		return nil
+	}
+	if _, err := time.Parse(time.DateOnly, valueDate); err != nil {
+		return newFieldError("value_date=%s must be a calendar date in the format YYYY-MM-DD", quoteValue(valueDate))
+	}
+	return nil
 }
 
 func validateRecordID(field string, id uint64) error {

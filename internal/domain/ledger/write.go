@@ -31,19 +31,19 @@ func (c *writeCall) prepareTransaction(handler txn.Handler, caller string, diges
 // Start implements Call.
 func (c *writeCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
 	c.bindCall(ledger, deadline, done)
-	if err := c.checkVersion(ledger); err != nil {
+	if err := ledger.checkVersion(c.needsExtensions); err != nil {
 		c.Finish(txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err})
 		return
 	}
 	ledger.transactions.Execute(&c.transaction)
 }
 
-// checkVersion returns versions.ErrInactive if the cluster may have a process that cannot decode the record.
-func (c *writeCall) checkVersion(ledger *Ledger) error {
-	if !c.needsExtensions {
+// checkVersion returns versions.ErrInactive if a record needsExtensions, and the cluster may have a process that cannot decode it.
+func (l *Ledger) checkVersion(needsExtensions bool) error {
+	if !needsExtensions {
 		return nil
 	}
-	return ledger.transactions.RequireVersion(versions.Extensions)
+	return l.transactions.RequireVersion(versions.Extensions)
 }
 
 func (c *writeCall) bindCall(ledger *Ledger, deadline time.Duration, done func()) {

@@ -140,7 +140,7 @@ func (t *accountTable) commitModified(held *lock, commit uint64) {
 		t.recordCommit(target, entry)
 		return
 	}
-	// No other lock can commit, so no entry has to wait. Those in memory must all have the current status and minimum.
+	// No other lock can commit, so no entry has to wait. Those in memory must all have the current status, minimum and blocked amount.
 	t.numberEntries(target, maxTimestamp)
 	if commit <= target.head.commitTimestamp {
 		return // A delayed copy of the prewrite has locked the account again.
@@ -163,6 +163,9 @@ func (m *Modifiers) updateTerms(terms Terms) Terms {
 	}
 	if m.SetsMinimum {
 		terms.Minimum, terms.HasMinimum = m.Minimum, true
+	}
+	if m.SetsBlocked {
+		terms.Blocked = m.Blocked
 	}
 	return terms
 }

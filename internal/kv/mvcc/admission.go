@@ -30,7 +30,7 @@ type funds struct {
 
 // getFunds leaves reservedSum zero.
 func (a *account) getFunds() funds {
-	unheld, minimum := a.balance-a.held, a.terms.GetMinimum(a.minimum)
+	unheld, minimum := a.balance-a.held, a.getDebitFloor()
 	found := funds{
 		available: uint64(max(unheld, minimum) - minimum), deficit: uint64(minimum - min(unheld, minimum)),
 		depth: uint64(unheld) + 1<<63, headroom: uint64(math.MaxInt64 - a.balance),

@@ -15,7 +15,7 @@ import (
 func (a *account) assertEscrow() {
 	unheld, minimum := a.balance-a.held, int64(math.MinInt64)
 	if a.debitSum > a.modified.forcedSum {
-		minimum = a.terms.GetMinimum(a.minimum)
+		minimum = a.getDebitFloor()
 	}
 	if a.held < 0 || unheld > a.balance || unheld < minimum || a.debitSum > uint64(unheld-minimum) || a.creditSum > uint64(math.MaxInt64-a.balance) {
 		invariant.Failf("account key=%x: balance=%d with held=%d, debit_sum=%d and credit_sum=%d can go below minimum=%d or overflow",

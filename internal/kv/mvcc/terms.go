@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/tagged"
@@ -28,6 +29,8 @@ type Terms struct {
 	Held int64
 	// Minimum replaces that of the opening if HasMinimum.
 	Minimum int64
+	// Blocked is at least 0, and raises any minimum but math.MinInt64.
+	Blocked int64
 	// originalTime is the highest Modifiers.OriginalTime so far, or zero if some entry has none.
 	originalTime uint64
 	Status       AccountStatus
@@ -41,6 +44,7 @@ const (
 	termsHeld         = 0x04
 	termsMinimum      = 0x08
 	termsOriginalTime = 0x10
+	termsBlocked      = 0x20
 	termsMarker       = 0x80
 )
 
@@ -60,6 +64,10 @@ func (t *Terms) appendTo(buffer []byte) []byte {
 	if t.originalTime != 0 {
 		buffer[flagIndex] |= termsOriginalTime
 		buffer = codec.AppendUvarint(buffer, t.originalTime)
+	}
+	if t.Blocked != 0 {
+		buffer[flagIndex] |= termsBlocked
+		buffer = codec.AppendUvarint(buffer, uint64(t.Blocked))
 	}
 	return buffer
 }
@@ -82,6 +90,9 @@ func readTerms(reader *codec.Reader) (terms Terms) {
 	if flags&termsOriginalTime != 0 {
 		terms.originalTime = reader.ReadUvarint()
 	}
+	if flags&termsBlocked != 0 {
+		terms.Blocked = int64(reader.ReadUvarint())
+	}
 	return terms
 }
 
@@ -95,7 +106,20 @@ func cutTerms(tail []byte) (encodedProfile, terms []byte) {
 	return tail[:len(tail)-reader.Len()], tail[len(tail)-reader.Len():]
 }
 
-// GetMinimum returns the lowest value to which debits may take the balance less the held amount.
+// ComputeDebitFloor returns the lowest value to which debits may take the balance less the held amount.
+// minimum is at most 0, so the sum cannot overflow.
+func ComputeDebitFloor(minimum, blocked int64) int64 {
+	if minimum == math.MinInt64 {
+		return minimum
+	}
+	return minimum + blocked
+}
+
+func (a *account) getDebitFloor() int64 {
+	return ComputeDebitFloor(a.terms.GetMinimum(a.minimum), a.terms.Blocked)
+}
+
+// GetMinimum returns the minimum that applies, without Blocked.
 func (t *Terms) GetMinimum(openingMinimum int64) int64 {
 	if t.HasMinimum {
 		return t.Minimum
@@ -108,7 +132,7 @@ func (t *Terms) GetMinimum(openingMinimum int64) int64 {
 //   - A hold raises the held amount, and has no amount. A release lowers it, and its amount is at most 0.
 //   - A forced Add may pass the minimum.
 //   - An import has an OriginalTime.
-//   - An update sets the status or the minimum, under an exclusive lock. It has no amount.
+//   - An update sets the status, the minimum or the blocked amount, under an exclusive lock. It has no amount.
 //   - A check is rejected like a credit, but takes no lock and changes nothing. It has no amount.
 //
 // Those without an amount write a hidden version, except that a check writes nothing.
@@ -122,10 +146,12 @@ type Modifiers struct {
 	// other chains, except with UnlimitedSequenceNumber.
 	MaxSequenceNumber uint64
 	// Minimum applies with SetsMinimum, and is at most 0. Status applies with SetsStatus.
-	Minimum                 int64
+	Minimum, Blocked        int64
 	Status                  AccountStatus
 	SetsMinimum, SetsStatus bool
 	IsForced, IsCheck       bool
+	// Blocked applies with SetsBlocked, which needs versions.Extensions.
+	SetsBlocked bool
 	// IsChained lets an import share the account with chained ones, unless their commits could make OriginalTime fall.
 	IsChained bool
 	// IgnoresOrder admits an OriginalTime below a committed one, so that a restore repeats whatever a log has.
@@ -135,10 +161,14 @@ type Modifiers struct {
 }
 
 // The tags of the optional fields of Modifiers, which follow their flags in an operation and in a lock. They need versions.Extensions.
-const tagMaxSequenceNumber tagged.Tag = 1
+const (
+	tagMaxSequenceNumber tagged.Tag = 1
+	// tagBlocked has Blocked + 1, because a field cannot be zero.
+	tagBlocked tagged.Tag = 2
+)
 
 // IsUpdate reports whether the Add needs an exclusive lock.
-func (m *Modifiers) IsUpdate() bool { return m.SetsMinimum || m.SetsStatus }
+func (m *Modifiers) IsUpdate() bool { return m.SetsMinimum || m.SetsStatus || m.SetsBlocked }
 
 // IsFrozenBy reports whether status rules out an Add of amount that is not an update.
 func (m *Modifiers) IsFrozenBy(status AccountStatus, amount int64) bool {
@@ -162,6 +192,9 @@ func (m *Modifiers) appendTo(buffer []byte) []byte {
 	} else {
 		fields = fields.AddUint(tagMaxSequenceNumber, m.MaxSequenceNumber)
 	}
+	if m.SetsBlocked {
+		fields = fields.AddUint(tagBlocked, uint64(m.Blocked)+1)
+	}
 	buffer = binary.AppendVarint(codec.AppendUvarint(binary.AppendVarint(fields.FinishBlock(), m.HeldChange), m.OriginalTime), bound)
 	if m.IsChained {
 		buffer = codec.AppendUvarint(codec.AppendUint64(buffer, m.ChainID), m.ChainIndex)
@@ -171,6 +204,9 @@ func (m *Modifiers) appendTo(buffer []byte) []byte {
 
 func (m *Modifiers) readFields(fields *tagged.Reader[[]byte]) {
 	m.MaxSequenceNumber = fields.ReadUint(tagMaxSequenceNumber)
+	if value := fields.ReadUint(tagBlocked); value != 0 {
+		m.SetsBlocked, m.Blocked = true, int64(value-1)
+	}
 }
 
 func readModifiers(reader *codec.Reader) Modifiers {
@@ -195,7 +231,7 @@ func readModifiers(reader *codec.Reader) Modifiers {
 // isValid reports whether m and amount are one of the combinations that Modifiers lists.
 func (m *Modifiers) isValid(amount int64) bool {
 	switch isTransfer := m.IsForced || m.OriginalTime != 0; {
-	case m.Minimum > 0 || m.OriginalTime > maxTimestamp || m.HeldChange < -maxTimestamp:
+	case m.Minimum > 0 || m.Blocked < 0 || m.OriginalTime > maxTimestamp || m.HeldChange < -maxTimestamp:
 		return false
 	case m.IsUpdate() || m.IsCheck:
 		return m.IsUpdate() != m.IsCheck && amount == 0 && m.HeldChange == 0 && !isTransfer

@@ -103,9 +103,12 @@ func (r *accountRead) finishRead(account Account, err error) {
 
 // withTerms takes an account that has the minimum of its opening.
 func (a Account) withTerms(terms *mvcc.Terms) Account {
-	a.Minimum, a.Status, a.Held = terms.GetMinimum(a.Minimum), terms.Status, terms.Held
+	a.Minimum, a.Status, a.Held, a.Blocked = terms.GetMinimum(a.Minimum), terms.Status, terms.Held, terms.Blocked
 	return a
 }
+
+// GetDebitFloor returns the lowest value to which debits may take Balance less Held, or math.MinInt64 without a limit.
+func (a *Account) GetDebitFloor() int64 { return mvcc.ComputeDebitFloor(a.Minimum, a.Blocked) }
 
 // readHistoricalBalance completes account from a version that a split or a purge has moved to another range.
 func (c *Client) readHistoricalBalance(account Account, timestamp uint64, deadline time.Duration, done func(Account, error)) {

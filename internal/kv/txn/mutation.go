@@ -86,9 +86,9 @@ func (a *Add) findReason(account *Account) Reason {
 }
 
 func findFundsReason(account *Account, amount int64, m *Modifiers) Reason {
-	unheld, magnitude := account.Balance-account.Held, uint64(m.HeldChange-amount)
+	unheld, floor, magnitude := account.Balance-account.Held, account.GetDebitFloor(), uint64(m.HeldChange-amount)
 	switch isDebit := amount < m.HeldChange; {
-	case isDebit && !m.IsForced && account.Minimum != math.MinInt64 && magnitude > uint64(max(unheld, account.Minimum)-account.Minimum):
+	case isDebit && !m.IsForced && floor != math.MinInt64 && magnitude > uint64(max(unheld, floor)-floor):
 		return ReasonBelowMinimum
 	case isDebit && magnitude > uint64(unheld)+1<<63, amount > 0 && account.Balance > math.MaxInt64-amount, m.HeldChange > math.MaxInt64-account.Held:
 		return ReasonOverflow

@@ -37,7 +37,8 @@ type Observation struct {
 // HashState covers the fields of an account that commits change, apart from EntryCount.
 func (a *Account) HashState() (hash uint64) {
 	const multiplier = 0x9e3779b97f4a7c15
-	for _, field := range [...]int64{a.Balance, a.Held, a.Minimum, int64(a.Status)} {
+	// Blocked comes first, so that 0 gives the hash of a release without it.
+	for _, field := range [...]int64{a.Blocked, a.Balance, a.Held, a.Minimum, int64(a.Status)} {
 		hash = (hash + uint64(field)) * multiplier
 	}
 	if a.Exists {

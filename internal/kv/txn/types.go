@@ -151,13 +151,13 @@ type Result struct {
 type Account struct {
 	ID string
 	// Exists is false if the account was not open in the snapshot. The fields below are then zero.
-	Exists        bool
-	Guard         string
-	Minimum       int64
-	Status        mvcc.AccountStatus
-	OpenTimestamp uint64
-	Balance, Held int64
-	EntryCount    uint64
+	Exists           bool
+	Guard            string
+	Minimum, Blocked int64
+	Status           mvcc.AccountStatus
+	OpenTimestamp    uint64
+	Balance, Held    int64
+	EntryCount       uint64
 }
 
 // Snapshot is a set of accounts at one timestamp.

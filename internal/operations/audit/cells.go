@@ -13,7 +13,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 )
 
-// A cell, the row of a hold or of a reversed transfer, has only its latest version. Each record adds a
+// A cell, the row of a hold or of a reversal, has only its latest version. Each record adds a
 // factCellVersion and cancels its predecessor's, which leaves the one that must be stored. A record does not show
 // whether it is the last of a pending hold, so scanCells runs first and notes those versions in auditor.cells.
 
@@ -22,16 +22,21 @@ const laterVersion = 0
 
 // cellFact is the part of a fact that only cells have.
 type cellFact struct {
-	recordID, expireTimestamp uint64
-	state                     kaldenv1.Hold_State
-	capturedAmount            int64
+	recordID, expireTimestamp, reversalIndex uint64
+	state                                    kaldenv1.Hold_State
+	capturedAmount, updatedAmount            int64
+	// remainingAmounts is empty unless a reversal has left some.
+	remainingAmounts string
 }
 
 func newCellFacts(cell *kaldenv1.AuditCell) (version, content fact) {
-	version = fact{kind: factCellVersion, cell: cellFact{recordID: cell.RecordId, expireTimestamp: cell.ExpireTimestamp}, transferID: cell.TransferId}
+	version = fact{kind: factCellVersion, cell: cellFact{recordID: cell.RecordId, expireTimestamp: cell.ExpireTimestamp, reversalIndex: cell.ReversalIndex}, transferID: cell.TransferId}
 	content = version
 	content.kind, content.position, content.accountID, content.amount = factCellContent, cell.CommitTimestamp, cell.DebitAccountId, cell.RemainingAmount
-	content.cell.state, content.cell.capturedAmount = cell.State, cell.CapturedAmount
+	content.cell.state, content.cell.capturedAmount, content.cell.updatedAmount = cell.State, cell.CapturedAmount, cell.UpdatedAmount
+	if len(cell.RemainingAmounts) > 0 {
+		content.cell.remainingAmounts = fmt.Sprint(cell.RemainingAmounts)
+	}
 	return version, content
 }
 
@@ -40,11 +45,21 @@ func (f fact) describeCell() string {
 	if f.cell.expireTimestamp == 0 {
 		subject = "the reversal of transfer"
 	}
+	if f.cell.reversalIndex != 0 {
+		subject = fmt.Sprintf("the reversal with index=%d of transfer", f.cell.reversalIndex)
+	}
 	if f.kind == factCellVersion {
 		return fmt.Sprintf("%s %d: the newest record transfer_id=%d", subject, f.cell.recordID, f.transferID)
 	}
-	return fmt.Sprintf("%s %d: state=%s remaining_amount=%d captured_amount=%d debit_account_id=%q of transfer_id=%d commit_timestamp=%d",
+	text := fmt.Sprintf("%s %d: state=%s remaining_amount=%d captured_amount=%d debit_account_id=%q of transfer_id=%d commit_timestamp=%d",
 		subject, f.cell.recordID, f.cell.state, f.amount, f.cell.capturedAmount, f.accountID, f.transferID, f.position)
+	if f.cell.updatedAmount != 0 {
+		text += fmt.Sprintf(" with updated_amount=%d", f.cell.updatedAmount)
+	}
+	if f.cell.remainingAmounts != "" {
+		text += " with remaining_amounts=" + f.cell.remainingAmounts
+	}
+	return text
 }
 
 func getCellKey(cell *kaldenv1.AuditCell) []byte {
@@ -76,9 +91,10 @@ func deriveCell(leaf *evidence.Leaf, effects []evidence.Effect) (cell *kaldenv1.
 		cell = &kaldenv1.AuditCell{RecordId: leaf.TransferID, ExpireTimestamp: leaf.Hold.GetExpireTimestamp(leaf.TransferID), RemainingAmount: leaf.Hold.Amount}
 	case change != nil:
 		cell = &kaldenv1.AuditCell{RecordId: change.HoldID, ExpireTimestamp: change.ExpireTimestamp, RemainingAmount: change.Remaining, CapturedAmount: change.Captured}
-		cell.State, previousID = finalStates[leaf.Type], change.PreviousID
+		cell.State, cell.UpdatedAmount, previousID = finalStates[leaf.Type], change.UpdatedAmount, change.PreviousID
 	case leaf.Transfer.Reverses != 0:
-		cell = &kaldenv1.AuditCell{RecordId: leaf.Transfer.Reverses}
+		reversal := leaf.Transfer.GetReversal()
+		cell = &kaldenv1.AuditCell{RecordId: leaf.Transfer.Reverses, ReversalIndex: reversal.Index, RemainingAmounts: reversal.Remaining}
 	default:
 		return nil, 0
 	}

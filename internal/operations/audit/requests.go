@@ -27,12 +27,21 @@ func computeFingerprint(leaf *evidence.Leaf) string {
 		return string(hash[:])
 	case leaf.Release != nil:
 		input = binary.BigEndian.AppendUint64(input, leaf.Release.HoldID)
+	case leaf.HoldUpdate != nil:
+		input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, leaf.HoldUpdate.HoldID), uint64(leaf.HoldUpdate.UpdatedAmount))
 	case transfer.Capture != nil:
 		input = appendBool(binary.BigEndian.AppendUint64(append(input, 0, 'c'), transfer.Capture.HoldID), transfer.Capture.IsFinal)
 		if !transfer.Capture.IsRemainder {
 			input = binary.BigEndian.AppendUint64(input, uint64(transfer.Postings[0].Amount))
 		}
 	case transfer.Reverses != 0:
+		reversal := transfer.GetReversal()
+		if amounts := reversal.Amounts.AppendEncoding(nil); len(amounts) > 0 {
+			input = append(binary.AppendUvarint(append(input, 0, 'a'), uint64(len(amounts))), amounts...)
+		}
+		if reversal.HasValueDate {
+			input = append(binary.AppendUvarint(append(input, 0, 'd'), uint64(len(transfer.ValueDate))), transfer.ValueDate...)
+		}
 		input = append(appendBool(binary.BigEndian.AppendUint64(append(input, 0, 'r'), transfer.Reverses), transfer.Force), transfer.Reference...)
 	default:
 		input = leaf.AppendBody(input)

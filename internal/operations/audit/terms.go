@@ -16,7 +16,7 @@ import (
 // storedTimestamp sorts an account's stored terms after all its records.
 const storedTimestamp = math.MaxUint64
 
-// termsTable compares the status and limit of accounts with the log. They depend on the order of the records, which
+// termsTable compares the status, limit and blocked amount of accounts with the log. They depend on the order of the records, which
 // are read concurrently, so it sorts them by account and commit timestamp. It omits openings and rows with defaultTerms.
 // Its add methods are safe for concurrent use.
 type termsTable struct{ scratchTable }
@@ -28,6 +28,8 @@ type termsRow struct {
 	Status                   evidence.AccountStatus
 	SetsLimit, AllowNegative bool
 	OverdraftLimit           int64
+	SetsBlocked              bool
+	Blocked                  int64
 }
 
 func (t *termsTable) addRow(accountID string, timestamp uint64, row termsRow) error {
@@ -39,12 +41,12 @@ func (t *termsTable) addEffect(effect *evidence.Effect, commitTimestamp uint64) 
 	if effect.Type != evidence.TypeAccountUpdate && !effect.AllowNegative && effect.OverdraftLimit == 0 {
 		return nil
 	}
-	return t.addRow(effect.AccountID, commitTimestamp, termsRow{effect.Status, effect.SetsLimit, effect.AllowNegative, effect.OverdraftLimit})
+	return t.addRow(effect.AccountID, commitTimestamp, termsRow{effect.Status, effect.SetsLimit, effect.AllowNegative, effect.OverdraftLimit, effect.SetsBlocked, effect.Blocked})
 }
 
 func (t *termsTable) addAccount(account *kaldenv1.AuditAccount) error {
-	row := termsRow{evidence.AccountStatus(account.Status), true, account.AllowNegative, account.OverdraftLimit}
-	if row == (termsRow{Status: evidence.StatusOpen, SetsLimit: true}) {
+	row := termsRow{evidence.AccountStatus(account.Status), true, account.AllowNegative, account.OverdraftLimit, true, account.BlockedAmount}
+	if row == (termsRow{Status: evidence.StatusOpen, SetsLimit: true, SetsBlocked: true}) {
 		return nil
 	}
 	return t.addRow(account.Id, storedTimestamp, row)
@@ -65,7 +67,9 @@ func (t *termsTable) reportDifferences(report *Report) error {
 			if binary.BigEndian.Uint64(rows.Key()[len(prefix):]) == storedTimestamp {
 				terms = &stored
 			}
-			terms.ApplyEffect(&evidence.Effect{Status: row.Status, SetsLimit: row.SetsLimit, AllowNegative: row.AllowNegative, OverdraftLimit: row.OverdraftLimit})
+			terms.ApplyEffect(&evidence.Effect{
+				Status: row.Status, SetsLimit: row.SetsLimit, AllowNegative: row.AllowNegative, OverdraftLimit: row.OverdraftLimit, SetsBlocked: row.SetsBlocked, Blocked: row.Blocked,
+			})
 		}
 		if expected != stored {
 			report.addProblem("account %q has %s, but the log gives %s", strings.TrimSuffix(prefix, "\x00"), formatTerms(stored), formatTerms(expected))
@@ -75,5 +79,9 @@ func (t *termsTable) reportDifferences(report *Report) error {
 }
 
 func formatTerms(terms evidence.Terms) string {
-	return fmt.Sprintf("status=%s allow_negative=%t overdraft_limit=%d", terms.Status, terms.AllowNegative, terms.OverdraftLimit)
+	text := fmt.Sprintf("status=%s allow_negative=%t overdraft_limit=%d", terms.Status, terms.AllowNegative, terms.OverdraftLimit)
+	if terms.Blocked != 0 {
+		text += fmt.Sprintf(" blocked_amount=%d", terms.Blocked)
+	}
+	return text
 }

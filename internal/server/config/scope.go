@@ -77,6 +77,8 @@ func (s *Scope) CanReadRecord(record *evidence.Record) bool {
 		return !isUnreadable(record.Hold.Posting)
 	case evidence.TypeVoid, evidence.TypeExpiry:
 		return s.CanRead(record.Release.DebitAccountID)
+	case evidence.TypeHoldUpdate:
+		return s.CanRead(record.HoldUpdate.DebitAccountID)
 	case evidence.TypeOpening:
 		return s.CanRead(record.Opening.AccountID)
 	case evidence.TypeAccountUpdate:

@@ -17,6 +17,7 @@ func TestEveryRecordTypeHasAReadRule(t *testing.T) {
 	record := &evidence.Record{
 		Transfer: evidence.Transfer{Postings: []evidence.Posting{posting}}, Opening: evidence.Opening{AccountID: accountID}, Hold: &evidence.Hold{Posting: posting},
 		Release: &evidence.Release{DebitAccountID: accountID}, Update: &evidence.AccountUpdate{AccountID: accountID},
+		HoldUpdate: &evidence.HoldUpdate{DebitAccountID: accountID},
 	}
 	owner, other := &Scope{ReadPrefixes: []string{"cards:"}}, &Scope{ReadPrefixes: []string{"loans:"}}
 	// These types name no account.

@@ -32,7 +32,7 @@ func (t *Traffic) RecordAudit(timestamp uint64, accounts []*kaldenv1.AuditAccoun
 		audited := AuditedAccount{
 			Account: parseAccountID(account.Id), Settings: parseSettings(account.Currency, account.AllowNegative),
 			OpenTimestamp: account.OpenTimestamp, EntryCount: account.EntryCount, Balance: account.Balance,
-			Terms: Terms{Held: account.Held, OverdraftLimit: account.OverdraftLimit, Status: account.Status},
+			Terms: Terms{Held: account.Held, OverdraftLimit: account.OverdraftLimit, Blocked: account.BlockedAmount, Status: account.Status},
 		}
 		for ; len(entries) > 0 && entries[0].AccountId == account.Id; entries = entries[1:] {
 			entry := entries[0]

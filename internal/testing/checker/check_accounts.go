@@ -80,7 +80,7 @@ func (a *accountModel) hasReason(reason kaldenv1.Reason, c change, timestamp uin
 	case kaldenv1.Reason_IMPORT_OUT_OF_ORDER:
 		return c.originalSeconds != 0 && c.originalSeconds < terms.importFloor
 	case kaldenv1.Reason_INSUFFICIENT_FUNDS:
-		return isDebit && !a.opening.Settings.AllowNegative && isSumNegative(balance, c.amount, terms.OverdraftLimit-terms.Held-c.heldChange)
+		return isDebit && !a.opening.Settings.AllowNegative && isSumNegative(balance, c.amount, terms.OverdraftLimit-terms.Blocked-terms.Held-c.heldChange)
 	case kaldenv1.Reason_BALANCE_OVERFLOW:
 		return c.amount > 0 && balance > math.MaxInt64-c.amount || c.amount < 0 && balance < math.MinInt64-c.amount
 	default:
@@ -121,6 +121,9 @@ func (c *checker) replayChange(leaf *Leaf, transfer *evidence.Transfer, change c
 	case change.update != nil:
 		if change.update.HasAmount {
 			changed.OverdraftLimit = change.update.Amount
+		}
+		if change.update.HasBlocked {
+			changed.Blocked = change.update.Blocked
 		}
 		if change.update.Status != 0 {
 			changed.Status = change.update.Status

@@ -28,6 +28,11 @@ type recordVersion struct {
 	Link
 	leaf      *Leaf
 	remaining int64
+	// updatedAmount is zero until the first update of a hold.
+	updatedAmount int64
+	// reversedAmounts has the sum of reversalCount reversals for each posting, or is nil.
+	reversedAmounts []int64
+	reversalCount   uint64
 }
 
 func (r *recordModel) isHold() bool { return r.expireTimestamp != 0 }
@@ -83,13 +88,13 @@ func (c *checker) planBody(key uint32, body Body, timestamp uint64) plan {
 			{account: posting.Debit, currencyMask: 1 << posting.Currency, heldChange: posting.Amount},
 			{account: posting.Credit, currencyMask: 1 << posting.Currency, isCheck: true},
 		}
-	case KindCapture, KindVoid:
+	case KindCapture, KindVoid, KindHoldUpdate:
 		c.planHoldChange(&p, operation, timestamp)
 	case KindReversal:
 		c.planReversal(&p, operation, timestamp)
 	case KindUpdate:
 		p.record.Type = evidence.TypeAccountUpdate
-		p.record.Update = &evidence.AccountUpdate{AccountID: formatAccountID(operation.Account), Status: evidence.AccountStatus(operation.Status), OverdraftLimit: operation.getAmount()}
+		p.record.Update = operation.buildUpdate(p.record.Transfer.Reference)
 		p.changes = []change{{account: operation.Account, update: new(operation)}}
 	default:
 		p.record.Transfer.Force, p.record.Transfer.OriginalTime = operation.IsForced, operation.formatOriginalTime()
@@ -106,6 +111,9 @@ func (c *checker) planHoldChange(p *plan, operation Operation, timestamp uint64)
 		return
 	} else if p.reason = closedHoldReasons[previous.State]; p.reason != 0 {
 		return
+	} else if operation.Kind == KindHoldUpdate {
+		planHoldUpdate(p, operation, hold, previous)
+		return
 	}
 	posting := hold.postings[0]
 	switch {
@@ -117,12 +125,13 @@ func (c *checker) planHoldChange(p *plan, operation Operation, timestamp uint64)
 		posting.Amount = previous.remaining
 	}
 	p.target, p.version = hold, recordVersion{Link: Link{State: kaldenv1.Hold_CAPTURED, Captured: previous.Captured + posting.Amount}}
+	p.version.Amount, p.version.updatedAmount = previous.Amount, previous.updatedAmount
 	if !operation.IsFinal && posting.Amount < previous.remaining {
 		p.version.State, p.version.remaining = kaldenv1.Hold_PENDING, previous.remaining-posting.Amount
 	}
 	holdChange := evidence.HoldChange{
 		HoldID: operation.TargetID, ExpireTimestamp: hold.expireTimestamp, PreviousID: previous.leaf.TransferID,
-		Released: previous.remaining - p.version.remaining, Remaining: p.version.remaining, Captured: p.version.Captured,
+		Released: previous.remaining - p.version.remaining, Remaining: p.version.remaining, Captured: p.version.Captured, UpdatedAmount: previous.updatedAmount,
 	}
 	p.changes = netPostings([]Posting{posting}, Operation{})
 	if p.changes[0].heldChange = -holdChange.Released; operation.Kind == KindVoid {
@@ -135,23 +144,19 @@ func (c *checker) planHoldChange(p *plan, operation Operation, timestamp uint64)
 	p.record.Transfer.Capture = &evidence.Capture{HoldChange: holdChange, IsRemainder: !operation.HasAmount, IsFinal: operation.IsFinal}
 }
 
-func (c *checker) planReversal(p *plan, operation Operation, timestamp uint64) {
-	original := c.ledger.records[operation.TargetID]
-	switch version := original.findVersion(timestamp); {
-	case version == nil:
-		p.reason = kaldenv1.Reason_TRANSFER_NOT_FOUND
-	case original.isHold() || len(original.postings) == 0:
-		p.reason = kaldenv1.Reason_NOT_REVERSIBLE
-	case version.ReversedBy != 0:
-		p.reason = kaldenv1.Reason_ALREADY_REVERSED
-	default:
-		var postings []Posting
-		for _, posting := range original.postings {
-			postings = append(postings, Posting{Debit: posting.Credit, Credit: posting.Debit, Amount: posting.Amount, Currency: posting.Currency})
-		}
-		p.record.Transfer = convertTransfer(formatPostings(postings), original.valueDate, p.record.Transfer.Reference)
-		p.record.Transfer.Reverses, p.record.Transfer.Force = operation.TargetID, operation.IsForced
-		p.target, p.changes = original, netPostings(postings, operation)
+func planHoldUpdate(p *plan, operation Operation, hold *recordModel, previous *recordVersion) {
+	if p.target, p.version = hold, *previous; operation.Amount <= previous.Captured {
+		p.reason = kaldenv1.Reason_AMOUNT_ALREADY_CAPTURED
+		return
+	}
+	posting, increase := hold.postings[0], operation.Amount-previous.Amount
+	p.version.Amount, p.version.updatedAmount, p.version.remaining = operation.Amount, operation.Amount, previous.remaining+increase
+	p.record.Type, p.record.HoldUpdate = evidence.TypeHoldUpdate, &evidence.HoldUpdate{DebitAccountID: formatAccountID(posting.Debit), HoldChange: evidence.HoldChange{
+		HoldID: operation.TargetID, ExpireTimestamp: hold.expireTimestamp, PreviousID: previous.leaf.TransferID,
+		Released: -increase, Remaining: p.version.remaining, Captured: previous.Captured, UpdatedAmount: operation.Amount,
+	}}
+	if increase != 0 {
+		p.changes = []change{{account: posting.Debit, currencyMask: 1 << posting.Currency, heldChange: increase}}
 	}
 }
 
@@ -181,9 +186,10 @@ func (c *checker) replayLinks(leaf *Leaf, p *plan) {
 		return
 	}
 	record := &recordModel{postings: p.postings, valueDate: p.record.Transfer.ValueDate, versions: []recordVersion{{leaf: leaf}}}
+	record.versions[0].PreviousReversalID = p.record.Transfer.GetReversal().PreviousID
 	if c.ledger.records[leaf.TransferID] = record; hold != nil {
 		record.reference, record.expireTimestamp = hold.Reference, leaf.TransferID+uint64(hold.TimeoutSeconds)*uint64(time.Second)
-		record.versions[0].State, record.versions[0].remaining = kaldenv1.Hold_PENDING, hold.Amount
+		record.versions[0].State, record.versions[0].Amount, record.versions[0].remaining = kaldenv1.Hold_PENDING, hold.Amount, hold.Amount
 	}
 }
 

@@ -99,7 +99,7 @@ func (c *checker) checkPage(call *StatementCall, account *accountModel) {
 }
 
 // servedRecordTypes are those that GetEvidence returns.
-var servedRecordTypes = []evidence.RecordType{evidence.TypeTransfer, evidence.TypeHold, evidence.TypeVoid, evidence.TypeExpiry, evidence.TypeAccountUpdate}
+var servedRecordTypes = []evidence.RecordType{evidence.TypeTransfer, evidence.TypeHold, evidence.TypeHoldUpdate, evidence.TypeVoid, evidence.TypeExpiry, evidence.TypeAccountUpdate}
 
 func (c *checker) checkEvidence() {
 	for call := range c.EvidenceCalls.IterateRows() {

@@ -22,7 +22,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 )
 
-const historyVersion = 3
+const historyVersion = 4
 
 // History is every call of a run, including those of the final read-out. Accounts and request keys
 // are indexes from which their names follow. The large tables hold no pointers.
@@ -82,8 +82,8 @@ type Account struct {
 
 // Terms holds what GetAccount shows of an account besides its settings and its balance.
 type Terms struct {
-	Held, OverdraftLimit int64
-	Status               kaldenv1.Account_Status
+	Held, OverdraftLimit, Blocked int64
+	Status                        kaldenv1.Account_Status
 }
 
 // Key holds the bodies that were posted with one request key. An unused body is zero.

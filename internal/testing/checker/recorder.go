@@ -138,14 +138,14 @@ func (r *recorder) openAccount(callerIndex int, account uint32, settings Account
 func (r *recorder) readAccount(account uint32, timestamp uint64, done func(SnapshotCall)) {
 	request := &kaldenv1.GetAccountRequest{Id: formatAccountID(account), Timestamp: timestamp}
 	sendRequest(r, 0, request, func(call Call, response *kaldenv1.Account) {
-		if response != nil && (response.Id != request.Id || response.Available != response.Balance-response.Held+response.OverdraftLimit) {
+		if response != nil && (response.Id != request.Id || response.Available != response.Balance-response.Held-response.BlockedAmount+response.OverdraftLimit) {
 			r.addMalformed("the read of id=%q returned {%v}", request.Id, response)
 		}
 		row := SnapshotCall{
 			Call: call, RequestedTimestamp: timestamp, Timestamp: response.GetTimestamp(), BalanceCount: 1,
 			FirstBalance: r.history.Balances.Append(Balance{Account: account, Balance: response.GetBalance()}),
 			Settings:     parseSettings(response.GetCurrency(), response.GetAllowNegative()), HasSettings: true,
-			Terms: Terms{Held: response.GetHeld(), OverdraftLimit: response.GetOverdraftLimit(), Status: response.GetStatus()},
+			Terms: Terms{Held: response.GetHeld(), OverdraftLimit: response.GetOverdraftLimit(), Blocked: response.GetBlockedAmount(), Status: response.GetStatus()},
 		}
 		r.history.SnapshotCalls.Append(row)
 		done(row)

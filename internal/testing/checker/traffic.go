@@ -163,6 +163,9 @@ func (t *Traffic) addSecondBody(key uint32) {
 	}
 	if bodies[0].OperationNumber != 0 {
 		postings := []Posting{t.drawCardPosting()}
+		for len(postings) < int(bodies[0].PostingCount) {
+			postings = append(postings, t.drawCardPosting()) // The amounts of a reversal must fit either body.
+		}
 		if slices.Equal(postings, t.history.listPostings(bodies[0])) {
 			postings[0].Amount++ // The operation can be a plain transfer.
 		}
@@ -220,7 +223,7 @@ func (t *Traffic) observeResult(call KeyCall) {
 		return
 	}
 	if body := t.history.Keys.GetRow(call.Key).Bodies[0]; body.OperationNumber != 0 && !t.isFinishing {
-		t.observeOperation(call.TransferID, t.history.getOperation(body))
+		t.observeOperation(call.TransferID, body)
 	}
 	t.newestTimestamp = max(t.newestTimestamp, call.CommitTimestamp)
 	if t.commitCount < recentCount {

@@ -17,6 +17,8 @@ func (t *Traffic) startOperation() {
 	case choice < 35:
 		seconds := [...]uint32{1, 1, 2, longHoldSeconds}[t.random.IntN(4)]
 		t.postOperation(Operation{Kind: KindHold, Seconds: seconds}, t.drawCardPosting())
+	case choice < 43:
+		t.postOperation(Operation{IsForced: t.drawChance(0.6)}, t.drawCardPosting(), t.drawCardPosting())
 	case choice < 60:
 		t.postOperation(Operation{IsForced: t.drawChance(0.3)}, t.drawCardPosting())
 	case choice < 75:
@@ -62,6 +64,11 @@ func (t *Traffic) drawUpdate() Operation {
 	case choice < 7:
 		update.Status = kaldenv1.Account_OPEN
 	}
+	if t.drawChance(0.4) {
+		// Half of them end the block, so that most debits still commit.
+		update.HasBlocked, update.Blocked = true, max(0, t.random.Int64N(2*contendedFunds)-contendedFunds)
+		update.HasAmount = update.HasAmount && t.drawChance(0.5)
+	}
 	return update
 }
 
@@ -97,8 +104,12 @@ func (t *Traffic) startImports(account uint32) {
 }
 
 // observeOperation follows the first acknowledgement of a committed operation.
-func (t *Traffic) observeOperation(transferID uint64, operation Operation) {
+func (t *Traffic) observeOperation(transferID uint64, body Body) {
+	operation := t.history.getOperation(body)
 	t.operationIDs = append(t.operationIDs, transferID)
+	if (operation.Kind == KindTransfer || operation.Kind == KindCapture) && t.drawChance(0.25) {
+		t.startPartialReversals(transferID, max(body.PostingCount, 1))
+	}
 	if operation.Kind != KindHold && t.drawChance(0.6) {
 		return
 	}
@@ -112,6 +123,19 @@ func (t *Traffic) observeOperation(transferID uint64, operation Operation) {
 	}
 }
 
+// startPartialReversals races reversals whose sum often exceeds the transfer.
+func (t *Traffic) startPartialReversals(transferID uint64, postingCount uint8) {
+	maxAmount := int64(contendedFunds) >> (2 + t.random.IntN(3))
+	for range 2 + t.random.IntN(4) {
+		reversal := Operation{Kind: KindReversal, TargetID: transferID, AmountCount: postingCount, IsForced: t.drawChance(0.6), HasValueDate: t.drawChance(0.3)}
+		for range postingCount {
+			reversal.Amounts[t.random.IntN(int(postingCount))] = 1 + t.random.Int64N(maxAmount)
+		}
+		t.scheduleCallback(t.drawDelay(100*time.Millisecond), func() { t.postOperation(reversal) })
+	}
+	t.scheduleCallback(t.drawDelay(100*time.Millisecond), func() { t.readTransfer(transferID, ignoreCall) })
+}
+
 // followUpRecord treats the record with transferID as a hold or as a transfer, whatever it is.
 func (t *Traffic) followUpRecord(transferID uint64, isHold bool) {
 	if t.drawChance(0.02) {
@@ -121,11 +145,14 @@ func (t *Traffic) followUpRecord(transferID uint64, isHold bool) {
 	case !isHold && choice < 3:
 		t.readTransfer(transferID, ignoreCall)
 	case !isHold:
-		t.postOperation(Operation{Kind: KindReversal, TargetID: transferID, IsForced: t.drawChance(0.3)})
+		t.postOperation(Operation{Kind: KindReversal, TargetID: transferID, IsForced: t.drawChance(0.3), HasValueDate: t.drawChance(0.2)})
 	case choice < 2:
 		t.readHold(transferID, ignoreCall)
 	case choice < 4:
 		t.postOperation(Operation{Kind: KindVoid, TargetID: transferID})
+	case t.drawChance(0.35):
+		// With four amounts, some updates change nothing.
+		t.postOperation(Operation{Kind: KindHoldUpdate, TargetID: transferID, Amount: 1 + t.random.Int64N(4)*contendedFunds/6})
 	default:
 		t.postOperation(Operation{Kind: KindCapture, TargetID: transferID, Amount: 1 + t.random.Int64N(contendedFunds/3), HasAmount: t.drawChance(0.8), IsFinal: t.drawChance(0.4)})
 	}

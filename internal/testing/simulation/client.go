@@ -94,6 +94,8 @@ func startCall(target *Gateway, caller string, message proto.Message, deadline t
 		runCall(target, ledger.NewCreateHoldCall(caller, request), deadline, done)
 	case *kaldenv1.CaptureHoldRequest:
 		runCall(target, ledger.NewCaptureHoldCall(caller, request), deadline, done)
+	case *kaldenv1.UpdateHoldRequest:
+		runCall(target, ledger.NewUpdateHoldCall(caller, request), deadline, done)
 	case *kaldenv1.VoidHoldRequest:
 		runCall(target, ledger.NewVoidHoldCall(caller, request), deadline, done)
 	case *kaldenv1.ReverseTransferRequest:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/base/tagged"
 )
 
 // Log is a sequence of leaves and the keys that sign it. Tests may change any field.
@@ -92,6 +93,9 @@ func (l *Log) SignTransfer(requestKey string, transfer evidence.Transfer) []byte
 // AddRecord commits record with a new header and request key, and returns its transfer ID.
 func (l *Log) AddRecord(record evidence.Record) uint64 {
 	record.Header = *l.newHeader(evidence.ComputeRequestDigest("shop", fmt.Sprintf("key-%d", len(l.Leaves))))
+	if tagged.HasBlock(record.AppendBody(nil)) {
+		record.Salt[0] = 1 // Tagged fields require a salt.
+	}
 	l.AddStored(l.RecordSigner.SignRecords([][]byte{evidence.AppendRecord(nil, &record)})[0])
 	return record.TransferID
 }

@@ -288,6 +288,11 @@ test("a hold, a refusal and a reversal are explained", async (context) => {
   await page.getByRole("button", { name: reversalID }).click();
   await waitForText(page, "#lookup-result", new RegExp(`^Transfer ID${reversalID}Reversal of${captureID}`));
   await checkLookup("Request key", "freeze", "updated an account, so it moved no money");
+  const { transfer_id: depositID } = runKalden("transfer", "hotel", "card", "100", "EUR", "--force");
+  runKalden("transfer", "reverse", depositID, "--amounts", "30", "--force");
+  runKalden("account", "update", "card", "--blocked-amount", "50");
+  await checkLookup("Transfer or hold ID", depositID, "StatePARTLY REVERSED.*30 of 100 EUR");
+  await checkLookup("Account", "card", `Blocked50 EUR.*Available320 EUR.*${depositID}partly reversed transfer`);
   runKalden("hold", "void", holdID);
   await checkLookup("Transfer or hold ID", holdID, "^HoldVOIDED.*Captured200 EURStill held0 EUR");
 

@@ -33,13 +33,13 @@
  * @typedef {{debit_account_id: string, credit_account_id: string, amount: string, currency: string}} Posting
  * @typedef {{
  *   transfer_id: string, postings: Posting[], reference: string, value_date: string, commit_timestamp: string, identity: string,
- *   reverses: string, reversed_by: string, hold_id: string, force: boolean,
+ *   reverses: string, reversed_by: string, reversed_amounts: string[], previous_reversal_id: string, hold_id: string, force: boolean,
  * }} Transfer
  * @typedef {Posting & {
  *   hold_id: string, state: "PENDING" | "CAPTURED" | "VOIDED" | "EXPIRED", reference: string, captured_amount: string, expire_time: string,
  * }} Hold
  * @typedef {{
- *   id: string, currency: string, allow_negative: boolean, overdraft_limit: string, balance: string, timestamp: string,
+ *   id: string, currency: string, allow_negative: boolean, overdraft_limit: string, blocked_amount: string, balance: string, timestamp: string,
  *   status: "OPEN" | "DEBITS_FROZEN" | "FROZEN" | "CLOSED", held: string, available: string,
  * }} Account
  * @typedef {{sequence_number: string, transfer_id: string, commit_timestamp: string, amount: string, balance: string, reverses: string, hold_id: string}} Entry

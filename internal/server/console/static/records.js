@@ -58,15 +58,25 @@ function createPostingTable(postings) {
   ]));
 }
 
+/** @param {Transfer} transfer A transfer that has a reversal. */
+function createReversalState({ postings, reversed_amounts }) {
+  if (postings.every((posting, index) => posting.amount === reversed_amounts[index])) {
+    return createState("REVERSED", ["critical", "A later transfer has moved the money back."]);
+  }
+  const parts = postings.map((posting, index) => `${formatAmount(reversed_amounts[index])} of ${formatAmount(posting.amount)} ${posting.currency}`);
+  return createState("PARTLY REVERSED", ["warning", `Later transfers have moved back ${parts.join("; ")}.`]);
+}
+
 /** @param {Transfer} transfer */
 function describeTransfer(transfer) {
   return [
     createFieldList({
       ...(transfer.reversed_by !== NO_ID && {
-        "State": createState("REVERSED", ["critical", "A later transfer has moved the money back."]), "Reversed by": createLookupButton("record", transfer.reversed_by),
+        "State": createReversalState(transfer), "Reversed by": createLookupButton("record", transfer.reversed_by),
       }),
       "Transfer ID": createElement("code", "", transfer.transfer_id),
       ...(transfer.reverses !== NO_ID && { "Reversal of": createLookupButton("record", transfer.reverses) }),
+      ...(transfer.previous_reversal_id !== NO_ID && { "Previous reversal": createLookupButton("record", transfer.previous_reversal_id) }),
       ...(transfer.hold_id !== NO_ID && { "Capture of hold": createLookupButton("record", transfer.hold_id) }),
       ...(transfer.force && { Forced: "yes, without the check of funds" }),
       "Committed at": formatTimestamp(transfer.commit_timestamp), "Posted by": transfer.identity,
@@ -135,7 +145,7 @@ export async function describeRequest(token, identity, requestKey) {
     const cause = error instanceof CallError && error.httpStatus === 403 ? "your credential lacks the role read" : "its record could not be read. Try again";
     return [createElement("p", "warning", `It is unknown whether this was later reversed or released, because ${cause}.`)];
   });
-  return [fields, createElement("h3", "", "Current state"), ...(record ?? [createNote("The request voided a hold or updated an account, so it moved no money.")])];
+  return [fields, createElement("h3", "", "Current state"), ...(record ?? [createNote("The request voided or updated a hold, or updated an account, so it moved no money.")])];
 }
 
 /**
@@ -145,7 +155,10 @@ export async function describeRequest(token, identity, requestKey) {
 function getEntryKind(entry, newestEntries) {
   if (entry.reverses !== NO_ID) return "reversal";
   const kind = entry.hold_id === NO_ID ? "transfer" : "capture";
-  return newestEntries.some(({ reverses }) => reverses === entry.transfer_id) ? createElement("span", "critical", `reversed ${kind}`) : kind;
+  const reversals = newestEntries.filter(({ reverses }) => reverses === entry.transfer_id);
+  if (reversals.length === 0) return kind;
+  const netAmount = reversals.reduce((sum, { amount }) => sum + BigInt(amount), BigInt(entry.amount));
+  return netAmount === 0n ? createElement("span", "critical", `reversed ${kind}`) : createElement("span", "warning", `partly reversed ${kind}`);
 }
 
 /**
@@ -158,12 +171,14 @@ export async function describeAccount(token, id) {
   if (!account) return undefined;
   const { entries } = await listNewestEntries(token, id, account.timestamp, ENTRY_COUNT);
   const overdraft = account.overdraft_limit === "0" ? "no" : `by up to ${formatAmount(account.overdraft_limit)}`;
+  const isBlocked = account.blocked_amount !== "0";
   const fields = createFieldList({
     "Account": createElement("code", "", account.id), "Status": createState(account.status, ACCOUNT_STYLES[account.status]),
     "Balance": `${formatAmount(account.balance)} ${account.currency}, in minor units`,
     "Held": `${formatAmount(account.held)} ${account.currency}, by pending holds`,
+    ...(isBlocked && { Blocked: `${formatAmount(account.blocked_amount)} ${account.currency}, which credits fill first` }),
     "May be negative": account.allow_negative ? "yes" : overdraft,
-    "Available": account.allow_negative ? "no limit" : `${formatAmount(account.available)} ${account.currency}: balance − held + overdraft limit`,
+    "Available": account.allow_negative ? "no limit" : `${formatAmount(account.available)} ${account.currency}: balance − held${isBlocked ? " − blocked" : ""} + overdraft limit`,
     "As of": formatTimestamp(account.timestamp),
   });
   if (entries.length === 0) return [fields, createNote("The account has no entries.")];

@@ -21,6 +21,7 @@ var ledgerRoles = map[string]config.Role{
 	kaldenv1.Ledger_ReverseTransfer_FullMethodName:    config.RolePost,
 	kaldenv1.Ledger_CreateHold_FullMethodName:         config.RolePost,
 	kaldenv1.Ledger_CaptureHold_FullMethodName:        config.RolePost,
+	kaldenv1.Ledger_UpdateHold_FullMethodName:         config.RolePost,
 	kaldenv1.Ledger_VoidHold_FullMethodName:           config.RolePost,
 	kaldenv1.Ledger_UpdateAccount_FullMethodName:      config.RolePost,
 	kaldenv1.Ledger_GetRequest_FullMethodName:         config.RolePost,

@@ -16,7 +16,7 @@ import (
 )
 
 // operationPathPattern matches the paths of the calls whose request is a kaldenv1.Operation.
-var operationPathPattern = regexp.MustCompile(`^/v1/(transfers(/[^/]*:reverse)?|holds(/[^/]*:(capture|void))?|accounts/[^/]*:update)$`)
+var operationPathPattern = regexp.MustCompile(`^/v1/(transfers(/[^/]*:reverse)?|holds(/[^/]*:(capture|update|void))?|accounts/[^/]*:update)$`)
 
 func isOperationRequest(request *http.Request) bool {
 	return request.Method == http.MethodPost && operationPathPattern.MatchString(request.URL.EscapedPath())
@@ -63,7 +63,7 @@ func (i *item) setStreamOperation(credential *config.Credential, received *kalde
 		i.requestKey = operation.GetRequestKey()
 	}
 	if operationCount != 1 {
-		i.err = status.Errorf(codes.InvalidArgument, "the item has %d of transfer, create_hold, capture_hold, void_hold, reverse_transfer and update_account; one is required", operationCount)
+		i.err = status.Errorf(codes.InvalidArgument, "the item has %d of transfer, create_hold, capture_hold, update_hold, void_hold, reverse_transfer and update_account; one is required", operationCount)
 	} else if i.err = cmp.Or(authorizeContent(credential, operation), checkFields(received), authorizeScope(credential, config.RolePost, operation), refusal); i.err == nil {
 		i.setOperation(credential.Identity, operation)
 		i.applyScope(credential, operation)
@@ -84,6 +84,8 @@ func (i *item) setOperation(identity string, operation kaldenv1.Operation) {
 		i.call = ledger.NewCreateHoldCall(identity, request)
 	case *kaldenv1.CaptureHoldRequest:
 		i.call = ledger.NewCaptureHoldCall(identity, request)
+	case *kaldenv1.UpdateHoldRequest:
+		i.call = ledger.NewUpdateHoldCall(identity, request)
 	case *kaldenv1.VoidHoldRequest:
 		i.call = ledger.NewVoidHoldCall(identity, request)
 	case *kaldenv1.ReverseTransferRequest:
@@ -111,6 +113,10 @@ func (l *ledgerService) CreateHold(ctx context.Context, request *kaldenv1.Create
 }
 
 func (l *ledgerService) CaptureHold(ctx context.Context, request *kaldenv1.CaptureHoldRequest) (*kaldenv1.TransferResult, error) {
+	return l.executeOperation(ctx, request)
+}
+
+func (l *ledgerService) UpdateHold(ctx context.Context, request *kaldenv1.UpdateHoldRequest) (*kaldenv1.TransferResult, error) {
 	return l.executeOperation(ctx, request)
 }
 

@@ -32,7 +32,11 @@ func decodeSealedRecord(record *kaldenv1.SealedRecord) error {
 			TimeoutSeconds: hold.TimeoutSeconds, Reference: hold.Reference, ExternalId: hold.ExternalID,
 		}
 	case update != nil:
-		record.Update = &kaldenv1.UpdateAccountRequest{Id: update.AccountID, OverdraftLimit: update.OverdraftLimit, Status: kaldenv1.Account_Status(update.Status)}
+		record.Update = &kaldenv1.UpdateAccountRequest{
+			Id: update.AccountID, OverdraftLimit: update.OverdraftLimit, Status: kaldenv1.Account_Status(update.Status), BlockedAmount: update.BlockedAmount, Reference: update.Reference,
+		}
+	case leaf.HoldUpdate != nil:
+		record.HoldChange = convertHoldChange(&leaf.HoldUpdate.HoldChange, leaf.HoldUpdate.DebitAccountID)
 	case leaf.Release != nil:
 		record.HoldChange = convertHoldChange(&leaf.Release.HoldChange, leaf.Release.DebitAccountID)
 	case leaf.Transfer.Capture != nil:
@@ -44,5 +48,6 @@ func decodeSealedRecord(record *kaldenv1.SealedRecord) error {
 func convertHoldChange(change *evidence.HoldChange, debitAccountID string) *kaldenv1.HoldChange {
 	return &kaldenv1.HoldChange{
 		HoldId: change.HoldID, DebitAccountId: debitAccountID, ReleasedAmount: change.Released, RemainingAmount: change.Remaining, CapturedAmount: change.Captured,
+		UpdatedAmount: change.UpdatedAmount,
 	}
 }

@@ -6,7 +6,7 @@ func init() {
 	mutations = append(mutations, []mutation{
 		{"hold_cell_ignores_version", mvccDirectory, "", "if !t.isKnownToSucceed && !t.hasCellVersion(key, expectedVersion, absenceBound) {", "if _ = absenceBound; false {"},
 		{"hold_cell_read_ignores_archive", "internal/kv/txn", "", "if answer.err != nil || purgedID == 0 {", "if true {"},
-		{"hold_is_spendable", mvccDirectory, "", "unheld, minimum := a.balance-a.held, a.terms.GetMinimum(a.minimum)", "unheld, minimum := a.balance, a.terms.GetMinimum(a.minimum)"},
+		{"hold_is_spendable", mvccDirectory, "", "unheld, minimum := a.balance-a.held, a.getDebitFloor()", "unheld, minimum := a.balance, a.getDebitFloor()"},
 		{"hold_is_captured_after_deadline", ledgerDirectory, "", "case hold.State == holdPending && !isDue:", "case hold.State == holdPending: drafted, refusal.MinStartTimestamp = draftPending(hold), math.MaxUint64; case false:"},
 		{"hold_attempt_ignores_deadline", ledgerDirectory, "", "draftPending(hold), hold.id.DueTimestamp", "draftPending(hold), math.MaxUint64"},
 		{"hold_expiry_passes_pending_holds", ledgerDirectory, "", "max(shard.floor, min(end, sealedTimestamp))", "end + uint64(time.Hour)"},

@@ -25,13 +25,16 @@ func (m *Account) admitsAdd(add txn.Add) bool {
 	} else if change >= 0 || modifiers.IsForced {
 		return m.Exists && (add.Amount == 0 || m.Status != mvcc.AccountFrozen)
 	}
-	return m.Exists && m.Status == mvcc.AccountOpen && (m.Minimum == math.MinInt64 || m.Balance-m.Held+change >= m.Minimum)
+	return m.Exists && m.Status == mvcc.AccountOpen && (m.Minimum == math.MinInt64 || m.Balance-m.Held+change >= m.GetDebitFloor())
 }
 
 func (m *Account) applyAdd(add txn.Add) {
 	modifiers := cmp.Or(add.Modifiers, &txn.Modifiers{})
 	if m.Balance, m.Held = m.Balance+add.Amount, m.Held+modifiers.HeldChange; modifiers.SetsMinimum {
 		m.Minimum = modifiers.Minimum
+	}
+	if modifiers.SetsBlocked {
+		m.Blocked = modifiers.Blocked
 	}
 	if modifiers.SetsStatus {
 		m.Status = modifiers.Status

@@ -21,15 +21,12 @@ func GetSuccessionKey(record *evidence.Record) SuccessionKey {
 	return SuccessionKey{GetPredecessorID(record), record.Transfer.Reverses != 0}
 }
 
-// GetPredecessorID returns the transfer ID that a reversal, a capture or a release names, or 0.
+// GetPredecessorID returns the transfer ID of the previous record of the hold or transfer that record changes or reverses, or 0.
 func GetPredecessorID(record *evidence.Record) uint64 {
-	switch {
-	case record.Transfer.Capture != nil:
-		return record.Transfer.Capture.PreviousID
-	case record.Release != nil:
-		return record.Release.PreviousID
+	if change := record.GetHoldChange(); change != nil {
+		return change.PreviousID
 	}
-	return record.Transfer.Reverses
+	return cmp.Or(record.Transfer.GetReversal().PreviousID, record.Transfer.Reverses)
 }
 
 // DependentsQuery selects the records that can depend on an undecided commit.

@@ -1,0 +1,85 @@
+package ledger_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+func (f *fixture) blockAmount(id string, amount int64) *kaldenv1.TransferResult {
+	f.t.Helper()
+	return f.requireReason(committed, ledger.NewUpdateAccountCall(caller, &kaldenv1.UpdateAccountRequest{RequestKey: f.newRequestKey(), Id: id, BlockedAmount: &amount, Reference: "order 17"}))
+}
+
+func TestCreditsFillTheBlockedAmountFirst(t *testing.T) {
+	f, debit := newFixture(t), newPosting("alice", "bob", 1, "EUR")
+	f.commitTransfer("bank", "alice", 100)
+	holdID := f.createHold(committed, "bob", 30, 3600).TransferId
+	block := f.blockAmount("alice", 500)
+	require.Equal(t, "order 17", f.getEvidence(block.TransferId).Reference)
+	f.requireFunds(block.CommitTimestamp-1, 100, 30, 70)
+	f.requireFunds(0, 100, 30, -430)
+	f.createHold(kaldenv1.Reason_INSUFFICIENT_FUNDS, "bob", 1, 3600)
+	f.updateHold(kaldenv1.Reason_INSUFFICIENT_FUNDS, holdID, 31)
+	f.captureHold(kaldenv1.Reason_INSUFFICIENT_FUNDS, holdID, new(int64(31)), nil)
+	f.captureHold(committed, holdID, nil, nil)
+
+	f.commitTransfer("bank", "alice", 430)
+	f.postPrivileged(kaldenv1.Reason_INSUFFICIENT_FUNDS, debit, false, "")
+	f.commitTransfer("bank", "alice", 1)
+	f.postPrivileged(committed, debit, false, "")
+	f.updateAccount(committed, "alice", kaldenv1.Account_OPEN, new(int64(1)))
+	f.postPrivileged(committed, debit, false, "")
+	f.postPrivileged(kaldenv1.Reason_INSUFFICIENT_FUNDS, debit, false, "")
+	f.postPrivileged(committed, debit, true, "")
+	f.requireFunds(0, 498, 0, -1)
+
+	f.blockAmount("alice", 0)
+	f.commitTransfer("alice", "bob", 499)
+	require.EqualValues(t, 500, f.getAlice(block.CommitTimestamp).BlockedAmount)
+}
+
+func TestLargestBlockedAmountDoesNotOverflow(t *testing.T) {
+	f := newFixture(t)
+	f.blockAmount("alice", math.MaxInt64)
+	f.blockAmount("bank", math.MaxInt64)
+	f.commitTransfer("bank", "bob", 1)
+	f.postPrivileged(committed, newPosting("alice", "bank", 1000, "EUR"), true, "")
+	f.postPrivileged(kaldenv1.Reason_INSUFFICIENT_FUNDS, newPosting("alice", "bob", 1, "EUR"), false, "")
+	f.requireFunds(0, -1000, 0, math.MinInt64)
+}
+
+func TestNewFieldsNeedTheirClusterVersion(t *testing.T) {
+	f := newFixture(t)
+	setVersion := func(version versions.Version) {
+		for _, gateway := range f.Gateways {
+			gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
+				Loop: gateway.Process, Sender: gateway.Router, Oracle: gateway.Oracle, SignRecords: gateway.RecordSigner.SignRecords, Version: versions.NewTracker(version),
+			}), gateway.RecordSigner.GetKeyID())
+		}
+	}
+	setVersion(versions.Extensions - 1)
+	f.reverseAmounts(committed, f.commitTransfer("bank", "alice", 1).TransferId)
+	transferID := f.commitTransfer("bank", "alice", 100).TransferId
+	holdID := f.createHold(committed, "bob", 10, 3600).TransferId
+	f.commitTransfer("bank", "alice", 100)
+	for _, expected := range []kaldenv1.Outcome{kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Outcome_COMMITTED} {
+		for _, call := range []ledger.Call[*kaldenv1.TransferResult]{
+			ledger.NewReverseTransferCall(caller, &kaldenv1.ReverseTransferRequest{RequestKey: "amounts", TransferId: transferID, Amounts: []int64{1}}),
+			ledger.NewReverseTransferCall(caller, &kaldenv1.ReverseTransferRequest{RequestKey: "date", TransferId: transferID, ValueDate: "2027-02-01"}),
+			ledger.NewUpdateHoldCall(caller, &kaldenv1.UpdateHoldRequest{RequestKey: "hold", HoldId: holdID, Amount: 20}),
+			ledger.NewUpdateAccountCall(caller, &kaldenv1.UpdateAccountRequest{RequestKey: "block", Id: "alice", BlockedAmount: new(int64(0))}),
+			ledger.NewUpdateAccountCall(caller, &kaldenv1.UpdateAccountRequest{RequestKey: "reference", Id: "alice", Status: kaldenv1.Account_OPEN, Reference: "review"}),
+		} {
+			result := requireResponse(f, call)
+			require.Equal(t, expected, result.Outcome, "%v", result)
+		}
+		setVersion(versions.Extensions)
+	}
+}
