@@ -13,7 +13,7 @@ import (
 // To voters that have all restarted, wall clocks that agree on a wrong time look like a long outage. A gateway that kept
 // running can tell the difference: it advances its last reading of the ledger clock by its monotonic clock. It reports
 // that time only if its own wall clock confirms it, so that no single wrong clock keeps the ledger from starting.
-// Every gateway also reports its wall clock, as a witness.
+// Every gateway also reports its wall clock, as an observer.
 
 const (
 	// Before scaling, a gateway reads the ledger clock every clockReadInterval, or every clockReportInterval while it gets
@@ -126,7 +126,7 @@ func (m *stateMachine) checkReports(wallTime, recordedTime int64) (unsetReason s
 	case options.AreReportsRequired && !m.leader.hasGatewayReport && (!isOutageShort || m.leader.unsetDuration < options.Timing.Apply(maxSilentGatewayWait)):
 		return "waiting for the time of a gateway"
 	default:
-		unsetReason = m.checkWitnesses(wallTime, recordedTime)
+		unsetReason = m.checkObservers(wallTime, recordedTime)
 	}
 	if unsetReason == "" && time.Duration(wallTime-recordedTime).Abs() > maxReportError && m.leader.unsetDuration < options.Timing.Apply(maxReportWait) {
 		return "waiting for gateways that may still have the ledger clock"

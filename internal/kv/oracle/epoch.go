@@ -157,7 +157,7 @@ func (m *stateMachine) beginEpoch(epoch uint64, clockTime int64) {
 		return
 	}
 	proposal := m.leader.proposal
-	m.clock.epoch, m.clock.offset, m.leader.proposal, m.leader.clockWitnesses = epoch, proposal.offset, nil, clockWitnesses{}
+	m.clock.epoch, m.clock.offset, m.leader.proposal, m.leader.clockObservers = epoch, proposal.offset, nil, clockObservers{}
 	m.clock.options.Logger.Info("set the ledger clock", "epoch", epoch, "ledger_time", formatTime(clockTime), "previous_time", formatTime(previousTime))
 	for index := range m.leader.deferred {
 		m.leader.deferred[index].clockTime = 0

@@ -215,7 +215,7 @@ func TestRestoredOracleChecksItsSlowClockAgainstTheGateways(t *testing.T) {
 		gateway.ClockOffset = time.Hour
 		NewClient(gateway, fake).StartClockReports(protocol.Timing{}, name, "")
 	}
-	fake.world.RunFor(2 * maxSingleWitnessWait)
+	fake.world.RunFor(2 * maxSingleObserverWait)
 	require.False(t, fake.clock.IsSet())
 	fake.process.ClockOffset = time.Hour
 	require.InDelta(t, 0, fake.getOffset(t), float64(time.Second))
@@ -232,7 +232,7 @@ func TestDelayedReportsDoNotKeepTheClockUnset(t *testing.T) {
 		reportedTime := uint64(sendTime.Add(time.Duration(index) * time.Second).UnixNano())
 		fake.machine.Read(codec.AppendUint64(codec.AppendUint64([]byte{operationReadClock}, reportedTime), reportedTime), nil, multiraft.ReadTicket{})
 	}
-	fake.world.RunFor(maxSingleWitnessWait)
+	fake.world.RunFor(maxSingleObserverWait)
 	require.True(t, fake.clock.IsSet())
 }
 
@@ -243,7 +243,7 @@ func TestObjectionOfAGatewayOnANodesMachineCounts(t *testing.T) {
 	fake.resetClock()
 	fake.changeLeader()
 	fake.clock.AddPeer("machine:7400")
-	for range 2 * maxSingleWitnessWait / clockReportInterval {
+	for range 2 * maxSingleObserverWait / clockReportInterval {
 		trueTime, answer := uint64(fake.world.GetTrueTime().UnixNano()), []byte{protocol.FrameClock}
 		for _, value := range []uint64{uint64(fake.process.GetUptime()), 0, 0, trueTime} {
 			answer = codec.AppendUint64(answer, value)

@@ -111,7 +111,7 @@ type leaderState struct {
 
 	proposal *epochProposal
 	steps    []stepRequest
-	clockWitnesses
+	clockObservers
 	// unsetReason says why no epoch has been proposed, and unsetDuration for how long.
 	unsetReason   string
 	unsetDuration time.Duration

@@ -28,7 +28,7 @@ func TestKnownBugOneRightClockOnlyDelaysWrongVoters(t *testing.T) {
 		setClockOffsets(f.Nodes, time.Hour)
 		f.startGateways(0)
 		f.startNodes(f.Nodes...)
-		f.World.RunFor(2 * maxSingleWitnessWait)
+		f.World.RunFor(2 * maxSingleObserverWait)
 		f.requireNoWrongDate()
 	})
 }

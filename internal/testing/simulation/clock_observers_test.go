@@ -68,9 +68,9 @@ func TestTwoMachinesExposeWrongVotersAfterAnOutageOfAll(t *testing.T) {
 			f.World.RunFor(time.Minute)
 			setClockOffsets(voters[test.rightVoterCount:], test.offset)
 			f.startNodes(f.Nodes...)
-			f.World.RunFor(2 * maxSingleWitnessWait)
+			f.World.RunFor(2 * maxSingleObserverWait)
 			f.startGateways(test.gatewayOffsets...)
-			f.World.RunFor(2 * maxSingleWitnessWait)
+			f.World.RunFor(2 * maxSingleObserverWait)
 			f.requireUnsetClock("other machines")
 			setClockOffsets(voters, 0)
 			f.World.RunFor(3 * time.Second)
@@ -80,7 +80,7 @@ func TestTwoMachinesExposeWrongVotersAfterAnOutageOfAll(t *testing.T) {
 }
 
 // Two voters are wrong. The third and the fourth node are right.
-func TestGatewayOnTheServerOfAWrongVoterIsNoWitness(t *testing.T) {
+func TestGatewayOnTheServerOfAWrongVoterIsNoObserver(t *testing.T) {
 	f := startClockFixture(t, 4)
 	wrongVoters := f.listVoters()[:2]
 	wrongVoters[0].bootID, f.Gateways[0].bootID = "shared", "shared"
@@ -88,7 +88,7 @@ func TestGatewayOnTheServerOfAWrongVoterIsNoWitness(t *testing.T) {
 	setClockOffsets(wrongVoters, time.Hour)
 	f.startNodes(f.Nodes...)
 	f.startGateways(time.Hour)
-	f.World.RunFor(2 * maxSingleWitnessWait)
+	f.World.RunFor(2 * maxSingleObserverWait)
 	f.requireUnsetClock("2 other machines")
 }
 
@@ -105,8 +105,8 @@ func TestOneWrongServerWithTwoAddressesDoesNotStopTheLedger(t *testing.T) {
 	f.requireTrueDates()
 }
 
-// maxSingleWitnessWait is the longest delay that one wrong clock may cause.
-const maxSingleWitnessWait = time.Minute
+// maxSingleObserverWait is the longest delay that one wrong clock may cause.
+const maxSingleObserverWait = time.Minute
 
 func TestOneWrongClockDelaysARestartByATwentiethOfTheOutage(t *testing.T) {
 	const outage = 200 * time.Second

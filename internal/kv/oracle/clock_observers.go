@@ -10,18 +10,18 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// After an outage, the wall clocks of the machines without a voter are witnesses of the voters' time. Two machines
+// After an outage, the wall clocks of the machines without a voter are observers of the voters' time. Two machines
 // that agree on another time can keep the ledger clock unset. One can only delay it, since it may be the wrong one.
 
 const (
 	// maxProbedPeerCount bounds the nodes without a replica whose wall clocks the leader reads.
 	maxProbedPeerCount = 32
-	// maxSingleWitnessWait, before scaling, gives a time service the chance to correct either side.
-	maxSingleWitnessWait = time.Minute
+	// maxSingleObserverWait, before scaling, gives a time service the chance to correct either side.
+	maxSingleObserverWait = time.Minute
 )
 
-// clockWitnesses is what one leader has learned while the clock was not set.
-type clockWitnesses struct {
+// clockObservers is what one leader has learned while the clock was not set.
+type clockObservers struct {
 	// wallClocks has the latest reading from each address, whose process may since have stopped.
 	wallClocks map[string]sample
 	// reports has the latest report of each gateway.
@@ -33,14 +33,14 @@ type clockWitnesses struct {
 	reportedDuration time.Duration
 }
 
-func (w *clockWitnesses) observeWallClock(address string, reading sample) {
+func (w *clockObservers) observeWallClock(address string, reading sample) {
 	if w.wallClocks == nil {
 		w.wallClocks = map[string]sample{}
 	}
 	w.wallClocks[address] = reading
 }
 
-func (w *clockWitnesses) replaceReport(address string, report sample) (previous sample) {
+func (w *clockObservers) replaceReport(address string, report sample) (previous sample) {
 	if w.reports == nil {
 		w.reports = map[string]sample{}
 	}
@@ -48,7 +48,7 @@ func (w *clockWitnesses) replaceReport(address string, report sample) (previous 
 	return previous
 }
 
-// AddPeer makes the node at address a possible witness.
+// AddPeer makes the node at address a possible observer.
 func (c *Clock) AddPeer(address string) { c.peers[address] = true }
 
 func (m *stateMachine) hasReplicaAt(address string) bool {
@@ -69,7 +69,7 @@ func (m *stateMachine) listProbedPeers() (addresses []string) {
 }
 
 // listMachineTimes estimates the wall time of each machine, on those with a voter as that voter's, and on others from the latest reading.
-func (m *stateMachine) listMachineTimes(wallTime int64) (voterTimes, witnessTimes []int64) {
+func (m *stateMachine) listMachineTimes(wallTime int64) (voterTimes, observerTimes []int64) {
 	voters, _ := m.clock.listVoterClocks(anySendTime)
 	var readings []machineReading
 	for _, voter := range voters {
@@ -86,11 +86,11 @@ func (m *stateMachine) listMachineTimes(wallTime int64) (voterTimes, witnessTime
 		if reading.isVoter {
 			voterTimes = append(voterTimes, reading.wallTime)
 		} else {
-			witnessTimes = append(witnessTimes, reading.wallTime)
+			observerTimes = append(observerTimes, reading.wallTime)
 		}
 	}
-	slices.Sort(witnessTimes)
-	return voterTimes, witnessTimes
+	slices.Sort(observerTimes)
+	return voterTimes, observerTimes
 }
 
 func countTimesNear(times []int64, center int64, tolerance time.Duration) (count int) {
@@ -102,21 +102,21 @@ func countTimesNear(times []int64, center int64, tolerance time.Duration) (count
 	return count
 }
 
-// checkWitnesses returns why the clock cannot start at the voters' wallTime, or "". A time counts against that if
-// more witnesses have it than have wallTime, and if the ledger clock has not already passed it.
-func (m *stateMachine) checkWitnesses(wallTime, recordedTime int64) (unsetReason string) {
-	voterTimes, witnessTimes := m.listMachineTimes(wallTime)
-	supportCount, timing := countTimesNear(witnessTimes, wallTime, maxReportError), m.clock.options.Timing
-	for _, otherTime := range witnessTimes {
-		lead, witnessCount := time.Duration(wallTime-otherTime), countTimesNear(witnessTimes, otherTime, maxWallClockSpread)
-		if lead.Abs() <= maxReportError || witnessCount <= supportCount || time.Duration(recordedTime-otherTime) > maxClockRegression {
+// checkObservers returns why the clock cannot start at the voters' wallTime, or "". A time counts against that if
+// more observers have it than have wallTime, and if the ledger clock has not already passed it.
+func (m *stateMachine) checkObservers(wallTime, recordedTime int64) (unsetReason string) {
+	voterTimes, observerTimes := m.listMachineTimes(wallTime)
+	supportCount, timing := countTimesNear(observerTimes, wallTime, maxReportError), m.clock.options.Timing
+	for _, otherTime := range observerTimes {
+		lead, observerCount := time.Duration(wallTime-otherTime), countTimesNear(observerTimes, otherTime, maxWallClockSpread)
+		if lead.Abs() <= maxReportError || observerCount <= supportCount || time.Duration(recordedTime-otherTime) > maxClockRegression {
 			continue
 		}
-		if machineCount := witnessCount + countTimesNear(voterTimes, otherTime, maxWallClockSpread); machineCount > 1 {
+		if machineCount := observerCount + countTimesNear(voterTimes, otherTime, maxWallClockSpread); machineCount > 1 {
 			return fmt.Sprintf("the voters' wall clocks read %s, but those of %d other machines %s", formatTime(wallTime), machineCount, formatTime(otherTime))
 		}
-		// The lead is at most the apparent outage, and a second witness may be about to report.
-		waitDuration := min(max(lead/silentVoterWaitDivisor, timing.Apply(maxReportWait)), timing.Apply(maxSingleWitnessWait))
+		// The lead is at most the apparent outage, and a second observer may be about to report.
+		waitDuration := min(max(lead/silentVoterWaitDivisor, timing.Apply(maxReportWait)), timing.Apply(maxSingleObserverWait))
 		if m.leader.unsetDuration < waitDuration || m.leader.hasGatewayReport && m.leader.reportedDuration < waitDuration {
 			unsetReason = fmt.Sprintf("waiting up to %s because the voters' wall clocks read %s, but that of one other machine %s",
 				waitDuration.Round(time.Millisecond), formatTime(wallTime), formatTime(otherTime))
