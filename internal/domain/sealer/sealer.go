@@ -7,6 +7,12 @@
 // it from the head, so two checkpoints can never conflict.
 //
 // All methods must be called on the loop. docs/evidence.md describes the algorithm.
+//
+// # Invariants
+//
+//  1. Records are appended in commit order, and only once every tail is closed and without locks up to the round's bound.
+//  2. Each head extends the one that it replaces.
+//  3. A checkpoint is released only from a stored head and, while a backup is attached, only after that has stored it.
 package sealer
 
 import (

@@ -2,6 +2,14 @@
 //
 // An Archiver only chooses when to send the operations of a pass. The ranges validate each of them, so any
 // number of archivers may run, stop or repeat a pass.
+//
+// # Invariants
+//
+//  1. A frozen period never changes.
+//  2. A page is copied only if a majority of the hot range's voters have its digest, and none has another.
+//  3. A period is purged only after the leader and a majority of each cold range of its span have confirmed it.
+//  4. A row that its hot range no longer has is in the archive, and its timestamp is at most the purged bound.
+//  5. Each step names its period by ID, so a repeated or delayed step changes nothing.
 package archive
 
 import (

@@ -2,6 +2,13 @@
 // Each store derives it for its own hot request replicas, from their frozen periods (replica.go), from
 // a peer or from the cold ranges (copy.go). It is not replicated, and losing any part of it only costs time.
 // docs/key-index.md has the design and the formats.
+//
+// # Invariants
+//
+//  1. A run is immutable, and has the prefix of every final row in its span and its interval of periods.
+//  2. A key is reported absent only if the runs of its partition cover all purged periods.
+//  3. A replica uses a run only if its range has had the run's last period ID.
+//  4. No replicated state depends on the index.
 package keyindex
 
 import (

@@ -4,6 +4,12 @@
 // The range replicates an upper limit. Its leader allocates below that limit from memory, as a
 // quorum-confirmed read, and a new leader starts above it. Uniqueness and order depend on no clock.
 // The ledger clock (see Clock) only decides how far a timestamp skips ahead of the previous one.
+//
+// # Invariants
+//
+//  1. Every issued timestamp is below a limit that the range has committed.
+//  2. A new leader issues only timestamps above every committed limit.
+//  3. A leader answers only after a quorum has confirmed it since the request arrived.
 package oracle
 
 import (

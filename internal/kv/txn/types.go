@@ -3,6 +3,17 @@
 //
 // Everything runs on one event loop. Deadlines are on the scale of Loop.Now. Each completion
 // callback is called exactly once, on the loop, possibly before the method that takes it returns.
+//
+// # Invariants
+//
+//  1. The request row, which is the primary, alone decides an attempt. A final row never changes.
+//  2. The primary commits only after every prewrite of the attempt is replicated.
+//  3. The commit timestamp is issued after all locks of the attempt are visible to reads.
+//  4. A resolver rolls a lock back only once the primary can no longer commit its attempt.
+//  5. A refusal is stored only if its reason held at one instant, whichever other locks commit.
+//  6. Every operation is idempotent, and may be delayed, duplicated or reordered.
+//  7. Prewrites never wait, and reservations wait only for older ones, so there is no deadlock.
+//  8. A call whose commit or refusal was sent and not answered has an unknown outcome.
 package txn
 
 import (

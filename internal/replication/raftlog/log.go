@@ -1,6 +1,13 @@
 // Package raftlog is the append-only log that all Raft groups of a store share. It stores opaque
 // batches in numbered, preallocated segment files, with one sync per batch. Recovery distinguishes
 // a torn batch, which it drops, from a damaged one, of which it reports the lost bytes.
+//
+// # Invariants
+//
+//  1. A batch is written and synced before the next one starts, so only the last batch can be torn.
+//  2. Valid sectors are synced two pages beyond a batch before it is written, so a power loss leaves no invalid sector.
+//  3. A batch is dropped as torn only if one of its sectors has the valid stamp of another write. An invalid sector is damage.
+//  4. The two manifests of a batch share no page.
 package raftlog
 
 import (
