@@ -261,6 +261,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [What the restructuring costs](cost-of-the-restructuring.md)
 - [A CPU for each event loop](cpu-affinity.md)
 - [Separate machines before the hot set](earlier-deployments.md)
+- [Separate machines with three voters](deployments-with-three-voters.md)
 - [Stalls measured on earlier commits](earlier-stalls.md)
 - [Fewer packets from a gateway](gateway-packets.md)
 - [CPU time of the gateway and the client](gateway-speed.md)
