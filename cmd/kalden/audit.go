@@ -1,9 +1,13 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -20,12 +24,36 @@ func newAuditCommand() *cobra.Command {
 		Short: "Check zero-sum, entries against evidence, and replicas against each other",
 		Args:  cobra.NoArgs,
 	}
-	runAudit := addAuditFlags(command)
+	runAudit := addAuditFlags(command, addIncrementalFlags(command))
 	return newClientCommand(command, func(_ *cobra.Command, _ []string, cluster *client.Client) error { return runAudit(cluster) })
 }
 
+type auditFunction = func(context.Context, audit.Options) (*audit.Report, error)
+
+// addIncrementalFlags returns the function that makes the audit which those flags select.
+func addIncrementalFlags(command *cobra.Command) auditFunction {
+	flags := command.Flags()
+	isIncremental := flags.Bool("incremental", false, "check all accounts, the changes since the last incremental audit, and a rotating share of all history")
+	statePath := flags.String("state", "", "`FILE` that one incremental audit leaves for the next (default: audit-state beside the cluster file)")
+	cycleLength := flags.Int("cycle-length", 90, "number of incremental audits within which all history is checked again, up to 256")
+	return func(ctx context.Context, options audit.Options) (*audit.Report, error) {
+		if !*isIncremental {
+			if flags.Changed("state") || flags.Changed("cycle-length") {
+				return nil, errors.New("--state and --cycle-length need --incremental")
+			}
+			return audit.Run(ctx, options)
+		}
+		clusterPath, err := getClusterPath(command)
+		if err != nil {
+			return nil, err
+		}
+		path := cmp.Or(*statePath, filepath.Join(filepath.Dir(clusterPath), "audit-state"))
+		return audit.RunIncremental(ctx, audit.IncrementalOptions{Options: options, StatePath: path, CycleLength: *cycleLength})
+	}
+}
+
 // addAuditFlags returns the function that runs an audit with those flags, and prints its report.
-func addAuditFlags(command *cobra.Command) func(*client.Client) error {
+func addAuditFlags(command *cobra.Command, runAudit auditFunction) func(*client.Client) error {
 	addKeyFlag(addNoWaitFlag(command))
 	rowsPerSecond := command.Flags().Int("rate", 200_000, "rows to read per second, at most")
 	// The default disturbs transfers least. Raise it, with --rate, on many nodes: journal/scale.md has the gain.
@@ -41,7 +69,7 @@ func addAuditFlags(command *cobra.Command) func(*client.Client) error {
 		}
 		var progress stageProgress
 		var doneCount int64
-		report, err := audit.Run(command.Context(), audit.Options{
+		report, err := runAudit(command.Context(), audit.Options{
 			Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
 			Concurrency: *concurrency, ReportProgress: func(rowCount int) {
 				doneCount += int64(rowCount)
@@ -68,11 +96,20 @@ func printAuditReport(output io.Writer, report *audit.Report) {
 	for _, currency := range slices.Sorted(maps.Keys(report.Totals)) {
 		fmt.Fprintf(output, "Total in %s\t%s\n", currency, report.Totals[currency])
 	}
+	if progress := report.Incremental; progress != nil && progress.PreviousTimestamp != 0 {
+		fmt.Fprintf(output, "Changes since\t%s\nOlder rows and records\t%d\n", formatTimestamp(progress.PreviousTimestamp), progress.OldRowCount)
+		if report.IsConsistent {
+			fmt.Fprintf(output, "Current cycle\t%.1f%% of all history, %d audits remain\n", progress.CyclePercent, progress.RemainingAuditCount)
+		}
+		fmt.Fprintf(output, "All history last checked\tat or after %s\n", formatTimestamp(progress.CoveredTimestamp))
+	}
 	fmt.Fprintf(output, "Replicas compared\t%d of %d, in %d ranges\n\n", report.ReplicaCount-report.UncheckedReplicaCount, report.ReplicaCount, report.RangeCount)
 	for _, problem := range report.Problems {
 		fmt.Fprintln(output, "PROBLEM:", problem)
 	}
-	if report.IsConsistent {
+	if report.IsConsistent && report.Incremental != nil && report.Incremental.PreviousTimestamp != 0 {
+		fmt.Fprintln(output, "PASSED: balances sum to zero; all accounts, the changes and this share of the history match the sealed log.")
+	} else if report.IsConsistent {
 		fmt.Fprintln(output, "PASSED: balances sum to zero, accounts and entries match the sealed log, and the compared replicas are identical.")
 	}
 }

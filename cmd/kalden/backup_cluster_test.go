@@ -57,3 +57,8 @@ func TestDetachedBackupDelaysNothingAndNeedsAllowFork(t *testing.T) {
 	requireKaldenFailure(t, "was not attached", restoreArgs...)
 	runKalden(t, append(restoreArgs, "--allow-fork")...)
 }
+
+func TestStateSnapshotsInADirectory(t *testing.T) {
+	t.Parallel()
+	checkStateSnapshots(t, t.TempDir())
+}

@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
@@ -188,4 +190,16 @@ func TestWriterWhoseLockWriteFailsIsRefusedWithS3(t *testing.T) {
 	proxied, err := objectstore.Open(t.Context(), "s3://contended", options)
 	require.NoError(t, err)
 	require.ErrorIs(t, objectstore.RunAsOnlyWriter(proxied, func(objectstore.Store) error { return nil }), objectstore.ErrLocked)
+}
+
+func TestStateSnapshotsWithS3(t *testing.T) {
+	t.Parallel()
+	options, storeCount := createBucket(t, "snapshots"), 0
+	checkStateSnapshots(t, "s3://snapshots/bank", "--s3-endpoint="+options.Endpoint)
+	backuptest.CheckSnapshotFailures(t, func() objectstore.Store {
+		storeCount++
+		store, err := objectstore.Open(t.Context(), "s3://snapshots/failure-"+strconv.Itoa(storeCount), options)
+		require.NoError(t, err)
+		return store
+	})
 }

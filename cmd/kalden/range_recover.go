@@ -14,6 +14,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/operations/audit"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/restore"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
@@ -55,7 +56,7 @@ func newRangeRecoverCommand() *cobra.Command {
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "list the ranges and their survivors, and change nothing")
 	skipsAudit := command.Flags().Bool("no-audit", false, "end once the ranges serve, without the audit")
-	r, runAudit := addRecoveryFlags(command), addAuditFlags(command)
+	r, runAudit := addRecoveryFlags(command), addAuditFlags(command, audit.Run)
 	return newClientCommand(command, func(command *cobra.Command, lostNodes []string, cluster *client.Client) error {
 		// A step has no deadline, so it would wait forever for a gateway that is down.
 		if _, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{}); err != nil {

@@ -63,6 +63,36 @@ func (p Page) ParseLeaves() (records []evidence.Leaf, err error) {
 	return records, nil
 }
 
+// SeekIndex sets the cursor to index without reading the earlier records. The next read verifies it.
+func (r *Reader) SeekIndex(ctx context.Context, index uint64) error {
+	treeSize := r.Checkpoint.TreeSize
+	if r.Cursor = (Cursor{}); index > treeSize {
+		return fmt.Errorf("cannot seek index %d of a checkpoint with tree_size=%d", index, treeSize)
+	}
+	// The proof of an odd size has the path of its last leaf, whose left siblings are the subtrees before that leaf.
+	if evenIndex := min(index, max(treeSize, 2)-2) &^ 1; evenIndex > 0 {
+		proof, err := r.fetchProof(ctx, evenIndex+1)
+		if err != nil {
+			return err
+		}
+		for width := treeSize; r.Cursor.Size < evenIndex; proof = proof[:len(proof)-1] {
+			if len(proof) == 0 {
+				return fmt.Errorf("the first %d records %w", evenIndex, ErrMismatch)
+			}
+			if height := bits.Len64(width-1) - 1; evenIndex < r.Cursor.Size+1<<height {
+				width = 1 << height
+			} else {
+				r.Cursor.AppendSubtree(height, proof[len(proof)-1], nil)
+				width -= 1 << height
+			}
+		}
+	}
+	if r.Cursor.Size == index {
+		return nil
+	}
+	return r.VisitLeaves(ctx, index, func([][]byte) error { return nil })
+}
+
 // VisitLeaves calls visit for each page up to endIndex, in order.
 func (r *Reader) VisitLeaves(ctx context.Context, endIndex uint64, visit func(leaves [][]byte) error) error {
 	return ReadPages(ctx, r, endIndex, func(page Page) ([][]byte, error) { return page.Leaves, nil },

@@ -124,3 +124,15 @@ func TestAlteredCursorIsRefused(t *testing.T) {
 		require.ErrorContains(t, new(logreader.Cursor).UnmarshalText(altered), "was altered")
 	}
 }
+
+func TestSeekIndexYieldsTheCursorOfTheHashTiles(t *testing.T) {
+	for _, treeSize := range []int{0, 1, 2, 3, 64, 77, 78} {
+		snapshot, _ := exportLeaves(t, treeSize)
+		reader := openReader(t, snapshot, 0)
+		for index := range uint64(treeSize + 1) {
+			require.NoError(t, reader.SeekIndex(t.Context(), index))
+			require.Equal(t, openReader(t, snapshot, index).Cursor, reader.Cursor, "tree_size=%d index=%d", treeSize, index)
+		}
+		require.ErrorContains(t, reader.SeekIndex(t.Context(), uint64(treeSize+1)), "cannot seek")
+	}
+}

@@ -1016,9 +1016,14 @@ type AuditScanRequest struct {
 	// Divides the rows into this many disjoint segments, up to 256, which can be read concurrently. 0 means 1.
 	SegmentCount uint32 `protobuf:"varint,3,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	// The segment to read, from 0.
-	SegmentIndex  uint32 `protobuf:"varint,4,opt,name=segment_index,json=segmentIndex,proto3" json:"segment_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SegmentIndex uint32 `protobuf:"varint,4,opt,name=segment_index,json=segmentIndex,proto3" json:"segment_index,omitempty"`
+	// With segment_count 256, these divide the segment further, into up to 256 parts. ScanRequestCopies has no parts.
+	PartCount uint32 `protobuf:"varint,5,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	PartIndex uint32 `protobuf:"varint,6,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	// Only for ScanRequestCopies. If set, it selects the attempts that started from then up to `timestamp`, whenever they became final.
+	MinStartTimestamp uint64 `protobuf:"varint,7,opt,name=min_start_timestamp,json=minStartTimestamp,proto3" json:"min_start_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AuditScanRequest) Reset() {
@@ -1075,6 +1080,27 @@ func (x *AuditScanRequest) GetSegmentCount() uint32 {
 func (x *AuditScanRequest) GetSegmentIndex() uint32 {
 	if x != nil {
 		return x.SegmentIndex
+	}
+	return 0
+}
+
+func (x *AuditScanRequest) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *AuditScanRequest) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
+func (x *AuditScanRequest) GetMinStartTimestamp() uint64 {
+	if x != nil {
+		return x.MinStartTimestamp
 	}
 	return 0
 }
@@ -1722,17 +1748,280 @@ func (x *ScanRequestsResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+type ReadAuditRowsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The snapshot. Required.
+	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The lowest commit timestamp of the entries.
+	MinTimestamp   uint64                `protobuf:"varint,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	AccountIds     []string              `protobuf:"bytes,3,rep,name=account_ids,json=accountIds,proto3" json:"account_ids,omitempty"`
+	Entries        []*AuditEntrySelector `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	RequestDigests [][]byte              `protobuf:"bytes,5,rep,name=request_digests,json=requestDigests,proto3" json:"request_digests,omitempty"`
+	Cells          []*AuditCellKey       `protobuf:"bytes,6,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReadAuditRowsRequest) Reset() {
+	*x = ReadAuditRowsRequest{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAuditRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAuditRowsRequest) ProtoMessage() {}
+
+func (x *ReadAuditRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAuditRowsRequest.ProtoReflect.Descriptor instead.
+func (*ReadAuditRowsRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReadAuditRowsRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ReadAuditRowsRequest) GetMinTimestamp() uint64 {
+	if x != nil {
+		return x.MinTimestamp
+	}
+	return 0
+}
+
+func (x *ReadAuditRowsRequest) GetAccountIds() []string {
+	if x != nil {
+		return x.AccountIds
+	}
+	return nil
+}
+
+func (x *ReadAuditRowsRequest) GetEntries() []*AuditEntrySelector {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReadAuditRowsRequest) GetRequestDigests() [][]byte {
+	if x != nil {
+		return x.RequestDigests
+	}
+	return nil
+}
+
+func (x *ReadAuditRowsRequest) GetCells() []*AuditCellKey {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+// The first `count` entries of an account from `min_timestamp` on.
+type AuditEntrySelector struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AccountId     string                 `protobuf:"bytes,1,opt,name=account_id,json=accountId,proto3" json:"account_id,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditEntrySelector) Reset() {
+	*x = AuditEntrySelector{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditEntrySelector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditEntrySelector) ProtoMessage() {}
+
+func (x *AuditEntrySelector) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditEntrySelector.ProtoReflect.Descriptor instead.
+func (*AuditEntrySelector) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AuditEntrySelector) GetAccountId() string {
+	if x != nil {
+		return x.AccountId
+	}
+	return ""
+}
+
+func (x *AuditEntrySelector) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type AuditCellKey struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RecordId uint64                 `protobuf:"varint,1,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
+	// The expiry timestamp of a hold, or the index of a reversal.
+	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditCellKey) Reset() {
+	*x = AuditCellKey{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditCellKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditCellKey) ProtoMessage() {}
+
+func (x *AuditCellKey) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditCellKey.ProtoReflect.Descriptor instead.
+func (*AuditCellKey) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *AuditCellKey) GetRecordId() uint64 {
+	if x != nil {
+		return x.RecordId
+	}
+	return 0
+}
+
+func (x *AuditCellKey) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+// The rows that exist, in the order of the request. Cells are in their latest version.
+type ReadAuditRowsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      []*AuditAccount        `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Entries       []*AuditEntry          `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Requests      []*AuditRequest        `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
+	Cells         []*AuditCell           `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadAuditRowsResponse) Reset() {
+	*x = ReadAuditRowsResponse{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAuditRowsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAuditRowsResponse) ProtoMessage() {}
+
+func (x *ReadAuditRowsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAuditRowsResponse.ProtoReflect.Descriptor instead.
+func (*ReadAuditRowsResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ReadAuditRowsResponse) GetAccounts() []*AuditAccount {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ReadAuditRowsResponse) GetEntries() []*AuditEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReadAuditRowsResponse) GetRequests() []*AuditRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *ReadAuditRowsResponse) GetCells() []*AuditCell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 type ComputeChecksumsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the first range.
-	PageToken     []byte `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken []byte `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// The most ranges in the page. 0, or a value above 256, means 256.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ComputeChecksumsRequest) Reset() {
 	*x = ComputeChecksumsRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +2033,7 @@ func (x *ComputeChecksumsRequest) String() string {
 func (*ComputeChecksumsRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +2046,7 @@ func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ComputeChecksumsRequest) GetPageToken() []byte {
@@ -1765,6 +2054,13 @@ func (x *ComputeChecksumsRequest) GetPageToken() []byte {
 		return x.PageToken
 	}
 	return nil
+}
+
+func (x *ComputeChecksumsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
 }
 
 type ReplicaChecksum struct {
@@ -1778,7 +2074,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[24]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2086,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[24]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2099,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -1830,7 +2126,7 @@ type RangeChecksums struct {
 
 func (x *RangeChecksums) Reset() {
 	*x = RangeChecksums{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[25]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2138,7 @@ func (x *RangeChecksums) String() string {
 func (*RangeChecksums) ProtoMessage() {}
 
 func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[25]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2151,7 @@ func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeChecksums.ProtoReflect.Descriptor instead.
 func (*RangeChecksums) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RangeChecksums) GetRangeId() uint64 {
@@ -1884,7 +2180,7 @@ type ComputeChecksumsResponse struct {
 
 func (x *ComputeChecksumsResponse) Reset() {
 	*x = ComputeChecksumsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2192,7 @@ func (x *ComputeChecksumsResponse) String() string {
 func (*ComputeChecksumsResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2205,7 @@ func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ComputeChecksumsResponse) GetRanges() []*RangeChecksums {
@@ -2021,13 +2317,18 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
 	"transferId\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"\x99\x01\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"\x87\x02\n" +
 	"\x10AuditScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12#\n" +
 	"\rsegment_count\x18\x03 \x01(\rR\fsegmentCount\x12#\n" +
-	"\rsegment_index\x18\x04 \x01(\rR\fsegmentIndex\"\xda\x02\n" +
+	"\rsegment_index\x18\x04 \x01(\rR\fsegmentIndex\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x05 \x01(\rR\tpartCount\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\x06 \x01(\rR\tpartIndex\x12.\n" +
+	"\x13min_start_timestamp\x18\a \x01(\x04R\x11minStartTimestamp\"\xda\x02\n" +
 	"\fAuditAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
@@ -2085,10 +2386,31 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\fR\x06reason\"s\n" +
 	"\x14ScanRequestsResponse\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.kalden.v1.AuditRequestR\brequests\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"8\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x8b\x02\n" +
+	"\x14ReadAuditRowsRequest\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
+	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12\x1f\n" +
+	"\vaccount_ids\x18\x03 \x03(\tR\n" +
+	"accountIds\x127\n" +
+	"\aentries\x18\x04 \x03(\v2\x1d.kalden.v1.AuditEntrySelectorR\aentries\x12'\n" +
+	"\x0frequest_digests\x18\x05 \x03(\fR\x0erequestDigests\x12-\n" +
+	"\x05cells\x18\x06 \x03(\v2\x17.kalden.v1.AuditCellKeyR\x05cells\"I\n" +
+	"\x12AuditEntrySelector\x12\x1d\n" +
+	"\n" +
+	"account_id\x18\x01 \x01(\tR\taccountId\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"G\n" +
+	"\fAuditCellKey\x12\x1b\n" +
+	"\trecord_id\x18\x01 \x01(\x04R\brecordId\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xde\x01\n" +
+	"\x15ReadAuditRowsResponse\x123\n" +
+	"\baccounts\x18\x01 \x03(\v2\x17.kalden.v1.AuditAccountR\baccounts\x12/\n" +
+	"\aentries\x18\x02 \x03(\v2\x15.kalden.v1.AuditEntryR\aentries\x123\n" +
+	"\brequests\x18\x03 \x03(\v2\x17.kalden.v1.AuditRequestR\brequests\x12*\n" +
+	"\x05cells\x18\x04 \x03(\v2\x14.kalden.v1.AuditCellR\x05cells\"U\n" +
 	"\x17ComputeChecksumsRequest\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x01 \x01(\fR\tpageToken\"G\n" +
+	"page_token\x18\x01 \x01(\fR\tpageToken\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"G\n" +
 	"\x0fReplicaChecksum\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\tR\bchecksum\"c\n" +
@@ -2097,8 +2419,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x1a.kalden.v1.ReplicaChecksumR\breplicas\"u\n" +
 	"\x18ComputeChecksumsResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RangeChecksumsR\x06ranges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xc5\n" +
-	"\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xb9\v\n" +
 	"\bEvidence\x12e\n" +
 	"\rGetCheckpoint\x12\x1f.kalden.v1.GetCheckpointRequest\x1a\x1b.kalden.v1.SignedCheckpoint\"\x16\x82\xd3\xe4\x93\x02\x10\x12\x0e/v1/checkpoint\x12}\n" +
 	"\x13GetConsistencyProof\x12%.kalden.v1.GetConsistencyProofRequest\x1a\x1b.kalden.v1.ConsistencyProof\"\"\x82\xd3\xe4\x93\x02\x1c\x12\x1a/v1/checkpoint/consistency\x12s\n" +
@@ -2110,7 +2431,8 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\fScanAccounts\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanAccountsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/accounts\x12e\n" +
 	"\vScanEntries\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1e.kalden.v1.ScanEntriesResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/audit/entries\x12h\n" +
 	"\fScanRequests\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/requests\x12s\n" +
-	"\x11ScanRequestCopies\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/audit/request-copies\x12_\n" +
+	"\x11ScanRequestCopies\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/audit/request-copies\x12r\n" +
+	"\rReadAuditRows\x12\x1f.kalden.v1.ReadAuditRowsRequest\x1a .kalden.v1.ReadAuditRowsResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/audit/rows:read\x12_\n" +
 	"\tScanCells\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1c.kalden.v1.ScanCellsResponse\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/audit/cells\x12{\n" +
 	"\x10ComputeChecksums\x12\".kalden.v1.ComputeChecksumsRequest\x1a#.kalden.v1.ComputeChecksumsResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/audit/checksumsBH\n" +
 	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
@@ -2127,7 +2449,7 @@ func file_kalden_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_evidence_proto_rawDescData
 }
 
-var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*GetCheckpointRequest)(nil),       // 0: kalden.v1.GetCheckpointRequest
 	(*SignedCheckpoint)(nil),           // 1: kalden.v1.SignedCheckpoint
@@ -2152,66 +2474,78 @@ var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*ScanCellsResponse)(nil),          // 20: kalden.v1.ScanCellsResponse
 	(*AuditRequest)(nil),               // 21: kalden.v1.AuditRequest
 	(*ScanRequestsResponse)(nil),       // 22: kalden.v1.ScanRequestsResponse
-	(*ComputeChecksumsRequest)(nil),    // 23: kalden.v1.ComputeChecksumsRequest
-	(*ReplicaChecksum)(nil),            // 24: kalden.v1.ReplicaChecksum
-	(*RangeChecksums)(nil),             // 25: kalden.v1.RangeChecksums
-	(*ComputeChecksumsResponse)(nil),   // 26: kalden.v1.ComputeChecksumsResponse
-	(*Posting)(nil),                    // 27: kalden.v1.Posting
-	(*OpenAccountRequest)(nil),         // 28: kalden.v1.OpenAccountRequest
-	(*CreateHoldRequest)(nil),          // 29: kalden.v1.CreateHoldRequest
-	(*UpdateAccountRequest)(nil),       // 30: kalden.v1.UpdateAccountRequest
-	(Account_Status)(0),                // 31: kalden.v1.Account.Status
-	(*Entry)(nil),                      // 32: kalden.v1.Entry
-	(Hold_State)(0),                    // 33: kalden.v1.Hold.State
-	(Outcome)(0),                       // 34: kalden.v1.Outcome
+	(*ReadAuditRowsRequest)(nil),       // 23: kalden.v1.ReadAuditRowsRequest
+	(*AuditEntrySelector)(nil),         // 24: kalden.v1.AuditEntrySelector
+	(*AuditCellKey)(nil),               // 25: kalden.v1.AuditCellKey
+	(*ReadAuditRowsResponse)(nil),      // 26: kalden.v1.ReadAuditRowsResponse
+	(*ComputeChecksumsRequest)(nil),    // 27: kalden.v1.ComputeChecksumsRequest
+	(*ReplicaChecksum)(nil),            // 28: kalden.v1.ReplicaChecksum
+	(*RangeChecksums)(nil),             // 29: kalden.v1.RangeChecksums
+	(*ComputeChecksumsResponse)(nil),   // 30: kalden.v1.ComputeChecksumsResponse
+	(*Posting)(nil),                    // 31: kalden.v1.Posting
+	(*OpenAccountRequest)(nil),         // 32: kalden.v1.OpenAccountRequest
+	(*CreateHoldRequest)(nil),          // 33: kalden.v1.CreateHoldRequest
+	(*UpdateAccountRequest)(nil),       // 34: kalden.v1.UpdateAccountRequest
+	(Account_Status)(0),                // 35: kalden.v1.Account.Status
+	(*Entry)(nil),                      // 36: kalden.v1.Entry
+	(Hold_State)(0),                    // 37: kalden.v1.Hold.State
+	(Outcome)(0),                       // 38: kalden.v1.Outcome
 }
 var file_kalden_v1_evidence_proto_depIdxs = []int32{
-	27, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
-	28, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
-	29, // 2: kalden.v1.SealedRecord.hold:type_name -> kalden.v1.CreateHoldRequest
+	31, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
+	32, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
+	33, // 2: kalden.v1.SealedRecord.hold:type_name -> kalden.v1.CreateHoldRequest
 	8,  // 3: kalden.v1.SealedRecord.hold_change:type_name -> kalden.v1.HoldChange
-	30, // 4: kalden.v1.SealedRecord.update:type_name -> kalden.v1.UpdateAccountRequest
+	34, // 4: kalden.v1.SealedRecord.update:type_name -> kalden.v1.UpdateAccountRequest
 	7,  // 5: kalden.v1.ListSealedRecordsResponse.records:type_name -> kalden.v1.SealedRecord
 	1,  // 6: kalden.v1.ListSealedRecordsResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
-	31, // 7: kalden.v1.AuditAccount.status:type_name -> kalden.v1.Account.Status
+	35, // 7: kalden.v1.AuditAccount.status:type_name -> kalden.v1.Account.Status
 	15, // 8: kalden.v1.ScanAccountsResponse.accounts:type_name -> kalden.v1.AuditAccount
-	32, // 9: kalden.v1.AuditEntry.details:type_name -> kalden.v1.Entry
+	36, // 9: kalden.v1.AuditEntry.details:type_name -> kalden.v1.Entry
 	17, // 10: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
-	33, // 11: kalden.v1.AuditCell.state:type_name -> kalden.v1.Hold.State
+	37, // 11: kalden.v1.AuditCell.state:type_name -> kalden.v1.Hold.State
 	19, // 12: kalden.v1.ScanCellsResponse.cells:type_name -> kalden.v1.AuditCell
-	34, // 13: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
+	38, // 13: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
 	21, // 14: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
-	24, // 15: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
-	25, // 16: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
-	0,  // 17: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
-	2,  // 18: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
-	4,  // 19: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
-	6,  // 20: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
-	10, // 21: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
-	12, // 22: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
-	14, // 23: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
-	14, // 24: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
-	14, // 25: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
-	14, // 26: kalden.v1.Evidence.ScanRequestCopies:input_type -> kalden.v1.AuditScanRequest
-	14, // 27: kalden.v1.Evidence.ScanCells:input_type -> kalden.v1.AuditScanRequest
-	23, // 28: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
-	1,  // 29: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
-	3,  // 30: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
-	5,  // 31: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
-	9,  // 32: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
-	11, // 33: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
-	13, // 34: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
-	16, // 35: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
-	18, // 36: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
-	22, // 37: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
-	22, // 38: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
-	20, // 39: kalden.v1.Evidence.ScanCells:output_type -> kalden.v1.ScanCellsResponse
-	26, // 40: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
-	29, // [29:41] is the sub-list for method output_type
-	17, // [17:29] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	24, // 15: kalden.v1.ReadAuditRowsRequest.entries:type_name -> kalden.v1.AuditEntrySelector
+	25, // 16: kalden.v1.ReadAuditRowsRequest.cells:type_name -> kalden.v1.AuditCellKey
+	15, // 17: kalden.v1.ReadAuditRowsResponse.accounts:type_name -> kalden.v1.AuditAccount
+	17, // 18: kalden.v1.ReadAuditRowsResponse.entries:type_name -> kalden.v1.AuditEntry
+	21, // 19: kalden.v1.ReadAuditRowsResponse.requests:type_name -> kalden.v1.AuditRequest
+	19, // 20: kalden.v1.ReadAuditRowsResponse.cells:type_name -> kalden.v1.AuditCell
+	28, // 21: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
+	29, // 22: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
+	0,  // 23: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
+	2,  // 24: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
+	4,  // 25: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
+	6,  // 26: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
+	10, // 27: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
+	12, // 28: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
+	14, // 29: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
+	14, // 30: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
+	14, // 31: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
+	14, // 32: kalden.v1.Evidence.ScanRequestCopies:input_type -> kalden.v1.AuditScanRequest
+	23, // 33: kalden.v1.Evidence.ReadAuditRows:input_type -> kalden.v1.ReadAuditRowsRequest
+	14, // 34: kalden.v1.Evidence.ScanCells:input_type -> kalden.v1.AuditScanRequest
+	27, // 35: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
+	1,  // 36: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
+	3,  // 37: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
+	5,  // 38: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
+	9,  // 39: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
+	11, // 40: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
+	13, // 41: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
+	16, // 42: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
+	18, // 43: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
+	22, // 44: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
+	22, // 45: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
+	26, // 46: kalden.v1.Evidence.ReadAuditRows:output_type -> kalden.v1.ReadAuditRowsResponse
+	20, // 47: kalden.v1.Evidence.ScanCells:output_type -> kalden.v1.ScanCellsResponse
+	30, // 48: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
+	36, // [36:49] is the sub-list for method output_type
+	23, // [23:36] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_evidence_proto_init() }
@@ -2226,7 +2560,7 @@ func file_kalden_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_evidence_proto_rawDesc), len(file_kalden_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Evidence_ScanEntries_FullMethodName         = "/kalden.v1.Evidence/ScanEntries"
 	Evidence_ScanRequests_FullMethodName        = "/kalden.v1.Evidence/ScanRequests"
 	Evidence_ScanRequestCopies_FullMethodName   = "/kalden.v1.Evidence/ScanRequestCopies"
+	Evidence_ReadAuditRows_FullMethodName       = "/kalden.v1.Evidence/ReadAuditRows"
 	Evidence_ScanCells_FullMethodName           = "/kalden.v1.Evidence/ScanCells"
 	Evidence_ComputeChecksums_FullMethodName    = "/kalden.v1.Evidence/ComputeChecksums"
 )
@@ -62,6 +63,8 @@ type EvidenceClient interface {
 	ScanRequests(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error)
 	// Reads one page of the evidence table's copies of refusals and cancellations, at a sealed snapshot.
 	ScanRequestCopies(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error)
+	// Reads up to 1,024 rows of those tables by their keys, at a sealed snapshot.
+	ReadAuditRows(ctx context.Context, in *ReadAuditRowsRequest, opts ...grpc.CallOption) (*ReadAuditRowsResponse, error)
 	// Reads one page of the rows of holds and reversed transfers, each in its latest version.
 	ScanCells(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanCellsResponse, error)
 	// Has the live replicas of each range of one page hash their data at the same log index.
@@ -176,6 +179,16 @@ func (c *evidenceClient) ScanRequestCopies(ctx context.Context, in *AuditScanReq
 	return out, nil
 }
 
+func (c *evidenceClient) ReadAuditRows(ctx context.Context, in *ReadAuditRowsRequest, opts ...grpc.CallOption) (*ReadAuditRowsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadAuditRowsResponse)
+	err := c.cc.Invoke(ctx, Evidence_ReadAuditRows_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *evidenceClient) ScanCells(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanCellsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanCellsResponse)
@@ -225,6 +238,8 @@ type EvidenceServer interface {
 	ScanRequests(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error)
 	// Reads one page of the evidence table's copies of refusals and cancellations, at a sealed snapshot.
 	ScanRequestCopies(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error)
+	// Reads up to 1,024 rows of those tables by their keys, at a sealed snapshot.
+	ReadAuditRows(context.Context, *ReadAuditRowsRequest) (*ReadAuditRowsResponse, error)
 	// Reads one page of the rows of holds and reversed transfers, each in its latest version.
 	ScanCells(context.Context, *AuditScanRequest) (*ScanCellsResponse, error)
 	// Has the live replicas of each range of one page hash their data at the same log index.
@@ -268,6 +283,9 @@ func (UnimplementedEvidenceServer) ScanRequests(context.Context, *AuditScanReque
 }
 func (UnimplementedEvidenceServer) ScanRequestCopies(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanRequestCopies not implemented")
+}
+func (UnimplementedEvidenceServer) ReadAuditRows(context.Context, *ReadAuditRowsRequest) (*ReadAuditRowsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadAuditRows not implemented")
 }
 func (UnimplementedEvidenceServer) ScanCells(context.Context, *AuditScanRequest) (*ScanCellsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanCells not implemented")
@@ -476,6 +494,24 @@ func _Evidence_ScanRequestCopies_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Evidence_ReadAuditRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadAuditRowsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EvidenceServer).ReadAuditRows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Evidence_ReadAuditRows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EvidenceServer).ReadAuditRows(ctx, req.(*ReadAuditRowsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Evidence_ScanCells_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AuditScanRequest)
 	if err := dec(in); err != nil {
@@ -558,6 +594,10 @@ var Evidence_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ScanRequestCopies",
 			Handler:    _Evidence_ScanRequestCopies_Handler,
+		},
+		{
+			MethodName: "ReadAuditRows",
+			Handler:    _Evidence_ReadAuditRows_Handler,
 		},
 		{
 			MethodName: "ScanCells",

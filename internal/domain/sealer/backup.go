@@ -86,7 +86,7 @@ func (s *Sealer) ScanUncommittedRequests(
 	if request.MaxTimestamp < max(request.MinTimestamp, 1) {
 		return nil, fmt.Errorf("%w: max_timestamp=%d is zero or below min_timestamp=%d", ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp)
 	}
-	if err := s.checkSealed(task, "max_timestamp", request.MaxTimestamp, deadline); err != nil {
+	if err := s.CheckSealed(task, "max_timestamp", request.MaxTimestamp, deadline); err != nil {
 		return nil, err
 	}
 	uncommittedFrom := cmp.Or(s.head.UncommittedFrom, math.MaxUint64)

@@ -19,8 +19,8 @@ func (s *Sealer) ReadUncommittedFrom(task *eventloop.Task, deadline time.Duratio
 	return cmp.Or(s.head.UncommittedFrom, math.MaxUint64), err
 }
 
-// checkSealed fails with ErrInvalidArgument, naming field, unless the log is sealed up to timestamp.
-func (s *Sealer) checkSealed(task *eventloop.Task, field string, timestamp uint64, deadline time.Duration) (err error) {
+// CheckSealed fails with ErrInvalidArgument, naming field, unless the log is sealed up to timestamp.
+func (s *Sealer) CheckSealed(task *eventloop.Task, field string, timestamp uint64, deadline time.Duration) (err error) {
 	if s.head.Timestamp < timestamp {
 		_, err = s.ReadHead(task, deadline)
 	}
@@ -31,9 +31,9 @@ func (s *Sealer) checkSealed(task *eventloop.Task, field string, timestamp uint6
 }
 
 // ScanRequestCopies reads a page of the refusals and cancellations that started in one segment of a sealed
-// snapshot. The segments divide the time since the first record equally.
+// snapshot. The segments divide the time since the first record, or since MinStartTimestamp, equally.
 func (s *Sealer) ScanRequestCopies(task *eventloop.Task, request *kaldenv1.AuditScanRequest, deadline time.Duration) (page txn.Page[txn.UncommittedRequest], err error) {
-	if err := s.checkSealed(task, "timestamp", request.Timestamp, deadline); err != nil {
+	if err := s.CheckSealed(task, "timestamp", request.Timestamp, deadline); err != nil {
 		return page, err
 	}
 	firstTimestamp, err := s.readFirstTransferID(task, deadline)
@@ -41,8 +41,8 @@ func (s *Sealer) ScanRequestCopies(task *eventloop.Task, request *kaldenv1.Audit
 		return page, err
 	}
 	count := uint64(max(1, request.SegmentCount))
-	length := (request.Timestamp - min(firstTimestamp, request.Timestamp)) / count
-	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: 1, Timestamp: request.Timestamp - (count-1-uint64(request.SegmentIndex))*length}
+	length := (request.Timestamp - min(max(firstTimestamp, request.MinStartTimestamp), request.Timestamp)) / count
+	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: max(request.MinStartTimestamp, 1), Timestamp: request.Timestamp - (count-1-uint64(request.SegmentIndex))*length}
 	if request.SegmentIndex > 0 {
 		scan.MinTimestamp = scan.Timestamp - length + 1
 	}

@@ -1,6 +1,6 @@
 // Package audit checks a running cluster through its API: that balances sum to zero at one
 // snapshot, that accounts, entries, holds, reversals and request outcomes are exactly those that the evidence
-// implies, and that the replicas of each range are identical.
+// implies, and that the replicas of each range are identical. RunIncremental spreads these checks over many runs.
 package audit
 
 import (
@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,6 +61,8 @@ type Report struct {
 	// UncheckedReplicaCount counts the replicas that did not answer, because their node is down.
 	UncheckedReplicaCount int      `json:"unchecked_replica_count"`
 	Problems              []string `json:"problems"`
+	// Incremental is set by RunIncremental.
+	Incremental *Progress `json:"incremental,omitempty"`
 }
 
 func (r *Report) addProblem(format string, arguments ...any) {
@@ -74,6 +77,15 @@ func (r *Report) addProblems(other *Report) {
 	}
 }
 
+// addReport adds the problems and the counts of a page.
+func (r *Report) addReport(other *Report) {
+	r.addProblems(other)
+	r.RecordCount += other.RecordCount
+	r.EntryCount += other.EntryCount
+	r.RequestCount += other.RequestCount
+	r.CellCount += other.CellCount
+}
+
 type auditor struct {
 	Options
 	checkpoint evidence.Checkpoint
@@ -82,6 +94,8 @@ type auditor struct {
 	terms   termsTable
 	details detailsTable
 	cells   scratchTable
+	// observeFact, if not nil, receives each fact of compareWithLog once, concurrently.
+	observeFact func(fact, int)
 	// visitMutex is held while a page is visited.
 	visitMutex sync.Mutex
 	// pageCount counts the pages that have arrived.
@@ -90,6 +104,19 @@ type auditor struct {
 
 // Run audits the cluster. An error means that the audit could not finish; inconsistencies are in the report.
 func Run(ctx context.Context, options Options) (*Report, error) {
+	a, err := newAuditor(options)
+	if err != nil {
+		return nil, err
+	}
+	report := a.newReport()
+	if err := a.compareEverything(ctx, report); err != nil {
+		return nil, err
+	}
+	report.IsConsistent = len(report.Problems) == 0
+	return report, nil
+}
+
+func newAuditor(options Options) (*auditor, error) {
 	if options.RowsPerSecond <= 0 {
 		return nil, fmt.Errorf("rows_per_second=%d must be positive", options.RowsPerSecond)
 	}
@@ -101,8 +128,14 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &auditor{Options: options, checkpoint: checkpoint, limiter: rate.NewLimiter(rate.Limit(options.RowsPerSecond), pacingRowCount)}
-	report := &Report{Timestamp: checkpoint.Timestamp, Problems: []string{}}
+	return &auditor{Options: options, checkpoint: checkpoint, limiter: rate.NewLimiter(rate.Limit(options.RowsPerSecond), pacingRowCount)}, nil
+}
+
+func (a *auditor) newReport() *Report {
+	return &Report{Timestamp: a.checkpoint.Timestamp, Problems: []string{}}
+}
+
+func (a *auditor) compareEverything(ctx context.Context, report *Report) error {
 	// The checksums load only the nodes, so a concurrent audit computes them while it reads.
 	var replicas Report
 	if err := a.runConcurrently(ctx, 2, func(ctx context.Context, index int) error {
@@ -114,14 +147,14 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 			}
 			return err
 		}
-		return a.compareReplicas(ctx, &replicas)
+		_, err := a.compareReplicas(ctx, nil, math.MaxInt, &replicas)
+		return err
 	}); err != nil {
-		return nil, err
+		return err
 	}
 	report.RangeCount, report.ReplicaCount, report.UncheckedReplicaCount = replicas.RangeCount, replicas.ReplicaCount, replicas.UncheckedReplicaCount
 	report.addProblems(&replicas)
-	report.IsConsistent = len(report.Problems) == 0
-	return report, nil
+	return nil
 }
 
 // pacingRowCount is the burst size of the limiter.
@@ -143,18 +176,21 @@ func (a *auditor) visitPage(ctx context.Context, rowCount int, visitRows func())
 	return nil
 }
 
-// compareReplicas checks the ranges in key order.
-func (a *auditor) compareReplicas(ctx context.Context, report *Report) error {
-	for request := (&kaldenv1.ComputeChecksumsRequest{}); ; {
+// compareReplicas checks up to rangeLimit ranges in key order, from pageToken on. report must not have any yet.
+func (a *auditor) compareReplicas(ctx context.Context, pageToken []byte, rangeLimit int, report *Report) (nextPageToken []byte, _ error) {
+	for request := (&kaldenv1.ComputeChecksumsRequest{PageToken: pageToken}); ; {
+		if rangeLimit < math.MaxInt {
+			request.PageSize = uint32(rangeLimit - report.RangeCount)
+		}
 		response, err := a.computeChecksums(ctx, request)
 		if err != nil {
-			return fmt.Errorf("compute the checksums of the ranges from key %x: %w", request.PageToken, err)
+			return nil, fmt.Errorf("compute the checksums of the ranges from key %x: %w", request.PageToken, err)
 		}
 		for _, checksums := range response.Ranges {
 			report.addRange(checksums)
 		}
-		if request.PageToken = response.NextPageToken; len(request.PageToken) == 0 {
-			return nil
+		if request.PageToken = response.NextPageToken; len(request.PageToken) == 0 || report.RangeCount >= rangeLimit {
+			return request.PageToken, nil
 		}
 	}
 }

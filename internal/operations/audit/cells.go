@@ -68,7 +68,7 @@ func getCellKey(cell *kaldenv1.AuditCell) []byte {
 
 func (a *auditor) scanCells(ctx context.Context, report *Report, visit func(fact, int)) error {
 	var writeErr error
-	err := scanSegments(ctx, a, a.Client.ScanCells, (*kaldenv1.ScanCellsResponse).GetCells, func(_ int, cell *kaldenv1.AuditCell) {
+	err := scanSegments(ctx, a, a.listWholeScans(), a.Client.ScanCells, (*kaldenv1.ScanCellsResponse).GetCells, func(_ int, cell *kaldenv1.AuditCell) {
 		notedVersion := uint64(laterVersion)
 		if cell.CommitTimestamp <= a.checkpoint.Timestamp {
 			report.CellCount++

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 	maxListedFactCount = 1 << 20
 )
 
+// The values of factKind are part of stateFormat.
 type factKind uint8
 
 const (
@@ -34,6 +36,10 @@ const (
 	factCellContent
 	// factRequest follows from the log or from a copy in the evidence table, and must be stored in the request table.
 	factRequest
+	// The last three occur only in factSums. The weights of two are an account's entry count and its balance.
+	factEntryCount
+	factEntrySum
+	factTerms
 )
 
 // fact is a statement that two independent sources must both make, exactly once.
@@ -45,6 +51,7 @@ type fact struct {
 	fingerprint   string
 	outcome       kaldenv1.Outcome
 	reason        string
+	terms         evidence.Terms
 	transferID    uint64
 	cell          cellFact
 	details       detailsFact
@@ -105,6 +112,9 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 	err := a.visitFacts(ctx, report, func(visited fact, weight int) {
 		bucket, value := hashFact(visited)
 		atomic.AddUint64(&sums[bucket], uint64(weight)*value)
+		if a.observeFact != nil {
+			a.observeFact(visited, weight)
+		}
 	})
 	if err != nil {
 		return err

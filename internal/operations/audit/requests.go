@@ -66,14 +66,17 @@ func convertRequest(request *kaldenv1.AuditRequest) fact {
 
 // scanRequests reads the request table. The log lacks refusals and cancellations, so their copies imply those rows.
 func (a *auditor) scanRequests(ctx context.Context, report *Report, visit func(fact, int)) error {
-	getRequests := (*kaldenv1.ScanRequestsResponse).GetRequests
-	err := scanSegments(ctx, a, a.Client.ScanRequestCopies, getRequests, func(_ int, request *kaldenv1.AuditRequest) {
+	err := scanSegments(ctx, a, a.listWholeScans(), a.Client.ScanRequestCopies, (*kaldenv1.ScanRequestsResponse).GetRequests, func(_ int, request *kaldenv1.AuditRequest) {
 		visit(convertRequest(request), expectedWeight)
 	})
 	if err != nil {
 		return err
 	}
-	return scanSegments(ctx, a, a.Client.ScanRequests, getRequests, func(_ int, request *kaldenv1.AuditRequest) {
+	return a.scanRequestTable(ctx, a.listWholeScans(), report, visit)
+}
+
+func (a *auditor) scanRequestTable(ctx context.Context, scans []*kaldenv1.AuditScanRequest, report *Report, visit func(fact, int)) error {
+	return scanSegments(ctx, a, scans, a.Client.ScanRequests, (*kaldenv1.ScanRequestsResponse).GetRequests, func(_ int, request *kaldenv1.AuditRequest) {
 		report.RequestCount++
 		visit(convertRequest(request), storedWeight)
 	})

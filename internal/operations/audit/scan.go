@@ -7,24 +7,16 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
-	"math/bits"
 	"slices"
 
-	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/logreader"
 )
-
-// recordPageSize keeps each read of the log short for the range that serves it.
-const recordPageSize = 1024
-
-// segmentsPerReader is the most segments of the log for each concurrent reader, so that all finish at about the same time.
-const segmentsPerReader = 8
 
 // visitFacts reads the cells, the entries, the log, the accounts and the requests of the snapshot. It adds counts, and the
 // problems that one source shows by itself, to report. It calls visit concurrently.
@@ -38,13 +30,16 @@ func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fac
 	if err := a.scanCells(ctx, report, visit); err != nil {
 		return fmt.Errorf("read holds and reversals: %w", err)
 	}
-	if err := a.scanEntries(ctx, report, visit); err != nil {
+	if err = a.estimateDetailsStart(ctx); err == nil {
+		err = a.scanEntries(ctx, a.listWholeScans(), report, visit, a.details.addEntry)
+	}
+	if err != nil {
 		return fmt.Errorf("read entries: %w", err)
 	}
 	if err := a.scanLog(ctx, report, visit); err != nil {
 		return err
 	}
-	if err := a.scanAccounts(ctx, report, visit); err != nil {
+	if err := a.scanAccounts(ctx, a.listWholeScans(), report, visit, a.terms.addAccount); err != nil {
 		return fmt.Errorf("read accounts: %w", err)
 	}
 	if err := a.terms.reportDifferences(report); err != nil {
@@ -56,79 +51,31 @@ func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fac
 	return nil
 }
 
-// scanLog divides the log into perfect subtrees and a remainder. Neighbouring records are in one
-// range, so only readers that are far apart use different nodes.
-func (a *auditor) scanLog(ctx context.Context, report *Report, visit func(fact, int)) error {
-	segmentSize := uint64(1) << bits.Len64(a.checkpoint.TreeSize/uint64(segmentsPerReader*a.Concurrency))
-	segments := make([]evidence.Tree, (a.checkpoint.TreeSize+segmentSize-1)/segmentSize)
-	// With this stride, concurrent readers start evenly spaced.
-	stride := (len(segments) + a.Concurrency - 1) / a.Concurrency
-	err := a.runConcurrently(ctx, stride*a.Concurrency, func(ctx context.Context, number int) error {
-		index := number%a.Concurrency*stride + number/a.Concurrency
-		if index >= len(segments) {
-			return nil
-		}
-		startIndex := uint64(index) * segmentSize
-		return a.scanRecords(ctx, startIndex, min(startIndex+segmentSize, a.checkpoint.TreeSize), &segments[index], report, visit)
-	})
-	if err != nil {
-		return err
-	}
-	var tree evidence.Tree
-	for _, segment := range segments {
-		for _, hash := range segment.Subtrees {
-			height := bits.Len64(segment.Size) - 1
-			tree.AppendSubtree(height, hash, nil)
-			segment.Size -= 1 << height
-		}
-	}
-	report.RecordCount = tree.Size
-	if tree.ComputeRoot(nil) != a.checkpoint.RootHash {
-		report.addProblem("the %d stored records do not have the root hash of the checkpoint", tree.Size)
-	}
-	return nil
+// recordContext supplies what a record alone does not determine.
+type recordContext interface {
+	visitCell(cell *kaldenv1.AuditCell, previousID uint64, visit func(fact, int)) error
+	hasDetails(transferID uint64, accountID string) (bool, error)
+	addEffect(effect *evidence.Effect, commitTimestamp uint64) error
 }
 
-// scanRecords visits the records in [startIndex, endIndex) and appends them to tree, which must be empty.
-func (a *auditor) scanRecords(ctx context.Context, startIndex, endIndex uint64, tree *evidence.Tree, report *Report, visit func(fact, int)) error {
-	for index := startIndex; index < endIndex; index = startIndex + tree.Size {
-		page, err := readPage(ctx, a, a.Client.ListSealedRecords, &kaldenv1.ListSealedRecordsRequest{
-			StartIndex: index, PageSize: uint32(min(endIndex-index, recordPageSize)), LeavesOnly: true,
+func (a *auditor) scanLog(ctx context.Context, report *Report, visit func(fact, int)) error {
+	tables := &struct {
+		*auditor
+		*detailsTable
+		*termsTable
+	}{a, &a.details, &a.terms}
+	return a.readLog(ctx, 0, a.checkpoint.TreeSize, report, func(_ context.Context, page logreader.Page, report *Report) error {
+		return visitRecords(page, report, func(leaf *evidence.Leaf, effects []evidence.Effect) error {
+			return visitLeaf(tables, leaf, effects, visit)
 		})
-		if status.Code(err) == codes.NotFound {
-			return fmt.Errorf("%w at index %d or in the same page, so the tables were not compared with the log: %w", errSealedRecordLost, index, err)
-		} else if err != nil {
-			return fmt.Errorf("read the log at index %d: %w", index, err)
-		}
-		if len(page.Records) == 0 {
-			return fmt.Errorf("the log has no record at index %d, below tree_size=%d", index, a.checkpoint.TreeSize)
-		}
-		var pageReport Report
-		var effects []evidence.Effect
-		for offset, record := range page.Records {
-			tree.AppendSubtree(0, tlog.RecordHash(record.Leaf), nil)
-			leaf, err := evidence.ParseLeaf(record.Leaf)
-			if err == nil {
-				effects, err = leaf.ComputeEffects(effects)
-			}
-			if err != nil {
-				pageReport.addProblem("record %d: %v", index+uint64(offset), err)
-			} else if err := a.visitLeaf(&leaf, effects, visit); err != nil {
-				return err
-			}
-		}
-		if err := a.visitPage(ctx, len(page.Records), func() { report.addProblems(&pageReport) }); err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 // visitLeaf fails only if it cannot use its temporary files.
-func (a *auditor) visitLeaf(leaf *evidence.Leaf, effects []evidence.Effect, visit func(fact, int)) error {
+func visitLeaf(tables recordContext, leaf *evidence.Leaf, effects []evidence.Effect, visit func(fact, int)) error {
 	visit(newRequestFact(leaf), expectedWeight)
 	if cell, previousID := deriveCell(leaf, effects); cell != nil {
-		if err := a.visitCell(cell, previousID, visit); err != nil {
+		if err := tables.visitCell(cell, previousID, visit); err != nil {
 			return fmt.Errorf("read temporary files: %w", err)
 		}
 	}
@@ -139,7 +86,7 @@ func (a *auditor) visitLeaf(leaf *evidence.Leaf, effects []evidence.Effect, visi
 			visit(fact{kind: factOpening, accountID: effect.AccountID, currency: effect.Currency, position: leaf.CommitTimestamp}, expectedWeight)
 		case evidence.TypeTransfer:
 			visit(fact{kind: factEntry, accountID: effect.AccountID, transferID: leaf.TransferID, position: leaf.CommitTimestamp, amount: effect.Amount}, expectedWeight)
-			if hasDetails, err := a.details.hasDetails(leaf.TransferID, effect.AccountID); err != nil {
+			if hasDetails, err := tables.hasDetails(leaf.TransferID, effect.AccountID); err != nil {
 				return fmt.Errorf("read temporary files: %w", err)
 			} else if hasDetails {
 				visit(newExpectedDetailsFact(leaf, effect.AccountID), expectedWeight)
@@ -148,7 +95,7 @@ func (a *auditor) visitLeaf(leaf *evidence.Leaf, effects []evidence.Effect, visi
 		if effect.HeldChange != 0 {
 			visit(fact{kind: factHeld, accountID: effect.AccountID}, expectedWeight*int(effect.HeldChange))
 		}
-		if err := a.terms.addEffect(effect, leaf.CommitTimestamp); err != nil {
+		if err := tables.addEffect(effect, leaf.CommitTimestamp); err != nil {
 			return fmt.Errorf("write temporary files: %w", err)
 		}
 	}
@@ -165,23 +112,28 @@ func (a *auditor) runConcurrently(ctx context.Context, count int, run func(ctx c
 	return group.Wait()
 }
 
-// scanSegments calls visitRow for each row of each of a.Concurrency segments, in order within a segment.
-func scanSegments[Page interface{ GetNextPageToken() []byte }, Row any](ctx context.Context, a *auditor,
-	call func(context.Context, *kaldenv1.AuditScanRequest, ...grpc.CallOption) (Page, error),
-	getRows func(Page) []Row, visitRow func(segmentIndex int, row Row),
+// listWholeScans divides a table among the concurrent readers.
+func (a *auditor) listWholeScans() (scans []*kaldenv1.AuditScanRequest) {
+	for segmentIndex := range uint32(a.Concurrency) {
+		scans = append(scans, &kaldenv1.AuditScanRequest{Timestamp: a.checkpoint.Timestamp, SegmentCount: uint32(a.Concurrency), SegmentIndex: segmentIndex})
+	}
+	return scans
+}
+
+type scanPage interface{ GetNextPageToken() []byte }
+
+type scanCall[Page scanPage] = func(context.Context, *kaldenv1.AuditScanRequest, ...grpc.CallOption) (Page, error)
+
+// readSegments calls usePage for the pages of each of scans in order, and concurrently for different scans.
+func readSegments[Page scanPage](ctx context.Context, a *auditor, scans []*kaldenv1.AuditScanRequest, call scanCall[Page],
+	usePage func(ctx context.Context, scanIndex int, page Page) error,
 ) error {
-	return a.runConcurrently(ctx, a.Concurrency, func(ctx context.Context, segmentIndex int) error {
-		request := &kaldenv1.AuditScanRequest{Timestamp: a.checkpoint.Timestamp, SegmentCount: uint32(a.Concurrency), SegmentIndex: uint32(segmentIndex)}
-		for {
+	return a.runConcurrently(ctx, len(scans), func(ctx context.Context, scanIndex int) error {
+		for request := proto.CloneOf(scans[scanIndex]); ; {
 			page, err := readPage(ctx, a, call, request)
-			if err != nil {
-				return err
+			if err == nil {
+				err = usePage(ctx, scanIndex, page)
 			}
-			err = a.visitPage(ctx, len(getRows(page)), func() {
-				for _, row := range getRows(page) {
-					visitRow(segmentIndex, row)
-				}
-			})
 			if request.PageToken = page.GetNextPageToken(); err != nil || len(request.PageToken) == 0 {
 				return err
 			}
@@ -189,16 +141,29 @@ func scanSegments[Page interface{ GetNextPageToken() []byte }, Row any](ctx cont
 	})
 }
 
-func (a *auditor) scanAccounts(ctx context.Context, report *Report, visit func(fact, int)) error {
+// scanSegments calls visitRow under visitMutex for each row of scans, in order within a scan.
+func scanSegments[Page scanPage, Row any](ctx context.Context, a *auditor, scans []*kaldenv1.AuditScanRequest, call scanCall[Page],
+	getRows func(Page) []Row, visitRow func(scanIndex int, row Row),
+) error {
+	return readSegments(ctx, a, scans, call, func(ctx context.Context, scanIndex int, page Page) error {
+		return a.visitPage(ctx, len(getRows(page)), func() {
+			for _, row := range getRows(page) {
+				visitRow(scanIndex, row)
+			}
+		})
+	})
+}
+
+func (a *auditor) scanAccounts(ctx context.Context, scans []*kaldenv1.AuditScanRequest, report *Report, visit func(fact, int), addAccount func(*kaldenv1.AuditAccount) error) error {
 	totals := map[string]*big.Int{}
 	var termsErr error
-	err := scanSegments(ctx, a, a.Client.ScanAccounts, (*kaldenv1.ScanAccountsResponse).GetAccounts, func(_ int, account *kaldenv1.AuditAccount) {
+	err := scanSegments(ctx, a, scans, a.Client.ScanAccounts, (*kaldenv1.ScanAccountsResponse).GetAccounts, func(_ int, account *kaldenv1.AuditAccount) {
 		report.AccountCount++
 		if totals[account.Currency] == nil {
 			totals[account.Currency] = new(big.Int)
 		}
 		totals[account.Currency].Add(totals[account.Currency], big.NewInt(account.Balance))
-		termsErr = cmp.Or(termsErr, a.terms.addAccount(account))
+		termsErr = cmp.Or(termsErr, addAccount(account))
 		visit(fact{kind: factOpening, accountID: account.Id, currency: account.Currency, position: account.OpenTimestamp}, storedWeight)
 		if account.Held != 0 {
 			visit(fact{kind: factHeld, accountID: account.Id}, storedWeight*int(account.Held))
@@ -217,13 +182,10 @@ func (a *auditor) scanAccounts(ctx context.Context, report *Report, visit func(f
 	return cmp.Or(err, termsErr)
 }
 
-func (a *auditor) scanEntries(ctx context.Context, report *Report, visit func(fact, int)) error {
-	if err := a.estimateDetailsStart(ctx); err != nil {
-		return err
-	}
+func (a *auditor) scanEntries(ctx context.Context, scans []*kaldenv1.AuditScanRequest, report *Report, visit func(fact, int), addEntry func(*kaldenv1.AuditEntry) error) error {
 	var writeErr error
-	previousEntries := make([]*kaldenv1.AuditEntry, a.Concurrency)
-	err := scanSegments(ctx, a, a.Client.ScanEntries, (*kaldenv1.ScanEntriesResponse).GetEntries, func(segmentIndex int, entry *kaldenv1.AuditEntry) {
+	previousEntries := make([]*kaldenv1.AuditEntry, len(scans))
+	err := scanSegments(ctx, a, scans, a.Client.ScanEntries, (*kaldenv1.ScanEntriesResponse).GetEntries, func(segmentIndex int, entry *kaldenv1.AuditEntry) {
 		newer := previousEntries[segmentIndex]
 		report.EntryCount++
 		if entry.AccountId == newer.GetAccountId() {
@@ -232,10 +194,8 @@ func (a *auditor) scanEntries(ctx context.Context, report *Report, visit func(fa
 			checkPredecessor(report, newer, nil)
 			visit(fact{kind: factBalance, accountID: entry.AccountId, position: entry.SequenceNumber, amount: entry.Balance}, expectedWeight)
 		}
-		visit(fact{
-			kind: factEntry, accountID: entry.AccountId, transferID: entry.TransferId, position: entry.CommitTimestamp, amount: entry.Amount,
-		}, storedWeight)
-		if writeErr = cmp.Or(writeErr, a.details.addEntry(entry)); entry.Details != nil {
+		visit(newStoredEntryFact(entry), storedWeight)
+		if writeErr = cmp.Or(writeErr, addEntry(entry)); entry.Details != nil {
 			visit(newStoredDetailsFact(entry), storedWeight)
 		}
 		previousEntries[segmentIndex] = entry
@@ -244,6 +204,10 @@ func (a *auditor) scanEntries(ctx context.Context, report *Report, visit func(fa
 		checkPredecessor(report, oldest, nil)
 	}
 	return cmp.Or(err, writeErr)
+}
+
+func newStoredEntryFact(entry *kaldenv1.AuditEntry) fact {
+	return fact{kind: factEntry, accountID: entry.AccountId, transferID: entry.TransferId, position: entry.CommitTimestamp, amount: entry.Amount}
 }
 
 // checkPredecessor checks that entry continues older, which is nil before an account's first entry.

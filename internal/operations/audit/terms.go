@@ -78,6 +78,10 @@ func (t *termsTable) reportDifferences(report *Report) error {
 	return errors.Join(err, rows.Close())
 }
 
+func convertTerms(account *kaldenv1.AuditAccount) evidence.Terms {
+	return evidence.Terms{Status: evidence.AccountStatus(account.Status), AllowNegative: account.AllowNegative, OverdraftLimit: account.OverdraftLimit, Blocked: account.BlockedAmount}
+}
+
 func formatTerms(terms evidence.Terms) string {
 	text := fmt.Sprintf("status=%s allow_negative=%t overdraft_limit=%d", terms.Status, terms.AllowNegative, terms.OverdraftLimit)
 	if terms.Blocked != 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -29,7 +30,7 @@ func TestChecksumsCoverEveryRangeWithoutWaitingForSilentRack(t *testing.T) {
 				var err error
 				for key := keyspace.TablePlacement.GetStartKey(); key != nil && err == nil; {
 					var page *kaldenv1.ComputeChecksumsResponse
-					page, err = g.ComputeChecksums(admin, key)
+					page, err = g.ComputeChecksums(admin, key, core.AuditRangeCount)
 					ranges, key = append(ranges, page.GetRanges()...), page.GetNextPageToken()
 				}
 				done(err)

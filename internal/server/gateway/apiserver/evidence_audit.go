@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -51,6 +52,9 @@ func validateSegment(request *kaldenv1.AuditScanRequest) error {
 		return status.Errorf(codes.InvalidArgument, "segment_count=%d exceeds %d", count, maxAuditSegmentCount)
 	case index >= count:
 		return status.Errorf(codes.InvalidArgument, "segment_index=%d must be below segment_count=%d", index, count)
+	case request.PartIndex >= max(1, request.PartCount) || request.PartCount > maxAuditSegmentCount || request.PartCount > 1 && count < maxAuditSegmentCount:
+		return status.Errorf(codes.InvalidArgument, "part_index=%d must be below part_count=%d, which may be up to %d if segment_count is that too",
+			request.PartIndex, request.PartCount, maxAuditSegmentCount)
 	}
 	return nil
 }
@@ -60,8 +64,20 @@ func newSegmentScan(table keyspace.Table, request *kaldenv1.AuditScanRequest) (t
 	if err := validateSegment(request); err != nil {
 		return txn.Scan{}, err
 	}
+	if request.MinStartTimestamp != 0 {
+		return txn.Scan{}, status.Errorf(codes.InvalidArgument, "min_start_timestamp=%d applies only to ScanRequestCopies", request.MinStartTimestamp)
+	}
 	index, count := request.SegmentIndex, max(1, request.SegmentCount)
 	query := txn.Scan{Timestamp: request.Timestamp, StartKey: getSegmentStartKey(table, index, count), EndKey: getSegmentStartKey(table, index+1, count)}
+	getPartStartKey := func(partIndex uint32) []byte {
+		return append(getSegmentStartKey(table, index, count), byte(partIndex*maxAuditSegmentCount/request.PartCount))
+	}
+	if request.PartIndex > 0 {
+		query.StartKey = getPartStartKey(request.PartIndex)
+	}
+	if request.PartIndex+1 < request.PartCount {
+		query.EndKey = getPartStartKey(request.PartIndex + 1)
+	}
 	err := validateAuditToken(request.PageToken, query.StartKey, query.EndKey)
 	if len(request.PageToken) > 0 {
 		query.StartKey = request.PageToken
@@ -166,6 +182,6 @@ func (s *evidenceService) ComputeChecksums(ctx context.Context, request *kaldenv
 		startKey = keyspace.TablePlacement.GetStartKey()
 	}
 	return core.RunPlacementTask(ctx, s.core, func(client placement.Client) (*kaldenv1.ComputeChecksumsResponse, error) {
-		return s.core.ComputeChecksums(client, startKey)
+		return s.core.ComputeChecksums(client, startKey, int(min(cmp.Or(request.PageSize, core.AuditRangeCount), core.AuditRangeCount)))
 	})
 }

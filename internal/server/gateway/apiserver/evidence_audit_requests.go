@@ -2,18 +2,19 @@ package apiserver
 
 import (
 	"context"
+	"math"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
-
-var outcomesByState = map[mvcc.RequestState]kaldenv1.Outcome{
-	mvcc.RequestCommitted: kaldenv1.Outcome_COMMITTED, mvcc.RequestRefused: kaldenv1.Outcome_REFUSED, mvcc.RequestCancelled: kaldenv1.Outcome_CANCELLED,
-}
 
 func (s *evidenceService) ScanRequests(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.ScanRequestsResponse, error) {
 	rows, nextPageToken, err := scanTable(ctx, s, keyspace.TableRequest, request, (*txn.Client).ScanStoredRequests)
@@ -27,6 +28,9 @@ func (s *evidenceService) ScanRequestCopies(ctx context.Context, request *kalden
 	if err := validateSegment(request); err != nil {
 		return nil, err
 	}
+	if request.PartCount > 1 {
+		return nil, status.Errorf(codes.InvalidArgument, "part_count=%d does not apply to ScanRequestCopies", request.PartCount)
+	}
 	page, err := runBulkTask(ctx, s.Server, pageCost, func(task *eventloop.Task, deadline time.Duration) (txn.Page[txn.UncommittedRequest], error) {
 		return s.core.Sealer.ScanRequestCopies(task, request, deadline)
 	})
@@ -36,6 +40,9 @@ func (s *evidenceService) ScanRequestCopies(ctx context.Context, request *kalden
 	var nextPageToken []byte
 	if page.Next != nil {
 		nextPageToken = page.Next.StartKey
+	}
+	if request.MinStartTimestamp != 0 {
+		return s.buildRequestPage(ctx, page.Items, math.MaxUint64, nextPageToken)
 	}
 	return s.buildRequestPage(ctx, page.Items, request.Timestamp, nextPageToken)
 }
@@ -49,10 +56,7 @@ func (s *evidenceService) buildRequestPage(ctx context.Context, rows []txn.Uncom
 	response := &kaldenv1.ScanRequestsResponse{NextPageToken: nextPageToken}
 	for _, row := range rows {
 		if row.Timestamp <= timestamp && (row.State == mvcc.RequestCommitted || row.Timestamp >= uncommittedFrom) {
-			response.Requests = append(response.Requests, &kaldenv1.AuditRequest{
-				RequestDigest: row.Digest[:], TransferId: row.StartTimestamp, CommitTimestamp: row.Timestamp,
-				Fingerprint: row.Fingerprint, Outcome: outcomesByState[row.State], Reason: row.Reason,
-			})
+			response.Requests = append(response.Requests, ledger.NewAuditRequest(&row))
 		}
 	}
 	return response, nil

@@ -19,11 +19,11 @@ const maxChecksumRoundCount = 8
 const AuditRangeCount = 256
 
 // ComputeChecksums returns a page that begins with the range of startKey.
-func (c *Core) ComputeChecksums(client placement.Client, startKey []byte) (*kaldenv1.ComputeChecksumsResponse, error) {
+func (c *Core) ComputeChecksums(client placement.Client, startKey []byte, rangeLimit int) (*kaldenv1.ComputeChecksumsResponse, error) {
 	// Without the directory, the page has one range.
-	routes, _ := client.WithTimeout(OptionalCallTimeout).ListRoutes(startKey, AuditRangeCount)
+	routes, _ := client.WithTimeout(OptionalCallTimeout).ListRoutes(startKey, rangeLimit)
 	c.Router.AddRoutes(routes)
-	c.Router.ProbeNodes(startKey, AuditRangeCount)
+	c.Router.ProbeNodes(startKey, rangeLimit)
 	keys, rounds := planChecksumRounds(startKey, routes)
 	results, errs := make([]protocol.AdminResponse, len(keys)), make([]error, len(keys))
 	for _, round := range rounds {

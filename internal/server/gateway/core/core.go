@@ -81,6 +81,8 @@ type Core struct {
 	Router       *router.Router
 	Oracle       *oracle.Client
 	Transactions *txn.Client
+	// RandomReads is the paced client for many reads of unrelated keys.
+	RandomReads  *txn.Client
 	Sealer       *sealer.Sealer
 	Ledger       *ledger.Ledger
 	Coordinators Coordinators
@@ -137,9 +139,10 @@ func New(options Options) *Core {
 		head := core.Sealer.GetLastHead()
 		return head.Timestamp, head.Tree.Size, core.Sealer.IsActive()
 	}})
+	core.RandomReads = core.Transactions.NewRandomReadClient(pacer)
 	core.Proofs = proofs.New(proofs.Options{
 		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, Ledger: core.Ledger,
-		Transactions: core.Transactions, PacedTransactions: core.Transactions.NewRandomReadClient(pacer),
+		Transactions: core.Transactions, PacedTransactions: core.RandomReads,
 	})
 	core.Health = health.StartGatewayMonitor(health.GatewayOptions{
 		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger, GetSite: func() string { return options.Rack }},
