@@ -16,7 +16,7 @@ func TestIncrementalAuditsCoverEveryKindOfChange(t *testing.T) {
 	t.Parallel()
 	selectCluster(t, devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile())
 	runAudit := func(expectedPercent float64) map[string]any {
-		report := runKaldenJSON(t, "audit", "--incremental", "--cycle-length=2", "--concurrency=200")
+		report := runKaldenJSON(t, "audit", "--incremental", "--cycle-length=2", "--concurrency=129")
 		require.Subset(t, report["incremental"], map[string]any{"cycle_percent": expectedPercent})
 		return report
 	}
@@ -39,7 +39,7 @@ func TestIncrementalAuditsCoverEveryKindOfChange(t *testing.T) {
 	runKalden(t, "account", "update", "alice", "--status=debits_frozen")
 	runKalden(t, "account", "update", "bob", "--blocked-amount=7")
 	require.Subset(t, runAudit(50), map[string]any{"record_count": 7.0, "request_count": 8.0, "entry_count": 6.0, "cell_count": 3.0, "account_count": 3.0})
-	runKalden(t, "transfer", "reverse", transferID)
+	runKalden(t, "transfer", "reverse", transferID, "--force")
 	runKalden(t, "hold", "update", capturedID, "--amount=12")
 	runAudit(100)
 	require.Subset(t, runAudit(50), map[string]any{"record_count": 0.0})
