@@ -40,7 +40,7 @@ func TestIncrementalAuditsCoverEveryKindOfChange(t *testing.T) {
 	runKalden(t, "account", "update", "bob", "--blocked-amount=7")
 	require.Subset(t, runAudit(50), map[string]any{"record_count": 7.0, "request_count": 8.0, "entry_count": 6.0, "cell_count": 3.0, "account_count": 3.0})
 	runKalden(t, "transfer", "reverse", transferID, "--force")
-	runKalden(t, "hold", "update", capturedID, "--amount=12")
+	runKalden(t, "hold", "update", capturedID, "--amount=8")
 	runAudit(100)
 	require.Subset(t, runAudit(50), map[string]any{"record_count": 0.0})
 	requireKaldenFailure(t, "need --incremental", "audit", "--cycle-length=2")

@@ -58,12 +58,15 @@ type recordContext interface {
 	addEffect(effect *evidence.Effect, commitTimestamp uint64) error
 }
 
+// scratchContext is the recordContext of a full audit.
+type scratchContext struct {
+	*auditor
+	*detailsTable
+	*termsTable
+}
+
 func (a *auditor) scanLog(ctx context.Context, report *Report, visit func(fact, int)) error {
-	tables := &struct {
-		*auditor
-		*detailsTable
-		*termsTable
-	}{a, &a.details, &a.terms}
+	tables := &scratchContext{a, &a.details, &a.terms}
 	return a.readLog(ctx, 0, a.checkpoint.TreeSize, report, func(_ context.Context, page logreader.Page, report *Report) error {
 		return visitRecords(page, report, func(leaf *evidence.Leaf, effects []evidence.Effect) error {
 			return visitLeaf(tables, leaf, effects, visit)
