@@ -97,6 +97,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [An old copy of a backup passed for the original](backup-copy-with-reused-inode.md)
 - [A delayed or paused writer undid a detach](backup-detach-undone.md)
 - [A restarted writer released receipts beside a lost file](backup-forgets-lost-file.md)
+- [The backup's writer fell behind on separate machines](backup-throughput.md)
 - [A hung read stopped a new backup writer](backup-hangs-on-a-read.md)
 - [Two clusters could write one backup](backup-of-two-clusters.md)
 - [A cancellation could be removed from a backup](backup-outcomes-were-unsigned.md)

@@ -26,6 +26,8 @@ const backupLocationHelp = "LOCATION is a directory or s3://BUCKET/PREFIX. S3 ne
 const (
 	backupWorkerCount     = 8
 	defaultBackupInterval = 500 * time.Millisecond
+	// A bundle takes several round trips and syncs, so the records in flight bound the rate (journal/backup-throughput.md).
+	backupExportWorkerCount, backupFetchBundleCount = 64, 4
 )
 
 func init() {
@@ -88,6 +90,7 @@ func newBackupRunCommand() *cobra.Command {
 		return runAsOnlyWriter(openStore, args[0], func(store objectstore.Store) error {
 			writer := backup.NewWriter(backup.Options{
 				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey, NeverAttaches: *isCopy, WorkerCount: backupWorkerCount,
+				ExportWorkerCount: backupExportWorkerCount, FetchBundleCount: backupFetchBundleCount,
 				Logger: slog.New(slog.NewJSONHandler(standardError, nil)), GetWallTime: time.Now, DrawRandom: rand.Uint64,
 				ReadGatewayURLs: func() ([]string, error) { return readGatewayURLs(command) },
 			})

@@ -36,6 +36,8 @@ type ExportOptions struct {
 	ReportProgress func(leafCount uint64)
 	// WorkerCount is the number of bundles that are copied at a time. Zero selects the default.
 	WorkerCount int
+	// FetchBundleCount is the largest number of bundles in one call of FetchLeaves. Zero selects 1.
+	FetchBundleCount int
 }
 
 // ExportResult describes a finished export.
@@ -191,9 +193,12 @@ func (e *export) syncReusedFile(path string) error {
 }
 
 func (e *export) copyBundles(ctx context.Context, startBundle, endBundle uint64) error {
+	fetcher := bundleFetcher{options: &e.ExportOptions, endIndex: min(endBundle*evidence.BundleSize, e.checkpoint.TreeSize)}
 	return RunPipeline(ctx, startBundle, endBundle, cmp.Or(e.WorkerCount, exportWorkerCount),
 		func(bundleIndex uint64) func() ([]tlog.Hash, error) {
-			return func() ([]tlog.Hash, error) { return e.copyBundle(ctx, GetBundle(bundleIndex, e.checkpoint.TreeSize)) }
+			bundle := GetBundle(bundleIndex, e.checkpoint.TreeSize)
+			fetchLeaves := fetcher.planFetch(ctx, bundle)
+			return func() ([]tlog.Hash, error) { return e.copyBundle(bundle, fetchLeaves) }
 		},
 		func(hashes []tlog.Hash) error {
 			if e.ReportProgress != nil {
@@ -208,7 +213,7 @@ func (e *export) copyBundles(ctx context.Context, startBundle, endBundle uint64)
 }
 
 // copyBundle writes an entry bundle and its leaf hashes, which it returns.
-func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, error) {
+func (e *export) copyBundle(bundle Tile, fetchLeaves func() ([][]byte, error)) ([]tlog.Hash, error) {
 	// An interrupted export may have written a full bundle already. The root hash verifies it.
 	leaves, err := ReadLeaves(e.store, bundle)
 	var needsFetch bool
@@ -225,14 +230,11 @@ func (e *export) copyBundle(ctx context.Context, bundle Tile) ([]tlog.Hash, erro
 	}
 	startIndex := bundle.Index * evidence.BundleSize
 	if needsFetch {
-		if leaves, err = e.FetchLeaves(ctx, startIndex, bundle.Width); err != nil {
-			return nil, fmt.Errorf("fetch %d records from index %d: %w", bundle.Width, startIndex, err)
+		if leaves, err = fetchLeaves(); err != nil {
+			return nil, err
 		}
 	}
 	hashes := evidence.HashLeaves(leaves)
-	if len(hashes) != bundle.Width {
-		return nil, fmt.Errorf("received %d records from index %d, expected %d", len(hashes), startIndex, bundle.Width)
-	}
 	if bundle.Index == e.previous.TreeSize/evidence.BundleSize && !slices.Equal(hashes[:len(e.previousHashes)], e.previousHashes) {
 		return nil, fmt.Errorf("the records from index %d differ from those exported earlier: %w", startIndex, errRootMismatch)
 	}

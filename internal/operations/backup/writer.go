@@ -28,6 +28,9 @@ type Options struct {
 	// WorkerCount is the number of files that are copied or checked at a time. With 1, RunRound and
 	// RunScanStep start no goroutine.
 	WorkerCount int
+	// ExportWorkerCount, if not zero, replaces WorkerCount for the new bundles of a round, which it reads FetchBundleCount at a time.
+	ExportWorkerCount, FetchBundleCount int
+
 	Logger      *slog.Logger
 	GetWallTime func() time.Time
 	DrawRandom  func() uint64
@@ -230,7 +233,8 @@ func (w *Writer) exportLog(ctx context.Context, previousCheckpoint, signedCheckp
 	if err != nil {
 		return err
 	}
-	options := tiles.ExportOptions{RootKey: w.RootKey, SignedCheckpoint: []byte(signedCheckpoint), FetchLeaves: w.fetchNewLeaves, WorkerCount: w.WorkerCount}
+	options := tiles.ExportOptions{RootKey: w.RootKey, SignedCheckpoint: []byte(signedCheckpoint), FetchLeaves: w.fetchNewLeaves}
+	options.WorkerCount, options.FetchBundleCount = cmp.Or(w.ExportWorkerCount, w.WorkerCount), w.FetchBundleCount
 	if _, err = tiles.Export(ctx, w.Store, options); err == nil {
 		return nil
 	}

@@ -1,0 +1,33 @@
+# The backup's writer fell behind on separate machines
+
+## Problem
+
+On separate machines with a round trip of 3 to 4 ms, `kalden backup run` was 56 s behind after 20 s at 120,000 records/s and a ramp to
+60,000 transfers/s. Its process used 75% of one core. An attached backup that lags delays every receipt.
+
+## Cause
+
+A round copied eight bundles of 256 records at a time. Each took three round trips (the gateway, the journal, the evidence tails) and then
+two files, each with a sync of itself and of all its directories. With 2,048 records in flight, latency bounded the rate.
+
+## Choice
+
+A round copies 64 bundles at a time, and four consecutive bundles share one call. Admission control counts a call as one page whatever its
+size, and guarantees only eight pages per gateway beside online calls. More workers with small calls would therefore wait there.
+That follows from the code: the two changes were not measured separately. The reads still pass the [pacers](background-work.md).
+
+The first backup of 366,606 records from an idle `kalden dev --round-trip 4ms --evidence-tails 4`, where the cluster and the writer
+shared three vCPUs. One run each:
+
+| Version | Scan for refusals | Export of the log | Records/s of the export |
+|---|---|---|---|
+| 8 workers, one bundle per call | 1.2 s | 7.4 s | 49,000 |
+| 64 workers, four bundles per call | 1.0 s | 3.4 s | 108,000 |
+
+## What remains
+
+- The change has not been measured on separate machines.
+- The scan for refusals precedes the export, and reads one page of 4,096 rows at a time, because each page extends the attestation of the
+  previous one. That bounds a round to about 330,000 records/s at this round trip. The two stages could overlap.
+- Two thirds of the writer's CPU time is in the kernel, for two files per bundle. Packs of many bundles would need fewer files and syncs.
+- A round covers the whole backlog, so nothing is released during a catch-up. The writer would have to collect checkpoints during a long round.
