@@ -94,6 +94,10 @@ func TestEachInconsistentHoldOrAccountIsNamed(t *testing.T) {
 		`of transfer_id=59 commit_timestamp=60 is in the log but`:                                          func(c *fakeCluster) { c.cells[voidedCell].CommitTimestamp = 201 },
 		`of transfer_id=69 commit_timestamp=70 is in its row but`:                                          func(c *fakeCluster) { c.cells[pendingCell].CapturedAmount++ },
 		`"alice": the log's held amount differs from the account's by +5`:                                  func(c *fakeCluster) { c.accounts[0].Held = 0 },
+		`overdraft_limit=9 blocked_amount=1, but the log gives`:                                            func(c *fakeCluster) { c.accounts[0].BlockedAmount = 1 },
+		`with updated_amount=6 is in its row but`:                                                          func(c *fakeCluster) { c.cells[pendingCell].UpdatedAmount = 6 },
+		`with remaining_amounts=[1] is in its row but`:                                                     func(c *fakeCluster) { c.cells[reversalCell].RemainingAmounts = []int64{1} },
+		`the reversal with index=1 of transfer 29`:                                                         func(c *fakeCluster) { c.cells[reversalCell].ReversalIndex = 1 },
 		`"alice" has status=FROZEN`:                                                                        func(c *fakeCluster) { c.accounts[0].Status = kaldenv1.Account_FROZEN },
 		`overdraft_limit=8, but the log gives status=DEBITS_FROZEN allow_negative=false overdraft_limit=9`: func(c *fakeCluster) { c.accounts[0].OverdraftLimit = 8 },
 		`"alice" has status=OPEN allow_negative=false overdraft_limit=0`: func(c *fakeCluster) {

@@ -111,6 +111,31 @@ func TestHoldsAndReversalsSpanSnapshots(t *testing.T) {
 	require.ErrorContains(t, err, "already reversed")
 }
 
+func TestPartialReversalsAndHoldUpdatesSpanSnapshots(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	depositID, hold := f.addDeposit(), f.addHold()
+	var reversal evidence.Reversal
+	addReversal := func(amount int64, remaining ...int64) {
+		reversal.Amounts, reversal.Remaining = evidence.Amounts{amount}, remaining
+		reversal.PreviousID = f.addTransfer("alice", "funding", amount, evidence.Transfer{Reverses: depositID, Force: true, Reversal: &reversal})
+		reversal.Index++
+	}
+	for _, remaining := range []int64{70, 40} {
+		addReversal(30, remaining)
+		hold.Released, hold.Remaining, hold.UpdatedAmount = -5, hold.Remaining+5, hold.Remaining+5
+		hold.PreviousID = f.AddRecord(evidence.Record{Type: evidence.TypeHoldUpdate, HoldUpdate: &evidence.HoldUpdate{HoldChange: *hold, DebitAccountID: "funding"}})
+		f.addSnapshot()
+	}
+	f.captureHold(hold, 20)
+	addReversal(39, 1)
+	_, err := f.verifyLaterRecords()
+	require.NoError(t, err)
+	addReversal(2)
+	_, err = f.verifyLaterRecords()
+	require.ErrorContains(t, err, "amounts[0]=2 exceeds the 1 that remain")
+}
+
 func TestReversalFindsTransfersThatCommittedLongAfterTheirStart(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -19,6 +19,10 @@ func TestLaterRecordOrReadNeedsCommit(t *testing.T) {
 		record.Transfer.Reverses = transferID
 		return record
 	}
+	laterReversal := newReversal(newTransfer("bank", "alice"), 5)
+	laterReversal.Transfer.Reversal = &evidence.Reversal{Index: 1, PreviousID: 20}
+	asFirstReversal := func(a *Attempt) { a.Record.Transfer.Reverses = 5 }
+	block := &evidence.Record{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "alice", BlockedAmount: new(int64(1))}}
 	emptyAlice, payment := map[string]int64{"alice": 0}, newTransfer("alice", "bob")
 	runScenarios(t, map[string]scenario{
 		"payment needs one credit": {
@@ -44,6 +48,14 @@ func TestLaterRecordOrReadNeedsCommit(t *testing.T) {
 			facts:    Facts{Attempts: []*Attempt{newAttempt(10, withSentCommit(15), func(a *Attempt) { a.Record.Transfer.Reverses = 5 }), newAttempt(20, withSentCommit(25))}},
 			balances: emptyAlice, records: map[uint64]*evidence.Record{30: payment, 40: newReversal(newTransfer("bank", "alice"), 5)},
 			expected: []string{"rolled back, listed", "committed at 25, loss"},
+		},
+		"later reversal names one of two partial reversals": {
+			facts:   Facts{Attempts: []*Attempt{newAttempt(10, withSentCommit(15), asFirstReversal), newAttempt(20, withSentCommit(25), asFirstReversal)}},
+			records: map[uint64]*evidence.Record{30: laterReversal}, expected: []string{"rolled back, listed", "committed at 25, loss"},
+		},
+		"payment beside a blocked amount needs both credits": {
+			facts: unanswered, balances: emptyAlice, records: map[uint64]*evidence.Record{12: block, 30: payment},
+			expected: []string{"committed at 15, loss", "committed at 25, loss"},
 		},
 		"read at the second commit": {facts: withRead(25, 2), balances: emptyAlice, expected: []string{"committed at 15, loss", "committed at 25, loss"}},
 		"read that no commit explains": {
