@@ -43,6 +43,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [Lock resolution](lock-resolution.md)
 - [A net amount beyond 64 bits hid a refusal's reason of higher precedence](net-overflow-hides-reason.md)
 - [What an opening may do, and what its repetition answers](opening-roles-and-replays.md)
+- [Partial reversals, hold updates and blocked amounts](partial-amounts.md)
 - [Partial captures of a hold starve its void](partial-captures-starve-void.md)
 - [Reads in two round trips](read-round-trips.md)
 - [A refusal stored a reason of lower precedence](refusal-precedence.md)
