@@ -34,32 +34,25 @@ var ErrIncomplete = errors.New("the backup may lack acknowledged requests")
 func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSecond float64) error {
 	var scan sync.WaitGroup
 	defer scan.Wait()
-	ctx, stopScan := context.WithCancel(ctx)
-	defer stopScan()
-	scan.Go(func() { w.runScan(ctx, scanBytesPerSecond) })
+	ctx, cancelRun := context.WithCancelCause(ctx)
+	defer cancelRun(nil)
+	scan.Go(func() { cancelRun(w.runScan(ctx, scanBytesPerSecond)) })
 	scan.Go(func() { w.runSnapshots(ctx, interval, scanBytesPerSecond/snapshotScanDivisor) })
 
 	var options RoundOptions
 	var wasAttached, wasSealing, wasAttestationMissing bool
-	// rejectionStartTime is the end of the first of the consecutive rounds that the store has rejected.
-	var rejectionStartTime time.Time
+	var rejections rejectionTracker
 	for needsReport := true; ; {
 		startTime := time.Now()
 		status, err := w.RunRound(ctx, options)
-		isRejected := errors.Is(err, objectstore.ErrRejected)
-		if !isRejected {
-			rejectionStartTime = time.Time{}
-		} else if rejectionStartTime.IsZero() {
-			rejectionStartTime = time.Now()
-		} else {
-			// A long round may have waited through an outage, so it counts as at most a second of rejections.
-			rejectionStartTime = rejectionStartTime.Add(max(0, time.Since(startTime)-time.Second))
-		}
+		isRejectionFinal, isCancelled := rejections.recordAttempt(err, startTime), ctx.Err() != nil
 		switch isSealing := status.Timestamp == status.SealedTimestamp; {
-		case ctx.Err() != nil:
+		case errors.Is(context.Cause(ctx), objectstore.ErrRejected):
+			return context.Cause(ctx)
+		case isCancelled:
 			return nil
 		case errors.Is(err, backupformat.ErrRestored), errors.Is(err, ErrCopied), errors.Is(err, ErrOtherCluster), errors.Is(err, objectstore.ErrLocked),
-			isRejected && objectstore.IsRejectionFinal(err, rejectionStartTime):
+			isRejectionFinal:
 			return err
 		case err != nil:
 			w.Logger.Error("backup round failed", "error", err)
@@ -114,10 +107,15 @@ func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (backupfor
 	}
 }
 
-func (w *Writer) runScan(ctx context.Context, bytesPerSecond float64) {
+// runScan returns nil when ctx ends, and an error if the store permanently rejects a step, such as the write of a repair.
+func (w *Writer) runScan(ctx context.Context, bytesPerSecond float64) error {
+	var rejections rejectionTracker
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		step, err := w.RunScanStep(ctx)
+		if rejections.recordAttempt(err, startTime) {
+			return fmt.Errorf("scan and repair the backup's files: %w", err)
+		}
 		delay := time.Duration(float64(step.ByteCount) / bytesPerSecond * float64(time.Second))
 		switch {
 		case step.IsPassComplete:
@@ -130,6 +128,7 @@ func (w *Writer) runScan(ctx context.Context, bytesPerSecond float64) {
 		}
 		wait.Sleep(ctx, delay-time.Since(startTime))
 	}
+	return nil
 }
 
 // commitSnapshots writes the snapshots that are due, and updates status if they need a further round.

@@ -125,3 +125,30 @@ func TestManifestThatWasStoredSlowlyIsNoOldCopy(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, report.TransferCount)
 }
+
+func TestWriterExitsOnlyIfS3KeepsRejectingARepair(t *testing.T) {
+	t.Parallel()
+	const damagedPath = "tile/entries/000"
+	for denialDuration, expectedErr := range map[time.Duration]error{10 * time.Second: nil, time.Hour: objectstore.ErrRejected} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, bucket := backuptest.NewCluster(300), new(objectstoretest.Bucket)
+			store := bucket.OpenStoreWithOptions(t, objectstore.S3Options{ReturnsRejections: true})
+			cluster.AttachBackup(t, store)
+			require.NoError(t, store.WriteFile(damagedPath, []byte("damaged")))
+			cluster.AddTransfers(1)
+			bucket.InjectFault(denialDuration, func(response http.ResponseWriter, request *http.Request) {
+				if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, damagedPath) {
+					objectstoretest.NewErrorHandler(http.StatusForbidden, "AccessDenied")(response, request)
+					return
+				}
+				bucket.ServeHTTP(response, request)
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			require.ErrorIs(t, objectstore.RunAsOnlyWriter(store, func(locked objectstore.Store) error {
+				return cluster.NewWriter(locked).Run(ctx, time.Second, 1<<20)
+			}), expectedErr)
+			require.Equal(t, expectedErr == nil, cluster.ReleasedCheckpoint == string(cluster.SignCheckpoint()))
+		})
+	}
+}
