@@ -17,12 +17,15 @@ size, and guarantees only eight pages per gateway beside online calls. More work
 That follows from the code: the two changes were not measured separately. The reads still pass the [pacers](background-work.md).
 
 The first backup of 366,606 records from an idle `kalden dev --round-trip 4ms --evidence-tails 4`, where the cluster and the writer
-shared three vCPUs. One run each:
+shared three vCPUs of a busy machine. Four runs each, the last three alternately:
 
-| Version | Scan for refusals | Export of the log | Records/s of the export |
+| Version | Scan for refusals | Export of the log | Records/s of the whole round |
 |---|---|---|---|
-| 8 workers, one bundle per call | 1.2 s | 7.4 s | 49,000 |
-| 64 workers, four bundles per call | 1.0 s | 3.4 s | 108,000 |
+| 8 workers, one bundle per call | 0.9 to 1.2 s | 7.4, 5.1, 6.1, 6.6 s | 43,000 to 60,000 |
+| 64 workers, four bundles per call | 0.9 to 1.2 s | 3.4, 3.3, 3.6, 6.0 s | 51,000 to 86,000 |
+
+That misses the target of well over 100,000 records/s. Beside a running writer, 5,000 transfers/s had a p99 of 116, 80 and 83 ms before,
+and of 94, 87 and 104 ms afterwards, which is too noisy to show a difference.
 
 ## What remains
 
