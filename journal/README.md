@@ -135,6 +135,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [`backup run --once` succeeded with a backup that a restore refused](single-backup-lacks-attestation.md)
 - [`backup run --once` stored nothing beside a lost request range](single-backup-waits-for-sealer.md)
 - [With a large `timeout_scale`, a backup never got its attestation](slow-sealer-leaves-backup-unattested.md)
+- [State snapshots in the backup](state-snapshots.md)
 - [A changed manifest started a restored ledger three years ahead](unattested-release-limit.md)
 - [A manifest with the timestamp 0 needed no attestation](zeroed-manifest-skips-attestation.md)
 
@@ -167,6 +168,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [A checkpoint of detached witnesses was served as cosigned](detached-witness-checkpoint.md)
 - [The sealed log](evidence-log.md)
 - [The roles `backup` and `witness` could release a fork's checkpoint](foreign-checkpoint-released.md)
+- [Incremental audits](incremental-audit.md)
 - [One verifying reader of the log](log-reader.md)
 - [A revoked signing key made valid records for 25 hours](revoked-key-signs-valid-records.md)
 - [Sealing a million records a second](sealer-speed.md)

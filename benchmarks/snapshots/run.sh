@@ -27,12 +27,12 @@ print_latency() {
 	echo "$1: $(grep -i -m 1 '^transfer' "$work_directory/bench.log" | tr -s ' ')"
 }
 
-for seconds in 2 48; do
+for seconds in 2 44; do
 	post_transfers "$rate" "$seconds"
-	measure_audit catch_up --concurrency 16 --rate 10000000 &
+	rm -f "$work_directory/cluster/audit-state" # A full audit is faster for so many new records.
+	measure_audit full_audit --concurrency 16 --rate 10000000
 	measure_command root evidence publish-state
 	measure_backup catch_up
-	wait $!
 	"$kalden" evidence checkpoint --json | grep -o '"tree_size": *"[0-9]*"'
 	for _ in 1 2 3; do
 		post_transfers "$rate" 1

@@ -100,6 +100,8 @@ func (i *Interval) addControlLeaves(leaves []IndexedLeaf, endsAtRoot bool) error
 		}
 		if leaf.Type == evidence.TypeKeyChange {
 			i.keys.addKeyChange(added.Index, added.Data)
+		}
+		if leaf.Type != evidence.TypeStateSecret && leaf.Type != evidence.TypeStateRoot {
 			continue
 		}
 		i.stateRecords = append(i.stateRecords, stateRecord{leaf.Record, added.Index, leaf.CommitTimestamp})
