@@ -270,6 +270,8 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [Fewer packets from a gateway](gateway-packets.md)
 - [CPU time of the gateway and the client](gateway-speed.md)
 - [Starting calls in cohorts](cohorts.md)
+- [Larger batches at high load](batch-intervals.md)
+- [Goodput behind a backlog of locks](overload-goodput.md)
 - [Coordinating on several threads of one gateway](gateway-shards.md)
 - [The cost of an idle node](idle-cost.md)
 - [Where a transfer's time goes on separate machines](latency-account.md)
