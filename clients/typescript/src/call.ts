@@ -1,4 +1,5 @@
 import type { Failure } from "./error.js";
+import type { BatchOpenAccountsResponse } from "./generated/kalden/v1/ledger.js";
 import type { Stream } from "./stream.js";
 
 /** The end of one attempt. */
@@ -23,4 +24,6 @@ export interface Call {
   isAmbiguous: boolean;
   lastStream?: Stream;
   lastFailure?: Failure;
+  /** The latest result of each item of BatchOpenAccounts. */
+  partialResponse?: BatchOpenAccountsResponse;
 }

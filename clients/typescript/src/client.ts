@@ -2,6 +2,7 @@ import { status } from "@grpc/grpc-js";
 
 import type { Request } from "./call.js";
 import { Dispatcher } from "./dispatcher.js";
+import { type Codec, encodeRequest } from "./encoding.js";
 import { type Failure, KaldenError } from "./error.js";
 import { Gateway } from "./gateway.js";
 import { AdminDefinition } from "./generated/kalden/v1/admin.js";
@@ -11,7 +12,7 @@ import { EvidenceDefinition } from "./generated/kalden/v1/evidence.js";
 import { FeedDefinition } from "./generated/kalden/v1/feed.js";
 import { ImportDefinition } from "./generated/kalden/v1/import.js";
 import {
-  type BatchPostTransfersRequest, type BatchPostTransfersResponse, type DeepPartial, LedgerDefinition, type MessageFns, ReadItem, TransferItem, type TransferResult,
+  BatchPostTransfersRequest, type BatchPostTransfersResponse, type DeepPartial, LedgerDefinition, ReadItem, TransferItem, type TransferResult,
 } from "./generated/kalden/v1/ledger.js";
 import { ProofsDefinition } from "./generated/kalden/v1/proofs.js";
 import { getLimits, loadOptions, type Options, requirePositive } from "./options.js";
@@ -25,8 +26,6 @@ export interface CallOptions {
   /** Replaces the client's timeoutMs. */
   timeoutMs?: number;
 }
-
-type Codec = Pick<MessageFns<object>, "encode" | "decode" | "fromPartial">;
 
 interface MethodDefinition {
   name: string;
@@ -58,7 +57,7 @@ function throwError({ code, message }: Failure): never {
 function submitMessage(dispatcher: Dispatcher, codec: Codec, message: object, timeoutMs: number, unaryMethod?: Request["unaryMethod"]): Promise<unknown> {
   let body: Uint8Array;
   try {
-    body = codec.encode(codec.fromPartial(message)).finish();
+    body = encodeRequest(codec, message);
     if (!unaryMethod && body.length > MAX_ITEM_BYTES) {
       throw new RangeError(`the request has ${body.length} bytes, expected at most ${MAX_ITEM_BYTES}`);
     }
@@ -139,14 +138,21 @@ export class Client {
     return methodName === "batchPostTransfers" ? this.#postBatch.bind(this) : undefined;
   }
 
-  async #postBatch({ transfers = [] }: DeepPartial<BatchPostTransfersRequest>, timeoutMs: number): Promise<BatchPostTransfersResponse> {
-    const postingCount = transfers.reduce((count, transfer) => count + (transfer.postings?.length ?? 0), 0);
+  async #postBatch(batch: DeepPartial<BatchPostTransfersRequest>, timeoutMs: number): Promise<BatchPostTransfersResponse> {
+    try {
+      // Each transfer is a call by itself, and is validated as one.
+      encodeRequest(BatchPostTransfersRequest, Array.isArray(batch.transfers) ? { ...batch, transfers: [] } : batch);
+    } catch (error) {
+      throw new KaldenError(status.INVALID_ARGUMENT, (error as Error).message);
+    }
+    const { transfers = [] } = batch;
+    const postingCount = transfers.reduce((count, transfer) => count + (transfer?.postings?.length ?? 0), 0);
     const dispatcher = postingCount > MAX_ONLINE_POSTING_COUNT ? this.#bulkTransfers : this.#transfers;
     return { results: await Promise.all(transfers.map((transfer) => postOperation(dispatcher, "transfer", transfer, timeoutMs))) };
   }
 }
 
 function postOperation(dispatcher: Dispatcher, field: string, operation: { requestKey?: string }, timeoutMs: number): Promise<TransferResult> {
-  const { requestKey = "" } = operation;
-  return submitMessage(dispatcher, TransferItem, { [field]: operation }, timeoutMs).catch((failure: Failure) => convertFailure(requestKey, failure)) as Promise<TransferResult>;
+  const requestKey = typeof operation?.requestKey === "string" ? operation.requestKey : "";
+  return submitMessage(dispatcher, TransferItem, { [field]: operation ?? null }, timeoutMs).catch((failure: Failure) => convertFailure(requestKey, failure)) as Promise<TransferResult>;
 }

@@ -1,8 +1,10 @@
 import { status } from "@grpc/grpc-js";
 
+import { ACCOUNT_BATCH_PATH, mergeAccountResults } from "./account-batch.js";
 import type { Attempt, Call, Request } from "./call.js";
 import type { Failure } from "./error.js";
 import type { Gateway } from "./gateway.js";
+import type { BatchOpenAccountsResponse } from "./generated/kalden/v1/ledger.js";
 import type { Limits } from "./options.js";
 import type { Protocol } from "./protocol.js";
 import { Stream, TICK_MS } from "./stream.js";
@@ -78,6 +80,9 @@ export class Dispatcher {
   }
 
   #handleAttempt(call: Call, attempt: Attempt): void {
+    if ("response" in attempt && call.request.unaryMethod?.path === ACCOUNT_BATCH_PATH) {
+      attempt = mergeAccountResults(call, attempt.response as BatchOpenAccountsResponse);
+    }
     if ("response" in attempt) {
       this.#tokenCount = Math.min(this.#tokenCount + 1, MAX_TOKEN_COUNT);
       this.#pendingCalls.delete(call);
@@ -104,7 +109,11 @@ export class Dispatcher {
 
   #failCall(call: Call, failure: Failure): void {
     this.#pendingCalls.delete(call);
-    call.reject({ ...failure, isAmbiguous: call.isAmbiguous });
+    if (call.partialResponse) {
+      call.resolve(call.partialResponse);
+    } else {
+      call.reject({ ...failure, isAmbiguous: call.isAmbiguous });
+    }
   }
 
   #handleTick(): void {

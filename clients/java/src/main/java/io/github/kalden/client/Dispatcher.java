@@ -1,5 +1,6 @@
 package io.github.kalden.client;
 
+import io.github.kalden.v1.BatchOpenAccountsResponse;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -50,7 +51,15 @@ final class Dispatcher {
   }
 
   /** Can be called on any thread. The first call opens the streams. */
-  synchronized CompletableFuture<Attempt> submitCall(Call call) {
+  CompletableFuture<Attempt> submitCall(Call call) {
+    String error = TextValidator.findLoneSurrogate(call.request);
+    if (error != null) {
+      return CompletableFuture.completedFuture(Attempt.createFailure(Status.INVALID_ARGUMENT.withDescription(error), false));
+    }
+    return admitCall(call);
+  }
+
+  private synchronized CompletableFuture<Attempt> admitCall(Call call) {
     Status refusal = overloaded;
     if (isClosed) {
       refusal = CLOSED;
@@ -105,7 +114,8 @@ final class Dispatcher {
     queuedCalls.clear();
   }
 
-  private void handleAttempt(Call call, Attempt attempt) {
+  private void handleAttempt(Call call, Attempt received) {
+    Attempt attempt = received.response() instanceof BatchOpenAccountsResponse batch ? AccountBatch.mergeResults(call, batch) : received;
     if (attempt.response() != null) {
       tokenCount = Math.min(tokenCount + 1, MAX_TOKEN_COUNT);
       finishCall(call, attempt);
@@ -130,7 +140,7 @@ final class Dispatcher {
   }
 
   private void failCall(Call call, Status status) {
-    finishCall(call, Attempt.createFailure(status, call.isAmbiguous));
+    finishCall(call, call.partialResponse == null ? Attempt.createFailure(status, call.isAmbiguous) : Attempt.createResponse(call.partialResponse));
   }
 
   private void finishCall(Call call, Attempt attempt) {
