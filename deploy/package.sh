@@ -28,7 +28,9 @@ install -D -m 644 -t "$prefix/lib/systemd/system" deploy/systemd/*.service
 install -D -m 644 deploy/systemd/sysusers.conf "$prefix/lib/sysusers.d/kalden.conf"
 install -D -m 644 -t "$prefix/share/kalden/prometheus" deploy/prometheus/{alerts,prometheus}.yml
 install -D -m 644 -t "$prefix/share/kalden" deploy/s3-backup-policy.json
-install -D -m 644 -t "$prefix/share/doc/kalden" docs/*.{md,png}
+for page in docs/README.md docs/*/*.{md,png}; do
+	install -D -m 644 "$page" "$prefix/share/doc/kalden/${page#docs/}"
+done
 deploy/write-notices.sh "$prefix/bin/kalden" >"$prefix/share/doc/kalden/third-party-notices.txt"
 gzip -9n <CHANGELOG.md >"$prefix/share/doc/kalden/NEWS.gz"
 sed -e "s/@VERSION@/$debian_version/" -e "s/@DATE@/$(date --utc --rfc-email --date="@$SOURCE_DATE_EPOCH")/" deploy/debian/changelog |

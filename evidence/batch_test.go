@@ -111,9 +111,9 @@ func TestBatchVectors(t *testing.T) {
 	for _, index := range []int{6, 8} {
 		vectors += fmt.Sprintf("batch leaf %d: %s\n", index, base64.StdEncoding.EncodeToString(log.Leaves[index]))
 	}
-	specification, err := os.ReadFile("../docs/evidence-format.md")
+	specification, err := os.ReadFile("../docs/reference/evidence-format.md")
 	require.NoError(t, err)
-	require.True(t, bytes.Contains(specification, []byte(vectors)), "docs/evidence-format.md does not contain these vectors:\n%s", vectors)
+	require.True(t, bytes.Contains(specification, []byte(vectors)), "docs/reference/evidence-format.md does not contain these vectors:\n%s", vectors)
 }
 
 func BenchmarkSignBatches(b *testing.B) {

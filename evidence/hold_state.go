@@ -37,7 +37,7 @@ func NewHoldState(record *Record) *HoldState {
 }
 
 // ApplyRecord advances the hold by its next record in commit order, which must have a hold change.
-// If that breaks rule 11 of docs/evidence-format.md, it returns an error and leaves the hold unchanged.
+// If that breaks rule 11 of docs/reference/evidence-format.md, it returns an error and leaves the hold unchanged.
 func (h *HoldState) ApplyRecord(record *Record) error {
 	expected := HoldChange{
 		HoldID: h.ID, ExpireTimestamp: h.GetExpireTimestamp(h.ID), PreviousID: h.LastID, Released: h.Remaining, Captured: h.Captured, UpdatedAmount: h.UpdatedAmount,

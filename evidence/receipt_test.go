@@ -115,9 +115,9 @@ func TestVectors(t *testing.T) {
 		vectors += fmt.Sprintf("leaf %d: %s\n", index, base64.StdEncoding.EncodeToString(leaf))
 	}
 	vectors += fmt.Sprintf("verifier key: %s\nreceipt of leaf 4:\n%s", log.CheckpointSigner.GetCertificate().GetVerifierKey(), encodeReceipt(t, log, 4, log.Leaves[4]))
-	specification, err := os.ReadFile("../docs/evidence-format.md")
+	specification, err := os.ReadFile("../docs/reference/evidence-format.md")
 	require.NoError(t, err)
 	if !strings.Contains(string(specification), vectors) {
-		t.Fatalf("docs/evidence-format.md does not contain these vectors:\n%s", vectors)
+		t.Fatalf("docs/reference/evidence-format.md does not contain these vectors:\n%s", vectors)
 	}
 }

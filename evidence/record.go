@@ -1,5 +1,5 @@
 // Package evidence defines the signed records of the ledger, the keys that sign them, and the
-// checkpoints and receipts that prove that they committed. docs/evidence-format.md is the
+// checkpoints and receipts that prove that they committed. docs/reference/evidence-format.md is the
 // specification. The package and its subpackages import nothing from the database.
 package evidence
 

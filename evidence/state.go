@@ -6,7 +6,7 @@ import (
 )
 
 // Effect is what one record does to one account. Effects and AccountState.ApplyEffect are the only
-// definition of how the log determines an account; docs/evidence-format.md has them as rules 7, 8 and 10.
+// definition of how the log determines an account; docs/reference/evidence-format.md has them as rules 7, 8 and 10.
 type Effect struct {
 	Type RecordType
 	// Entry.Amount is zero unless Type is TypeTransfer, the only type that adds to a statement.

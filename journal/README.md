@@ -2,7 +2,7 @@
 
 Each entry records one design decision, bug or measurement: the problem, the options, the numbers and what failed.
 An entry describes the code at the time of writing. The [manual](../README.md#documentation) describes the current product, and
-[Known issues](../docs/known-issues.md) lists what is still open. This index has every entry once, by subsystem and then by file name.
+[Known issues](../docs/reference/known-issues.md) lists what is still open. This index has every entry once, by subsystem and then by file name.
 
 - [Accounts, transactions and holds](#accounts-transactions-and-holds)
 - [API and admission control](#api-and-admission-control)

@@ -33,7 +33,7 @@ per transfer.
 | | 16 | 20.1, 19.0, 17.9 | 77, 71, 68 | 47, 40, 53 |
 | | 32 | 17.9, 17.4, 18.5 | 73, 70, 74 | 68, 49, 47 |
 
-A stored transfer takes 238 bytes instead of 222 (`docs/evidence.md`): block compression removes the
+A stored transfer takes 238 bytes instead of 222 (`docs/guides/evidence.md`): block compression removes the
 repeated signature and most of the path. With several evidence tails, the records are grouped by tail before
 they are signed, to keep that effect; this case has not been measured. The offline verifier checks a shared
 signature once, and takes 12 µs per record instead of 70.

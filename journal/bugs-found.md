@@ -296,7 +296,7 @@ luck. Each needs a narrow window, so faults now aim at it.
 
 - **Found:** in seed 520123 at `7ed2266` no range had a leader after the faults. It was a bug of the simulation, not of the product.
 - **Root cause:** a node lost power before its first anchor made it trusted, and another then got an old disk. The ranges rightly
-  [waited for an operator](../docs/disk-recovery.md). The simulation avoids that combination, but had inspected only running stores.
+  [waited for an operator](../docs/operations/disk-recovery.md). The simulation avoids that combination, but had inspected only running stores.
 - **Fix:** it remembers whether a stopped store was trusted. `TestNoDiskIsLostBesideStoppedUntrustedStore`.
 
 ## An ingestion beside a damaged sstable stored wrong values

@@ -8,5 +8,5 @@
 - **Test:** ten cases of `TestForgedHistoriesFail`. With low thresholds, imports span request ranges.
 - **Result:** no bug of the product, also in 200 seeds with 92,000 imported transfers.
 - **Wrong guess:** the first check let no call commit anything after a position that has another version, and failed one seed in 150. A call can continue once a later position
-  has committed in its own version. The order is by position alone, as `docs/import.md` says, so the check now compares only the preceding position.
+  has committed in its own version. The order is by position alone, as `docs/guides/import.md` says, so the check now compares only the preceding position.
 - **Not covered:** the simulation has its own handler for the feed, without `wait`. Nothing here uses `StreamFeed`, or a cursor across a restore.

@@ -2,7 +2,7 @@
 
 **Problem.** Only Go had a client. A Java prototype over plain HTTP reached 2,800 transfers/s, and one over the gRPC stream 25,500/s.
 
-**Decision.** Both clients implement the [contract](../docs/client-contract.md) with the same three parts: a dispatcher per kind of stream, a stream per gateway, and a protocol.
+**Decision.** Both clients implement the [contract](../docs/reference/client-contract.md) with the same three parts: a dispatcher per kind of stream, a stream per gateway, and a protocol.
 They omit the Go client's estimates of bandwidth, which are most of its code. One thread owns all state, so neither needs locks around a call.
 
 | Question | Chosen | Rejected, without building it |

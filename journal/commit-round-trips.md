@@ -8,7 +8,7 @@ A refusal waited for eight. Two phases, locks beside the data, a deciding primar
 
 ## Decision
 
-Neither timestamp is on the critical path any more, and most refusals need no read. [Transactions](../docs/transactions.md) has the rules.
+Neither timestamp is on the critical path any more, and most refusals need no read. [Transactions](../docs/internals/transactions.md) has the rules.
 
 | Change | Why it is safe | Deliberate bug that removes the reason |
 |---|---|---|

@@ -13,7 +13,7 @@ On the path of a transfer, they add a write to a memory file system per log batc
 | p99 at 100,000/s, ms | 23.5, 24.7, 35.3 | 32.6, 25.4, 21.4 |
 | Disk bytes per transfer at 25,000/s | 3,382, 3,453, 3,745 | 4,268, 3,886, 3,986 |
 | Disk bytes per transfer at 100,000/s | 2,010, 1,991, 1,885 | 1,577, 1,682, 1,650 |
-| [Import](../docs/import.md#speed) of a million transfers, s | 7.6, 7.1, 7.5 | 15.0, 16.0, 14.2 |
+| [Import](../docs/guides/import.md#speed) of a million transfers, s | 7.6, 7.1, 7.5 | 15.0, 16.0, 14.2 |
 
 The disk writes differ in both directions, and the cause was not examined. Runs of 20 s say nothing about the rate of archiving,
 whose pages now need a confirmation.

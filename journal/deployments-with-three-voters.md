@@ -1,6 +1,6 @@
 # Separate machines with three voters
 
-These runs precede six voters and stored entry details. [Deployment](../docs/deployment.md#the-banks-cluster) summarizes them.
+These runs precede six voters and stored entry details. [Deployment](../docs/operations/deployment.md#the-banks-cluster) summarizes them.
 
 ## Test machines
 
@@ -48,10 +48,10 @@ Two kinds of work read records at random, and **miss the goal** on set A at 25,0
 | Work | Seconds | Transfers: p50, p99 (ms) | Note |
 |---|---|---|---|
 | Statement pages without `amounts_only` (the default of `kalden bench`), through two gateways | 100 | 23, **69** | The pages had 23 and **1,160** |
-| The first [state root](../docs/statement-proofs.md#publication) of a ledger of 70 million transfers | 60 | 30, **76** | Later roots, one a day, read only new entries |
+| The first [state root](../docs/reference/statement-proofs.md#publication) of a ledger of 70 million transfers | 60 | 30, **76** | Later roots, one a day, read only new entries |
 
 The round trips are about half of a transfer's time, and no other step exceeds 1 ms ([account](latency-account.md)). Part of the gain needs the
-Go client's [choice of a gateway](../docs/client.md#choice-of-a-gateway). Three nodes at 25,000/s had a p50 of 33 to 39 ms and a p99 of 93 to 155 ms at commit `904d64d`.
+Go client's [choice of a gateway](../docs/guides/client.md#choice-of-a-gateway). Three nodes at 25,000/s had a p50 of 33 to 39 ms and a p99 of 93 to 155 ms at commit `904d64d`.
 
 Faults on the 600 nodes, in one run at 25,000/s with 20,000 accounts. No call failed, the longest time without an acknowledgement was 261 ms, and the slowest transfer took 418 ms.
 
@@ -84,14 +84,14 @@ The goal was 1.2 million/s with a sealing lag under 5 s and a p99 of 100 ms. **N
 | `uniform`, through ten gateways | 550,000 | 120 | 61, **120** | 1.7 s | Each balance and the samples, [but not their sum](scale-out.md#final-runs) |
 
 No call failed in these periods. On the ramp, the first tail was overloaded for about 8 s before others were added: **322,000 calls were refused**, and the lag reached 6 s.
-That run precedes the forecast of the record rate, which has been tested only in a model. Ahead of a load that rises this quickly, [set the tail count](../docs/evidence.md#tails) to the number of nodes, which also spreads the other ranges.
+That run precedes the forecast of the record rate, which has been tested only in a model. Ahead of a load that rises this quickly, [set the tail count](../docs/guides/evidence.md#tails) to the number of nodes, which also spreads the other ranges.
 
 | Limit | Reached at | Remedy |
 |---|---|---|
 | Latency | It grows with the number of gateways times that of nodes, and the slowest machines set p99 | Fewer and faster machines |
 | A node | Not reached at 40,000 transfers/s per node, with 4.4 of 8 vCPUs busy and 100 MiB/s of disk writes | More nodes |
-| One tail | 190,000 to 270,000/s | [More tails](../docs/evidence.md#tails), one per node; they are added automatically |
-| One gateway | About 100,000/s without [shards](../docs/architecture.md#threads), because one thread admits and routes its transfers. Latency rises from 60,000/s. | More gateways |
+| One tail | 190,000 to 270,000/s | [More tails](../docs/guides/evidence.md#tails), one per node; they are added automatically |
+| One gateway | About 100,000/s without [shards](../docs/internals/architecture.md#threads), because one thread admits and routes its transfers. Latency rises from 60,000/s. | More gateways |
 | The sealer | Not reached at 1.2 million/s. Beyond its limit the lag grows, and transfers continue. | 40 bytes per transfer of link capacity on each gateway |
 | One account | Not reached at 144,000 credits/s; its range has one thread | |
 | The oracle | Not reached at 2.4 million timestamps/s | |
@@ -141,7 +141,7 @@ Afterwards `kalden audit --concurrency 128 --rate 100000000 --timeout 120s` pass
 
 ### With the current read path
 
-That run precedes the [present handling of cache misses](../docs/storage.md#accounts-beyond-the-cache), which was measured with 48 million accounts on nine nodes and two gateways of 6 vCPUs.
+That run precedes the [present handling of cache misses](../docs/internals/storage.md#accounts-beyond-the-cache), which was measured with 48 million accounts on nine nodes and two gateways of 6 vCPUs.
 `memory_mib` was 640, under a limit of 768 MiB, and the nodes held 5 to 9 times that. Each cell is the p50 and p99 of one run of 20 to 40 s at 25,000/s, in ms.
 
 | Load | `f721b90` | `58a1c0c` | Young ledger at `58a1c0c` |
@@ -204,12 +204,12 @@ Three nodes and two gateways on one 32-vCPU machine, at `timeout_scale` 1.
 | Restart with them | Joined after 0.6 s; every range has three healthy replicas after 1.1 s |
 | 3,000 active replicas | 25,000 transfers/s at a p99 of 30 ms (commit `4af2c1a`) on 4.7 cores, with three gateways; [stalls after a kill](earlier-stalls.md#disks-locks-and-splits) |
 
-An [idle store](../docs/replication.md#failure-detection-and-elections) sends a heartbeat per peer and second. Most of
+An [idle store](../docs/internals/replication.md#failure-detection-and-elections) sends a heartbeat per peer and second. Most of
 the remaining cost is the gateways' sealing and the reports to placement; the median of 15 nodes uses 0.8 to 1.0%.
 
 With thousands of active ranges nearly every lock and primary commit is a Raft entry of its own, and a transfer costs about
 eight times as much CPU on the nodes as with a few ranges. A node then uses up to
-[eight threads](../docs/replication.md#threads) for Raft, so give it 16 CPUs. With default settings the
-[archive](../docs/archive.md) keeps active ranges few; a cluster that `bfd9a3f` created keeps those that it had: two per node, and those of its splits.
+[eight threads](../docs/internals/replication.md#threads) for Raft, so give it 16 CPUs. With default settings the
+[archive](../docs/internals/archive.md) keeps active ranges few; a cluster that `bfd9a3f` created keeps those that it had: two per node, and those of its splits.
 The 1,200 of 600 nodes cost 1.2 to 1.3 times the nodes' CPU time and 1.3 to 1.5 times the p99, in two pairs of runs at 10,000/s on 15 nodes of one busy machine.
-A [backup and restore](../docs/backup.md) replaces them by a few.
+A [backup and restore](../docs/operations/backup.md) replaces them by a few.

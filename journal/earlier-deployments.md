@@ -1,7 +1,7 @@
 # Separate machines before the hot set
 
 These runs used `bfd9a3f` and commits shortly before it: seven round trips per transfer, ranges on every node, and a sequential sealer.
-[Deployment](../docs/deployment.md#the-banks-cluster) has the current figures.
+[Deployment](../docs/operations/deployment.md#the-banks-cluster) has the current figures.
 
 ## Test machines
 
@@ -16,7 +16,7 @@ which takes over half a core of a busy machine. No machine sent over 130 MiB/s.
 | The bank's cluster, nearly idle | 2.4 | 19 |
 | The bank's cluster under load; from its gateways | 3.3; 20 | 33; 43 |
 
-A transfer waits for [five round trips](../docs/transactions.md) in sequence. These figures were measured with seven, which took 15 to 22 ms of the p50 of 20 to 32 ms at
+A transfer waits for [five round trips](../docs/internals/transactions.md) in sequence. These figures were measured with seven, which took 15 to 22 ms of the p50 of 20 to 32 ms at
 2,000/s (42 ms in one run). **The highest rate with p99 <= 50 ms was 25,000/s**, on three nodes: p50 29 ms, p99 46 ms.
 Two other runs of it had 56 and 110 ms. No faster network between machines has been measured.
 
@@ -56,7 +56,7 @@ throughput of any step, under overload. Each row is one run. Gateways had 8 vCPU
 
 ## The bank's cluster
 
-This run predates the [hot set](../docs/placement.md#hot-set): transfers wrote to every node.
+This run predates the [hot set](../docs/internals/placement.md#hot-set): transfers wrote to every node.
 
 600 nodes in three racks on 102 machines of 5 vCPUs (`cpu_count` 3, `memory_mib` 2048, `replace_after` 20 s), with 12
 gateways of 5 vCPUs and one tail. Opening 18 million accounts took 304 s. One run of `mixed` at 25,000/s followed, for
@@ -89,7 +89,7 @@ A stall is the longest time in which no generator had a transfer acknowledged. p
 - The destroyed nodes held 92 ranges. 90 had three copies again after 23 s, and two evidence ranges after 40 s, both
   including `replace_after`.
 - While the rack was cut off, a new tail had moved to a machine that lost half its CPU time to the host. That node became
-  unresponsive 5 s after the rack's return, and the load ended before the recovery. [Placement](../docs/placement.md#splits) now keeps a
+  unresponsive 5 s after the rack's return, and the load ended before the recovery. [Placement](../docs/internals/placement.md#splits) now keeps a
   tail off such a node, which has been [tested on nine nodes](failover-under-load.md#the-rack-that-returned) but not at this size.
 - All 18 million balances and the sampled evidence were verified.
 - `kalden audit --concurrency 64 --rate 10000000 --timeout 60s` passed in 163 s: 22 million records, 26 million entries and all

@@ -1,6 +1,6 @@
 # Stalls measured on earlier commits
 
-These figures were not measured again. [Failures](../docs/failures.md#measured-stalls) has the method and the current ones.
+These figures were not measured again. [Failures](../docs/operations/failures.md#measured-stalls) has the method and the current ones.
 A silent node or gateway was then noticed after 300 ms.
 
 The whole cluster and the client shared one AMD EPYC virtual machine, with `--memory-mib 1500 --node-cpus 4 --gateway-cpus 4`

@@ -8,7 +8,7 @@ proof that a record committed and that none was removed. That proof must not del
 append-only, so one bad record fails verification forever.
 
 Figures marked *computed* are arithmetic for options that were not built. The others were measured on 16
-vCPUs of a saturated shared machine; `docs/evidence.md` has the commands.
+vCPUs of a saturated shared machine; `docs/guides/evidence.md` has the commands.
 
 ## What to store
 

@@ -28,7 +28,7 @@ leader, and `ForgetLeader` is the only way out. Three details were needed to mak
 In the simulated three-node test (100-300 µs links) a write stalls for 3 ms after a kill, 313 ms
 after a pause, 345 ms when the leader receives nothing, and 993 ms when its disk stalls (294 ms
 since a leader [yields to faster followers](bugs-found.md#a-slow-disk-kept-its-leaders)). The figures
-for real processes are in `docs/failures.md`.
+for real processes are in `docs/operations/failures.md`.
 
 ## Old disks
 

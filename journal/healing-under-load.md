@@ -6,7 +6,7 @@ During repair and balancing 1 to 45% of transfers took over 50 ms, and on 8 vCPU
 failed. Overload caused elections, calls ended after their deadline, and the scheduler was never still.
 
 `stallbench --log-directory` merges all logs with the client's latency per 100 ms. Most causes below were
-found by reading which line precedes a spike. [docs/failures.md](../docs/failures.md) has the current figures.
+found by reading which line precedes a spike. [docs/operations/failures.md](../docs/operations/failures.md) has the current figures.
 Apply, flushes and reads became cheaper at the same time, so only figures with a named variant are a change's own gain.
 
 All machines are AMD EPYC virtual machines:

@@ -1,7 +1,7 @@
 # Holds, account updates and reversals
 
 **Problem.** These operations need state that a transfer lacks: a held amount and a status that past reads see, and rows that
-change at most once. Hot ranges must not grow with closed holds, and a busy account must stay busy. [The design](../docs/holds.md).
+change at most once. Hot ranges must not grow with closed holds, and a busy account must stay busy. [The design](../docs/internals/holds.md).
 
 ## Options
 

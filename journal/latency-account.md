@@ -2,7 +2,7 @@
 
 ## Problem
 
-Five round trips are 12 ms on the [test machines](../docs/deployment.md#test-machines), yet `mixed` at 25,000/s had a p50 of 26 ms.
+Five round trips are 12 ms on the [test machines](../docs/operations/deployment.md#test-machines), yet `mixed` at 25,000/s had a p50 of 26 ms.
 We suspected thread hand-offs, timers and syncs.
 
 ## Method
@@ -106,7 +106,7 @@ With one gateway per tick, three trials each of `stallbench gateway-killed gatew
 
 ## Against the previous release
 
-The [figures](../docs/deployment.md#the-banks-cluster) are from a build of `2965e89` before its last rebase. Both clusters stayed up on the same machines, and the idle one used up to
+The [figures](../docs/operations/deployment.md#the-banks-cluster) are from a build of `2965e89` before its last rebase. Both clusters stayed up on the same machines, and the idle one used up to
 0.6 cores of two nodes for a minute of background work. 50 `uniform` transfers/s had a p50/p99 of 15/23 ms, against 31/76 for `bfd9a3f` just after its load.
 
 In the five-minute run, p50/p99 per 30 s were 19/35, 17/37, 18/37, 19/36, 29/68, 29/60, 27/54, 26/55, 26/53 and 23/49. One node was degraded by a starved CPU from the start, and after a minute the tail's leader

@@ -47,7 +47,7 @@ Quiet; each row includes those above it.
 **The targets are missed.**
 
 **Confirming the leader from the gateway** saves two round trips per transfer and per balance read.
-[docs/reads.md](../docs/reads.md#confirming-the-leader) has the protocol, and three deliberate bugs
+[docs/internals/reads.md](../docs/internals/reads.md#confirming-the-leader) has the protocol, and three deliberate bugs
 check it. The gateway sends and receives three times the messages for a read, and the nodes exchange none; that has not
 been measured on separate machines. Three simpler rules are wrong:
 
@@ -107,7 +107,7 @@ The 12% in that commit's message is wrong. I had compared binaries that also dif
 ## Not built
 
 - **A pool of prefetched start timestamps** would save one more round trip. The start timestamp is the transfer ID, and
-  [the guarantees](../docs/guarantees.md) promise that it exceeds every timestamp that any client held when the call
+  [the guarantees](../docs/reference/guarantees.md) promise that it exceeds every timestamp that any client held when the call
   began. A separate, prefetched lock identity would not help: the evidence record holds the ID, and its prewrite is as
   slow as the others.
 - **Overlapping a read with its timestamp.** The leader must be confirmed after the timestamp is issued.

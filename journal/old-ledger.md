@@ -4,7 +4,7 @@
 
 All figures came from a young ledger with a million cached accounts. The targets for the bank's size were: open 180 million accounts at
 200,000/s, hold five times more data than memory, and serve 25,000 transfers/s for 30 minutes with a p99 within 1.25 times that of a young
-ledger, through archiving and a rebuild. [deployment.md](../docs/deployment.md#180-million-accounts) has the machines and the result.
+ledger, through archiving and a rebuild. [deployment.md](../docs/operations/deployment.md#180-million-accounts) has the machines and the result.
 
 ## Opening
 
@@ -124,5 +124,5 @@ These are alternating runs of 30 s on nine machines with 48 million accounts. Th
 - The reads of a round, unlike its writes, still wait for the disk inside it.
 - The account cache stays shrunk after a burst until it has been replaced once.
 - Under the opening's load, up to 7 of 15 nodes were judged degraded at once, mostly for one link to one gateway.
-- Balancing counts replicas, not bytes. The tolerance of three replicas per class is what made 57 ranges uneven, at 5.4 to 13.6 GiB per node. [Ten years](../docs/placement.md#ten-years-of-data-simulated) are even.
+- Balancing counts replicas, not bytes. The tolerance of three replicas per class is what made 57 ranges uneven, at 5.4 to 13.6 GiB per node. [Ten years](../docs/internals/placement.md#ten-years-of-data-simulated) are even.
 - Ranges never merge. That would have to join the periods, the key index and the locks of two ranges, and saves an upgraded cluster about a fifth of its nodes' CPU time.

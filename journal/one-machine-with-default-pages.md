@@ -1,6 +1,6 @@
 # One machine with default statement pages
 
-The headline figures set `amounts_only`, which a banking app cannot use. [The manual](../docs/performance.md) now has figures of `20b3cd89` with default pages.
+The headline figures set `amounts_only`, which a banking app cannot use. [The manual](../docs/reference/performance.md) now has figures of `20b3cd89` with default pages.
 
 The release `9867983` (with `--entry-details`) and `20b3cd89` ran `kalden bench --workload mixed --rate 25000 --accounts 200000 --duration 12s` alternately on 32 vCPUs.
 Each used its own default number of gateways, 3 and 4. Every run was verified, and no call failed.

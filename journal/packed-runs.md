@@ -48,7 +48,7 @@ On a quiet machine of 32 vCPUs at 170,000/s, in three alternating runs of 40 s, 
 ## The goal of 1.2 KB was missed
 
 Packing saves only the 8-byte trailers: a request row is 38 random bytes, and Snappy had already removed most of the rest. In the runs above the flushes of entries, account rows and requests,
-hot and cold, fell from 602 to 530 bytes before entries had details. [Storage](../docs/storage.md#disk-writes) has the present parts. An entry and a request row are still written three times besides their transfer's log entries:
+hot and cold, fell from 602 to 530 bytes before entries had details. [Storage](../docs/internals/storage.md#disk-writes) has the present parts. An entry and a request row are still written three times besides their transfer's log entries:
 
 - **The hot flush** could be skipped only by keeping two periods in memory and in the log, over 2 GB at 400,000/s, because a purge waits 10 s.
 - **The cold range's log** could be bypassed by staging pages on each replica and then committing only their digest. A replica that missed the staging would need a snapshot of its

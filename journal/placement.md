@@ -15,7 +15,7 @@ scheduler work on those counts and read only the descriptors that they move. Liv
 reads that the leader keeps in memory, so only changes reach the log.
 
 At 1.5 million ranges that takes 2 MiB of heap, 9 ms to open and 4 ms per scheduler run
-(docs/placement.md), so one group is enough. A directory in memory was not built; the estimate was
+(docs/internals/placement.md), so one group is enough. A directory in memory was not built; the estimate was
 600 MB on each of five voters. Half of a run is rebuilding its input snapshot. Keeping that up to
 date incrementally would save 1% of a core and give up the pure function, so it stays.
 

@@ -9,7 +9,7 @@ had no commit timestamp yet, and then for the replication of each commit.
 
 A design study with an exhaustively checked model proposed four changes, and predicted 2 R without a lock and 4.5 R for the
 merchant. Four is the lower bound there: a commit just below the read's timestamp is decided at 3 R, two messages from the client.
-[docs/reads.md](../docs/reads.md) has the three that we kept.
+[docs/internals/reads.md](../docs/internals/reads.md) has the three that we kept.
 
 ## What each change gains
 

@@ -2,7 +2,7 @@
 
 **Found by** a model, as an unproven lead. A simulation then showed it.
 
-**How it showed.** After [a restored snapshot of a machine's memory](../docs/disk-recovery.md#the-limit), two replicas found their conflict while the third was down. The side with the other history had stopped when the third returned.
+**How it showed.** After [a restored snapshot of a machine's memory](../docs/operations/disk-recovery.md#the-limit), two replicas found their conflict while the third was down. The side with the other history had stopped when the third returned.
 With both sides named as lost, `range recover` continued the third's history, which lacks the transfers that the snapshot had lost. In the runs in which all three were up, the third stored the conflict too, or was retired.
 
 **Cause.** A replica finds a conflict only by contact with the other history.

@@ -7,7 +7,7 @@ and one commit that nobody was told of blocked the recovery.
 
 **Cause.** A row in the survivor's uncommitted entries counted unless an account contradicted it, and lagging accounts contradict nothing. Cells and chains were not consulted, and each decision was stored at once.
 
-**Fix.** A row above the watermark confirms nothing. Four rules decide all attempts, per request key and per chain, before any is stored ([protocol](../docs/range-recovery.md#protocol)).
+**Fix.** A row above the watermark confirms nothing. Four rules decide all attempts, per request key and per chain, before any is stored ([protocol](../docs/operations/range-recovery.md#protocol)).
 
 **Test.** `TestRecoveryKeepsRollbackOfCommitThatOnlySurvivorHas`, `TestRecoveryPrefersCommitToCancellationThatOnlySurvivorHas`, `TestRecoveryRollsBackUnansweredCommitWithoutRecord`,
 `TestRecoveryCompletesHoldWhoseCellHasCommitted`, `TestRecoveryCommitsPrefixOfImport`, `TestRecoveryLeavesImportsRepeatable`, `TestRecoveryConfirmsCommitByArchivedRow`.

@@ -3,8 +3,8 @@
 ## Problem
 
 The [sealer](sealer-speed.md) and the [tail count](tail-count.md) had been redesigned for this rate, but no cluster had been run above 100,000 transfers/s since.
-All runs here are single ones of `uniform` on [separate machines](../docs/deployment.md#test-machines), with nodes of 8 vCPUs and a rate that rises from zero.
-[docs/deployment.md](../docs/deployment.md#scale-out) has the final figures. Most runs changed several things, so few gains are known by themselves.
+All runs here are single ones of `uniform` on [separate machines](../docs/operations/deployment.md#test-machines), with nodes of 8 vCPUs and a rate that rises from zero.
+[docs/operations/deployment.md](../docs/operations/deployment.md#scale-out) has the final figures. Most runs changed several things, so few gains are known by themselves.
 
 ## Roofline
 

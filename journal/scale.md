@@ -59,7 +59,7 @@ entries per transfer; neither was built.
 
 ## Latency on separate machines
 
-[docs/deployment.md](../docs/deployment.md) describes the machines. With a 2.6 ms round trip p50 was
+[docs/operations/deployment.md](../docs/operations/deployment.md) describes the machines. With a 2.6 ms round trip p50 was
 35 to 100 ms. Two guesses, switched while the same 24 nodes carried 100,000/s, for 8 s each:
 
 | Change | p50, p99 (ms) | CPU of the median node |
@@ -94,7 +94,7 @@ high latency and refusals, and one range took 33 s longer to repair than the oth
 
 # The second measurement on separate machines
 
-[docs/deployment.md](../docs/deployment.md) has the results. The scale-out used `6fe1b32`, the bank's cluster `cfedefc`, and
+[docs/operations/deployment.md](../docs/operations/deployment.md) has the results. The scale-out used `6fe1b32`, the bank's cluster `cfedefc`, and
 the last run on 24 nodes `e2b65ec`. The figures below are single runs.
 
 ## The merchant stopped 24 nodes

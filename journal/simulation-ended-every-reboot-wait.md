@@ -8,7 +8,7 @@ any untrusted store that shared a range with a lost one. The check `progress` co
 | Judge from the injected faults alone: expect a recovery if the voter died over 7 s earlier and nothing disturbed the store | Rejected unbuilt. A seed has a fault every 60 to 500 ms, so the condition would almost never hold. |
 | Run `node accept-data-loss`, as an operator would | Rejected unbuilt. It ends a wrong wait just as well, and may give up transfers that the history check needs. |
 | Ask the store whether it has a fence | Rejected: that is the state under test. |
-| Derive the held fences from the frames on the network, and apply the rules of `docs/disk-recovery.md` | Chosen: `fenceTracker` and `rebootMonitor`. |
+| Derive the held fences from the frames on the network, and apply the rules of `docs/operations/disk-recovery.md` | Chosen: `fenceTracker` and `rebootMonitor`. |
 
 The members of a range still come from the replicas' newest descriptors, because the simulation has no other source. A store that never sends
 a fence would make every wait look required, so `TestSimulationEndsOnlyDocumentedWaits/valid_fence` requires a recovery without help.

@@ -36,7 +36,7 @@ Each row was checked by disabling that part.
 | The detection of a site that is cut off | Its gateway did not report the cut after 400 ms |
 | The wait for two sites | Ranges kept purging while only one site ran |
 
-The [measurements](../docs/sites.md#measurements) meet the goals for sites and failures. The p99 of six voters against three was 1.05, 1.34, 0.98, 1.13 and 1.34 in five pairs of 6 s, so two missed 1.25.
+The [measurements](../docs/operations/sites.md#measurements) meet the goals for sites and failures. The p99 of six voters against three was 1.05, 1.34, 0.98, 1.13 and 1.34 in five pairs of 6 s, so two missed 1.25.
 Their p50 was 1.13 to 1.23 times. All nodes shared one disk, which then takes twice the syncs, so separate machines must decide this goal. Simulated ones gave 33.6 and 38.7 ms, or 1.15 times.
 
 ## Failures

@@ -1,7 +1,7 @@
 # Proving one statement
 
 Showing that a statement omits nothing took an export of the whole bank, and a receipt discloses every posting of its transfer.
-[statement-proofs.md](../docs/statement-proofs.md) has the result and its current figures.
+[statement-proofs.md](../docs/reference/statement-proofs.md) has the result and its current figures.
 
 ## What an account commits to
 

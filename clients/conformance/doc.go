@@ -1,4 +1,4 @@
-// Package conformance tests the Go, Java and TypeScript clients against docs/client-contract.md.
+// Package conformance tests the Go, Java and TypeScript clients against docs/reference/client-contract.md.
 // Its tests need the build tag clients, and the builds that .ci/check-clients makes.
 //
 // A driver is a program with the arguments CLUSTER_FILE and MAX_PENDING_CALLS. It starts a call for each line

@@ -139,7 +139,7 @@ func startHTTPLoad(t *testing.T, clusterFile, accountID string) (finishLoad func
 
 // readGuideBlocks returns the text, the program and the content of each configuration.
 func readGuideBlocks(t *testing.T) [][]string {
-	guide, err := os.ReadFile("../../docs/load-balancers.md")
+	guide, err := os.ReadFile("../../docs/operations/load-balancers.md")
 	require.NoError(t, err)
 	blocks := regexp.MustCompile("(?s)```(haproxy|nginx)\n(.*?)```").FindAllStringSubmatch(string(guide), -1)
 	require.Len(t, blocks, 3)

@@ -17,10 +17,10 @@ import (
 // examplePattern matches a block of commands and, optionally, lines of its output.
 var examplePattern = regexp.MustCompile("(?s)```sh\n(.*?)```\n(?:```text\n(.*?)```)?")
 
-// runModellingGuide runs the examples of docs/modelling.md in one shell, and checks the output that it shows.
+// runModellingGuide runs the examples of docs/guides/modelling.md in one shell, and checks the output that it shows.
 func runModellingGuide(t *testing.T, clusterFile string) {
 	const separator = "end of the example"
-	guide, err := os.ReadFile("../../docs/modelling.md")
+	guide, err := os.ReadFile("../../docs/guides/modelling.md")
 	require.NoError(t, err)
 	examples := examplePattern.FindAllStringSubmatch(string(guide), -1)
 	require.Len(t, examples, 10)

@@ -1,4 +1,4 @@
-// Stallbench measures how long each kind of failure stalls a local cluster. See docs/failures.md.
+// Stallbench measures how long each kind of failure stalls a local cluster. See docs/operations/failures.md.
 // It is separate from kalden because some scenarios mount and freeze file systems.
 package main
 

@@ -1,5 +1,5 @@
 # Every gateway exports the kalden_cluster_ metrics, so the rules aggregate them. The target label
-# `cluster` is optional. docs/operations.md says what to do about each alert.
+# `cluster` is optional. docs/operations/operations.md says what to do about each alert.
 groups:
   - name: kalden
     rules:

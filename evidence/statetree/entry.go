@@ -1,5 +1,5 @@
 // Package statetree defines the state root, which commits to every entry of every account, and the
-// proof of one statement against it. docs/statement-proofs.md is the specification.
+// proof of one statement against it. docs/reference/statement-proofs.md is the specification.
 package statetree
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 )
 
-// This file checks rule 12 of docs/evidence-format.md.
+// This file checks rule 12 of docs/reference/evidence-format.md.
 
 // reversibleBytesPerKey converts the size of partitionState.reversibles to a number of keys with about as much memory.
 const reversibleBytesPerKey = 128

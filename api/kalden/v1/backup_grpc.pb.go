@@ -33,7 +33,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Backup serves `kalden backup`. docs/backup.md states the invariants of the protocol.
+// Backup serves `kalden backup`. docs/operations/backup.md states the invariants of the protocol.
 type BackupClient interface {
 	// Returns the checkpoint that a backup should store next. It may not be released yet.
 	PrepareBackup(ctx context.Context, in *PrepareBackupRequest, opts ...grpc.CallOption) (*PrepareBackupResponse, error)
@@ -145,7 +145,7 @@ func (c *backupClient) DetachBackup(ctx context.Context, in *DetachBackupRequest
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
 //
-// Backup serves `kalden backup`. docs/backup.md states the invariants of the protocol.
+// Backup serves `kalden backup`. docs/operations/backup.md states the invariants of the protocol.
 type BackupServer interface {
 	// Returns the checkpoint that a backup should store next. It may not be released yet.
 	PrepareBackup(context.Context, *PrepareBackupRequest) (*PrepareBackupResponse, error)

@@ -2693,7 +2693,7 @@ type TransferEvidence struct {
 	Record []byte `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// The Ed25519 signature of the record or, if batch_proof is not empty, of the record's batch.
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The size of the batch, the record's index in it and its inclusion path; see docs/evidence-format.md.
+	// The size of the batch, the record's index in it and its inclusion path; see docs/reference/evidence-format.md.
 	BatchProof []byte `protobuf:"bytes,11,opt,name=batch_proof,json=batchProof,proto3" json:"batch_proof,omitempty"`
 	// The ID of the signing key.
 	KeyId           string `protobuf:"bytes,3,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`

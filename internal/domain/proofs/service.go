@@ -1,4 +1,4 @@
-// Package proofs publishes state roots and proves statements against the newest one. docs/statement-proofs.md
+// Package proofs publishes state roots and proves statements against the newest one. docs/reference/statement-proofs.md
 // describes both.
 //
 // Everything that it stores is a function of the log and a cutoff, so any number of gateways may compute any part

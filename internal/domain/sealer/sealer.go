@@ -6,7 +6,7 @@
 // written by a compare-and-append on its predecessor, and a checkpoint is released only by reading
 // it from the head, so two checkpoints can never conflict.
 //
-// All methods must be called on the loop. docs/evidence.md describes the algorithm.
+// All methods must be called on the loop. docs/guides/evidence.md describes the algorithm.
 //
 // # Invariants
 //

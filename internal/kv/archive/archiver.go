@@ -1,4 +1,4 @@
-// Package archive moves the history of hot ranges to cold ranges. docs/archive.md specifies the protocol.
+// Package archive moves the history of hot ranges to cold ranges. docs/internals/archive.md specifies the protocol.
 //
 // An Archiver only chooses when to send the operations of a pass. The ranges validate each of them, so any
 // number of archivers may run, stop or repeat a pass.

@@ -1,7 +1,7 @@
 // Package keyindex proves that a request key is not among the archived ones, with at most one disk read.
 // Each store derives it for its own hot request replicas, from their frozen periods (replica.go), from
 // a peer or from the cold ranges (copy.go). It is not replicated, and losing any part of it only costs time.
-// docs/key-index.md has the design and the formats.
+// docs/internals/key-index.md has the design and the formats.
 //
 // # Invariants
 //

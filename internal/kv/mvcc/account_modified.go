@@ -9,7 +9,7 @@ import (
 )
 
 // This file has the Adds with Modifiers. Their lock has the kind lockModified, the change of the available
-// amount as its amount, and the modifiers and the details as its value. docs/holds.md explains the rules.
+// amount as its amount, and the modifiers and the details as its value. docs/internals/holds.md explains the rules.
 
 // noImportFloor is the importFloor of an account that has an entry without an original time.
 const noImportFloor = math.MaxUint64

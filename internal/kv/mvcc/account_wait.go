@@ -7,7 +7,7 @@ import (
 )
 
 // A read of an account or of its entries may end with one of these bytes. Without one, it waits for every
-// lock that started at or before its timestamp. docs/reads.md has the reasons why they are safe.
+// lock that started at or before its timestamp. docs/internals/reads.md has the reasons why they are safe.
 const (
 	// waitNever marks a speculative read.
 	waitNever byte = iota + 1

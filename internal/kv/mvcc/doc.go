@@ -1,6 +1,6 @@
 // Package mvcc is the state machine of one range of the request, account, evidence or journal
 // table: its locks, committed versions and waiting reads. It has no notion of money: an account is a
-// bounded counter with an opaque guard value. docs/transactions.md specifies the protocol and the row
+// bounded counter with an opaque guard value. docs/internals/transactions.md specifies the protocol and the row
 // formats, and operation_code.go lists all operations.
 //
 // Invariants of the protocol, and where each is maintained:

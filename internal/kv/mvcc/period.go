@@ -11,7 +11,7 @@ import (
 // mergeBatchSize is the number of frozen rows that scanPeriods holds in memory.
 const mergeBatchSize = 128
 
-// archivedTable is a table whose history moves to cold ranges (docs/archive.md). It stores its rows with
+// archivedTable is a table whose history moves to cold ranges (docs/internals/archive.md). It stores its rows with
 // setPeriodRow. A row that is archived must never change.
 type archivedTable interface {
 	// getArchivedRow returns the copy of a frozen row, which aliases row or scratch, or nil to omit it. It runs outside the range's own work.

@@ -9,7 +9,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// A range that continues from a lagging replica is incomplete (docs/range-recovery.md). It answers
+// A range that continues from a lagging replica is incomplete (docs/operations/range-recovery.md). It answers
 // StatusIncomplete to every operation but those of its recovery, and reads of the archive, which coverage protects.
 
 // measuredRowCount bounds the rows that the watermark of an account range is taken from. Any of them gives a valid bound.

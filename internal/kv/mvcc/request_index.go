@@ -10,7 +10,7 @@ import (
 )
 
 // The key index is local to the store, so no replicated state depends on it. A request range feeds it with
-// its frozen periods, and uses it only to spare the gateway a lookup in the archive (docs/key-index.md).
+// its frozen periods, and uses it only to spare the gateway a lookup in the archive (docs/internals/key-index.md).
 
 // SetKeyIndex gives the key index to the request ranges that are opened later.
 func (c *Cache) SetKeyIndex(index *keyindex.Index) { c.keyIndex = index }

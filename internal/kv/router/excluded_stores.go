@@ -7,7 +7,7 @@ import (
 )
 
 // ExcludeStores forgets, and from then on rejects, each route whose quorum needs a store that an operator has given
-// up. Such stores may still run, and serve the history that a recovery has replaced (docs/range-recovery.md).
+// up. Such stores may still run, and serve the history that a recovery has replaced (docs/operations/range-recovery.md).
 func (r *Router) ExcludeStores(stores []protocol.StoreID) {
 	previousCount := len(r.routes.excludedStores)
 	for _, store := range stores {

@@ -35,7 +35,7 @@ type accountQuery interface {
 
 // accountCall obtains the reply to an accountQuery at a snapshot's timestamp. While a fresh timestamp is
 // being fetched, it reads the account's latest state speculatively. It uses that reply if it is provably
-// the one at the timestamp, and otherwise reads again. See docs/reads.md.
+// the one at the timestamp, and otherwise reads again. See docs/internals/reads.md.
 type accountCall struct {
 	call
 	query      accountQuery

@@ -14,7 +14,7 @@ import (
 )
 
 // A reader asks the hot range first, and then the archive for the periods that the hot range had purged.
-// A row that moves in between is therefore seen once or twice, and never missed (docs/archive.md).
+// A row that moves in between is therefore seen once or twice, and never missed (docs/internals/archive.md).
 
 var errArchiveBehind = fmt.Errorf("a cold range lacks a purged period: %w", ErrUnavailable)
 

@@ -5,7 +5,7 @@ import (
 	"github.com/kalden/kalden/internal/base/slowtrace"
 )
 
-// attemptState tells what an attempt waits for. docs/transactions.md has the same states.
+// attemptState tells what an attempt waits for. docs/internals/transactions.md has the same states.
 type attemptState uint8
 
 const (

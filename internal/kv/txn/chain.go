@@ -13,7 +13,7 @@ import (
 
 // A chain is a sequence of transactions of which a prefix commits, with ascending commit timestamps, whatever fails.
 // All of them lock at once. Each then takes its commit timestamp after its predecessor, and its primary commits only
-// if the range of its request row has the predecessor's commit at a lower timestamp (docs/transactions.md#chains).
+// if the range of its request row has the predecessor's commit at a lower timestamp (docs/internals/transactions.md#chains).
 
 const (
 	// predecessorTimeout bounds the time for which a chain holds its locks for a request of another call.

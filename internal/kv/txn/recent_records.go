@@ -35,7 +35,7 @@ const (
 )
 
 // recentRecords holds the newest outcomes that the client has stored or read. A range recovery takes from them what
-// the lost replicas had, and knows from them which outcomes no caller has received (docs/range-recovery.md).
+// the lost replicas had, and knows from them which outcomes no caller has received (docs/operations/range-recovery.md).
 type recentRecords struct {
 	*sharedOutcomes
 	// resolutions has, by start timestamp, the outcomes of which the client does not know yet whether they belong in unresolved.

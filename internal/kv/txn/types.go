@@ -1,5 +1,5 @@
 // Package txn coordinates Percolator transactions over the ranges of package mvcc, reads
-// snapshots, and resolves orphan locks. docs/transactions.md specifies the protocol.
+// snapshots, and resolves orphan locks. docs/internals/transactions.md specifies the protocol.
 //
 // Everything runs on one event loop. Deadlines are on the scale of Loop.Now. Each completion
 // callback is called exactly once, on the loop, possibly before the method that takes it returns.

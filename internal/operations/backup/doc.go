@@ -1,5 +1,5 @@
 // Package backup copies a ledger continuously to an objectstore.Store. Package backupformat defines the files, and
-// package restore reads them. docs/backup.md describes all three.
+// package restore reads them. docs/operations/backup.md describes all three.
 //
 // Invariants of the writer, and where each is maintained:
 //

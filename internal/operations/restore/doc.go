@@ -1,5 +1,5 @@
 // Package restore reads a backup: it verifies it, builds the data directories of a new cluster from it, or supplies
-// its outcomes to a range recovery. docs/backup.md describes the procedure.
+// its outcomes to a range recovery. docs/operations/backup.md describes the procedure.
 //
 // Invariants of a restore, and where each is maintained. Options.AllowsFork waives 2 to 4.
 //

@@ -20,7 +20,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-// The stages of a parallel restore (docs/backup.md). The last has one task per node, and the others one per shard.
+// The stages of a parallel restore (docs/operations/backup.md). The last has one task per node, and the others one per shard.
 const (
 	stageKeys   = "keys"
 	stageVerify = "verify"

@@ -1,5 +1,5 @@
 // Package statesnapshot builds and reads the state snapshots of a backup. A snapshot is the state of the ledger at the
-// cutoff of a state root, from which a restore or a verification continues without the earlier records. docs/snapshots.md
+// cutoff of a state root, from which a restore or a verification continues without the earlier records. docs/operations/snapshots.md
 // describes the format.
 //
 // Invariants, and where each is maintained:

@@ -1,5 +1,5 @@
 // Package multiraft runs the Raft groups of one store: elections, replication, reads, splits and
-// membership changes. It knows nothing of what the operations mean. docs/replication.md describes the protocol.
+// membership changes. It knows nothing of what the operations mean. docs/internals/replication.md describes the protocol.
 //
 // A Store takes frames and ticks on its event loop. They change only memory, and once per batch of the loop
 // scheduler.runStep turns them into one frame per peer, one log write and one round of execution per replica.

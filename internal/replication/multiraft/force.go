@@ -15,7 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/rejoin"
 )
 
-// A range whose majority is lost continues from one replica, at an operator's command (docs/range-recovery.md).
+// A range whose majority is lost continues from one replica, at an operator's command (docs/operations/range-recovery.md).
 // The command becomes a committed entry of a much later term, as if a leader had sent it. The log therefore
 // makes it durable, and a restart applies it again.
 

@@ -6,7 +6,7 @@ import (
 	"hash/crc32"
 )
 
-// docs/storage.md describes the format. A sector is the unit that a power loss keeps or drops, and a
+// docs/internals/storage.md describes the format. A sector is the unit that a power loss keeps or drops, and a
 // page the unit that one media error destroys. Each batch starts on a page boundary and is padded to
 // one, so a write never touches a page of an earlier batch.
 const (

@@ -1,6 +1,6 @@
 // Package rejoin decides when a replica that may have forgotten votes and acknowledgements, as one
 // on an old copy of a disk has, may take part in Raft again. Every replica of a restarted store
-// goes through it. docs/disk-recovery.md describes the protocol for operators.
+// goes through it. docs/operations/disk-recovery.md describes the protocol for operators.
 //
 // A Machine does no I/O and reads no clock. Each event comes with a View of the replica and returns
 // the Effects that the caller must perform. The replica passes three phases:

@@ -1,7 +1,7 @@
 // Package storage keeps the rows of all ranges of a store in Pebble, behind a write-back buffer
 // per range. Pebble has no write-ahead log: the Raft log replays whatever was not flushed. Every
 // write is one atomic ingestion of sstables, so Pebble's memtable is always empty. Rows with random
-// keys are flushed to runs, which the package merges itself; docs/storage.md has the layout.
+// keys are flushed to runs, which the package merges itself; docs/internals/storage.md has the layout.
 package storage
 
 import (

@@ -1,2 +1,2 @@
-// Package architecture holds the test of the import order that docs/architecture.md describes.
+// Package architecture holds the test of the import order that docs/internals/architecture.md describes.
 package architecture

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 )
 
-// The names of the checks, as docs/guarantees.md lists them.
+// The names of the checks, as docs/reference/guarantees.md lists them.
 const (
 	CheckResponses   = "responses"
 	CheckSerialOrder = "serial_order"

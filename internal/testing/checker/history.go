@@ -1,5 +1,5 @@
 // Package checker generates traffic for the public API, records it, and checks the recorded
-// history against the promises in docs/guarantees.md. It knows the API and the evidence format,
+// history against the promises in docs/reference/guarantees.md. It knows the API and the evidence format,
 // and imports nothing from the implementation.
 //
 // The sealed log that is read out at the end proposes a serial order. Check verifies that this

@@ -15,7 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/operations/provision"
 )
 
-// changeAddress follows docs/deployment.md, without restarting the node.
+// changeAddress follows docs/operations/deployment.md, without restarting the node.
 func changeAddress(t *testing.T, layout provision.Layout, node *devcluster.Process) {
 	address, release, err := devcluster.ReserveAddress()
 	require.NoError(t, err)

@@ -21,7 +21,7 @@ func hasCapability[C any](cluster Cluster) bool {
 	return isImplemented
 }
 
-// groups lists every fault, by topic. docs/testing.md describes them.
+// groups lists every fault, by topic. docs/internals/testing.md describes them.
 var groups = [][]fault{{
 	{"node_kill", hasCapability[Processes], (*Injector).DrawNode, (*Injector).killNode},
 	{"node_restart", hasCapability[Processes], (*Injector).DrawNode, (*Injector).restartNode},

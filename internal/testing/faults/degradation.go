@@ -9,7 +9,7 @@ import (
 // reports whether it applied. The cluster must implement Links and Syncs.
 type Degradation func(i *Injector, duration time.Duration, node string) bool
 
-// Degradations holds every Degradation by name. docs/testing.md describes them.
+// Degradations holds every Degradation by name. docs/internals/testing.md describes them.
 var Degradations = map[string]Degradation{
 	"late_sender":               impairSender(Impairment{Delay: 25 * time.Millisecond}),
 	"packet_loss":               impairSender(Impairment{LossRate: 0.02}),

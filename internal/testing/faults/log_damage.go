@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// The layout of a log segment, from docs/storage.md.
+// The layout of a log segment, from docs/internals/storage.md.
 const (
 	sectorSize         = 512
 	pageSize           = 4096

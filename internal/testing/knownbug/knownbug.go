@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// namePrefix precedes the names in docs/known-issues.md and docs/guarantees.md.
+	// namePrefix precedes the names in docs/reference/known-issues.md and docs/reference/guarantees.md.
 	namePrefix = "TestKnownBug"
 	// childVariable holds the name of the test whose body a child process runs.
 	childVariable = "KALDEN_KNOWN_BUG_TEST"

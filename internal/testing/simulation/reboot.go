@@ -24,7 +24,7 @@ func (n *Node) eraseMemory() error {
 	return errors.Join(n.disk.files.RemoveAll(provenancetest.VolatileFile), provenance.SyncAncestors(n.disk.files, provenancetest.VolatileFile))
 }
 
-// rebootNode is eraseMemory in a run that must end without an operator. docs/disk-recovery.md requires one after a reboot
+// rebootNode is eraseMemory in a run that must end without an operator. docs/operations/disk-recovery.md requires one after a reboot
 // beside a lost voter without a valid fence (TestRebootBesideLostDiskWaitsAndLosesNothing). The simulation knows that the
 // disk is current, so it ends that wait itself. It ends no other wait, so the check progress fails on any other.
 func (r *run) rebootNode(n *Node) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Metrics holds the figures of one trial by name. docs/failures.md defines them.
+// Metrics holds the figures of one trial by name. docs/operations/failures.md defines them.
 type Metrics map[string]int
 
 const (

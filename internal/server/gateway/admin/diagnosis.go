@@ -20,7 +20,7 @@ const (
 	notice, warning, critical = kaldenv1.Problem_NOTICE, kaldenv1.Problem_WARNING, kaldenv1.Problem_CRITICAL
 )
 
-// diagnosis builds a kaldenv1.Diagnosis from a survey. Its checks follow docs/failures.md.
+// diagnosis builds a kaldenv1.Diagnosis from a survey. Its checks follow docs/operations/failures.md.
 type diagnosis struct {
 	*survey
 	problems []*kaldenv1.Problem

@@ -1,4 +1,4 @@
-// Package recovery brings back the ranges that have lost their majority (docs/range-recovery.md). Those that still have it,
+// Package recovery brings back the ranges that have lost their majority (docs/operations/range-recovery.md). Those that still have it,
 // and wait only because their nodes have rebooted, need no more than TrustDisks.
 //
 // Command sends four steps to the gateways: start (force.go, lossless.go), supply (supply.go), replay (replay.go) and

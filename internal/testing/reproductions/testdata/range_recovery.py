@@ -99,7 +99,7 @@ def recover_with_acceptance(cluster, *arguments):
 
 
 def compute_request_digest(request_key):
-    """Returns the digest of a request_key of under 128 bytes for the identity admin. docs/evidence-format.md defines it."""
+    """Returns the digest of a request_key of under 128 bytes for the identity admin. docs/reference/evidence-format.md defines it."""
     return hashlib.sha256(b"kalden request v1\n\x01\x05admin" + bytes([len(request_key)]) + request_key.encode()).digest()[:16]
 
 

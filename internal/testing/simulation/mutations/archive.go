@@ -1,6 +1,6 @@
 package main
 
-// These bugs each remove a rule or a step of docs/archive.md.
+// These bugs each remove a rule or a step of docs/internals/archive.md.
 func init() {
 	const archive, mvcc, txn = "internal/kv/archive", "internal/kv/mvcc", "internal/kv/txn"
 	mutations = append(mutations, []mutation{

@@ -1,6 +1,6 @@
 package main
 
-// These bugs each remove a part of the rules in docs/reads.md.
+// These bugs each remove a part of the rules in docs/internals/reads.md.
 func init() {
 	mutations = append(mutations, []mutation{
 		{

@@ -13,7 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
-// The transfers of an import commit as a prefix, with ascending timestamps (docs/transactions.md#chains). The digests
+// The transfers of an import commit as a prefix, with ascending timestamps (docs/internals/transactions.md#chains). The digests
 // of one segment share txn.ChainPrefixSize bytes, which the offset of the transfer follows.
 
 // ChainSegmentSize exceeds every offset.

@@ -1,4 +1,4 @@
-// Package decision decides the attempts whose evidence rows a range recovery lacks (docs/range-recovery.md).
+// Package decision decides the attempts whose evidence rows a range recovery lacks (docs/operations/range-recovery.md).
 // Decide maps Facts to a Plan. The first of these rules that applies decides an attempt:
 //
 //  1. A source confirms its outcome: a request row that was committed, an account, a cell, the sealed log,
