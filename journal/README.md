@@ -326,6 +326,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [A range recovery lost cancellations of storage format 1](recovery-format-1.md)
 - [A range recovery from the third replica misses a conflict](recovery-from-third-replica-misses-conflict.md)
 - [An accepted loss left purged transfers in the balances](recovery-gave-up-purged-commit.md)
+- [Range recovery decides an unanswered commit by the state that its accounts have kept](recovery-reads-purged-state.md)
 - [A repeated range recovery ignored the backup, but reported its recovery point](recovery-late-backup.md)
 - [Many unanswered commits blocked a range recovery](recovery-many-unanswered-commits.md)
 - [A range recovery lost records after a missed decrease of the tails](recovery-missed-decrease-of-tails.md)

@@ -153,8 +153,13 @@ func (t *accountTable) commitModified(held *lock, commit uint64) {
 
 // newEntry returns the unnumbered version that the commit of an Add of amount writes.
 func (m *Modifiers) newEntry(start, commit uint64, amount int64, details []byte) recentEntry {
-	entry := Entry{StartTimestamp: start, CommitTimestamp: commit, Amount: amount, IsHidden: amount == 0 && (m.HeldChange != 0 || m.IsUpdate()), Details: details}
+	entry := Entry{StartTimestamp: start, CommitTimestamp: commit, Amount: amount, IsHidden: m.IsHidden(amount), Details: details}
 	return recentEntry{Entry: entry, held: m.HeldChange, originalTime: m.OriginalTime}
+}
+
+// IsHidden reports whether a commit of amount with m adds a hidden version, which has no sequence number of its own.
+func (m *Modifiers) IsHidden(amount int64) bool {
+	return amount == 0 && (m.HeldChange != 0 || m.IsUpdate())
 }
 
 func (m *Modifiers) updateTerms(terms Terms) Terms {

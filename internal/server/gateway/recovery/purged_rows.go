@@ -7,16 +7,18 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
 // An account keeps the effect of the entries that its range has purged. If the archive has lost them too, no row shows
-// which commits those were, so the accounts can have a commit that the recovery gives up.
+// which commits those were, so the accounts can have a commit that the recovery gives up. This file covers the
+// commits whose records are unknown, which can be on any account. purged_state.go covers the others.
 
-// findUnprovenTimestamp returns a timestamp up to which no commit is given up.
+// findUnprovenTimestamp returns a timestamp up to which no commit with an unknown record is given up.
 func (c *planChecker) findUnprovenTimestamp() uint64 {
 	timestamp := cmp.Or(c.plan.UnverifiedTimestamp, math.MaxUint64)
 	for _, next := range c.plan.Verdicts {
-		if next.IsUndecided && (next.Record != nil || !next.IsLocked) {
+		if next.Record == nil && !next.IsLocked && mayGiveUpCommit(next) {
 			timestamp = min(timestamp, max(next.StartTimestamp, next.GetSentCommit())-1)
 		}
 	}
@@ -24,6 +26,11 @@ func (c *planChecker) findUnprovenTimestamp() uint64 {
 		timestamp = max(timestamp, known.Timestamp)
 	}
 	return timestamp
+}
+
+// mayGiveUpCommit is false for an undecided attempt of which the gateways show that none has sent its commit.
+func mayGiveUpCommit(verdict *decision.Verdict) bool {
+	return verdict.IsUndecided && (verdict.MayBeAcknowledged || verdict.GetSentCommit() != 0)
 }
 
 // checkPurgedRows must follow checkLog, which compares the checkpoints.

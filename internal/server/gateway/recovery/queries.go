@@ -17,7 +17,9 @@ import (
 func (r *outcomeReconciler) answerQuery(query *decision.Query) (err error) {
 	if err := inspectConcurrently(r.client, query.UninspectedAttempts, func(worker *rangeClient, a *decision.Attempt) error {
 		commit, hasReleasedLock, err := worker.inspectSecondaries(a.Record, cmp.Or(a.SentCommit, a.StartTimestamp+1), cmp.Or(a.SentCommit, r.scope.bound))
-		a.Secondaries = &decision.Secondaries{CommitTimestamp: commit, HasReleasedLock: hasReleasedLock}
+		if a.Secondaries = (&decision.Secondaries{CommitTimestamp: commit, HasReleasedLock: hasReleasedLock}); err == nil {
+			a.Secondaries.IsCellPurged, err = worker.isCellPurged(a)
+		}
 		return err
 	}); err != nil {
 		return err
@@ -86,14 +88,12 @@ func (r *outcomeReconciler) readDependents(query *decision.DependentsQuery) (*de
 	if err := r.client.readModelAccounts(accounts, query.Events); err != nil {
 		return nil, err
 	}
+	// No attempt of the facts has committed by the start of the first.
+	if err := r.client.derivePurgedAccounts(accounts, query.Events, r.scope.bound, r.facts.Attempts[0].StartTimestamp); err != nil {
+		return nil, err
+	}
 	dependents := query.NewDependents(accounts)
-	return dependents, r.client.visitRecords(r.scope.interval, nil, func(row *mvcc.Evidence) error {
-		_, record, err := evidence.ParseStored(row.Value)
-		if err == nil {
-			dependents.AddRecord(&record, row.CommitTimestamp)
-		}
-		return err
-	}, nil)
+	return dependents, r.client.visitParsedRecords(r.scope.interval, nil, dependents.AddRecord)
 }
 
 func (r *outcomeReconciler) readNearbyCommits(timestamp uint64) (commits []uint64, err error) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
@@ -56,6 +57,17 @@ func (c *rangeClient) visitRecords(visited interval, added []mvcc.Evidence, visi
 		}
 	}
 	return err
+}
+
+// visitParsedRecords is visitRecords without batches. The record is valid only during visit.
+func (c *rangeClient) visitParsedRecords(visited interval, added []mvcc.Evidence, visit func(record *evidence.Record, commitTimestamp uint64)) error {
+	return c.visitRecords(visited, added, func(row *mvcc.Evidence) error {
+		_, record, err := evidence.ParseStored(row.Value)
+		if err == nil {
+			visit(&record, row.CommitTimestamp)
+		}
+		return err
+	}, nil)
 }
 
 func (c *rangeClient) readInterval(minTimestamp, maxTimestamp uint64) (records []mvcc.Evidence, rowCount int, err error) {

@@ -65,7 +65,7 @@ func (r *outcomeReconciler) findCheckedPlan() (*decision.Plan, missingRecords, e
 		return r.findCheckedPlan()
 	}
 	if err == nil && len(missing) == 0 && !r.scope.isDecided {
-		err = runPhases(checker.checkPurgedRows, checker.checkAccounts)
+		err = runPhases(checker.checkPurgedRows, checker.checkPurgedStates, checker.checkAccounts)
 	}
 	return plan, missing, err
 }

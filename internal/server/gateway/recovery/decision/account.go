@@ -11,10 +11,35 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
-// Account is an account of a lost range, from its watermark on.
+// Account is an account of a lost range, or one whose purged versions the archive has lost, from Watermark on.
 type Account struct {
 	txn.Account
 	Watermark uint64
+	// Purged, unless it is nil, is a state that the records must reproduce.
+	Purged *PurgedState
+	// commitTimestamp is that of the last applied Add.
+	commitTimestamp uint64
+}
+
+// PurgedState is a version that a hot range has of an account. It includes the effect of all versions that the archive has lost.
+type PurgedState struct {
+	txn.Account
+	CommitTimestamp uint64
+}
+
+// MatchesPurgedState reports whether the events so far have produced exactly the version Purged.
+func (m *Account) MatchesPurgedState() bool {
+	return m.commitTimestamp == m.Purged.CommitTimestamp && m.EntryCount == m.Purged.EntryCount && m.HashState() == m.Purged.HashState()
+}
+
+// ApplyUpToWatermark applies record to each of accounts whose Watermark is at least commitTimestamp.
+func ApplyUpToWatermark(accounts map[string]*Account, record *evidence.Record, commitTimestamp uint64) {
+	for _, event := range ListEvents(record) {
+		if account := accounts[event.Add.AccountID]; account != nil && commitTimestamp <= account.Watermark {
+			event.timestamp = commitTimestamp
+			account.ApplyEvent(&event) // A refusal shows as a difference from Purged.
+		}
+	}
 }
 
 func (m *Account) admitsAdd(add txn.Add) bool {
@@ -33,6 +58,9 @@ func (m *Account) applyAdd(add txn.Add) {
 	if m.Balance, m.Held = m.Balance+add.Amount, m.Held+modifiers.HeldChange; modifiers.SetsMinimum {
 		m.Minimum = modifiers.Minimum
 	}
+	if !modifiers.IsHidden(add.Amount) {
+		m.EntryCount++
+	}
 	if modifiers.SetsBlocked {
 		m.Blocked = modifiers.Blocked
 	}
@@ -46,10 +74,13 @@ func (m *Account) ApplyEvent(event *Event) (isAdmitted bool) {
 	switch {
 	case event.observation != nil:
 		return m.HashState() == event.observation.StateHash
+	case event.requiresPurgedState:
+		return m.MatchesPurgedState()
 	case event.opened == nil && !m.admitsAdd(event.Add):
 		return false
 	case event.opened == nil:
 		m.applyAdd(event.Add)
+		m.commitTimestamp = event.timestamp
 	case !m.Exists:
 		m.Account = *event.opened
 	}
@@ -61,12 +92,13 @@ func isClosing(add txn.Add) bool {
 }
 
 // Event is what a record, or its candidate, writes to one account. An opening has only Add.AccountID.
-// So has an observation, which the account refuses unless it has that state.
+// So have an observation and requiresPurgedState, which the account refuses unless it has that state.
 type Event struct {
-	Add         txn.Add
-	opened      *txn.Account
-	observation *txn.Observation
-	// timestamp and candidate are set only in Dependents.
+	Add                 txn.Add
+	opened              *txn.Account
+	observation         *txn.Observation
+	requiresPurgedState bool
+	// ListEvents sets neither timestamp nor candidate.
 	timestamp uint64
 	candidate *Verdict
 }

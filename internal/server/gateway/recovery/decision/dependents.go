@@ -65,7 +65,7 @@ func (d decider) queryDependents(candidates []*Verdict) *DependentsQuery {
 	return query
 }
 
-// NewDependents begins the answer. accounts has those of Events that are in lost ranges, as of their watermarks.
+// NewDependents begins the answer. accounts has those of Events that are in lost ranges or have a PurgedState, as of their watermarks.
 func (q *DependentsQuery) NewDependents(accounts map[string]*Account) *Dependents {
 	return &Dependents{accounts: accounts, isPredecessor: q.isPredecessor}
 }
@@ -95,7 +95,15 @@ func (d *Dependents) addObservations(observations map[string]txn.Observation) {
 	}
 }
 
-// extendDependents returns a copy of those of the facts with the commits of the plan, candidates and the reads, in the order of their timestamps.
+func (d *Dependents) addPurgedStates() {
+	for _, accountID := range slices.Sorted(maps.Keys(d.accounts)) {
+		if account := d.accounts[accountID]; account.Purged != nil && account.Purged.CommitTimestamp > account.Watermark {
+			d.events = append(d.events, Event{Add: txn.Add{AccountID: accountID}, requiresPurgedState: true, timestamp: account.Purged.CommitTimestamp})
+		}
+	}
+}
+
+// extendDependents returns a copy of those of the facts with the commits of the plan, candidates, the purged states and the reads, in the order of their timestamps.
 func (d decider) extendDependents(candidates []*Verdict) *Dependents {
 	extended := *d.facts.Dependents
 	extended.events, extended.successions = slices.Clone(extended.events), slices.Clone(extended.successions)
@@ -107,7 +115,8 @@ func (d decider) extendDependents(candidates []*Verdict) *Dependents {
 	for _, candidate := range candidates {
 		extended.addEvents(candidate.Record, candidate.GetSentCommit(), candidate)
 	}
-	// A read follows the commit that has its timestamp.
+	// A purged state or a read follows the commit that has its timestamp.
+	extended.addPurgedStates()
 	for _, reads := range d.facts.GatewayReads {
 		extended.addObservations(reads.Observations)
 	}

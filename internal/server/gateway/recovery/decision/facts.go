@@ -82,6 +82,9 @@ type Secondaries struct {
 	CommitTimestamp uint64
 	// HasReleasedLock reports that a complete range has neither its lock nor its entry, so that it has not committed.
 	HasReleasedLock bool
+	// IsCellPurged reports that the hot range lacks the open cell that the attempt changes, and that the archive may have lost
+	// its final version. If the attempt has sent its commit, some record has therefore replaced the version that it names.
+	IsCellPurged bool
 }
 
 // HasOwnRow reports whether Row is an outcome of this attempt.

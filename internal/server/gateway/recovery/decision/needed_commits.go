@@ -11,8 +11,8 @@ import (
 // maxEvaluatedEventCount bounds one commitSearch.
 const maxEvaluatedEventCount = 1 << 28
 
-// assumeNeededCommits commits the candidates that a later record names, or without which an account would refuse it or differ from a read.
-// They stay part of the loss.
+// assumeNeededCommits commits the candidates that a later record names or that have closed a purged cell, or without which
+// an account would refuse a record, or differ from a read or from its PurgedState. They stay part of the loss.
 func (d decider) assumeNeededCommits(candidates []*Verdict) {
 	if len(candidates) == 0 {
 		return
@@ -31,6 +31,11 @@ func (d decider) assumeNeededCommits(candidates []*Verdict) {
 		search.assumeCommit(search.candidates[successor.predecessorID])
 		search.hasSuccessor[successor.SuccessionKey] = true
 	}
+	for _, candidate := range d.listSoleCellWriters(candidates) {
+		if !search.hasSuccessor[GetSuccessionKey(candidate.Record)] {
+			search.assumeCommit(candidate)
+		}
+	}
 	if !search.searchCommits(map[*Verdict]bool{}) {
 		// A read can also have shown a commit that no source has.
 		search.events, search.evaluatedCount = slices.DeleteFunc(search.events, func(event Event) bool { return event.observation != nil }), 0
@@ -43,6 +48,19 @@ func (d decider) assumeNeededCommits(candidates []*Verdict) {
 			d.plan.addLossReason("a later record or read needs some of the commits whose calls ended UNKNOWN, and the oldest that fit are assumed")
 		}
 	}
+}
+
+// listSoleCellWriters returns the candidates whose cell is purged, unless another attempt can have replaced the same version of that.
+func (d decider) listSoleCellWriters(candidates []*Verdict) []*Verdict {
+	writerCounts := map[SuccessionKey]int{}
+	for _, verdict := range d.plan.Verdicts {
+		if verdict.Record != nil && (!verdict.isDisproved || verdict.mayBeSealed) {
+			writerCounts[GetSuccessionKey(verdict.Record)]++
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(candidate *Verdict) bool {
+		return !candidate.Secondaries.IsCellPurged || writerCounts[GetSuccessionKey(candidate.Record)] > 1
+	})
 }
 
 // commitSearch follows the accounts that candidates change through the records.
@@ -134,7 +152,7 @@ func (e *Event) mayEnable(refused *Event, account *Account) bool {
 	switch {
 	case e.Add.AccountID != refused.Add.AccountID:
 		return false
-	case refused.observation != nil:
+	case refused.observation != nil || refused.requiresPurgedState:
 		return true
 	case !account.Exists:
 		return e.opened != nil
