@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -75,16 +76,19 @@ func (f *feedService) ReadFeed(ctx context.Context, request *kaldenv1.FeedReques
 	if err != nil {
 		return nil, err
 	}
+	getUnaryCall(ctx).encodedResponse = page.encoding
 	return page.FeedPage, nil
 }
 
 type releasedFeedPage struct {
 	*kaldenv1.FeedPage
 	release sealer.Release
+	// encoding is nil unless the call is over HTTP.
+	encoding json.RawMessage
 }
 
 // readPage charges capacity and memory only for the records that exist, so a consumer that waits for one holds almost none.
-// The conversion takes most of the CPU time, and so is part of the admitted work.
+// The conversion and the JSON encoding take most of the CPU time, and so are part of the admitted work.
 func (f *feedService) readPage(ctx context.Context, request *kaldenv1.FeedRequest, cursor sealer.Cursor) (releasedFeedPage, error) {
 	release, err := runBulkTask(ctx, f.Server, lookupCost, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
 		return f.core.Sealer.WaitForRelease(task, 0, deadline)
@@ -92,10 +96,10 @@ func (f *feedService) readPage(ctx context.Context, request *kaldenv1.FeedReques
 	if err != nil {
 		return releasedFeedPage{}, err
 	}
-	startIndex := request.StartIndex
+	call, startIndex := getUnaryCall(ctx), request.StartIndex
 	count := int(min(cmp.Or(uint64(request.PageSize), evidence.BundleSize), max(release.TreeSize-min(max(startIndex, cursor.TreeSize), release.TreeSize), 1)))
 	return runBulkTask(ctx, f.Server, min(pageCost+count/rowsPerCost, maxFeedPageCost), func(task *eventloop.Task, deadline time.Duration) (result releasedFeedPage, err error) {
-		if err := ctx.Value(unaryCallKey{}).(*unaryCall).reservation.ReserveBytes(min(count*evidenceBytes, scanPageBytes)); err != nil {
+		if err := call.reservation.ReserveBytes(min(count*evidenceBytes, scanPageBytes)); err != nil {
 			return result, err
 		}
 		var page sealer.ReleasedPage
@@ -106,6 +110,12 @@ func (f *feedService) readPage(ctx context.Context, request *kaldenv1.FeedReques
 		}
 		if result.release = page.Release; err == nil {
 			task.RunBlocking(func() { result.FeedPage, err = ConvertFeedPage(page) })
+		}
+		if err != nil || !call.isJSON {
+			return result, err
+		}
+		if err = call.reserveResult(result.FeedPage, 0); err == nil {
+			task.RunBlocking(func() { result.encoding = encodeJSONMessage(result.FeedPage) })
 		}
 		return result, err
 	})

@@ -56,6 +56,7 @@ func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 		runtime.WithWriteContentLength(), // A chunked response takes a further write for its end.
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithForwardResponseOption(writeResponseHeader),
+		runtime.WithForwardResponseRewriter(selectResponseBody),
 		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
 			h.writeError(writer, request, err)
 		}),
@@ -162,8 +163,7 @@ func (h *httpAPI) Invoke(ctx context.Context, method string, request, response a
 	if err := checkQuery(ctx, request.(proto.Message)); err != nil {
 		return err
 	}
-	call := ctx.Value(unaryCallKey{}).(*unaryCall)
-	result, err := h.handlers[method](ctx, call, func(decoded any) error {
+	result, err := h.handlers[method](ctx, getUnaryCall(ctx), func(decoded any) error {
 		moveFields(decoded.(proto.Message), request.(proto.Message))
 		return nil
 	})

@@ -37,6 +37,8 @@ var errBodyTooLarge = status.Errorf(codes.InvalidArgument, "the request body exc
 
 type unaryCallKey struct{}
 
+func getUnaryCall(ctx context.Context) *unaryCall { return ctx.Value(unaryCallKey{}).(*unaryCall) }
+
 // getHTTPRoute returns the HTTP method and the path template of a method of service.
 func getHTTPRoute(service, method string) (string, error) {
 	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(service + "." + method))

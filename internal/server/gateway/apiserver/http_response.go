@@ -31,6 +31,13 @@ func writeResponseHeader(ctx context.Context, writer http.ResponseWriter, respon
 	return nil
 }
 
+func selectResponseBody(ctx context.Context, response proto.Message) (any, error) {
+	if encoded := getUnaryCall(ctx).encodedResponse; encoded != nil {
+		return encoded, nil
+	}
+	return response, nil
+}
+
 func setWriteDeadline(writer http.ResponseWriter) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(messageTimeout)) // Both HTTP versions support it.
 }

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -24,21 +25,29 @@ func (m *jsonMarshaler) Marshal(value any) ([]byte, error) {
 		return encodeJSONResults(value.Results), nil
 	case *kaldenv1.ListEntriesResponse:
 		return encodeJSONPage(value), nil
-	case *kaldenv1.Account, *kaldenv1.ReadBalancesResponse:
-		message := value.(proto.Message)
-		return appendJSONMessage(make([]byte, 0, jsonExpansion*measureMessage(message)), message.ProtoReflect()), nil
+	case *kaldenv1.Account, *kaldenv1.ReadBalancesResponse, *kaldenv1.FeedPage:
+		return encodeJSONMessage(value.(proto.Message)), nil
+	case json.RawMessage:
+		return value, nil
 	default:
 		return m.JSONPb.Marshal(value)
 	}
 }
 
+func encodeJSONMessage(message proto.Message) []byte {
+	return appendJSONMessage(make([]byte, 0, jsonExpansion*measureMessage(message)), message.ProtoReflect())
+}
+
 // appendJSONMessage gives the same JSON value as protojson, for messages that have only the kinds
-// of appendJSONValue, and no map, oneof or optional field.
+// of appendJSONValue, no map, and a first field that is not optional.
 func appendJSONMessage(buffer []byte, message protoreflect.Message) []byte {
 	buffer = append(buffer, '{')
 	fields := message.Descriptor().Fields()
 	for fieldIndex := range fields.Len() {
 		field := fields.Get(fieldIndex)
+		if field.ContainingOneof() != nil && !message.Has(field) {
+			continue
+		}
 		buffer = append(appendJSONString(appendSeparator(buffer, fieldIndex), string(field.Name())), ':')
 		if !field.IsList() {
 			buffer = appendJSONValue(buffer, field, message.Get(field))
@@ -67,6 +76,10 @@ func appendJSONValue(buffer []byte, field protoreflect.FieldDescriptor, value pr
 		return appendJSONString(buffer, value.String())
 	case protoreflect.BoolKind:
 		return strconv.AppendBool(buffer, value.Bool())
+	case protoreflect.BytesKind:
+		return append(base64.StdEncoding.AppendEncode(append(buffer, '"'), value.Bytes()), '"')
+	case protoreflect.Uint32Kind:
+		return strconv.AppendUint(buffer, value.Uint(), 10)
 	case protoreflect.Int64Kind:
 		return append(strconv.AppendInt(append(buffer, '"'), value.Int(), 10), '"')
 	case protoreflect.Uint64Kind:
@@ -77,6 +90,9 @@ func appendJSONValue(buffer []byte, field protoreflect.FieldDescriptor, value pr
 		}
 		return strconv.AppendInt(buffer, int64(value.Enum()), 10)
 	case protoreflect.MessageKind:
+		if !value.Message().IsValid() {
+			return append(buffer, "null"...)
+		}
 		return appendJSONMessage(buffer, value.Message())
 	default:
 		panic(fmt.Sprintf("field %s has kind=%s, which appendJSONValue does not encode", field.FullName(), field.Kind()))

@@ -28,6 +28,12 @@ func drawFields(t *rapid.T, message protoreflect.Message) {
 			}
 		case field.Kind() == protoreflect.StringKind:
 			message.Set(field, protoreflect.ValueOf(rapid.String().Draw(t, name)))
+		case field.Kind() == protoreflect.MessageKind:
+			drawFields(t, message.Mutable(field).Message())
+		case field.Kind() == protoreflect.BytesKind:
+			message.Set(field, protoreflect.ValueOf(rapid.SliceOf(rapid.Byte()).Draw(t, name)))
+		case field.Kind() == protoreflect.Uint32Kind:
+			message.Set(field, protoreflect.ValueOf(rapid.Uint32().Draw(t, name)))
 		case field.Kind() == protoreflect.BoolKind:
 			message.Set(field, protoreflect.ValueOf(true))
 		case field.Kind() == protoreflect.EnumKind:
@@ -43,7 +49,7 @@ func drawFields(t *rapid.T, message protoreflect.Message) {
 func TestListResponsesEncodeLikeProtojson(t *testing.T) {
 	marshaler := newJSONMarshaler()
 	rapid.Check(t, func(t *rapid.T) {
-		for _, response := range []proto.Message{&kaldenv1.Account{}, &kaldenv1.TransferResult{}, &kaldenv1.BatchPostTransfersResponse{}, &kaldenv1.ListEntriesResponse{}, &kaldenv1.ReadBalancesResponse{}} {
+		for _, response := range []proto.Message{&kaldenv1.Account{}, &kaldenv1.TransferResult{}, &kaldenv1.BatchPostTransfersResponse{}, &kaldenv1.ListEntriesResponse{}, &kaldenv1.ReadBalancesResponse{}, &kaldenv1.FeedPage{}} {
 			drawFields(t, response.ProtoReflect())
 			expected, err := marshaler.JSONPb.Marshal(response)
 			require.NoError(t, err)

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -33,6 +34,8 @@ type unaryCall struct {
 	receiveErr error
 	// isJSON means that the response is encoded as JSON.
 	isJSON bool
+	// encodedResponse is the JSON of the response, if the handler has reserved and encoded it as admitted work.
+	encodedResponse json.RawMessage
 }
 
 // interceptCall runs before every unary handler.
@@ -85,7 +88,7 @@ func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, meth
 	ctx, cancel := context.WithTimeout(authentication.WithCredential(ctx, credential), core.SubtractMargin(timeout))
 	defer cancel()
 	response, err := handler(ctx, request)
-	if message, hasMessage := response.(proto.Message); err == nil && hasMessage && isReadRole(role) {
+	if message, hasMessage := response.(proto.Message); err == nil && hasMessage && isReadRole(role) && c.encodedResponse == nil {
 		err = c.reserveResult(message, estimatedBytes)
 	}
 	return response, convertError(err)
