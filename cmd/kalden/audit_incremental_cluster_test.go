@@ -39,6 +39,7 @@ func TestIncrementalAuditsCoverEveryKindOfChange(t *testing.T) {
 	runKalden(t, "account", "update", "alice", "--status=debits_frozen")
 	runKalden(t, "account", "update", "bob", "--blocked-amount=7")
 	require.Subset(t, runAudit(50), map[string]any{"record_count": 7.0, "request_count": 8.0, "entry_count": 6.0, "cell_count": 3.0, "account_count": 3.0})
+	runKalden(t, "transfer", "reverse", transferID, "--amounts=20", "--force")
 	runKalden(t, "transfer", "reverse", transferID, "--force")
 	runKalden(t, "hold", "update", capturedID, "--amount=8")
 	runAudit(100)

@@ -62,8 +62,13 @@ func (f fact) describeCell() string {
 	return text
 }
 
+// getCellPosition distinguishes the cells of one record: a hold has one, and a transfer has one per reversal.
+func getCellPosition(cell *kaldenv1.AuditCell) uint64 {
+	return cmp.Or(cell.ExpireTimestamp, cell.ReversalIndex)
+}
+
 func getCellKey(cell *kaldenv1.AuditCell) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), cell.RecordId), cell.ExpireTimestamp)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), cell.RecordId), getCellPosition(cell))
 }
 
 func (a *auditor) scanCells(ctx context.Context, report *Report, visit func(fact, int)) error {

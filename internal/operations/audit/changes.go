@@ -54,7 +54,7 @@ func (a *incrementalAuditor) checkNewRecords(ctx context.Context, report *Report
 		}
 		for _, cell := range c.cells {
 			lookup := c.reserveRows(1)
-			lookup.Cells = append(lookup.Cells, &kaldenv1.AuditCellKey{RecordId: cell.RecordId, Position: cmp.Or(cell.ExpireTimestamp, cell.ReversalIndex)})
+			lookup.Cells = append(lookup.Cells, &kaldenv1.AuditCellKey{RecordId: cell.RecordId, Position: getCellPosition(cell)})
 		}
 		if err := c.sumTerms(ctx); err != nil {
 			return err
