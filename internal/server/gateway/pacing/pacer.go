@@ -20,7 +20,8 @@ const (
 	// Pacing lasts for holdDuration after the last sample that needed it.
 	holdDuration = 500 * time.Millisecond
 	// A tick allows tickBytesPerProcessor of input, which is more unary calls than a processor
-	// executes in that time, unless maxRunnablePerProcessor goroutines are still waiting to run.
+	// executes in that time. It releases connections only until maxRunnablePerProcessor goroutines
+	// are waiting to run, because each step of a transfer waits behind those.
 	tickBytesPerProcessor   = 12 << 10
 	maxRunnablePerProcessor = 32
 )
@@ -32,8 +33,8 @@ type Pacer struct {
 	isActive atomic.Bool
 	// availableBytes is the input that the current tick still allows.
 	availableBytes atomic.Int64
-	// isBacklogged reports whether the processors are behind.
-	isBacklogged func() bool
+	// countFreeSlots returns how many more goroutines may wait to run. It is negative if the processors are behind.
+	countFreeSlots func() int
 
 	mutex   sync.Mutex
 	endTime time.Time
@@ -45,21 +46,21 @@ type Pacer struct {
 
 // NewPacer returns a Pacer that delays nothing until SampleLoad finds it necessary.
 func NewPacer() *Pacer {
-	return &Pacer{readers: map[string][]*Connection{}, isBacklogged: isSchedulerBacklogged}
+	return &Pacer{readers: map[string][]*Connection{}, countFreeSlots: countFreeRunQueueSlots}
 }
 
 func getTickBytes() int { return tickBytesPerProcessor * runtime.GOMAXPROCS(0) }
 
-func isSchedulerBacklogged() bool {
+func countFreeRunQueueSlots() int {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64() > uint64(maxRunnablePerProcessor*runtime.GOMAXPROCS(0))
+	return maxRunnablePerProcessor*runtime.GOMAXPROCS(0) - int(samples[0].Value.Uint64())
 }
 
 // SampleLoad starts or prolongs pacing if the load needs it, and reports whether pacing is active.
 // Call it every interval.
 func (p *Pacer) SampleLoad(interval time.Duration) bool {
-	if float64(p.callCount.Swap(0)) < minCallRate*interval.Seconds() && !p.isBacklogged() {
+	if float64(p.callCount.Swap(0)) < minCallRate*interval.Seconds() && p.countFreeSlots() >= 0 {
 		return p.isActive.Load()
 	}
 	p.mutex.Lock()
@@ -80,7 +81,8 @@ func (p *Pacer) runTicks() {
 // runTick reports whether pacing continues. If not, no connection is waiting.
 func (p *Pacer) runTick() bool {
 	var byteCount int
-	if !p.isBacklogged() {
+	freeSlotCount := p.countFreeSlots()
+	if freeSlotCount > 0 {
 		byteCount = getTickBytes()
 	}
 	p.mutex.Lock()
@@ -92,7 +94,7 @@ func (p *Pacer) runTick() bool {
 	p.writers = p.writers[:0]
 	// Reads beyond the allowance of earlier ticks are repaid, and what those left unused expires.
 	p.availableBytes.Add(int64(byteCount) - max(p.availableBytes.Load(), 0))
-	for len(p.turns) > 0 && p.availableBytes.Load() > 0 {
+	for ; freeSlotCount > 0 && len(p.turns) > 0 && p.availableBytes.Load() > 0; freeSlotCount-- {
 		p.releaseReader()
 	}
 	if len(p.turns) > 0 {

@@ -26,10 +26,17 @@ func (s *fakeSocket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+const testFreeSlotCount = 8
+
 // startPacer returns an active Pacer, and the switch by which its processors are behind.
 func startPacer(t *testing.T) (*Pacer, *atomic.Bool) {
 	pacer, isBacklogged := NewPacer(), new(atomic.Bool)
-	pacer.isBacklogged = isBacklogged.Load
+	pacer.countFreeSlots = func() int {
+		if isBacklogged.Load() {
+			return -1
+		}
+		return testFreeSlotCount
+	}
 	require.False(t, pacer.SampleLoad(time.Second))
 	isBacklogged.Store(true)
 	require.True(t, pacer.SampleLoad(time.Second))
@@ -106,5 +113,22 @@ func TestBatchesAreReadFasterThanSingleCalls(t *testing.T) {
 		}
 		require.InDelta(t, 40, int(countTicks(minBatchBytes-1)), 1)
 		require.InDelta(t, 40/batchChargeDivisor, int(countTicks(40*len(buffer))), 1)
+	})
+}
+
+func TestTickReleasesNoMoreConnectionsThanTheRunQueueHasSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, isBacklogged := startPacer(t)
+		var readCount atomic.Int64
+		for range 10 * testFreeSlotCount {
+			go func() {
+				_, _ = pacer.PaceReads(&fakeSocket{}).Read(make([]byte, 1))
+				readCount.Add(1)
+			}()
+		}
+		time.Sleep(tickInterval / 2)
+		isBacklogged.Store(false)
+		time.Sleep(3 * tickInterval)
+		require.EqualValues(t, 3*testFreeSlotCount, readCount.Load())
 	})
 }
