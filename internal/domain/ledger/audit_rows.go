@@ -50,7 +50,7 @@ func ValidateAuditRows(request *kaldenv1.ReadAuditRowsRequest) error {
 		}
 	}
 	for _, cell := range request.Cells {
-		err = cmp.Or(err, ValidateTimestamp("cells.record_id", cell.RecordId), ValidateTimestamp("cells.position", cell.Position))
+		err = cmp.Or(err, ValidateTimestamp("cells.record_id", cell.RecordId))
 	}
 	if rowCount > maxAuditRowCount {
 		return status.Errorf(codes.InvalidArgument, "the request selects %d rows, expected at most %d", rowCount, maxAuditRowCount)
