@@ -20,7 +20,7 @@ linters:
     presets:
       - std-error-handling
 run:
-  build-tags: [clients, cluster, knownbugs, litewitness, loadbalancers, long, nodejs, promtool, reproductions, s3, xmllint]
+  build-tags: [clients, cluster, knownbugs, litewitness, loadbalancers, long, nodejs, promtool, reproductions, s3, timing, xmllint]
   allow-parallel-runners: true
 issues:
   max-issues-per-linter: 0

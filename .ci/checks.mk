@@ -22,8 +22,8 @@ build_steps := mutations test-long generated-code lint lint-python build build-r
 unit_steps := test race race-shards test-schema
 # These steps run real processes with real timeouts.
 cluster_steps := test-cluster race-backup evidence backup-s3 witnesses console load-balancers packages
-# These steps assert that no process is degraded, or that a transfer rate is reached.
-timing_steps := race-cluster alerts clients
+# These steps assert that no process is degraded, or that a transfer rate or a latency is reached.
+timing_steps := race-cluster alerts clients test-timing
 
 report_result = trap 'if [ $$? = 0 ]; then echo "=== $@ passed in $$SECONDS s"; else echo "=== $@ FAILED"; fi' EXIT
 
@@ -51,7 +51,7 @@ modules:
 
 build:
 	$(report_result)
-	go vet -tags clients,cluster,knownbugs,litewitness,loadbalancers,long,nodejs,promtool,reproductions,s3,xmllint ./...
+	go vet -tags clients,cluster,knownbugs,litewitness,loadbalancers,long,nodejs,promtool,reproductions,s3,timing,xmllint ./...
 	go build ./...
 
 build-race:
@@ -100,6 +100,10 @@ test-schema:
 test-cluster:
 	$(report_result)
 	bash .ci/test-tags cluster,nodejs .
+
+test-timing:
+	$(report_result)
+	bash .ci/test-tags timing .
 
 race:
 	$(report_result)

@@ -67,3 +67,25 @@ Reads that cost at most eight times as much as the arriving transfers now start 
 - A least target of 25 ms was rejected on paper, because it would triple the latency of a lightly loaded cluster.
 - Applying the factor to the end of a surge was rejected too, because the Go client withholds calls and so hides its demand.
 - Applying it also to the growth that protects the baseline failed: transfers were slow for 510 ms instead of 210.
+
+## Work outside admission control on a saturated gateway
+
+`TestReadsAtThreeTimesCapacitySpareTransfers` failed in three CI runs, for feed pages and once for pages over HTTP. The first guess was a regression from the
+ordinary-rate rule above. It was wrong: the commit before that rule had the same p99 of 209 ms beside feeds, against a limit of 244, and CI's other clusters decided the result.
+
+A profile showed that protojson took 53% of the gateway's CPU time for feed pages, after the page had left admission control. The encoding is now part of the
+admitted task, and uses the encoder of statement pages. In single runs, capacity rose from 53 to 83 pages/s, and the transfers' p99 fell from 217 to 91 ms.
+
+Pages over HTTP/1.1 filled the run queue instead: a tick released about 80 connections whenever at most 32 goroutines were runnable, and each of a transfer's five steps waited behind them.
+The runs below shared eight cores with two other clusters at most, and the usual p99 was 63 to 99 ms.
+
+| Connections released per tick and processor | Pages/s | p99 of transfers, ms |
+|---|---|---|
+| By bytes only, if at most 32 are runnable | 5,100 to 5,500 | 168, 246, 213 |
+| 32, if at most 32 are runnable | 5,200 to 5,600 | 151, 191, 185 |
+| 32, if at most 16 are runnable | 5,600 to 5,900 | 160, 104, 197 |
+| 32, if at most 4 are runnable | 4,900 to 5,400 | 107, 99, 182 |
+| 16, if at most 8 are runnable | 3,300 to 3,800 | 124, 134, 251 |
+| **Until 32 are runnable** | 5,500 to 6,700 | 117, 130, 113, 108 |
+
+The test compares two latencies that it measures seconds apart, so it now runs in CI's stage for timing assertions. Its load and limits are unchanged.
