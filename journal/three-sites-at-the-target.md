@@ -37,3 +37,7 @@ What it showed, and what changed:
 - **A standby gateway started with the least window,** 512 calls. In the model, a backlog of 0.3 s at 20,000/s and a latency of 50 ms took 331 ms; with the window of the busiest gateway it takes under 150 ms.
 - **The backup's writer could not keep up.**
 - The timeline of the benchmark omitted failed reads, so their time is unknown. It now counts them.
+
+## Second cluster
+
+The question is whether those changes end the failed reads, the backup's lag and the transfers over 1 s, with the page cache limited too, and whether the audit then passes. The cluster has the same size.
