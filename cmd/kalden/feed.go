@@ -31,7 +31,9 @@ func newFeedCommand() *cobra.Command {
 		func(command *cobra.Command, _ []string, cluster *client.Client) error {
 			var endIndex uint64
 			if !shouldFollow {
-				checkpoint, err := cluster.Evidence.GetCheckpoint(command.Context(), &kaldenv1.GetCheckpointRequest{Wait: true})
+				ctx, cancel := newSealingContext(command)
+				defer cancel()
+				checkpoint, err := cluster.Evidence.GetCheckpoint(ctx, &kaldenv1.GetCheckpointRequest{Wait: true})
 				if err != nil {
 					return err
 				}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -46,4 +47,19 @@ func (*slowFeed) ReadFeed(_ context.Context, request *kaldenv1.FeedRequest) (*ka
 func TestFeedWithoutFollowShrinksItsPageToOneRecord(t *testing.T) {
 	selectMockGateway(t, &slowFeed{}, &kaldenv1.Evidence_ServiceDesc, &kaldenv1.Feed_ServiceDesc)
 	require.Contains(t, runKalden(t, "feed", "--follow=false", "--timeout", "1m"), "only-record")
+}
+
+// laggingSealer fails a wait for its checkpoint unless the deadline is over twice the default of --timeout away.
+type laggingSealer struct{ slowFeed }
+
+func (s *laggingSealer) GetCheckpoint(ctx context.Context, request *kaldenv1.GetCheckpointRequest) (*kaldenv1.SignedCheckpoint, error) {
+	if deadline, _ := ctx.Deadline(); time.Until(deadline) <= 10*time.Second {
+		return nil, status.Errorf(codes.FailedPrecondition, "deadline=%v precedes the next checkpoint", deadline)
+	}
+	return s.slowFeed.GetCheckpoint(ctx, request)
+}
+
+func TestFeedWithoutFollowWaitsForTheSealerBeyondTheCallTimeout(t *testing.T) {
+	selectMockGateway(t, &laggingSealer{}, &kaldenv1.Evidence_ServiceDesc, &kaldenv1.Feed_ServiceDesc)
+	require.Contains(t, runKalden(t, "feed", "--follow=false"), "only-record")
 }
