@@ -1,2 +1,3 @@
-// Package architecture holds the test of the import order that docs/internals/architecture.md describes.
+// Package architecture holds the tests of the repository's structure: the import order that
+// docs/internals/architecture.md describes, and the links of the Markdown pages.
 package architecture
