@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision, bug or measurement: the problem, the options, the numbers and what failed.
-An entry describes the code at the time of writing. The [manual](../README.md#documentation) describes the current product, and
+An entry describes the code at the time of writing. The [manual](../docs/README.md) describes the current product, and
 [Known issues](../docs/reference/known-issues.md) lists what is still open. This index has every entry once, by subsystem and then by file name.
 
 - [Accounts, transactions and holds](#accounts-transactions-and-holds)
@@ -166,6 +166,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [Cosigned calls ignored a change of a witness's key](cosigned-receipt-ignores-changed-policy.md)
 - [Cosigned calls failed although the quorum signed before their deadline](cosigned-wait.md)
 - [A checkpoint of detached witnesses was served as cosigned](detached-witness-checkpoint.md)
+- [The costs of sealing, verifying and storing evidence](evidence-costs.md)
 - [The sealed log](evidence-log.md)
 - [The roles `backup` and `witness` could release a fork's checkpoint](foreign-checkpoint-released.md)
 - [Incremental audits](incremental-audit.md)
@@ -192,6 +193,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [A new client's first call went to a gateway that was not ready](client-first-call-at-unready-gateway.md)
 - [The Go client returned INVALID for a committed transfer](client-invalid-after-commit.md)
 - [The Go client merged the responses of two attempts](client-merged-responses.md)
+- [The Java and TypeScript clients sent requests that encoding had altered](client-request-altered-by-encoding.md)
 - [A call that nginx reset was not repeated](client-reset-by-proxy-was-final.md)
 - [The Go client kept presenting a revoked certificate](client-revoked-certificate.md)
 - [A large result on a slow link counted as silence](client-slow-link.md)

@@ -1,6 +1,6 @@
 # The orphan-lock benchmark read wrong balances
 
-**Found by** a developer's rerun of the brief's three failures, a model.
+**Found by** a model's rerun of the three failures that the bank requires Kalden to survive.
 
 **Symptom.** `stallbench orphan-locks-killed` and `orphan-locks-silent` failed with `account=… has balance=…, expected …`, also on 0ed8e51.
 
