@@ -355,6 +355,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 ## Replication and networking
 
+- [Degradations and failovers with three voters](degradations-with-three-voters.md)
 - [Degraded nodes, links and gateways](degraded-nodes.md)
 - [A distant node kept a far slower one from handing over](distant-node-blocked-handover.md)
 - [A follower needs snapshots without end](endless-snapshots.md)
