@@ -376,6 +376,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A cut link moved no leader after an earlier cut](second-cut-moved-no-leader.md)
 - [Send queues can exceed a node's memory](send-queues-exceed-memory.md)
 - [When an untrusted replica of six voters may resume](six-voter-rules.md)
+- [A voter that had missed a split kept a range of six waiting](voter-missed-split.md)
 - [Confirming the disks, and recovering from three of six](trusted-disks.md)
 - [A leader that was a few milliseconds slow kept its ranges](slightly-late-sender.md)
 - [A slow follower delayed the snapshots of ranges that it does not hold](slow-follower-blocks-other-snapshots.md)

@@ -122,6 +122,9 @@ func (r *replica) performRejoinEffects(effects rejoin.Effects) {
 	if len(effects.Recipients) > 0 {
 		r.sendPositionQuery(effects.Query, effects.Recipients)
 	}
+	if m := r.membership.findMember(effects.SnapshotRecipient); m != nil {
+		r.requestSnapshot(m)
+	}
 	if effects.Activation != nil {
 		r.enterRaft(effects.Activation)
 	}

@@ -19,6 +19,8 @@ import (
 type sixVoterTest struct {
 	*partitionedCluster
 	images map[*testNode]*vfs.MemFS
+	// splitCount is the number of ranges besides the first.
+	splitCount int
 }
 
 // startSixVoterTest makes C the leader of the only range, and takes the images of A and B.
@@ -112,7 +114,7 @@ func (c *sixVoterTest) requireOneHistory(keys [][]byte) {
 	for _, node := range c.nodes {
 		require.NoError(c.t, node.failureCause)
 	}
-	require.Equal(c.t, 6, c.requireEqualReplicas())
+	require.Equal(c.t, 6*(1+c.splitCount), c.requireEqualReplicas())
 }
 
 // requireWait requires that key is unreadable until the stopped nodes return, and intact afterwards.
@@ -147,6 +149,55 @@ func TestSixVotersResumeAfterEachRebootBesideDeadRack(t *testing.T) {
 	for _, node := range c.nodes[:4] {
 		c.rebootNodes(node)
 		c.requireResumption(keys)
+	}
+}
+
+// splitWithout splits the range while the named nodes are down, and writes more than the log keeps, so that they never apply the split.
+// It returns keys of both sides.
+func (c *sixVoterTest) splitWithout(names string) (keys [][]byte) {
+	c.crashNodes(c.listNodes(names)...)
+	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: newNamedKey("8")})
+	c.splitCount++
+	for range 20 {
+		c.writeKeysWithPrefix("0", 500)
+		c.world.RunFor(50 * time.Millisecond)
+	}
+	return slices.Concat(c.writeKeysWithPrefix("0", 1), c.writeKeysWithPrefix("f", 1))
+}
+
+// Only four of the five live voters have a replica of the new range, and no leader exists that could create the fifth.
+func TestSixVotersResumeBesideVoterThatMissedSplit(t *testing.T) {
+	for _, laggingNames := range []string{"E", "EF"} {
+		c := startSixVoterTest(t)
+		keys := c.splitWithout(laggingNames)
+		c.crashNodes(c.nodes...)
+		startTime := c.world.Now()
+		c.rebootNodes(c.listNodes("ABCEF")...)
+		c.requireKeys(append(keys, c.writeKeysWithPrefix("f", 1)...))
+		require.Less(t, c.world.Now()-startTime, 5*time.Second)
+		c.requireOneHistory(keys)
+	}
+}
+
+// A and B return on images from just after the split, and E and F get their replicas of the new range from those. Only C and D have the key.
+func TestSnapshotOfImageLosesNoEntry(t *testing.T) {
+	for _, returningNames := range []string{"EF", "CEF"} {
+		c := startSixVoterTest(t)
+		c.splitWithout("EF")
+		c.world.RunFor(200 * time.Millisecond)
+		for _, node := range c.listNodes("AB") {
+			c.images[node] = c.takeImage(node)
+		}
+		keys := c.writeKeysWithPrefix("f", 1)
+		c.crashNodes(c.nodes...)
+		c.rebootNodes(c.listNodes(returningNames)...)
+		if c.restoreImages("AB"); returningNames == "EF" {
+			c.world.RunFor(10 * time.Second)
+			c.requireWait(keys[0])
+		} else {
+			c.requireKeys(keys)
+			c.requireOneHistory(keys)
+		}
 	}
 }
 

@@ -199,6 +199,9 @@ func (c *machineTest) performEffects(effects rejoin.Effects) {
 		}
 		fmt.Fprintln(&c.output)
 	}
+	if effects.SnapshotRecipient != 0 {
+		fmt.Fprintf(&c.output, "snapshot recipient=%d\n", effects.SnapshotRecipient)
+	}
 	if a := effects.Activation; a != nil {
 		fmt.Fprintf(&c.output, "activate voted_term=%s skips_terms=%t leader_id=%d\n", formatTerm(a.VotedTerm), a.SkipsTerms, a.LeaderID)
 	}

@@ -84,3 +84,14 @@ func (p *partialAnswers) addAnswer(senderID protocol.ReplicaID, answer Answer) {
 		p.trusted = append(p.trusted, senderID)
 	}
 }
+
+// shouldOfferSnapshot reports whether the answer of senderID cannot count until it has a replica, which no leader will create.
+// A voter lacks one if it has missed the split that created the range. A snapshot has only committed state, so it is valid even
+// from an image. The replica that it creates keeps any log of that store, and is passive unless the store is trusted.
+//
+// No other voter confirms the rows of such a snapshot, so the replica first waits AnswerTickCount for the other answers to suffice.
+func (m *Machine) shouldOfferSnapshot(view *View, senderID protocol.ReplicaID, answer Answer) bool {
+	listed, isMember := m.descriptor.FindReplica(senderID)
+	return m.round.partial.minTerm != 0 && answer.Committed.Term == 0 && isMember && listed.Role.CanVote() &&
+		view.Tick-m.silentSinceTick >= AnswerTickCount && !m.hasLiveLeader(view) && !m.HasConflict()
+}

@@ -95,7 +95,11 @@ func (m *Machine) HandleAnswer(view *View, senderID protocol.ReplicaID, answer A
 	if hasApplied := m.adoptDescriptor(view.Descriptor); m.adoptDescriptor(answer.Descriptor) || hasApplied {
 		return Effects{NewDescriptor: m.descriptor}
 	}
-	return m.finishRoundIfComplete(view, Effects{})
+	var effects Effects
+	if m.shouldOfferSnapshot(view, senderID, answer) {
+		effects.SnapshotRecipient = senderID
+	}
+	return m.finishRoundIfComplete(view, effects)
 }
 
 // finishRoundIfComplete adds the Activation to effects, or replaces their queries by those of the next partial round.

@@ -41,6 +41,8 @@ type Effects struct {
 	// Query goes to each of Recipients, once the replica's own term is durably at least Query.MinTerm.
 	Query      Query
 	Recipients []protocol.ReplicaID
+	// SnapshotRecipient, unless it is zero, is a voter without a running replica. The replica offers it a snapshot of its own rows.
+	SnapshotRecipient protocol.ReplicaID
 	// Activation is set when the replica stops being passive.
 	Activation *Activation
 }

@@ -27,6 +27,7 @@ func init() {
 		{"answer_precedes_sync_of_term", multiraft, "TestPartialRoundWaitsForTheSync", "query.RoundID == 0 || query.MinTerm != 0", "query.RoundID == 0"},
 		{"query_precedes_sync_of_term", multiraft, "TestPartialRoundWaitsForTheSync", "if query.MinTerm == 0 {", "if r.raiseTerm(query.MinTerm) {"},
 		{"first_floor_is_kept", rejoin, "TestRepeatedPartialRoundLowersTheFloor", "if m.isPassive || m.highest.IsBefore(m.floor) {", "if m.isPassive {"},
+		{"missing_voter_gets_no_snapshot", rejoin, "TestSixVotersResumeBesideVoterThatMissedSplit", "if m.shouldOfferSnapshot(", "if false && m.shouldOfferSnapshot("},
 		{"partial_rounds_are_not_used", rejoin, "TestSixVotersResumeAfter", "return ms.hasWaited && ", "return false && "},
 		{"confirmation_outlasts_reboot", multiraft, "TestTrustedDisksResume", "slices.Contains(query.TrustedIncarnations, s.monitor.GetIncarnation())", "len(query.TrustedIncarnations) > 0"},
 		{"operator_overrides_evidence_of_copy", multiraft, "TestTrustedDisksOverrideNo", ` && state.CopyEvidence == ""`, ""},
