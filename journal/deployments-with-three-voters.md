@@ -213,3 +213,8 @@ eight times as much CPU on the nodes as with a few ranges. A node then uses up t
 [archive](../docs/internals/archive.md) keeps active ranges few; a cluster that `bfd9a3f` created keeps those that it had: two per node, and those of its splits.
 The 1,200 of 600 nodes cost 1.2 to 1.3 times the nodes' CPU time and 1.3 to 1.5 times the p99, in two pairs of runs at 10,000/s on 15 nodes of one busy machine.
 A [backup and restore](../docs/operations/backup.md) replaces them by a few.
+
+## Rebuilding cold ranges
+
+In one run under `uniform` at 25,000/s, 12.7 GiB in 36 ranges were rebuilt in 83 to 106 s, on nine cold nodes that shared three separate machines.
+That is 41 to 52 MiB/s per machine. No call failed, and p99 was 64 ms.
