@@ -22,11 +22,13 @@ import (
 var (
 	holdCount    = flag.Int("holds", 1_000_000, "holds that expire in BenchmarkExpiry")
 	expiryWindow = flag.Duration("expiry-window", time.Minute, "time within which they expire")
-	transferRate = flag.Float64("rate", 10_000, "transfers per second of the workload peak beside them")
+	workloadName = flag.String("workload", "peak", "workload that runs beside them")
+	transferRate = flag.Float64("rate", 10_000, "transfers per second of that workload")
+	gatewayCount = flag.Int("gateways", 2, "gateways in BenchmarkExpiry and BenchmarkBusyAccountUpdate")
 )
 
 func prepareWorkload(b *testing.B, name string) (*client.Client, *workload.Benchmark) {
-	cluster := devclustertest.Start(b, devcluster.Options{NodeCount: 3, GatewayCount: 2, Resources: devcluster.Resources{MemoryMiB: 2048}})
+	cluster := devclustertest.Start(b, devcluster.Options{NodeCount: 3, GatewayCount: *gatewayCount, Resources: devcluster.Resources{MemoryMiB: 2048}})
 	goClient := devclustertest.OpenClient(b, cluster)
 	evidenceKey, err := config.ReadEvidenceKey(cluster.GetClusterFile())
 	require.NoError(b, err)
@@ -74,7 +76,7 @@ func createExpiringHolds(b *testing.B, goClient *client.Client, startTime time.T
 // BenchmarkExpiry compares the latency of transfers before and while holds expire, and times the release of the last hold.
 func BenchmarkExpiry(b *testing.B) {
 	const minCreationRate = 25_000
-	goClient, benchmark := prepareWorkload(b, "peak")
+	goClient, benchmark := prepareWorkload(b, *workloadName)
 	_, err := goClient.Ledger.BatchOpenAccounts(b.Context(), newOpenings(getCustomerID))
 	require.NoError(b, err)
 	_, err = goClient.Ledger.OpenAccount(b.Context(), &kaldenv1.OpenAccountRequest{Id: "shop", Currency: "EUR"})
