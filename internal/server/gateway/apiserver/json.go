@@ -3,6 +3,7 @@ package apiserver
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -57,6 +58,10 @@ func decodeMessage(content []byte, message proto.Message) {
 	err := checkJSONIntegers(gjson.ParseBytes(content), message.ProtoReflect().Descriptor())
 	if err == nil {
 		err = protojson.Unmarshal(content, message)
+	}
+	// An empty list would be decoded as an absent one, which reverses everything.
+	if reversal, isReversal := message.(*kaldenv1.ReverseTransferRequest); err == nil && isReversal && len(reversal.Amounts) == 0 && gjson.GetBytes(content, "amounts").IsArray() {
+		err = errors.New("amounts=[] is empty: give one amount per posting, or omit the field to reverse all that remains")
 	}
 	if err == nil {
 		return
