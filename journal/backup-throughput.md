@@ -29,8 +29,16 @@ and of 94, 87 and 104 ms afterwards, which is too noisy to show a difference.
 
 ## What remains
 
-- The change has not been measured on separate machines.
 - The scan for refusals precedes the export, and reads one page of 4,096 rows at a time, because each page extends the attestation of the
   previous one. That bounds a round to about 330,000 records/s at this round trip. The two stages could overlap.
 - Two thirds of the writer's CPU time is in the kernel, for two files per bundle. Packs of many bundles would need fewer files and syncs.
 - A round covers the whole backlog, so nothing is released during a catch-up. The writer would have to collect checkpoints during a long round.
+
+## On separate machines
+
+Beside 60,000 transfers/s of `app`, the writer stored 8 to 15 MB/s, about half of the log's growth. Its machine lost half of its CPU time to its host, and its disk did 600 to 900 flushes/s.
+
+Each file takes five syncs, four of them of directories, so the first guess was that the flushes were the limit. A version in which concurrent writers shared each directory's sync
+stored 5 to 16 MB/s with as many flushes per byte: the kernel had merged them already. It was not kept.
+
+The scan for refusals is a second limit. After a restart with a backlog of 240 s, it ran for 55 s before the first bundle was copied. A first backup of 24 million records was still scanning after 160 s, beside an overload.

@@ -41,3 +41,25 @@ What it showed, and what changed:
 ## Second cluster
 
 The question is whether those changes end the failed reads, the backup's lag and the transfers over 1 s, with the page cache limited too, and whether the audit then passes. The cluster has the same size.
+
+A first attempt was lost with its logs. In the second, nodes had `memory_mib` 512 inside a memory limit of 640 MiB, and ended with 1.1 to 4.2 GiB of data each.
+The least round trip was 2 ms, and the machines lost 0 to 57% of their CPU time. At 6,000 transfers/s, p99 was already 84 to 139 ms. **The run missed the target by far.**
+
+| Measure | Result |
+|---|---|
+| The first 150 s | 60,000/s and no failed call. In intervals of 10 s, one generator had a p50 of 52 to 135 ms and a p99 of 95 to 461 ms. |
+| Two voters killed at 92 s, among them the oracle's leader | That generator's slowest transfer took 278 ms. The repair ended after 36 s. |
+| From 150 s on | Reads timed out, and then transfers too. The cluster did not recover while the load lasted. |
+| All 600 s | 47,300 transfers/s, p50 170 to 251 ms, p99 at the timeout of 5 s. 61.5 million calls failed, mostly reads. |
+| The leading site cut off for 35 s, during that overload | The longest gap between two commits in the whole run was 185 to 225 ms. |
+| Correctness | All 200,000 balances, 37 million statement entries and the evidence of 240,000 transfers were verified. |
+| Memory | Eight nodes warned that `memory_mib` was too small, and the kernel killed two at the limit. |
+| The backup | It copied about half of the records per second that the cluster sealed. |
+| The audit | It had read 35 million rows in 180 s, mostly beside further load, when the cluster was shut down. It gives no verdict. |
+
+A second load of 40 s on the same data held 60,000/s at a p99 of 476 ms, with 20,627 failed calls in one generator. A third of 100 s, beside the audit, collapsed as the first had.
+Its profiles show heaps of 270 to 470 MiB, and 19% of the nodes' CPU time in the garbage collector's workers. The busiest node used 4.6 cores, and 139 MiB of its heap were received frames.
+The caches had shrunk, and nodes read up to 3,400 blocks/s from their disks. The likely chain is that a page that misses the cache slows its node, whose queued requests then
+displace more of the cache. That is a reading of profiles, not an experiment: the limit on memory, the starved processors and the ranges that moved at 130 to 190 s were not varied separately.
+
+So 512 MiB, the documented least `memory_mib`, is too little for a hot node at this rate, and whether larger nodes reach the target with ten times their memory is still open.
