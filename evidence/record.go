@@ -47,6 +47,7 @@ const (
 	TypeStateSecret RecordType = 8
 	TypeStateRoot   RecordType = 9
 	TypeHoldUpdate  RecordType = 10
+	TypeAdminAction RecordType = 11
 )
 
 // String returns the name of the type in the API.
@@ -72,6 +73,8 @@ func (t RecordType) String() string {
 		return "state_root"
 	case TypeHoldUpdate:
 		return "hold_update"
+	case TypeAdminAction:
+		return "admin_action"
 	}
 	return fmt.Sprintf("unknown(%d)", byte(t))
 }
@@ -101,10 +104,11 @@ type Record struct {
 	IsImmediate bool
 	Hold        *Hold
 	// Release is the body of a void or an expiry.
-	Release    *Release
-	HoldUpdate *HoldUpdate
-	Update     *AccountUpdate
-	StateRoot  *StateRoot
+	Release     *Release
+	HoldUpdate  *HoldUpdate
+	Update      *AccountUpdate
+	StateRoot   *StateRoot
+	AdminAction *AdminAction
 }
 
 // ComputeRequestDigest returns the digest of the request that caller submitted with requestKey.
@@ -172,6 +176,8 @@ func (r *Record) AppendBody(buffer []byte) []byte {
 		return r.Update.appendTo(buffer)
 	case TypeStateRoot:
 		return r.StateRoot.appendTo(buffer)
+	case TypeAdminAction:
+		return r.AdminAction.appendTo(buffer)
 	default:
 		return buffer
 	}
@@ -226,6 +232,8 @@ func ParseRecord(data []byte) (Record, error) {
 	case TypeStateSecret:
 	case TypeStateRoot:
 		record.StateRoot = readStateRoot(&input)
+	case TypeAdminAction:
+		record.AdminAction = readAdminAction(&input)
 	case TypeKeyChange:
 		record.KeyChange = readKeyChange(&input)
 	default:

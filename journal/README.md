@@ -159,6 +159,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 ## Evidence, audits and witnesses
 
+- [Administrative actions in the signed log](admin-actions.md)
 - [The audit printed no report for a missing sealed record](audit-missing-sealed-record.md)
 - [One signature per record, or one per Merkle batch](batch-signatures.md)
 - [One evidence row for 16 records](record-groups.md)

@@ -23,7 +23,7 @@ const sealingTimeout = 15 * time.Second
 func init() {
 	rootCommand.AddCommand(newGroupCommand("evidence", "Export the sealed log, fetch proofs and manage signing keys",
 		addCosignedFlag(newExportCommand()), addCosignedFlag(newCheckpointCommand()), addCosignedFlag(newReceiptCommand()), newConsistencyCommand(),
-		newRotateKeyCommand(), newRevokeKeyCommand(), newSetTailsCommand(), newPublishStateCommand()))
+		newRotateKeyCommand(), newRevokeKeyCommand(), newSetTailsCommand(), newPublishStateCommand(), newActionsCommand()))
 }
 
 // newSealingContext returns the context of a call that waits for the sealer.

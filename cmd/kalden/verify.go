@@ -140,6 +140,9 @@ func printExportSummary(output io.Writer, report *verifier.Report) {
 	if report.StateRootCount > 0 {
 		fmt.Fprintf(output, "- Every state root (%d) is that of the records, so the statement proofs against them are true.\n", report.StateRootCount)
 	}
+	if report.AdminActionCount > 0 {
+		fmt.Fprintf(output, "- Every administrative action (%d) names its caller and its method.\n", report.AdminActionCount)
+	}
 	for _, currency := range report.Currencies {
 		fmt.Fprintf(output, "- The balances in %q add up to zero (accounts: %d).\n", currency.Currency, currency.AccountCount)
 	}
@@ -192,6 +195,7 @@ type receiptSummary struct {
 	HoldUpdate      *evidence.HoldUpdate    `json:"hold_update,omitempty"`
 	Update          *evidence.AccountUpdate `json:"update,omitempty"`
 	StateRoot       *evidence.StateRoot     `json:"state_root,omitempty"`
+	AdminAction     *evidence.AdminAction   `json:"admin_action,omitempty"`
 }
 
 func verifyReceipt(command *cobra.Command, input io.Reader, path string, rootKey ed25519.PublicKey, trust *trustFlags) error {
@@ -207,7 +211,7 @@ func verifyReceipt(command *cobra.Command, input io.Reader, path string, rootKey
 	summary := receiptSummary{
 		Index: receipt.Index, TreeSize: receipt.Checkpoint.TreeSize, Type: leaf.Type.String(), TransferID: leaf.TransferID,
 		CommitTimestamp: leaf.CommitTimestamp, KeyID: leaf.KeyID, Caller: leaf.Caller, RequestDigest: leaf.RequestDigest[:],
-		Hold: leaf.Hold, Release: leaf.Release, HoldUpdate: leaf.HoldUpdate, Update: leaf.Update, StateRoot: leaf.StateRoot,
+		Hold: leaf.Hold, Release: leaf.Release, HoldUpdate: leaf.HoldUpdate, Update: leaf.Update, StateRoot: leaf.StateRoot, AdminAction: leaf.AdminAction,
 	}
 	if summary.trustSummary, err = trust.checkReceipt(receipt, rootKey); err != nil {
 		return err
@@ -271,6 +275,10 @@ func printRecordBody(output io.Writer, record *evidence.Record) {
 		printQuotedIfSet(output, "Reference", record.Update.Reference)
 	case evidence.TypeStateRoot:
 		fmt.Fprintf(output, "State root\t%s, of %s\n", record.StateRoot.RootHash, formatTimestamp(record.StateRoot.CutoffTimestamp))
+	case evidence.TypeAdminAction:
+		action := record.AdminAction
+		fmt.Fprintf(output, "Administrative action\t%d: %q with %q\nAccepted\t%s by %q, from credential %q\n",
+			action.Number, action.Method, action.Parameters, formatTimestamp(action.RequestTime), action.Gateway, action.Credential)
 	case evidence.TypeKeyChange:
 		fmt.Fprintf(output, "Key change\t%s key %s of %q\n", record.KeyChange.Action, record.KeyID, record.KeyChange.Name)
 	}

@@ -96,6 +96,11 @@ func (v *verification) checkRecord(index uint64, leaf *evidence.Leaf, keys keySe
 		}
 		result.stateRecords = append(result.stateRecords, stateRecord{leaf.Record, index, leaf.CommitTimestamp})
 	}
+	if leaf.Type == evidence.TypeAdminAction {
+		if err := leaf.CheckAdminAction(); err != nil {
+			return err
+		}
+	}
 	result.counts.addRecord(&leaf.Record)
 	result.events = appendRecordEvents(result.events[:0], v.postingSeed, index, leaf)
 	return v.addEffects(index, leaf, result)

@@ -39,6 +39,7 @@ type Counts struct {
 	// AfterRevocationCount counts valid records that follow the revocation of their signing key by an
 	// earlier release, within evidence.RevocationDelay or under an endorsement.
 	AfterRevocationCount uint64 `json:"after_revocation_count"`
+	AdminActionCount     uint64 `json:"admin_action_count"`
 }
 
 // Report describes an export that has passed verification.
@@ -112,6 +113,8 @@ func (c *Counts) addRecord(record *evidence.Record) {
 		c.AccountCount++
 	case evidence.TypeKeyChange:
 		c.KeyChangeCount++
+	case evidence.TypeAdminAction:
+		c.AdminActionCount++
 	case evidence.TypeHold:
 		c.HoldCount++
 	case evidence.TypeHoldUpdate:
@@ -134,6 +137,7 @@ func (c *Counts) AddCounts(other Counts) {
 	c.UpdateCount += other.UpdateCount
 	c.KeyChangeCount += other.KeyChangeCount
 	c.AfterRevocationCount += other.AfterRevocationCount
+	c.AdminActionCount += other.AdminActionCount
 }
 
 func (r *Report) addBundle(result *bundleResult) {

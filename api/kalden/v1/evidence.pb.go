@@ -412,7 +412,7 @@ type SealedRecord struct {
 	// The log entry. The remaining fields are decoded from it.
 	Leaf []byte `protobuf:"bytes,2,opt,name=leaf,proto3" json:"leaf,omitempty"`
 	// "transfer", which includes captures and reversals, "account_opening", "account_update", "hold", "hold_update", "hold_void",
-	// "hold_expiry", "key_change", "state_secret" or "state_root". Only a transfer moves money, and has postings.
+	// "hold_expiry", "key_change", "state_secret", "state_root" or "admin_action". Only a transfer moves money, and has postings.
 	Type            string     `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
 	TransferId      uint64     `protobuf:"varint,4,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	CommitTimestamp uint64     `protobuf:"varint,5,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
@@ -438,7 +438,9 @@ type SealedRecord struct {
 	// Set by the feed: resumes after this record.
 	Cursor string `protobuf:"bytes,30,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set by the feed: commit_timestamp in RFC 3339, in UTC with nine fractional digits.
-	CommitTime    string `protobuf:"bytes,31,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	CommitTime string `protobuf:"bytes,31,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// Set for an administrative action.
+	AdminAction   *AdminAction `protobuf:"bytes,40,opt,name=admin_action,json=adminAction,proto3" json:"admin_action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,246 @@ func (x *SealedRecord) GetCommitTime() string {
 	return ""
 }
 
+func (x *SealedRecord) GetAdminAction() *AdminAction {
+	if x != nil {
+		return x.AdminAction
+	}
+	return nil
+}
+
+// An administrative call that a gateway accepted. The record does not state whether the call succeeded.
+type AdminAction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the actions of the ledger from 1.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The client identity, and the name of its credential.
+	Identity   string `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	Credential string `protobuf:"bytes,3,opt,name=credential,proto3" json:"credential,omitempty"`
+	// The full gRPC name, such as "/kalden.v1.Admin/DrainNodes".
+	Method string `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
+	// The request as a JSON object. {json_size, json_sha256} replaces a field of bytes, and the values beyond 16 KiB.
+	Parameters string `protobuf:"bytes,5,opt,name=parameters,proto3" json:"parameters,omitempty"`
+	// The name of the gateway.
+	Gateway string `protobuf:"bytes,6,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// That gateway's clock when it accepted the call, in RFC 3339, in UTC with nine fractional digits.
+	RequestTime string `protobuf:"bytes,7,opt,name=request_time,json=requestTime,proto3" json:"request_time,omitempty"`
+	// The ID of the record, for its receipt.
+	TransferId uint64 `protobuf:"varint,8,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	// In the format of request_time. After an outage or an upgrade it can be much later.
+	CommitTime    string `protobuf:"bytes,9,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminAction) Reset() {
+	*x = AdminAction{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminAction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminAction) ProtoMessage() {}
+
+func (x *AdminAction) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminAction.ProtoReflect.Descriptor instead.
+func (*AdminAction) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AdminAction) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AdminAction) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *AdminAction) GetCredential() string {
+	if x != nil {
+		return x.Credential
+	}
+	return ""
+}
+
+func (x *AdminAction) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *AdminAction) GetParameters() string {
+	if x != nil {
+		return x.Parameters
+	}
+	return ""
+}
+
+func (x *AdminAction) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *AdminAction) GetRequestTime() string {
+	if x != nil {
+		return x.RequestTime
+	}
+	return ""
+}
+
+func (x *AdminAction) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *AdminAction) GetCommitTime() string {
+	if x != nil {
+		return x.CommitTime
+	}
+	return ""
+}
+
+type ListAdminActionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 200; 0 selects 100.
+	PageSize uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// The next_page_token of the previous page, or the number of the first action in decimal. Empty selects 1.
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAdminActionsRequest) Reset() {
+	*x = ListAdminActionsRequest{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAdminActionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAdminActionsRequest) ProtoMessage() {}
+
+func (x *ListAdminActionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAdminActionsRequest.ProtoReflect.Descriptor instead.
+func (*ListAdminActionsRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListAdminActionsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListAdminActionsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListAdminActionsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Actions []*AdminAction         `protobuf:"bytes,1,rep,name=actions,proto3" json:"actions,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The actions that the gateway which answers has accepted but not committed yet. Other gateways may have more.
+	PendingCount  uint32 `protobuf:"varint,3,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAdminActionsResponse) Reset() {
+	*x = ListAdminActionsResponse{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAdminActionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAdminActionsResponse) ProtoMessage() {}
+
+func (x *ListAdminActionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAdminActionsResponse.ProtoReflect.Descriptor instead.
+func (*ListAdminActionsResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListAdminActionsResponse) GetActions() []*AdminAction {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+func (x *ListAdminActionsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListAdminActionsResponse) GetPendingCount() uint32 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
 type HoldChange struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	HoldId         uint64                 `protobuf:"varint,1,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
@@ -638,7 +880,7 @@ type HoldChange struct {
 
 func (x *HoldChange) Reset() {
 	*x = HoldChange{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[8]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +892,7 @@ func (x *HoldChange) String() string {
 func (*HoldChange) ProtoMessage() {}
 
 func (x *HoldChange) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[8]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +905,7 @@ func (x *HoldChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldChange.ProtoReflect.Descriptor instead.
 func (*HoldChange) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{8}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldChange) GetHoldId() uint64 {
@@ -723,7 +965,7 @@ type ListSealedRecordsResponse struct {
 
 func (x *ListSealedRecordsResponse) Reset() {
 	*x = ListSealedRecordsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[9]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +977,7 @@ func (x *ListSealedRecordsResponse) String() string {
 func (*ListSealedRecordsResponse) ProtoMessage() {}
 
 func (x *ListSealedRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[9]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +990,7 @@ func (x *ListSealedRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSealedRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListSealedRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{9}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListSealedRecordsResponse) GetRecords() []*SealedRecord {
@@ -788,7 +1030,7 @@ type GetSigningKeyRequest struct {
 
 func (x *GetSigningKeyRequest) Reset() {
 	*x = GetSigningKeyRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[10]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1042,7 @@ func (x *GetSigningKeyRequest) String() string {
 func (*GetSigningKeyRequest) ProtoMessage() {}
 
 func (x *GetSigningKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[10]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1055,7 @@ func (x *GetSigningKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSigningKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetSigningKeyRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{10}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetSigningKeyRequest) GetKeyId() string {
@@ -839,7 +1081,7 @@ type SigningKey struct {
 
 func (x *SigningKey) Reset() {
 	*x = SigningKey{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[11]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1093,7 @@ func (x *SigningKey) String() string {
 func (*SigningKey) ProtoMessage() {}
 
 func (x *SigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[11]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1106,7 @@ func (x *SigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
 func (*SigningKey) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{11}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SigningKey) GetKeyId() string {
@@ -912,7 +1154,7 @@ type RevokeSigningKeyRequest struct {
 
 func (x *RevokeSigningKeyRequest) Reset() {
 	*x = RevokeSigningKeyRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[12]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1166,7 @@ func (x *RevokeSigningKeyRequest) String() string {
 func (*RevokeSigningKeyRequest) ProtoMessage() {}
 
 func (x *RevokeSigningKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[12]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1179,7 @@ func (x *RevokeSigningKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSigningKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeSigningKeyRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{12}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevokeSigningKeyRequest) GetRevocation() []byte {
@@ -959,7 +1201,7 @@ type RevokeSigningKeyResponse struct {
 
 func (x *RevokeSigningKeyResponse) Reset() {
 	*x = RevokeSigningKeyResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[13]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1213,7 @@ func (x *RevokeSigningKeyResponse) String() string {
 func (*RevokeSigningKeyResponse) ProtoMessage() {}
 
 func (x *RevokeSigningKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[13]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1226,7 @@ func (x *RevokeSigningKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeSigningKeyResponse.ProtoReflect.Descriptor instead.
 func (*RevokeSigningKeyResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{13}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RevokeSigningKeyResponse) GetKeyId() string {
@@ -1028,7 +1270,7 @@ type AuditScanRequest struct {
 
 func (x *AuditScanRequest) Reset() {
 	*x = AuditScanRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[14]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1282,7 @@ func (x *AuditScanRequest) String() string {
 func (*AuditScanRequest) ProtoMessage() {}
 
 func (x *AuditScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[14]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1295,7 @@ func (x *AuditScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditScanRequest.ProtoReflect.Descriptor instead.
 func (*AuditScanRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditScanRequest) GetTimestamp() uint64 {
@@ -1123,7 +1365,7 @@ type AuditAccount struct {
 
 func (x *AuditAccount) Reset() {
 	*x = AuditAccount{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[15]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1377,7 @@ func (x *AuditAccount) String() string {
 func (*AuditAccount) ProtoMessage() {}
 
 func (x *AuditAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[15]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1390,7 @@ func (x *AuditAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditAccount.ProtoReflect.Descriptor instead.
 func (*AuditAccount) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditAccount) GetId() string {
@@ -1232,7 +1474,7 @@ type ScanAccountsResponse struct {
 
 func (x *ScanAccountsResponse) Reset() {
 	*x = ScanAccountsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[16]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1486,7 @@ func (x *ScanAccountsResponse) String() string {
 func (*ScanAccountsResponse) ProtoMessage() {}
 
 func (x *ScanAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[16]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1499,7 @@ func (x *ScanAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ScanAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanAccountsResponse) GetAccounts() []*AuditAccount {
@@ -1290,7 +1532,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[17]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1544,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[17]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1557,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuditEntry) GetAccountId() string {
@@ -1378,7 +1620,7 @@ type ScanEntriesResponse struct {
 
 func (x *ScanEntriesResponse) Reset() {
 	*x = ScanEntriesResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1632,7 @@ func (x *ScanEntriesResponse) String() string {
 func (*ScanEntriesResponse) ProtoMessage() {}
 
 func (x *ScanEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[18]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1645,7 @@ func (x *ScanEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ScanEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{18}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanEntriesResponse) GetEntries() []*AuditEntry {
@@ -1448,7 +1690,7 @@ type AuditCell struct {
 
 func (x *AuditCell) Reset() {
 	*x = AuditCell{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1702,7 @@ func (x *AuditCell) String() string {
 func (*AuditCell) ProtoMessage() {}
 
 func (x *AuditCell) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[19]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1715,7 @@ func (x *AuditCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCell.ProtoReflect.Descriptor instead.
 func (*AuditCell) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{19}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditCell) GetRecordId() uint64 {
@@ -1564,7 +1806,7 @@ type ScanCellsResponse struct {
 
 func (x *ScanCellsResponse) Reset() {
 	*x = ScanCellsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1818,7 @@ func (x *ScanCellsResponse) String() string {
 func (*ScanCellsResponse) ProtoMessage() {}
 
 func (x *ScanCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[20]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1831,7 @@ func (x *ScanCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCellsResponse.ProtoReflect.Descriptor instead.
 func (*ScanCellsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{20}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanCellsResponse) GetCells() []*AuditCell {
@@ -1625,7 +1867,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1879,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[21]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1892,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{21}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditRequest) GetRequestDigest() []byte {
@@ -1706,7 +1948,7 @@ type ScanRequestsResponse struct {
 
 func (x *ScanRequestsResponse) Reset() {
 	*x = ScanRequestsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[22]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1960,7 @@ func (x *ScanRequestsResponse) String() string {
 func (*ScanRequestsResponse) ProtoMessage() {}
 
 func (x *ScanRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[22]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1973,7 @@ func (x *ScanRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ScanRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{22}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScanRequestsResponse) GetRequests() []*AuditRequest {
@@ -1764,7 +2006,7 @@ type ReadAuditRowsRequest struct {
 
 func (x *ReadAuditRowsRequest) Reset() {
 	*x = ReadAuditRowsRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +2018,7 @@ func (x *ReadAuditRowsRequest) String() string {
 func (*ReadAuditRowsRequest) ProtoMessage() {}
 
 func (x *ReadAuditRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[23]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +2031,7 @@ func (x *ReadAuditRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditRowsRequest.ProtoReflect.Descriptor instead.
 func (*ReadAuditRowsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{23}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadAuditRowsRequest) GetTimestamp() uint64 {
@@ -1845,7 +2087,7 @@ type AuditEntrySelector struct {
 
 func (x *AuditEntrySelector) Reset() {
 	*x = AuditEntrySelector{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[24]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2099,7 @@ func (x *AuditEntrySelector) String() string {
 func (*AuditEntrySelector) ProtoMessage() {}
 
 func (x *AuditEntrySelector) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[24]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2112,7 @@ func (x *AuditEntrySelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntrySelector.ProtoReflect.Descriptor instead.
 func (*AuditEntrySelector) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{24}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditEntrySelector) GetAccountId() string {
@@ -1898,7 +2140,7 @@ type AuditCellKey struct {
 
 func (x *AuditCellKey) Reset() {
 	*x = AuditCellKey{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[25]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2152,7 @@ func (x *AuditCellKey) String() string {
 func (*AuditCellKey) ProtoMessage() {}
 
 func (x *AuditCellKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[25]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2165,7 @@ func (x *AuditCellKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCellKey.ProtoReflect.Descriptor instead.
 func (*AuditCellKey) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{25}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditCellKey) GetRecordId() uint64 {
@@ -1953,7 +2195,7 @@ type ReadAuditRowsResponse struct {
 
 func (x *ReadAuditRowsResponse) Reset() {
 	*x = ReadAuditRowsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2207,7 @@ func (x *ReadAuditRowsResponse) String() string {
 func (*ReadAuditRowsResponse) ProtoMessage() {}
 
 func (x *ReadAuditRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2220,7 @@ func (x *ReadAuditRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditRowsResponse.ProtoReflect.Descriptor instead.
 func (*ReadAuditRowsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadAuditRowsResponse) GetAccounts() []*AuditAccount {
@@ -2021,7 +2263,7 @@ type ComputeChecksumsRequest struct {
 
 func (x *ComputeChecksumsRequest) Reset() {
 	*x = ComputeChecksumsRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[27]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2275,7 @@ func (x *ComputeChecksumsRequest) String() string {
 func (*ComputeChecksumsRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[27]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2288,7 @@ func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ComputeChecksumsRequest) GetPageToken() []byte {
@@ -2074,7 +2316,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[28]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2328,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[28]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2341,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -2126,7 +2368,7 @@ type RangeChecksums struct {
 
 func (x *RangeChecksums) Reset() {
 	*x = RangeChecksums{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[29]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2380,7 @@ func (x *RangeChecksums) String() string {
 func (*RangeChecksums) ProtoMessage() {}
 
 func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[29]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2393,7 @@ func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeChecksums.ProtoReflect.Descriptor instead.
 func (*RangeChecksums) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RangeChecksums) GetRangeId() uint64 {
@@ -2180,7 +2422,7 @@ type ComputeChecksumsResponse struct {
 
 func (x *ComputeChecksumsResponse) Reset() {
 	*x = ComputeChecksumsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[30]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2434,7 @@ func (x *ComputeChecksumsResponse) String() string {
 func (*ComputeChecksumsResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[30]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2447,7 @@ func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{30}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ComputeChecksumsResponse) GetRanges() []*RangeChecksums {
@@ -2253,7 +2495,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1f\n" +
 	"\vleaves_only\x18\x03 \x01(\bR\n" +
 	"leavesOnly\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xe8\x05\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xa3\x06\n" +
 	"\fSealedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\fR\x04leaf\x12\x12\n" +
@@ -2281,7 +2523,32 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\x06update\x18\x12 \x01(\v2\x1f.kalden.v1.UpdateAccountRequestR\x06update\x12\x16\n" +
 	"\x06cursor\x18\x1e \x01(\tR\x06cursor\x12\x1f\n" +
 	"\vcommit_time\x18\x1f \x01(\tR\n" +
-	"commitTime\"\xf3\x01\n" +
+	"commitTime\x129\n" +
+	"\fadmin_action\x18( \x01(\v2\x16.kalden.v1.AdminActionR\vadminAction\"\x98\x02\n" +
+	"\vAdminAction\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x1e\n" +
+	"\n" +
+	"credential\x18\x03 \x01(\tR\n" +
+	"credential\x12\x16\n" +
+	"\x06method\x18\x04 \x01(\tR\x06method\x12\x1e\n" +
+	"\n" +
+	"parameters\x18\x05 \x01(\tR\n" +
+	"parameters\x12\x18\n" +
+	"\agateway\x18\x06 \x01(\tR\agateway\x12!\n" +
+	"\frequest_time\x18\a \x01(\tR\vrequestTime\x12\x1f\n" +
+	"\vtransfer_id\x18\b \x01(\x04R\n" +
+	"transferId\x12\x1f\n" +
+	"\vcommit_time\x18\t \x01(\tR\n" +
+	"commitTime\"U\n" +
+	"\x17ListAdminActionsRequest\x12\x1b\n" +
+	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"\x99\x01\n" +
+	"\x18ListAdminActionsResponse\x120\n" +
+	"\aactions\x18\x01 \x03(\v2\x16.kalden.v1.AdminActionR\aactions\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12#\n" +
+	"\rpending_count\x18\x03 \x01(\rR\fpendingCount\"\xf3\x01\n" +
 	"\n" +
 	"HoldChange\x12\x17\n" +
 	"\ahold_id\x18\x01 \x01(\x04R\x06holdId\x12(\n" +
@@ -2419,13 +2686,14 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x1a.kalden.v1.ReplicaChecksumR\breplicas\"u\n" +
 	"\x18ComputeChecksumsResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RangeChecksumsR\x06ranges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xb9\v\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xb1\f\n" +
 	"\bEvidence\x12e\n" +
 	"\rGetCheckpoint\x12\x1f.kalden.v1.GetCheckpointRequest\x1a\x1b.kalden.v1.SignedCheckpoint\"\x16\x82\xd3\xe4\x93\x02\x10\x12\x0e/v1/checkpoint\x12}\n" +
 	"\x13GetConsistencyProof\x12%.kalden.v1.GetConsistencyProofRequest\x1a\x1b.kalden.v1.ConsistencyProof\"\"\x82\xd3\xe4\x93\x02\x1c\x12\x1a/v1/checkpoint/consistency\x12s\n" +
 	"\n" +
 	"GetReceipt\x12\x1c.kalden.v1.GetReceiptRequest\x1a\x1a.kalden.v1.TransferReceipt\"+\x82\xd3\xe4\x93\x02%\x12#/v1/transfers/{transfer_id}/receipt\x12s\n" +
-	"\x11ListSealedRecords\x12#.kalden.v1.ListSealedRecordsRequest\x1a$.kalden.v1.ListSealedRecordsResponse\"\x13\x82\xd3\xe4\x93\x02\r\x12\v/v1/records\x12b\n" +
+	"\x11ListSealedRecords\x12#.kalden.v1.ListSealedRecordsRequest\x1a$.kalden.v1.ListSealedRecordsResponse\"\x13\x82\xd3\xe4\x93\x02\r\x12\v/v1/records\x12v\n" +
+	"\x10ListAdminActions\x12\".kalden.v1.ListAdminActionsRequest\x1a#.kalden.v1.ListAdminActionsResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/admin-actions\x12b\n" +
 	"\rGetSigningKey\x12\x1f.kalden.v1.GetSigningKeyRequest\x1a\x15.kalden.v1.SigningKey\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/keys/{key_id}\x12w\n" +
 	"\x10RevokeSigningKey\x12\".kalden.v1.RevokeSigningKeyRequest\x1a#.kalden.v1.RevokeSigningKeyResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/keys:revoke\x12h\n" +
 	"\fScanAccounts\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanAccountsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/accounts\x12e\n" +
@@ -2449,7 +2717,7 @@ func file_kalden_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_evidence_proto_rawDescData
 }
 
-var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*GetCheckpointRequest)(nil),       // 0: kalden.v1.GetCheckpointRequest
 	(*SignedCheckpoint)(nil),           // 1: kalden.v1.SignedCheckpoint
@@ -2459,93 +2727,100 @@ var file_kalden_v1_evidence_proto_goTypes = []any{
 	(*TransferReceipt)(nil),            // 5: kalden.v1.TransferReceipt
 	(*ListSealedRecordsRequest)(nil),   // 6: kalden.v1.ListSealedRecordsRequest
 	(*SealedRecord)(nil),               // 7: kalden.v1.SealedRecord
-	(*HoldChange)(nil),                 // 8: kalden.v1.HoldChange
-	(*ListSealedRecordsResponse)(nil),  // 9: kalden.v1.ListSealedRecordsResponse
-	(*GetSigningKeyRequest)(nil),       // 10: kalden.v1.GetSigningKeyRequest
-	(*SigningKey)(nil),                 // 11: kalden.v1.SigningKey
-	(*RevokeSigningKeyRequest)(nil),    // 12: kalden.v1.RevokeSigningKeyRequest
-	(*RevokeSigningKeyResponse)(nil),   // 13: kalden.v1.RevokeSigningKeyResponse
-	(*AuditScanRequest)(nil),           // 14: kalden.v1.AuditScanRequest
-	(*AuditAccount)(nil),               // 15: kalden.v1.AuditAccount
-	(*ScanAccountsResponse)(nil),       // 16: kalden.v1.ScanAccountsResponse
-	(*AuditEntry)(nil),                 // 17: kalden.v1.AuditEntry
-	(*ScanEntriesResponse)(nil),        // 18: kalden.v1.ScanEntriesResponse
-	(*AuditCell)(nil),                  // 19: kalden.v1.AuditCell
-	(*ScanCellsResponse)(nil),          // 20: kalden.v1.ScanCellsResponse
-	(*AuditRequest)(nil),               // 21: kalden.v1.AuditRequest
-	(*ScanRequestsResponse)(nil),       // 22: kalden.v1.ScanRequestsResponse
-	(*ReadAuditRowsRequest)(nil),       // 23: kalden.v1.ReadAuditRowsRequest
-	(*AuditEntrySelector)(nil),         // 24: kalden.v1.AuditEntrySelector
-	(*AuditCellKey)(nil),               // 25: kalden.v1.AuditCellKey
-	(*ReadAuditRowsResponse)(nil),      // 26: kalden.v1.ReadAuditRowsResponse
-	(*ComputeChecksumsRequest)(nil),    // 27: kalden.v1.ComputeChecksumsRequest
-	(*ReplicaChecksum)(nil),            // 28: kalden.v1.ReplicaChecksum
-	(*RangeChecksums)(nil),             // 29: kalden.v1.RangeChecksums
-	(*ComputeChecksumsResponse)(nil),   // 30: kalden.v1.ComputeChecksumsResponse
-	(*Posting)(nil),                    // 31: kalden.v1.Posting
-	(*OpenAccountRequest)(nil),         // 32: kalden.v1.OpenAccountRequest
-	(*CreateHoldRequest)(nil),          // 33: kalden.v1.CreateHoldRequest
-	(*UpdateAccountRequest)(nil),       // 34: kalden.v1.UpdateAccountRequest
-	(Account_Status)(0),                // 35: kalden.v1.Account.Status
-	(*Entry)(nil),                      // 36: kalden.v1.Entry
-	(Hold_State)(0),                    // 37: kalden.v1.Hold.State
-	(Outcome)(0),                       // 38: kalden.v1.Outcome
+	(*AdminAction)(nil),                // 8: kalden.v1.AdminAction
+	(*ListAdminActionsRequest)(nil),    // 9: kalden.v1.ListAdminActionsRequest
+	(*ListAdminActionsResponse)(nil),   // 10: kalden.v1.ListAdminActionsResponse
+	(*HoldChange)(nil),                 // 11: kalden.v1.HoldChange
+	(*ListSealedRecordsResponse)(nil),  // 12: kalden.v1.ListSealedRecordsResponse
+	(*GetSigningKeyRequest)(nil),       // 13: kalden.v1.GetSigningKeyRequest
+	(*SigningKey)(nil),                 // 14: kalden.v1.SigningKey
+	(*RevokeSigningKeyRequest)(nil),    // 15: kalden.v1.RevokeSigningKeyRequest
+	(*RevokeSigningKeyResponse)(nil),   // 16: kalden.v1.RevokeSigningKeyResponse
+	(*AuditScanRequest)(nil),           // 17: kalden.v1.AuditScanRequest
+	(*AuditAccount)(nil),               // 18: kalden.v1.AuditAccount
+	(*ScanAccountsResponse)(nil),       // 19: kalden.v1.ScanAccountsResponse
+	(*AuditEntry)(nil),                 // 20: kalden.v1.AuditEntry
+	(*ScanEntriesResponse)(nil),        // 21: kalden.v1.ScanEntriesResponse
+	(*AuditCell)(nil),                  // 22: kalden.v1.AuditCell
+	(*ScanCellsResponse)(nil),          // 23: kalden.v1.ScanCellsResponse
+	(*AuditRequest)(nil),               // 24: kalden.v1.AuditRequest
+	(*ScanRequestsResponse)(nil),       // 25: kalden.v1.ScanRequestsResponse
+	(*ReadAuditRowsRequest)(nil),       // 26: kalden.v1.ReadAuditRowsRequest
+	(*AuditEntrySelector)(nil),         // 27: kalden.v1.AuditEntrySelector
+	(*AuditCellKey)(nil),               // 28: kalden.v1.AuditCellKey
+	(*ReadAuditRowsResponse)(nil),      // 29: kalden.v1.ReadAuditRowsResponse
+	(*ComputeChecksumsRequest)(nil),    // 30: kalden.v1.ComputeChecksumsRequest
+	(*ReplicaChecksum)(nil),            // 31: kalden.v1.ReplicaChecksum
+	(*RangeChecksums)(nil),             // 32: kalden.v1.RangeChecksums
+	(*ComputeChecksumsResponse)(nil),   // 33: kalden.v1.ComputeChecksumsResponse
+	(*Posting)(nil),                    // 34: kalden.v1.Posting
+	(*OpenAccountRequest)(nil),         // 35: kalden.v1.OpenAccountRequest
+	(*CreateHoldRequest)(nil),          // 36: kalden.v1.CreateHoldRequest
+	(*UpdateAccountRequest)(nil),       // 37: kalden.v1.UpdateAccountRequest
+	(Account_Status)(0),                // 38: kalden.v1.Account.Status
+	(*Entry)(nil),                      // 39: kalden.v1.Entry
+	(Hold_State)(0),                    // 40: kalden.v1.Hold.State
+	(Outcome)(0),                       // 41: kalden.v1.Outcome
 }
 var file_kalden_v1_evidence_proto_depIdxs = []int32{
-	31, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
-	32, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
-	33, // 2: kalden.v1.SealedRecord.hold:type_name -> kalden.v1.CreateHoldRequest
-	8,  // 3: kalden.v1.SealedRecord.hold_change:type_name -> kalden.v1.HoldChange
-	34, // 4: kalden.v1.SealedRecord.update:type_name -> kalden.v1.UpdateAccountRequest
-	7,  // 5: kalden.v1.ListSealedRecordsResponse.records:type_name -> kalden.v1.SealedRecord
-	1,  // 6: kalden.v1.ListSealedRecordsResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
-	35, // 7: kalden.v1.AuditAccount.status:type_name -> kalden.v1.Account.Status
-	15, // 8: kalden.v1.ScanAccountsResponse.accounts:type_name -> kalden.v1.AuditAccount
-	36, // 9: kalden.v1.AuditEntry.details:type_name -> kalden.v1.Entry
-	17, // 10: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
-	37, // 11: kalden.v1.AuditCell.state:type_name -> kalden.v1.Hold.State
-	19, // 12: kalden.v1.ScanCellsResponse.cells:type_name -> kalden.v1.AuditCell
-	38, // 13: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
-	21, // 14: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
-	24, // 15: kalden.v1.ReadAuditRowsRequest.entries:type_name -> kalden.v1.AuditEntrySelector
-	25, // 16: kalden.v1.ReadAuditRowsRequest.cells:type_name -> kalden.v1.AuditCellKey
-	15, // 17: kalden.v1.ReadAuditRowsResponse.accounts:type_name -> kalden.v1.AuditAccount
-	17, // 18: kalden.v1.ReadAuditRowsResponse.entries:type_name -> kalden.v1.AuditEntry
-	21, // 19: kalden.v1.ReadAuditRowsResponse.requests:type_name -> kalden.v1.AuditRequest
-	19, // 20: kalden.v1.ReadAuditRowsResponse.cells:type_name -> kalden.v1.AuditCell
-	28, // 21: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
-	29, // 22: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
-	0,  // 23: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
-	2,  // 24: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
-	4,  // 25: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
-	6,  // 26: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
-	10, // 27: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
-	12, // 28: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
-	14, // 29: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
-	14, // 30: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
-	14, // 31: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
-	14, // 32: kalden.v1.Evidence.ScanRequestCopies:input_type -> kalden.v1.AuditScanRequest
-	23, // 33: kalden.v1.Evidence.ReadAuditRows:input_type -> kalden.v1.ReadAuditRowsRequest
-	14, // 34: kalden.v1.Evidence.ScanCells:input_type -> kalden.v1.AuditScanRequest
-	27, // 35: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
-	1,  // 36: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
-	3,  // 37: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
-	5,  // 38: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
-	9,  // 39: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
-	11, // 40: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
-	13, // 41: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
-	16, // 42: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
-	18, // 43: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
-	22, // 44: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
-	22, // 45: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
-	26, // 46: kalden.v1.Evidence.ReadAuditRows:output_type -> kalden.v1.ReadAuditRowsResponse
-	20, // 47: kalden.v1.Evidence.ScanCells:output_type -> kalden.v1.ScanCellsResponse
-	30, // 48: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
-	36, // [36:49] is the sub-list for method output_type
-	23, // [23:36] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	34, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
+	35, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
+	36, // 2: kalden.v1.SealedRecord.hold:type_name -> kalden.v1.CreateHoldRequest
+	11, // 3: kalden.v1.SealedRecord.hold_change:type_name -> kalden.v1.HoldChange
+	37, // 4: kalden.v1.SealedRecord.update:type_name -> kalden.v1.UpdateAccountRequest
+	8,  // 5: kalden.v1.SealedRecord.admin_action:type_name -> kalden.v1.AdminAction
+	8,  // 6: kalden.v1.ListAdminActionsResponse.actions:type_name -> kalden.v1.AdminAction
+	7,  // 7: kalden.v1.ListSealedRecordsResponse.records:type_name -> kalden.v1.SealedRecord
+	1,  // 8: kalden.v1.ListSealedRecordsResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
+	38, // 9: kalden.v1.AuditAccount.status:type_name -> kalden.v1.Account.Status
+	18, // 10: kalden.v1.ScanAccountsResponse.accounts:type_name -> kalden.v1.AuditAccount
+	39, // 11: kalden.v1.AuditEntry.details:type_name -> kalden.v1.Entry
+	20, // 12: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
+	40, // 13: kalden.v1.AuditCell.state:type_name -> kalden.v1.Hold.State
+	22, // 14: kalden.v1.ScanCellsResponse.cells:type_name -> kalden.v1.AuditCell
+	41, // 15: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
+	24, // 16: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
+	27, // 17: kalden.v1.ReadAuditRowsRequest.entries:type_name -> kalden.v1.AuditEntrySelector
+	28, // 18: kalden.v1.ReadAuditRowsRequest.cells:type_name -> kalden.v1.AuditCellKey
+	18, // 19: kalden.v1.ReadAuditRowsResponse.accounts:type_name -> kalden.v1.AuditAccount
+	20, // 20: kalden.v1.ReadAuditRowsResponse.entries:type_name -> kalden.v1.AuditEntry
+	24, // 21: kalden.v1.ReadAuditRowsResponse.requests:type_name -> kalden.v1.AuditRequest
+	22, // 22: kalden.v1.ReadAuditRowsResponse.cells:type_name -> kalden.v1.AuditCell
+	31, // 23: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
+	32, // 24: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
+	0,  // 25: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
+	2,  // 26: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
+	4,  // 27: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
+	6,  // 28: kalden.v1.Evidence.ListSealedRecords:input_type -> kalden.v1.ListSealedRecordsRequest
+	9,  // 29: kalden.v1.Evidence.ListAdminActions:input_type -> kalden.v1.ListAdminActionsRequest
+	13, // 30: kalden.v1.Evidence.GetSigningKey:input_type -> kalden.v1.GetSigningKeyRequest
+	15, // 31: kalden.v1.Evidence.RevokeSigningKey:input_type -> kalden.v1.RevokeSigningKeyRequest
+	17, // 32: kalden.v1.Evidence.ScanAccounts:input_type -> kalden.v1.AuditScanRequest
+	17, // 33: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
+	17, // 34: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
+	17, // 35: kalden.v1.Evidence.ScanRequestCopies:input_type -> kalden.v1.AuditScanRequest
+	26, // 36: kalden.v1.Evidence.ReadAuditRows:input_type -> kalden.v1.ReadAuditRowsRequest
+	17, // 37: kalden.v1.Evidence.ScanCells:input_type -> kalden.v1.AuditScanRequest
+	30, // 38: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
+	1,  // 39: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
+	3,  // 40: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
+	5,  // 41: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
+	12, // 42: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
+	10, // 43: kalden.v1.Evidence.ListAdminActions:output_type -> kalden.v1.ListAdminActionsResponse
+	14, // 44: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
+	16, // 45: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
+	19, // 46: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
+	21, // 47: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
+	25, // 48: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
+	25, // 49: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
+	29, // 50: kalden.v1.Evidence.ReadAuditRows:output_type -> kalden.v1.ReadAuditRowsResponse
+	23, // 51: kalden.v1.Evidence.ScanCells:output_type -> kalden.v1.ScanCellsResponse
+	33, // 52: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
+	39, // [39:53] is the sub-list for method output_type
+	25, // [25:39] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_evidence_proto_init() }
@@ -2560,7 +2835,7 @@ func file_kalden_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_evidence_proto_rawDesc), len(file_kalden_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

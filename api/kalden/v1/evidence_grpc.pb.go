@@ -23,6 +23,7 @@ const (
 	Evidence_GetConsistencyProof_FullMethodName = "/kalden.v1.Evidence/GetConsistencyProof"
 	Evidence_GetReceipt_FullMethodName          = "/kalden.v1.Evidence/GetReceipt"
 	Evidence_ListSealedRecords_FullMethodName   = "/kalden.v1.Evidence/ListSealedRecords"
+	Evidence_ListAdminActions_FullMethodName    = "/kalden.v1.Evidence/ListAdminActions"
 	Evidence_GetSigningKey_FullMethodName       = "/kalden.v1.Evidence/GetSigningKey"
 	Evidence_RevokeSigningKey_FullMethodName    = "/kalden.v1.Evidence/RevokeSigningKey"
 	Evidence_ScanAccounts_FullMethodName        = "/kalden.v1.Evidence/ScanAccounts"
@@ -50,6 +51,8 @@ type EvidenceClient interface {
 	//
 	// It ends at the newest released checkpoint, so it has no record that an attached backup lacks.
 	ListSealedRecords(ctx context.Context, in *ListSealedRecordsRequest, opts ...grpc.CallOption) (*ListSealedRecordsResponse, error)
+	// Reads one page of the administrative actions that have committed, the oldest first.
+	ListAdminActions(ctx context.Context, in *ListAdminActionsRequest, opts ...grpc.CallOption) (*ListAdminActionsResponse, error)
 	// Returns the certificate of a signing key.
 	GetSigningKey(ctx context.Context, in *GetSigningKeyRequest, opts ...grpc.CallOption) (*SigningKey, error)
 	// Records the revocation of a signing key, or the endorsement of a revoked key's late records. The same request again succeeds.
@@ -113,6 +116,16 @@ func (c *evidenceClient) ListSealedRecords(ctx context.Context, in *ListSealedRe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSealedRecordsResponse)
 	err := c.cc.Invoke(ctx, Evidence_ListSealedRecords_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *evidenceClient) ListAdminActions(ctx context.Context, in *ListAdminActionsRequest, opts ...grpc.CallOption) (*ListAdminActionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListAdminActionsResponse)
+	err := c.cc.Invoke(ctx, Evidence_ListAdminActions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -225,6 +238,8 @@ type EvidenceServer interface {
 	//
 	// It ends at the newest released checkpoint, so it has no record that an attached backup lacks.
 	ListSealedRecords(context.Context, *ListSealedRecordsRequest) (*ListSealedRecordsResponse, error)
+	// Reads one page of the administrative actions that have committed, the oldest first.
+	ListAdminActions(context.Context, *ListAdminActionsRequest) (*ListAdminActionsResponse, error)
 	// Returns the certificate of a signing key.
 	GetSigningKey(context.Context, *GetSigningKeyRequest) (*SigningKey, error)
 	// Records the revocation of a signing key, or the endorsement of a revoked key's late records. The same request again succeeds.
@@ -265,6 +280,9 @@ func (UnimplementedEvidenceServer) GetReceipt(context.Context, *GetReceiptReques
 }
 func (UnimplementedEvidenceServer) ListSealedRecords(context.Context, *ListSealedRecordsRequest) (*ListSealedRecordsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSealedRecords not implemented")
+}
+func (UnimplementedEvidenceServer) ListAdminActions(context.Context, *ListAdminActionsRequest) (*ListAdminActionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAdminActions not implemented")
 }
 func (UnimplementedEvidenceServer) GetSigningKey(context.Context, *GetSigningKeyRequest) (*SigningKey, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSigningKey not implemented")
@@ -382,6 +400,24 @@ func _Evidence_ListSealedRecords_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(EvidenceServer).ListSealedRecords(ctx, req.(*ListSealedRecordsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Evidence_ListAdminActions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListAdminActionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EvidenceServer).ListAdminActions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Evidence_ListAdminActions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EvidenceServer).ListAdminActions(ctx, req.(*ListAdminActionsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -570,6 +606,10 @@ var Evidence_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSealedRecords",
 			Handler:    _Evidence_ListSealedRecords_Handler,
+		},
+		{
+			MethodName: "ListAdminActions",
+			Handler:    _Evidence_ListAdminActions_Handler,
 		},
 		{
 			MethodName: "GetSigningKey",

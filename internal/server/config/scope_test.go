@@ -21,7 +21,7 @@ func TestEveryRecordTypeHasAReadRule(t *testing.T) {
 	}
 	owner, other := &Scope{ReadPrefixes: []string{"cards:"}}, &Scope{ReadPrefixes: []string{"loans:"}}
 	// These types name no account.
-	isReadableByType := map[evidence.RecordType]bool{evidence.TypeKeyChange: true, evidence.TypeStateRoot: true, evidence.TypeStateSecret: false}
+	isReadableByType := map[evidence.RecordType]bool{evidence.TypeKeyChange: true, evidence.TypeStateRoot: true, evidence.TypeStateSecret: false, evidence.TypeAdminAction: false}
 	for record.Type = 1; record.Type != 0; record.Type++ {
 		if strings.HasPrefix(record.Type.String(), "unknown") {
 			continue

@@ -1,5 +1,5 @@
 // Package gateway runs a gateway process: it connects the API server to the logic that coordinates
-// transactions (package core). A running gateway stores nothing of the ledger.
+// transactions (package core). A running gateway stores nothing of the ledger, except administrative actions that cannot commit yet.
 package gateway
 
 import (
@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/internal/base/ballast"
+	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/apiserver"
@@ -46,7 +47,9 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	member, memberErr := membership.Open(&settings.Process)
 	describe, describeErr := membership.DescribeGateway(settings, clusterTLS, apiTLS, clientCredentials)
 	clusterID, clusterIDErr := settings.LoadClusterID()
-	if err := errors.Join(memberErr, describeErr, clusterIDErr); err != nil {
+	actions := newActionDirectory(settings)
+	savedActions, actionsErr := actions.loadActions()
+	if err := errors.Join(memberErr, describeErr, clusterIDErr, actionsErr); err != nil {
 		return err
 	}
 	if err := member.CheckRunningCluster(ctx, clusterTLS); err != nil {
@@ -81,6 +84,9 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	server := apiserver.New(apiserver.Options{
 		Settings: settings, Credentials: clientCredentials, Loop: loop, Core: logic,
 		Registry: monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS, "api": apiTLS}),
+		ActionRecorder: adminlog.NewRecorder(adminlog.Options{
+			Loop: loop, Logger: slog.Default(), Ledger: logic.Ledger, Transactions: logic.Transactions, GatewayName: settings.Name, Store: actions, SavedActions: savedActions,
+		}),
 	})
 
 	// The loop and the network outlive ctx, until the API has drained.

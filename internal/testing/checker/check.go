@@ -80,6 +80,7 @@ func Check(history *History) Report {
 	c.listTargets()
 	c.replayLog()
 	c.checkSignatures()
+	c.checkAdminActions()
 	c.collectOutcomes()
 	c.checkOrigins()
 	c.checkImportOrigins()

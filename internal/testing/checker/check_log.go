@@ -99,7 +99,7 @@ func (c *checker) replayLog() {
 		}
 		var committed plan
 		switch {
-		case leaf.Type == evidence.TypeKeyChange, leaf.Type == evidence.TypeStateSecret, leaf.Type == evidence.TypeStateRoot:
+		case leaf.Type == evidence.TypeKeyChange, leaf.Type == evidence.TypeStateSecret, leaf.Type == evidence.TypeStateRoot, leaf.Type == evidence.TypeAdminAction:
 		case leaf.Type == evidence.TypeExpiry:
 			committed = c.replayExpiry(leaf)
 		case leaf.ImportedNumber != 0:

@@ -56,10 +56,11 @@ type History struct {
 	LinkCalls       Table[LinkCall]
 	ImportCalls     Table[ImportCall]
 	FeedCalls       Table[FeedCall]
+	AcceptedActions []AcceptedAction
 
 	// Log is the sealed log, read after every request key had a final outcome.
 	Log []Leaf
-	// SampledLeaves holds, by log index, every key change and the leaves whose signatures are checked.
+	// SampledLeaves holds, by log index, every key change and administrative action, and the other leaves whose signatures are checked.
 	SampledLeaves map[int][]byte
 	// Malformed describes the responses that the tables cannot represent.
 	Malformed []string

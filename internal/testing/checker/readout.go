@@ -198,7 +198,7 @@ func (t *Traffic) readLeaves(startIndex, endIndex int, done func(bool)) {
 			if err != nil || record.Index != uint64(startIndex) {
 				t.addMalformed("record %d of the log has index=%d and error=%v", startIndex, record.Index, err)
 			}
-			if leaf.Type == evidence.TypeKeyChange || startIndex%t.getSampleInterval(len(t.history.Log)) == 0 {
+			if leaf.Type == evidence.TypeKeyChange || leaf.Type == evidence.TypeAdminAction || startIndex%t.getSampleInterval(len(t.history.Log)) == 0 {
 				t.history.SampledLeaves[startIndex] = record.Leaf
 			}
 			t.history.Log[startIndex] = leaf

@@ -102,6 +102,7 @@ func TestAPI(t *testing.T) {
 	t.Run("deadlines", f.testDeadlines)
 	t.Run("statuses of an outage", f.testStatusesOfOutage)
 	t.Run("status without a majority", f.testStatusWithoutMajority)
+	t.Run("administrative actions", f.testAdminActions)
 }
 
 func (f *fixture) testGRPC(t *testing.T) {

@@ -299,6 +299,9 @@ func (r *run) checkRestoredCluster(restored restoredCluster) error {
 	if err := r.compareRestoredState(restored.run); err != nil {
 		return err
 	}
+	if err := restored.checkListedActions(r.counts[adminActionCountName]); err != nil {
+		return fmt.Errorf("restored cluster: %w", err)
+	}
 	calls := []pendingCall{{callers[0], newFinalTransfer("restored", sourceAccountID, sinkAccountID, 1)}, {callers[0], &kaldenv1.GetCheckpointRequest{Wait: true}}}
 	for _, outcome := range b.outcomes {
 		calls = append(calls, pendingCall{outcome.caller, &kaldenv1.GetRequestRequest{RequestKey: outcome.RequestKey}})

@@ -16,12 +16,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/forwarding"
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/provenance"
@@ -115,6 +117,11 @@ type Gateway struct {
 	RecordSigner *evidence.Signer
 	Rack         string
 
+	ActionRecorder *adminlog.Recorder
+	ActionStore    *ActionStore
+
+	// version is core.Options.Version.
+	version    *versions.Tracker
 	name       string
 	startCount int
 	// bootID, if set, is shared by the processes of one server.
@@ -269,10 +276,11 @@ func (c *Cluster) startGateway(g *Gateway) {
 	g.Core = core.New(core.Options{
 		Loop: g.Process, Network: g.Process, Logger: c.logger.With("process", g.name), Seeds: c.seeds,
 		TailCount: c.options.Bootstrap.TailCount, RecordSigner: g.RecordSigner, CheckpointSigner: c.checkpointSigner,
-		HasPredecessor: g.startCount > 1, BootID: g.bootID, Rack: g.Rack, ShardRunLength: shardRunLength,
+		HasPredecessor: g.startCount > 1, BootID: g.bootID, Rack: g.Rack, Version: g.version, ShardRunLength: shardRunLength,
 		MaxSealingRoundSize: c.options.MaxSealingRoundSize, MaxTailRate: c.options.MaxTailRate, TailShrinkAfter: c.options.TailShrinkAfter,
 	})
 	g.Process.Handler = g.Core
+	c.startActionRecorder(g)
 	g.runningCallCount, g.cohorts = 0, core.NewCohortScheduler(g.Process, func() int {
 		if c.options.OmitsCohorts {
 			return 0

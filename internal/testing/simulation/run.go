@@ -172,6 +172,7 @@ func (r *run) runStages() (*checker.History, error) {
 	r.repeatRequestScans()
 	r.startAudits()
 	r.runLoad(faults.ObserverDelay, 2*callInterval)
+	r.startAdminActions(r.World.Now() + r.scenario.FaultDuration)
 	r.runFaults()
 	r.runLoad(recoveryDuration, 20*callInterval)
 	r.traffic.RequireProgress()
@@ -189,7 +190,8 @@ func (r *run) runStages() (*checker.History, error) {
 	if history == nil {
 		return nil, err
 	}
-	return history, errors.Join(err, r.waitForRepair(), r.checkArchive(len(history.Log)), r.checkCells(history), r.runMaintenance(), r.checkBackup())
+	return history, errors.Join(err, r.waitForRepair(), r.checkArchive(len(history.Log)), r.checkCells(history),
+		r.checkListedActions(r.counts[adminActionCountName]), r.runMaintenance(), r.checkBackup())
 }
 
 // checkHistory returns no history if the read-out fails.

@@ -13,6 +13,9 @@ import (
 // Scenario is the sizes and faults of one run. Each seed enables a different subset of the faults:
 // a fault that is always present would hide the states that need its absence.
 type Scenario struct {
+	// HasAdminActions records administrative actions during the faults.
+	HasAdminActions bool
+
 	Cluster      ClusterOptions
 	GatewayCount int
 

@@ -33,6 +33,7 @@ var evidenceRoles = map[string]config.Role{
 	kaldenv1.Evidence_GetConsistencyProof_FullMethodName: authentication.LogReaderRole,
 	kaldenv1.Evidence_GetReceipt_FullMethodName:          config.RoleRead,
 	kaldenv1.Evidence_GetSigningKey_FullMethodName:       authentication.KeyReaderRole,
+	kaldenv1.Evidence_ListAdminActions_FullMethodName:    authentication.ActionReaderRole,
 	kaldenv1.Evidence_ListSealedRecords_FullMethodName:   config.RoleAudit,
 	kaldenv1.Evidence_ScanAccounts_FullMethodName:        config.RoleAudit,
 	kaldenv1.Evidence_ScanCells_FullMethodName:           config.RoleAudit,

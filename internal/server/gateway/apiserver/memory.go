@@ -70,7 +70,7 @@ func estimateResultBytes(request any) int {
 		return (entryBytes + entryDetailBytes) * pageSize
 	case *kaldenv1.GetEvidenceRequest, *kaldenv1.GetTransferRequest, *kaldenv1.GetReceiptRequest:
 		return evidenceBytes
-	case *kaldenv1.ProveStatementRequest:
+	case *kaldenv1.ProveStatementRequest, *kaldenv1.ListAdminActionsRequest:
 		return scanPageBytes
 	default:
 		return 0

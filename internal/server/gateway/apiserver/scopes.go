@@ -62,6 +62,8 @@ func checkScope(credential *config.Credential, role config.Role, request any) er
 			}
 		}
 		return nil
+	case *kaldenv1.ListAdminActionsRequest:
+		return checkWholeLedgerRead(credential)
 	case holdOperation, *kaldenv1.ReverseTransferRequest, *kaldenv1.GetHoldRequest, *kaldenv1.GetTransferRequest, *kaldenv1.GetEvidenceRequest,
 		*kaldenv1.GetReceiptRequest, *kaldenv1.GetRequestRequest, *kaldenv1.CancelRequestRequest:
 		return nil // scope_guards.go checks what these read.

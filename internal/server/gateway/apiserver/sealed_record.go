@@ -26,6 +26,8 @@ func decodeSealedRecord(record *kaldenv1.SealedRecord) error {
 			Id: opening.AccountID, Currency: opening.Currency, AllowNegative: opening.AllowNegative, OverdraftLimit: opening.OverdraftLimit, OriginalTime: opening.OriginalTime,
 			OwnerId: opening.OwnerID,
 		}
+	case leaf.AdminAction != nil:
+		record.AdminAction = convertAdminAction(&leaf)
 	case hold != nil:
 		record.Hold = &kaldenv1.CreateHoldRequest{
 			DebitAccountId: hold.DebitAccountID, CreditAccountId: hold.CreditAccountID, Amount: hold.Amount, Currency: hold.Currency,

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admin"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
@@ -63,6 +64,7 @@ type Server struct {
 	// gatewayRank is from the same sample.
 	gatewayRank atomic.Uint32
 	admin       *admin.Service
+	actions     *actionInterceptor
 
 	// These fields are used only on the loop. Writes and reads are admitted separately: reads wait
 	// for locks and are cheaper, so neither says anything about the capacity for the other.
@@ -84,6 +86,8 @@ type Options struct {
 	// Loop is the loop of Core.
 	Loop *eventloop.Runner
 	Core *core.Core
+	// ActionRecorder runs on Loop.
+	ActionRecorder *adminlog.Recorder
 }
 
 // New returns a Server. Call it before the loop runs.
@@ -100,6 +104,7 @@ func New(options Options) *Server {
 	}
 	s.credentialsFile = options.Settings.CredentialsFile
 	s.admin = admin.NewService(s.core, options.Settings, s)
+	s.actions = newActionInterceptor(s.core, options.ActionRecorder, options.Registry)
 	s.admin.StartAnnouncements(s.checkReadiness)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), admissionPeers{s.core.Health, s.admin})
 	s.writes.IsImmediateResult, s.reads.IsImmediateResult = s.core.Coordinators.IsImmediateResult, s.core.Coordinators.IsImmediateResult

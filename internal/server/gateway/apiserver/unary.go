@@ -15,6 +15,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/versions"
+	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
 	"github.com/kalden/kalden/internal/server/gateway/core"
@@ -87,6 +88,11 @@ func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, meth
 	}
 	ctx, cancel := context.WithTimeout(authentication.WithCredential(ctx, credential), core.SubtractMargin(timeout))
 	defer cancel()
+	if role == config.RoleAdmin {
+		if err := c.actions.recordCall(ctx, credential, method, request); err != nil {
+			return nil, convertError(err)
+		}
+	}
 	response, err := handler(ctx, request)
 	if message, hasMessage := response.(proto.Message); err == nil && hasMessage && isReadRole(role) && c.encodedResponse == nil {
 		err = c.reserveResult(message, estimatedBytes)

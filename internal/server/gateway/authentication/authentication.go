@@ -26,6 +26,8 @@ const (
 	LogReaderRole = config.RoleRead + roleSeparator + config.RoleAudit
 	// KeyReaderRole also covers the revocation of a signing key.
 	KeyReaderRole = LogReaderRole + roleSeparator + config.RoleAdmin
+	// ActionReaderRole marks the list of administrative actions.
+	ActionReaderRole = config.RoleAudit + roleSeparator + config.RoleAdmin
 )
 
 // ErrCredentialsUnavailable refuses every call while the credentials file cannot be loaded. Its code

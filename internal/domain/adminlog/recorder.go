@@ -1,0 +1,213 @@
+package adminlog
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/versions"
+)
+
+const (
+	// maxCommitWait is the longest time by which the commit of a saved action delays its call.
+	maxCommitWait = 500 * time.Millisecond
+	// operationTimeout bounds each lookup and commit, and retryDelay follows a failed one.
+	operationTimeout = 5 * time.Second
+	retryDelay       = time.Second
+	maxPendingCount  = 100_000
+)
+
+// ErrNotRecorded means that an action could be neither saved nor committed, so its call must not run.
+var ErrNotRecorded = errors.New("the gateway cannot record the administrative action, and has not run it; use another gateway")
+
+// PendingAction is an action that is not known to have committed. Its Number is that of invariant 3, or 0 before the first attempt.
+type PendingAction struct {
+	Identity string `json:"identity"`
+	evidence.AdminAction
+}
+
+// Store keeps the pending actions of one gateway, by RequestTime. Its methods block, and run concurrently for different actions.
+type Store interface {
+	// SaveAction durably creates or replaces an action.
+	SaveAction(action PendingAction) error
+	RemoveAction(requestTime uint64) error
+}
+
+// Options configures a Recorder.
+type Options struct {
+	Loop         eventloop.Loop
+	Logger       *slog.Logger
+	Ledger       *ledger.Ledger
+	Transactions *txn.Client
+	GatewayName  string
+	Store        Store
+	// SavedActions are the contents of Store, in the order of their request times.
+	SavedActions []PendingAction
+}
+
+// Recorder commits the actions of one gateway, one at a time. Its methods run on the loop.
+type Recorder struct {
+	options Options
+	// A task commits queue[0] whenever the queue is not empty.
+	queue           []*queuedAction
+	lastRequestTime uint64
+	// lastNumber is that of the latest commit of this process, or 0.
+	lastNumber uint64
+	// isStalled is set from a failed or slow attempt until the next commit. No call waits for its record meanwhile.
+	isStalled bool
+}
+
+type queuedAction struct {
+	PendingAction
+	isSaved, isCommitted bool
+	// endWait is set while the call waits for the commit.
+	endWait func()
+}
+
+// NewRecorder returns a Recorder that commits options.SavedActions first. Call it on the loop, or before the loop runs.
+func NewRecorder(options Options) *Recorder {
+	r := &Recorder{options: options}
+	for _, saved := range options.SavedActions {
+		r.lastRequestTime = saved.RequestTime
+		r.enqueueAction(&queuedAction{PendingAction: saved, isSaved: true})
+	}
+	r.options.SavedActions = nil
+	return r
+}
+
+// GetPendingCount returns the number of actions that are not known to have committed.
+func (r *Recorder) GetPendingCount() int {
+	if len(r.queue) > 0 && r.queue[0].isCommitted {
+		return len(r.queue) - 1
+	}
+	return len(r.queue)
+}
+
+// RecordAction sets the number, the request time and the gateway of action. After a nil result the action has committed, or will
+// once the cluster allows. After ErrNotRecorded it may commit too. It leaves most of the time until deadline to the call.
+func (r *Recorder) RecordAction(task *eventloop.Task, action PendingAction, deadline time.Duration) error {
+	if len(r.queue) >= maxPendingCount {
+		return fmt.Errorf("%w: %d actions are pending", ErrNotRecorded, len(r.queue))
+	}
+	loop := r.options.Loop
+	r.lastRequestTime = max(r.lastRequestTime+1, uint64(max(loop.GetWallTime().UnixNano(), 0)))
+	action.Number, action.RequestTime, action.Gateway = 0, r.lastRequestTime, r.options.GatewayName
+	r.options.Logger.Info("administrative action", "identity", action.Identity, "credential", action.Credential, "method", action.Method, "parameters", action.Parameters)
+	saveErr := r.saveAction(task, action)
+	queued, timeout := &queuedAction{PendingAction: action, isSaved: saveErr == nil}, (deadline-loop.Now())/4
+	if queued.isSaved {
+		r.enqueueAction(queued)
+		r.waitForCommit(task, queued, min(timeout, maxCommitWait))
+		return nil
+	}
+	if !r.isStalled {
+		r.enqueueAction(queued)
+		r.waitForCommit(task, queued, min(timeout, operationTimeout))
+	}
+	if !queued.isCommitted {
+		return fmt.Errorf("%w: nothing commits, and saving it failed: %w", ErrNotRecorded, saveErr)
+	}
+	return nil
+}
+
+func (r *Recorder) saveAction(task *eventloop.Task, action PendingAction) (err error) {
+	task.RunBlocking(func() { err = r.options.Store.SaveAction(action) })
+	return err
+}
+
+func (r *Recorder) enqueueAction(queued *queuedAction) {
+	if r.queue = append(r.queue, queued); len(r.queue) == 1 {
+		r.options.Loop.Post(func() { eventloop.Spawn(r.options.Loop, r.commitQueue) })
+	}
+}
+
+// waitForCommit returns once queued has committed, the recorder is stalled, or timeout has passed.
+func (r *Recorder) waitForCommit(task *eventloop.Task, queued *queuedAction, timeout time.Duration) {
+	if r.isStalled {
+		return
+	}
+	task.Wait(func(done func()) {
+		queued.endWait = func() {
+			queued.endWait = nil
+			r.options.Loop.Post(done)
+		}
+		r.options.Loop.After(timeout, func() {
+			if queued.endWait != nil {
+				r.markStalled(fmt.Errorf("no commit within timeout=%s", timeout))
+			}
+		})
+	})
+}
+
+// markStalled ends all waits.
+func (r *Recorder) markStalled(cause error) {
+	if r.isStalled {
+		return
+	}
+	r.isStalled = true
+	r.options.Logger.Warn("administrative actions will be recorded later", "pending_count", len(r.queue), "error", cause)
+	for _, queued := range r.queue {
+		if queued.endWait != nil {
+			queued.endWait()
+		}
+	}
+}
+
+func (r *Recorder) commitQueue(task *eventloop.Task) {
+	for len(r.queue) > 0 {
+		queued := r.queue[0]
+		if err := r.commitAction(task, queued); err != nil {
+			r.markStalled(err)
+			task.Sleep(retryDelay)
+			continue
+		}
+		if queued.isCommitted, r.isStalled = true, false; queued.endWait != nil {
+			queued.endWait()
+		}
+		r.removeAction(task, queued)
+		r.queue[0], r.queue = nil, r.queue[1:]
+	}
+}
+
+// removeAction may fail: the next process then finds the commit again.
+func (r *Recorder) removeAction(task *eventloop.Task, queued *queuedAction) {
+	var err error
+	if task.RunBlocking(func() { err = r.options.Store.RemoveAction(queued.RequestTime) }); err != nil && queued.isSaved {
+		r.options.Logger.Warn("cannot remove a recorded administrative action", "request_time", queued.RequestTime, "error", err)
+	}
+}
+
+func (r *Recorder) commitAction(task *eventloop.Task, queued *queuedAction) error {
+	if err := r.options.Transactions.RequireVersion(versions.Extensions); err != nil {
+		return err
+	}
+	// The search also keeps an attempt from locking the evidence tail while its request range is down.
+	freeNumber, err := findFreeNumber(task, r.options.Transactions, r.lastNumber)
+	if err != nil {
+		return fmt.Errorf("find a free number: %w", err)
+	}
+	if queued.Number == 0 || freeNumber < queued.Number {
+		numbered := queued.PendingAction
+		numbered.Number = freeNumber
+		if err := r.saveAction(task, numbered); err != nil && queued.isSaved {
+			return fmt.Errorf("save number=%d: %w", freeNumber, err)
+		}
+		queued.PendingAction = numbered
+	}
+	for action := queued.AdminAction; ; action.Number++ {
+		isCommitted, err := eventloop.Await(task, func(done func(bool, error)) {
+			ledger.Run(r.options.Ledger, ledger.NewAdminActionCall(queued.Identity, action), r.options.Loop.Now()+operationTimeout, done)
+		})
+		if err != nil {
+			return fmt.Errorf("commit number=%d: %w", action.Number, err)
+		} else if isCommitted {
+			r.lastNumber = action.Number
+			return nil
+		}
+	}
+}

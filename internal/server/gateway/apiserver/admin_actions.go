@@ -1,0 +1,131 @@
+package apiserver
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/adminlog"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+const (
+	// maxParameterBytes bounds the values that the record of an action has verbatim.
+	maxParameterBytes = 16 << 10
+	// A value of up to maxShortValueBytes stays verbatim even beyond that, so that a long one cannot hide it.
+	maxShortValueBytes = 128
+	// continuationTimeout is the longest interval between two calls of one command that share a record.
+	continuationTimeout = time.Minute
+)
+
+// actionInterceptor passes administrative calls to the recorder before they run.
+type actionInterceptor struct {
+	core     *core.Core
+	recorder *adminlog.Recorder
+	// lastCallTimes maps a credential name and a method to the time.Time of their latest call.
+	lastCallTimes sync.Map
+}
+
+func newActionInterceptor(logic *core.Core, recorder *adminlog.Recorder, registry *prometheus.Registry) *actionInterceptor {
+	gauge := promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+		Name: "kalden_gateway_pending_admin_actions", Help: "Administrative actions that only this gateway's disk has, because they have not committed yet.",
+	})
+	eventloop.Repeat(logic.Loop, time.Second, func() { gauge.Set(float64(recorder.GetPendingCount())) })
+	return &actionInterceptor{core: logic, recorder: recorder}
+}
+
+// isAdminAction reports whether a call of a method with config.RoleAdmin can change anything. That is assumed of
+// every method that HTTP does not map to GET.
+func isAdminAction(method string, request proto.Message) bool {
+	switch request := request.(type) {
+	case *kaldenv1.ChangeNodesRequest:
+		return !request.DryRun
+	case *kaldenv1.RecoverRangesRequest:
+		return request.Step != kaldenv1.RecoverRangesRequest_PLAN && request.Step != kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY
+	}
+	route, err := getHTTPRoute(path.Dir(method)[1:], path.Base(method))
+	return err != nil || !strings.HasPrefix(route, http.MethodGet)
+}
+
+// isContinuation reports whether a command sends request repeatedly, to poll or to send pages.
+func isContinuation(request proto.Message) bool {
+	publication, isPublication := request.(*kaldenv1.PublishStateRequest)
+	return isPublication && publication.MinCutoffTimestamp != 0
+}
+
+// recordCall returns nil if a call of a method with config.RoleAdmin may run.
+func (a *actionInterceptor) recordCall(ctx context.Context, credential *config.Credential, method string, request proto.Message) error {
+	if !isAdminAction(method, request) {
+		return nil
+	}
+	key := [2]string{credential.Name, method}
+	if lastCallTime, isKnown := a.lastCallTimes.Load(key); !isKnown || !isContinuation(request) || time.Since(lastCallTime.(time.Time)) > continuationTimeout {
+		if err := a.recordAction(ctx, credential, method, request); err != nil {
+			return err
+		}
+	}
+	a.lastCallTimes.Store(key, time.Now())
+	return nil
+}
+
+func (a *actionInterceptor) recordAction(ctx context.Context, credential *config.Credential, method string, request proto.Message) error {
+	parameters, err := formatParameters(request)
+	if err != nil {
+		return status.Errorf(codes.InvalidArgument, "encode the request for its record: %v", err)
+	}
+	action := adminlog.PendingAction{Identity: credential.Identity, AdminAction: evidence.AdminAction{Credential: credential.Name, Method: method, Parameters: parameters}}
+	_, err = core.RunTask(ctx, a.core, func(task *eventloop.Task, deadline time.Duration) (struct{}, error) {
+		return struct{}{}, a.recorder.RecordAction(task, action, deadline)
+	})
+	if errors.Is(err, adminlog.ErrNotRecorded) {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return err
+}
+
+// formatParameters returns request as compact JSON. A digest replaces each value beyond maxParameterBytes, and each
+// field of bytes, which can hold other records, state secrets included.
+func formatParameters(request proto.Message) (string, error) {
+	encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(request)
+	if err != nil {
+		return "", err
+	}
+	var values map[string]json.RawMessage
+	if err := json.Unmarshal(encoded, &values); err != nil {
+		return "", err
+	}
+	fields, remainingBytes := request.ProtoReflect().Descriptor().Fields(), maxParameterBytes
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		compact, err := json.Marshal(values[name]) // protojson adds random spaces.
+		if err != nil {
+			return "", err
+		}
+		if len(compact) > max(remainingBytes, maxShortValueBytes) || fields.ByTextName(name).Kind() == protoreflect.BytesKind {
+			values[name] = fmt.Appendf(nil, `{"json_size":%d,"json_sha256":%q}`, len(compact), config.GetDigest(compact))
+		} else {
+			remainingBytes -= len(compact)
+		}
+	}
+	encoded, err = json.Marshal(values)
+	return string(encoded), err
+}

@@ -1,0 +1,44 @@
+package apiserver
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+func TestEveryChangingAdminMethodIsAnAction(t *testing.T) {
+	visitMethods(t, func(method protoreflect.MethodDescriptor, role config.Role, request proto.Message) {
+		if recovery, isRecovery := request.(*kaldenv1.RecoverRangesRequest); isRecovery {
+			recovery.Step = kaldenv1.RecoverRangesRequest_START
+		}
+		name := string(method.Name())
+		isRead := strings.HasPrefix(name, "Get") || strings.HasPrefix(name, "List")
+		if strings.Contains(string(role), string(config.RoleAdmin)) {
+			require.Equal(t, !isRead, role == config.RoleAdmin && isAdminAction(fmt.Sprintf("/%s/%s", method.Parent().FullName(), name), request), name)
+		}
+	})
+	require.False(t, isAdminAction(kaldenv1.Admin_DrainNodes_FullMethodName, &kaldenv1.ChangeNodesRequest{DryRun: true}))
+	require.False(t, isAdminAction(kaldenv1.Admin_RecoverRanges_FullMethodName, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN}))
+}
+
+func TestParametersOmitBytesAndLongValues(t *testing.T) {
+	request := &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_SUPPLY, LostNodes: []string{"a", "b\x1b"}, Leaves: [][]byte{[]byte("secret")}}
+	parameters, err := formatParameters(request)
+	require.NoError(t, err)
+	require.Equal(t, `{"leaves":{"json_size":12,"json_sha256":"`+config.GetDigest([]byte(`["c2VjcmV0"]`))+`"},"lost_nodes":["a","b\u001b"],"step":"SUPPLY"}`, parameters)
+	for _, nameCount := range []int{maxParameterBytes/4 - 1, 10_000} {
+		request.LostNodes = slices.Repeat([]string{"n"}, nameCount)
+		parameters, err = formatParameters(request)
+		require.NoError(t, err)
+		require.Less(t, len(parameters), maxResponseBytes/maxActionPageSize-1024)
+		require.Contains(t, parameters, `"step":"SUPPLY"`)
+	}
+}
