@@ -111,6 +111,11 @@ type Record struct {
 	AdminAction *AdminAction
 }
 
+// HasRequestKey reports whether RequestDigest derives from Caller and a request key of that identity.
+func (r *Record) HasRequestKey() bool {
+	return r.Caller != "" && r.Type != TypeOpening && r.Type != TypeKeyChange && r.Type != TypeExpiry && r.Type != TypeAdminAction
+}
+
 // ComputeRequestDigest returns the digest of the request that caller submitted with requestKey.
 func ComputeRequestDigest(caller, requestKey string) [DigestSize]byte {
 	return computeDigest(TypeTransfer, caller, requestKey)

@@ -61,9 +61,13 @@ func TestEvidenceCommands(t *testing.T) {
 		runKalden(t, "evidence", "revoke-key", keyID, rootKeyFlag)
 	}
 
-	require.EqualValues(t, 5, runKaldenJSON(t, "evidence", "export", "--output", exportDirectory)["new_record_count"])
+	// Both calls of set-tails and all three of revoke-key have a record, although two were refused.
+	waitUntil(t, "all administrative actions have committed", func() bool { return len(runKaldenJSON(t, "evidence", "actions")["actions"].([]any)) >= 5 })
+	require.Regexp(t, `^NUMBER .*\n4 .* gateway-1 +RevokeSigningKey .*\n5 .*\n$`, runKalden(t, "evidence", "actions", "--from-number=4"))
+	require.Regexp(t, `\n1 .* SetEvidenceTailCount +{"tail_count":257}\n2 `, runKalden(t, "evidence", "actions"))
+	require.EqualValues(t, 5+5, runKaldenJSON(t, "evidence", "export", "--output", exportDirectory)["new_record_count"])
 	summary := runKalden(t, "verify", exportDirectory, keyFlag, "--checkpoint", checkpointPath, "--account=alice")
-	for _, expected := range []string{"2 transfers, 2 account openings and 6 key changes", "first 5 records", "a balance of 1000", `"Miete März"`} {
+	for _, expected := range []string{"2 transfers, 2 account openings and 6 key changes", "administrative action (5)", "first 5 records", "a balance of 1000", `"Miete März"`} {
 		require.Contains(t, summary, expected)
 	}
 	report := runKaldenJSON(t, "audit", "--no-wait")
@@ -72,7 +76,7 @@ func TestEvidenceCommands(t *testing.T) {
 	require.EqualValues(t, 3*report["range_count"].(float64), report["replica_count"])
 	for _, concurrency := range []string{"3", "256"} {
 		require.Subset(t, runKaldenJSON(t, "audit", "--no-wait", "--concurrency", concurrency),
-			map[string]any{"consistent": true, "record_count": 10.0, "account_count": 2.0, "entry_count": 4.0})
+			map[string]any{"consistent": true, "record_count": 15.0, "account_count": 2.0, "entry_count": 4.0})
 	}
 
 	service := devclustertest.OpenClient(t, cluster).Evidence
@@ -87,7 +91,7 @@ func TestEvidenceCommands(t *testing.T) {
 	require.Equal(t, true, runKaldenJSON(t, "audit", "--no-wait")["consistent"])
 }
 
-// checkLogSource continues in the cluster at a cursor from its export of 10 records.
+// checkLogSource continues in the cluster at a cursor from its export of 15 records.
 func checkLogSource(t *testing.T, source logreader.Source, exportDirectory, keyPath string) {
 	rootKey, err := evidence.ReadPublicKey(keyPath)
 	require.NoError(t, err)
@@ -97,14 +101,14 @@ func checkLogSource(t *testing.T, source logreader.Source, exportDirectory, keyP
 	require.NoError(t, err)
 	reader.Source, reader.PageSize = source, 2
 	var records []evidence.Leaf
-	require.NoError(t, logreader.ReadPages(t.Context(), reader, 10, logreader.Page.ParseLeaves, func(page []evidence.Leaf, _ logreader.Cursor) error {
+	require.NoError(t, logreader.ReadPages(t.Context(), reader, 15, logreader.Page.ParseLeaves, func(page []evidence.Leaf, _ logreader.Cursor) error {
 		records = append(records, page...)
 		return nil
 	}))
-	require.Len(t, records, 7)
+	require.Len(t, records, 12)
 	require.Equal(t, "Miete März", records[1].Transfer.Reference)
-	_, err = source.ReadLeaves(t.Context(), 9, 2)
-	require.ErrorContains(t, err, "no record at index 10")
+	_, err = source.ReadLeaves(t.Context(), 14, 2)
+	require.ErrorContains(t, err, "no record at index 15")
 }
 
 func checkEvidenceService(t *testing.T, service kaldenv1.EvidenceClient) {
@@ -113,7 +117,7 @@ func checkEvidenceService(t *testing.T, service kaldenv1.EvidenceClient) {
 	require.EqualValues(t, 5, page.NextIndex)
 	require.Equal(t, "alice", page.Records[0].Account.Id)
 	require.EqualValues(t, 1250, page.Records[1].Postings[0].Amount)
-	page, err = service.ListSealedRecords(t.Context(), &kaldenv1.ListSealedRecordsRequest{StartIndex: 10})
+	page, err = service.ListSealedRecords(t.Context(), &kaldenv1.ListSealedRecordsRequest{StartIndex: 15})
 	require.NoError(t, err)
 	require.Empty(t, page.Records)
 
@@ -121,9 +125,9 @@ func checkEvidenceService(t *testing.T, service kaldenv1.EvidenceClient) {
 		t.Helper()
 		require.Equal(t, codes.InvalidArgument, status.Code(err), "error: %v", err)
 	}
-	requireInvalid(service.ListSealedRecords(t.Context(), &kaldenv1.ListSealedRecordsRequest{StartIndex: 11}))
+	requireInvalid(service.ListSealedRecords(t.Context(), &kaldenv1.ListSealedRecordsRequest{StartIndex: 16}))
 	requireInvalid(service.ListSealedRecords(t.Context(), &kaldenv1.ListSealedRecordsRequest{StartIndex: 1<<64 - 1}))
-	requireInvalid(service.GetConsistencyProof(t.Context(), &kaldenv1.GetConsistencyProofRequest{OldTreeSize: 5, NewTreeSize: 11}))
+	requireInvalid(service.GetConsistencyProof(t.Context(), &kaldenv1.GetConsistencyProofRequest{OldTreeSize: 5, NewTreeSize: 16}))
 	requireInvalid(service.GetConsistencyProof(t.Context(), &kaldenv1.GetConsistencyProofRequest{OldTreeSize: 5, NewTreeSize: 4}))
 	requireInvalid(service.RevokeSigningKey(t.Context(), &kaldenv1.RevokeSigningKeyRequest{Revocation: []byte{2}}))
 	requireInvalid(service.ScanEntries(t.Context(), &kaldenv1.AuditScanRequest{Timestamp: 1<<63 - 1}))

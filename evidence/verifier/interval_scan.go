@@ -26,9 +26,11 @@ type Prefix struct {
 	LateRecords lateRecordSet `json:"late_records,omitempty"`
 }
 
-// IsControlRecord reports whether records of recordType belong in the controlLeaves of ScanInterval.
+// IsControlRecord reports whether records of recordType belong in the controlLeaves of ScanInterval. Gateways look
+// these records up by their request digests, so a state snapshot keeps them all.
 func IsControlRecord(recordType evidence.RecordType) bool {
-	return recordType == evidence.TypeKeyChange || recordType == evidence.TypeStateSecret || recordType == evidence.TypeStateRoot
+	return recordType == evidence.TypeKeyChange || recordType == evidence.TypeStateSecret || recordType == evidence.TypeStateRoot ||
+		recordType == evidence.TypeAdminAction
 }
 
 // Interval is a run of records that follows a Prefix, with what their verification must know in advance.

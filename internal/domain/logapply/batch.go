@@ -54,7 +54,7 @@ func (r *RecordBatch) AddRecord(data []byte, tailCount int) error {
 	if err != nil {
 		return err
 	}
-	if leaf.Type != evidence.TypeOpening && leaf.Type != evidence.TypeKeyChange && leaf.Type != evidence.TypeExpiry && leaf.Type != evidence.TypeAdminAction {
+	if leaf.HasRequestKey() {
 		r.Callers[leaf.Caller] = true
 	}
 	b, attempt := &r.Writes, &mvcc.Attempt{StartTimestamp: leaf.TransferID, Primary: leaf.RequestDigest}

@@ -82,7 +82,7 @@ func (b *builder) listUncommitted(
 
 // AddLeaf implements verifier.IntervalOutput.
 func (b *builder) AddLeaf(encoded verifier.IndexedLeaf, leaf *evidence.Leaf) error {
-	if leaf.Type != evidence.TypeOpening && leaf.Type != evidence.TypeKeyChange && leaf.Caller != "" {
+	if leaf.HasRequestKey() {
 		if index, isListed := slices.BinarySearch(b.next.Callers, leaf.Caller); !isListed {
 			b.next.Callers = slices.Insert(b.next.Callers, index, leaf.Caller)
 		}

@@ -119,7 +119,7 @@ func (s *Snapshot) VisitReversals(ctx context.Context, visit SubjectVisitor) err
 	return s.backup.visitLeafTable(ctx, s.ReversalsHash, visit)
 }
 
-// ReadControlLeaves returns the key changes, state secrets and state roots up to the cutoff, in log order.
+// ReadControlLeaves returns the key changes, state secrets, state roots and administrative actions up to the cutoff, in log order.
 func (s *Snapshot) ReadControlLeaves(ctx context.Context) (leaves []verifier.IndexedLeaf, err error) {
 	err = s.backup.visitLeafTable(ctx, s.ControlHash, func(_ uint64, added []verifier.IndexedLeaf) error {
 		leaves = append(leaves, added...)

@@ -49,6 +49,7 @@ func TestSnapshotHasTermsAndImportPositions(t *testing.T) {
 	f.addTransfer("carol", "bob", 3, evidence.Transfer{OriginalTime: "2019-03-01T10:00:00+02:00"})
 	f.AddRecord(evidence.Record{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "carol", Status: evidence.StatusFrozen, OverdraftLimit: new(int64(20))}})
 	changeTimestamp := f.Timestamp
+	f.AddAdminAction("operator", evidence.AdminAction{Number: 1, Method: "/kalden.v1.Admin/TrustDisks"})
 	f.captureHold(f.addHold(), 4)
 	f.addSnapshot()
 	accounts := readAccounts(t, f.addSnapshot())
@@ -62,7 +63,7 @@ func TestSnapshotHasTermsAndImportPositions(t *testing.T) {
 	require.Equal(t, []string{"shop"}, f.newest.Callers)
 	controlLeaves, err := f.newest.ReadControlLeaves(t.Context())
 	require.NoError(t, err)
-	require.Len(t, controlLeaves, 1+3+2, "a certificate, three secrets and two roots")
+	require.Len(t, controlLeaves, 1+3+2+1, "a certificate, three secrets, two roots and an administrative action")
 
 	next, err := f.newest.BuildNext(t.Context(), &f.manifest)
 	require.NoError(t, err)

@@ -67,7 +67,7 @@ func isAdminAction(method string, request proto.Message) bool {
 	return err != nil || !strings.HasPrefix(route, http.MethodGet)
 }
 
-// isContinuation reports whether a command sends request repeatedly, to poll or to send pages.
+// isContinuation reports whether a command sends request repeatedly, to poll for the result of an earlier call.
 func isContinuation(request proto.Message) bool {
 	publication, isPublication := request.(*kaldenv1.PublishStateRequest)
 	return isPublication && publication.MinCutoffTimestamp != 0
