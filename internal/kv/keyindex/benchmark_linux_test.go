@@ -44,13 +44,13 @@ func newAgedIndex(b *testing.B, dayCount int) *agedIndex {
 	const partitionCount = 8
 	for index := range uint64(partitionCount) {
 		a.replica = a.AddReplica(&protocol.Descriptor{
-			StartKey: getLowestKey(index * sliceWidth / partitionCount), EndKey: getLowestKey((index + 1) * sliceWidth / partitionCount),
+			StartKey: GetLowestKey(index * sliceWidth / partitionCount), EndKey: GetLowestKey((index + 1) * sliceWidth / partitionCount),
 		})
 		a.history = History{}
 		a.addPeriod(dayCount)
 		a.replica.Close()
 	}
-	a.replica = a.AddReplica(&protocol.Descriptor{StartKey: getLowestKey(0), EndKey: getLowestKey(sliceWidth)})
+	a.replica = a.AddReplica(&protocol.Descriptor{StartKey: GetLowestKey(0), EndKey: GetLowestKey(sliceWidth)})
 	a.replica.SetPeriods(a.history, 0)
 	return a
 }
@@ -62,7 +62,7 @@ func (a *agedIndex) addPeriod(dayCount int) {
 	addKey, finish := a.replica.BeginScan()
 	meanGap, inner := sliceWidth/(dailyKeyCount*float64(dayCount)), a.replica.span
 	for position := float64(inner.start); position < float64(inner.end); position += a.random.ExpFloat64() * meanGap {
-		addKey(getLowestKey(uint64(position)))
+		addKey(GetLowestKey(uint64(position)))
 	}
 	finish(true)
 	a.world.RunFor(time.Minute)

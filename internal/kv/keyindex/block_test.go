@@ -68,7 +68,7 @@ func TestPagesOfRunYieldEachPrefixOnce(t *testing.T) {
 func TestSpanOmitsDividedPrefixes(t *testing.T) {
 	table := keyspace.TableRequest
 	require.Equal(t, span{0, prefixLimit}, newSpan(table.GetStartKey(), table.GetEndKey()))
-	require.Equal(t, span{5, 9}, newSpan(getLowestKey(5), getLowestKey(9)))
-	require.Equal(t, span{6, 9}, newSpan(append(getLowestKey(5), 0), append(getLowestKey(9), 0)))
+	require.Equal(t, span{5, 9}, newSpan(GetLowestKey(5), GetLowestKey(9)))
+	require.Equal(t, span{6, 9}, newSpan(append(GetLowestKey(5), 0), append(GetLowestKey(9), 0)))
 	require.Equal(t, span{prefixLimit / 4, prefixLimit / 2}, newSpan([]byte{byte(table), 0x40}, []byte{byte(table), 0x80}))
 }

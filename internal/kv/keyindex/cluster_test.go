@@ -122,7 +122,7 @@ func (c *testCluster) scanArchive(startKey, endKey []byte, purgedID uint64) (sca
 		}
 	}
 	if slices.SortFunc(scanned.Keys, bytes.Compare); len(scanned.Keys) > pageSize {
-		return KeyPage{scanned.Keys[:pageSize], scanned.Keys[pageSize]}
+		return KeyPage{Keys: scanned.Keys[:pageSize], ResumeKey: scanned.Keys[pageSize]}
 	}
 	return scanned
 }
@@ -160,7 +160,7 @@ func (n *testNode) scanPeriod(scanned *testRange) {
 
 func (c *testCluster) drawKey(owner *testRange) []byte {
 	inner := newSpan(owner.StartKey, owner.EndKey)
-	key := getLowestKey(inner.start + c.random.Uint64N(inner.end-inner.start))
+	key := GetLowestKey(inner.start + c.random.Uint64N(inner.end-inner.start))
 	key[len(key)-1] = byte(c.random.Uint32())
 	return key
 }

@@ -37,6 +37,7 @@ const (
 
 var (
 	errNotCovered = errors.New("the peer's key index does not cover the page")
+	errNoHistory  = errors.New("they lack the history before the restore, so no request key of this part is accepted until `kalden restore-history` has attached it")
 	errNoSource   = errors.New("too few peers have served the missing part; lookups use the cold ranges")
 )
 
@@ -94,7 +95,7 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 	if replica.failedCopyCount++; replica.failedCopyCount < peerRoundCount {
 		return fmt.Errorf("range_id=%d: %w", replica.rangeID, errNoSource)
 	}
-	request.source = c.newArchiveSource(request.periodID).readWithRetries
+	request.source = c.newArchiveSource(gap.firstPeriod, request.periodID).readWithRetries
 	if err := x.addRun(task, request); err != nil {
 		return fmt.Errorf("range_id=%d: build from the cold ranges: %w", replica.rangeID, err)
 	}
@@ -140,23 +141,26 @@ func (p KeyPage) UnitePage(other KeyPage) KeyPage {
 	}
 	p.Keys = slices.DeleteFunc(slices.Concat(p.Keys, other.Keys), func(key []byte) bool { return p.ResumeKey != nil && bytes.Compare(key, p.ResumeKey) >= 0 })
 	slices.SortFunc(p.Keys, bytes.Compare)
-	p.Keys = slices.CompactFunc(p.Keys, bytes.Equal)
+	p.Keys, p.LacksFirstPeriod = slices.CompactFunc(p.Keys, bytes.Equal), p.LacksFirstPeriod || other.LacksFirstPeriod
 	return p
 }
 
-func (c *copier) newArchiveSource(purgedID uint64) pageSource {
+func (c *copier) newArchiveSource(firstPeriod, purgedID uint64) pageSource {
 	return func(task *eventloop.Task, selected span) (page, error) {
 		keys, err := eventloop.Await(task, func(done func(KeyPage, error)) {
 			// A range can end at a key that is shorter than a digest, and its neighbor may have fewer periods.
-			c.index.options.ScanArchive(getLowestKey(selected.start), bytes.TrimRight(getLowestKey(selected.end), "\x00"), purgedID, done)
+			c.index.options.ScanArchive(GetLowestKey(selected.start), bytes.TrimRight(GetLowestKey(selected.end), "\x00"), purgedID, done)
 		})
+		if keys.LacksFirstPeriod && firstPeriod == 0 {
+			return page{}, errNoHistory
+		}
 		result := page{end: selected.end, costBytes: len(keys.Keys) * archivedRowBytes}
 		for _, key := range keys.Keys {
-			result.prefixes = append(result.prefixes, getPrefix(key))
+			result.prefixes = append(result.prefixes, GetPrefix(key))
 		}
 		// The rest of the resume key's prefix is skipped, so that prefix must match.
-		if keys.ResumeKey != nil && getPrefix(keys.ResumeKey) < selected.end {
-			result.prefixes, result.end = append(result.prefixes, getPrefix(keys.ResumeKey)), getPrefix(keys.ResumeKey)+1
+		if keys.ResumeKey != nil && GetPrefix(keys.ResumeKey) < selected.end {
+			result.prefixes, result.end = append(result.prefixes, GetPrefix(keys.ResumeKey)), GetPrefix(keys.ResumeKey)+1
 		}
 		return result, err
 	}

@@ -59,6 +59,8 @@ type Options struct {
 type KeyPage struct {
 	Keys      [][]byte
 	ResumeKey []byte
+	// LacksFirstPeriod is set while the history before a restore from a snapshot, which is period 0, is not attached.
+	LacksFirstPeriod bool
 }
 
 // Index is the key index of one store. Its methods run on the loop unless they state otherwise.

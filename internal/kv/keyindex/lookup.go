@@ -9,7 +9,7 @@ type Lookup struct {
 }
 
 // NewLookup returns a Lookup of a request key that has searched no period.
-func NewLookup(key []byte) Lookup { return Lookup{prefix: getPrefix(key)} }
+func NewLookup(key []byte) Lookup { return Lookup{prefix: GetPrefix(key)} }
 
 // blockRead is the part of a lookup that needs the disk.
 type blockRead struct {

@@ -54,7 +54,7 @@ func (r *Replica) BeginScan() (addKey func(key []byte), finish func(isComplete b
 	x, encoder, history := r.index, &runEncoder{}, r.history.Load()
 	x.postChange(func() { r.scanCount++ })
 	addKey = func(key []byte) {
-		if prefix := getPrefix(key); r.span.containsPrefix(prefix) {
+		if prefix := GetPrefix(key); r.span.containsPrefix(prefix) {
 			encoder.addPrefixes(prefix)
 		}
 	}

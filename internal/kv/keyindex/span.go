@@ -28,16 +28,16 @@ func (s span) intersectSpan(other span) span {
 
 func (s span) overlapsSpan(other span) bool { return !s.intersectSpan(other).isEmpty() }
 
-// getPrefix returns the prefix of a key of the request table, or prefixLimit for the table's end key.
-func getPrefix(key []byte) uint64 {
+// GetPrefix returns the prefix of a key of the request table, or prefixLimit for the table's end key.
+func GetPrefix(key []byte) uint64 {
 	if keyspace.GetTable(key) > keyspace.TableRequest {
 		return prefixLimit
 	}
 	return keyspace.GetKeyPrefix(key[1:]) >> (64 - prefixBitCount)
 }
 
-// getLowestKey returns the lowest request key whose prefix is at least prefix.
-func getLowestKey(prefix uint64) []byte {
+// GetLowestKey returns the lowest request key whose prefix is at least prefix.
+func GetLowestKey(prefix uint64) []byte {
 	if prefix == prefixLimit {
 		return keyspace.TableRequest.GetEndKey()
 	}
@@ -49,8 +49,8 @@ func getLowestKey(prefix uint64) []byte {
 // newSpan returns the prefixes of which all keys are in [startKey, endKey). No range indexes a prefix
 // that a boundary divides.
 func newSpan(startKey, endKey []byte) span {
-	inner := span{getPrefix(startKey), getPrefix(endKey)}
-	if bytes.Compare(getLowestKey(inner.start), startKey) < 0 {
+	inner := span{GetPrefix(startKey), GetPrefix(endKey)}
+	if bytes.Compare(GetLowestKey(inner.start), startKey) < 0 {
 		inner.start++
 	}
 	return inner

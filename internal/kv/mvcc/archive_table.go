@@ -156,7 +156,10 @@ func (t *archiveTable) readArchivedRow(key []byte, purgedID uint64, foundStatus 
 	if row, found := t.rows.Get(storage.ColumnData, key); found {
 		return append(appendStatus(result, foundStatus), row...)
 	}
-	return appendStatus(result, StatusNotFound)
+	if id, isCell := keyspace.ParseCellKey(keyspace.GetHotKey(key)); isCell {
+		return t.appendAbsence(result, id.RecordID)
+	}
+	return t.appendAbsence(result, 0)
 }
 
 // scanArchivedRows returns rows under their hot keys. Only the key that resumes the scan is an archive key.
@@ -167,6 +170,10 @@ func (t *archiveTable) scanArchivedRows(key []byte, purgedID uint64, reader *cod
 	}
 	if t.coverage.getLowestID(key, scan.EndKey) < purgedID {
 		return appendStatus(result, StatusRejected)
+	}
+	// A scan of cells ignores its timestamps.
+	if t.missing.MayLack(scan.MinTimestamp) || scan.Kind == ScanCells && t.missing.MayLack(0) {
+		return appendMissingHistory(result, t.missing.Bound)
 	}
 	scan.StartKey, scan.EndKey = nil, bytes.Clone(scan.EndKey)
 	t.detachScanner(t.newScanner(scan, nil, selectArchivedRow), storage.ColumnData, key)

@@ -20,4 +20,6 @@
 //     rejects a read that needs a period beyond its coverage (archive_table.go).
 //  8. Recovery. An incomplete range executes only privileged operations and reads of the archive (recovery.go).
 //     Only a replay, which needs an incomplete range and its epoch, is exempt from invariant 2 (replay.go).
+//  9. Missing history. After a restore from a snapshot, a range never reports a row as absent, and completes no scan, unless
+//     it has every row of those timestamps (missing_history.go).
 package mvcc

@@ -220,12 +220,31 @@ func (t *archiveTable) readArchivedEntries(key []byte, purgedID uint64, reader *
 		return appendStatus(result, StatusRejected)
 	}
 	rows, next := t.rows.NewScanSnapshot(storage.ColumnData, startKey, endKey), Continuation{ResumeTimestamp: t.getNextRangeTimestamp(&read)}
+	bound, mayLackEntries := t.missing.Bound, t.missing.MayLack(max(read.low, getHistorySplit(t.span.EndKey, read.accountKey)+1))
 	t.detachedRows, t.detachedScan = rows, func() []byte {
-		read.beginResult(nil)
-		rows.ScanInOrder(!read.isDescending, func(key, row []byte) bool {
-			return read.addEntry(decodeStoredEntry(key, row))
-		})
+		if read.beginResult(nil); !mayLackEntries {
+			rows.ScanInOrder(!read.isDescending, func(key, row []byte) bool { return read.addEntry(decodeStoredEntry(key, row)) })
+		} else if !read.addEntriesAfter(rows, bound) {
+			return appendMissingHistory(nil, bound)
+		}
 		return read.finishResult(next)
 	}
 	return result
+}
+
+// addEntriesAfter reports whether the read needs no entry up to bound: it has filled a descending page, or has found the account's first.
+func (r *entryRead) addEntriesAfter(rows *storage.Snapshot, bound uint64) (isComplete bool) {
+	rows.ScanInOrder(!r.isDescending, func(key, row []byte) bool {
+		entry, tail := decodeStoredEntry(key, row)
+		if entry.CommitTimestamp <= bound {
+			return false
+		}
+		if isComplete = isComplete || r.isFirst(&entry); !isComplete && !r.isDescending {
+			return false
+		}
+		needsMore := r.addEntry(entry, tail)
+		isComplete = isComplete || !needsMore
+		return needsMore
+	})
+	return isComplete
 }

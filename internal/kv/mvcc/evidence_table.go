@@ -195,7 +195,7 @@ func (t *evidenceTable) readEvidence(key []byte, reader *codec.Reader, result []
 	}
 	row := t.attempts.getRow(key)
 	if len(row) == 0 || isUncommittedRow(row) {
-		return appendStatus(result, StatusNotFound)
+		return t.appendAbsence(result, GetEvidenceTimestamp(key))
 	}
 	return append(appendStatus(result, StatusOK), row...)
 }
@@ -204,6 +204,9 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 	scan, isValid := t.decodeScan(key, reader)
 	if !isValid {
 		return appendStatus(result, StatusMalformed)
+	}
+	if t.missing.MayLack(GetEvidenceTimestamp(key)) {
+		return appendMissingHistory(result, t.missing.Bound)
 	}
 	if (scan.Kind == ScanClosedEvidence || scan.Kind == ScanAttempts) && !t.isClosedUpTo(scan.MaxTimestamp) {
 		return appendStatus(result, StatusRejected)

@@ -7,10 +7,10 @@ import (
 )
 
 // HasFinalRows implements multiraft.Finalizer. An evidence row needs a lock first, so a part of one
-// tail is final once it has no lock, and is closed up to its end.
+// tail is final once it has its history and no lock, and is closed up to its end.
 func (m *Machine) HasFinalRows() bool {
 	endTimestamp := GetEvidenceTimestamp(m.span.EndKey)
-	if m.tableID != keyspace.TableEvidence || endTimestamp == 0 {
+	if m.tableID != keyspace.TableEvidence || endTimestamp == 0 || m.missing.Bound != 0 {
 		return false
 	}
 	// The start key of the table lacks the index of the first tail.

@@ -30,7 +30,9 @@ func (t *journalTable) executeQuery(operationCode code, key, arguments, result [
 		return appendStatus(result, StatusMalformed)
 	}
 	row, found := t.rows.Get(storage.ColumnData, key)
-	if !found {
+	if !found && isLogItemKey(key) {
+		return t.appendAbsence(result, 0)
+	} else if !found {
 		return appendStatus(result, StatusNotFound)
 	}
 	return append(appendStatus(result, StatusOK), row...)

@@ -8,6 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/base/tagged"
 	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
@@ -16,6 +17,9 @@ import (
 
 // formatVersion is the first byte of the Save state. It covers all rows of the range.
 const formatVersion = 1
+
+// The tags of the optional fields of the Save state, which follow its version. They need versions.Extensions.
+const tagMissingHistory tagged.Tag = 1
 
 // Machine is the state machine of one range. It implements multiraft.StateMachine. It holds what all
 // tables share, and passes each operation to its table.
@@ -36,7 +40,7 @@ type Machine struct {
 	// id separates this machine's cache slots from those of rows that a snapshot has replaced.
 	id uint64
 
-	// The next five fields form the Save state.
+	// The next six fields form the Save state.
 
 	// lastArrival is the arrival number of the newest lock ever created.
 	lastArrival uint64
@@ -49,6 +53,7 @@ type Machine struct {
 	highestUncommitted uint64
 	// periods is the zero value unless the table is an archivedTable. A cold range saves its coverage instead.
 	periods Periods
+	missing MissingHistory
 
 	locks  lockList
 	index  hashIndex[lock]
@@ -101,6 +106,9 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		if version := reader.ReadUint8(); version != formatVersion {
 			panic(fmt.Sprintf("range %d has row format version %d; this binary reads version %d", span.ID, version, formatVersion))
 		}
+		fields := reader.BeginFields()
+		m.missing = decodeMissingHistory(fields.ReadString(tagMissingHistory), span)
+		reader.EndFields(&fields)
 		m.lastArrival, m.closedBound, m.highestEvidence = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 		m.highestUncommitted = reader.ReadUvarint()
 		hasLocks, archiveState = reader.ReadBool(), reader.ReadRest()
@@ -127,7 +135,8 @@ func (m *Machine) Save() []byte {
 	if len(m.queue.prewrites) == 0 {
 		m.queue, m.parsed = writeQueue{}, write{}
 	}
-	state := codec.AppendUvarint([]byte{formatVersion}, m.lastArrival)
+	fields := tagged.NewWriter([]byte{formatVersion}).AddBytes(tagMissingHistory, m.missing.encodeState())
+	state := codec.AppendUvarint(fields.FinishBlock(), m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
 	return m.appendArchiveState(codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.index.count > 0))
 }
@@ -181,6 +190,8 @@ func (m *Machine) executeWrite(w *write, result []byte) []byte {
 		return appendStatus(result, StatusMalformed)
 	case w.code == codeReplay:
 		return m.applyReplay(w.arguments, result)
+	case w.code == codeAttachHistory:
+		return m.attachHistory(w.key, w.arguments, result)
 	case w.code.hasTrait(changesPeriods):
 		return m.applyPassStep(w.code, w.key, w.arguments, result)
 	}

@@ -52,6 +52,8 @@ const (
 	StatusOutOfOrder
 	// StatusIncomplete means that the range is being recovered. Nothing was changed.
 	StatusIncomplete
+	// StatusMissingHistory means that a read may need rows that are not attached yet. It has a payload for DecodeMissingBound.
+	StatusMissingHistory
 )
 
 // CutStatus splits a non-empty result into its status and its payload.

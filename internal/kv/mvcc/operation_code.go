@@ -55,6 +55,7 @@ const (
 	codePrewriteGroup
 	codeCommitGroup
 	codeReadCoverage
+	codeAttachHistory
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -162,6 +163,7 @@ var operationDescriptions = [256]operationDescription{
 	codePrewriteGroup:        {"prewrite_group", classWrite, inEvidence, takesLock},
 	codeCommitGroup:          {"commit_group", classWrite, inEvidence, 0},
 	codeReadCoverage:         {"read_coverage", classRead, inJournals, 0},
+	codeAttachHistory:        {"attach_history", classWrite, inEvidence | inJournals, 0},
 }
 
 func (c code) String() string { return operationDescriptions[c].name }

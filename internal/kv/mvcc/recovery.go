@@ -51,8 +51,9 @@ func (*Machine) RejectWrites(operations []byte) (results []byte) {
 
 // Survey is what a recovery needs to know of a range.
 type Survey struct {
-	EndKey      []byte
-	ClosedBound uint64
+	StartKey, EndKey []byte
+	ClosedBound      uint64
+	Missing          MissingHistory
 	// Generation is that of the descriptor that the answering replica has applied.
 	Generation uint64
 	// PrimaryLocks has the oldest locks of a request range, and EvidenceLock that of the surveyed evidence key, or nil.
@@ -86,7 +87,7 @@ func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	endKey := reader.ReadRest()
 	survey := Survey{
 		EndKey: m.span.EndKey, ClosedBound: m.closedBound, PurgedID: m.periods.GetPurgedID(), PurgedBound: m.periods.PurgedBound,
-		Generation: m.host.GetDescriptor().Generation,
+		Generation: m.host.GetDescriptor().Generation, StartKey: m.span.StartKey, Missing: m.missing,
 	}
 	if m.periods.HasFrozen() {
 		survey.FrozenID, survey.Cursor = m.periods.GetFreezeTimestamp(), m.periods.Cursor

@@ -132,7 +132,7 @@ func (c historyChecker) checkVoter(voter protocol.Replica, generation uint64, pe
 	return nil
 }
 
-func (c historyChecker) surveyRange(send func(protocol.Operation), key, endKey []byte) (survey mvcc.Survey, err error) {
+func (c Client) surveyRange(send func(protocol.Operation), key, endKey []byte) (survey mvcc.Survey, err error) {
 	result, err := eventloop.Await(c.Task, func(done func([]byte, error)) {
 		send(&protocol.EncodedOperation{Key: key, Payload: mvcc.AppendSurvey(nil, key, endKey), Done: done})
 	})

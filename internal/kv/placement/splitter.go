@@ -120,7 +120,7 @@ func (a *Agent) splitBySize(client Client, key []byte) error {
 	}
 	splitKey := GetTailSplitKey(status.Descriptor, timestamp)
 	if splitKey == nil {
-		return nil // The range is about to stop growing.
+		return a.splitFormerTail(client, key)
 	}
 	if err = a.splitAt(client, splitKey, "tail"); err != nil {
 		return err
@@ -129,6 +129,15 @@ func (a *Agent) splitBySize(client Client, key []byte) error {
 		a.newTails = append(a.newTails, status.Descriptor)
 	}
 	return err
+}
+
+// splitFormerTail splits only an evidence range that receives history. Any other is about to stop growing.
+func (a *Agent) splitFormerTail(client Client, key []byte) error {
+	survey, err := client.surveyRange(func(operation protocol.Operation) { client.Sender.Send(protocol.KindRead, client.Deadline, operation) }, key, nil)
+	if err != nil || survey.Missing.Bound == 0 {
+		return err
+	}
+	return a.splitInMiddle(client, key, protocol.ActionFindSizeSplitKey)
 }
 
 // GetTailSplitKey returns the split key at or just before timestamp in the evidence range descriptor, or nil if the

@@ -35,13 +35,13 @@ func (r *archiveRead) AppendTo(buffer []byte) []byte { return append(buffer, r.p
 
 func (r *archiveRead) IsCurrent(result []byte) bool {
 	status, _ := mvcc.CutStatus(result)
-	return status != mvcc.StatusRejected
+	return status != mvcc.StatusRejected && status != mvcc.StatusMissingHistory
 }
 
 func (r *archiveRead) Complete(result []byte, err error) {
 	if errors.Is(err, protocol.ErrNoReplica) {
 		err = ErrUnavailable
-	} else if err == nil && !r.IsCurrent(result) {
+	} else if err == nil && mvcc.Status(result[0]) == mvcc.StatusRejected {
 		err = errArchiveBehind
 	}
 	r.done(decodeReply(result, err))
@@ -134,14 +134,23 @@ func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(row
 }
 
 // ScanArchivedKeys yields a page of the request keys in [startKey, endKey) that the cold ranges hold, among
-// them all of the periods up to purgedID.
+// them all of the periods up to purgedID. If they lack history, it yields those of the later periods.
 func ScanArchivedKeys(sender protocol.QueueingSender, deadline time.Duration, startKey, endKey []byte, purgedID uint64, done func(keyindex.KeyPage, error)) {
 	scan := mvcc.Scan{
 		Kind: mvcc.ScanRequests, StartKey: keyspace.AppendArchiveKey(nil, startKey), EndKey: keyspace.AppendArchiveKey(nil, endKey), MaxTimestamp: math.MaxUint64,
 	}
-	readArchive(backgroundSender{sender}, deadline, scan.StartKey, scan.AppendTo(nil), purgedID, func(answer reply) {
+	scanKeys(backgroundSender{sender}, deadline, scan, purgedID, done)
+}
+
+func scanKeys(sender protocol.Sender, deadline time.Duration, scan mvcc.Scan, purgedID uint64, done func(keyindex.KeyPage, error)) {
+	readArchive(sender, deadline, scan.StartKey, scan.AppendTo(nil), purgedID, func(answer reply) {
+		if bound := answer.getMissingBound(); bound != 0 {
+			scan.MinTimestamp = bound + 1
+			scanKeys(sender, deadline, scan, purgedID, done)
+			return
+		}
 		cold, _, err := decodeRowPage(scan.Kind, answer)
-		var page keyindex.KeyPage
+		page := keyindex.KeyPage{LacksFirstPeriod: scan.MinTimestamp != 0}
 		for _, row := range cold.rows {
 			page.Keys = append(page.Keys, row.Key)
 		}

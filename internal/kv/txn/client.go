@@ -172,6 +172,8 @@ func decodeReply(result []byte, err error) reply {
 		return reply{err: errMalformedOperation}
 	case mvcc.StatusIncomplete:
 		return reply{err: errIncomplete}
+	case mvcc.StatusMissingHistory:
+		return reply{err: MissingHistoryError{mvcc.DecodeMissingBound(payload)}}
 	default:
 		return reply{status: status, payload: payload}
 	}

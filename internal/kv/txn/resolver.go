@@ -115,6 +115,10 @@ func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.
 		Key: key, Payload: mvcc.AppendCheckRequest(newOperationBuffer(key), key, checked.StartTimestamp),
 		Done: func(result []byte, err error) {
 			completeFromArchive(sender, deadline, Digest(key[1:]), decodeReply(result, err), func(answer reply) {
+				// A row in the missing history is that of another attempt, which rolls this one back too.
+				if bound := answer.getMissingBound(); bound != 0 && bound < checked.StartTimestamp {
+					answer = reply{status: mvcc.StatusRolledBack}
+				}
 				if request, err := decodeRequest(answer); err == nil {
 					done(&request)
 				}

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	keyIndexDirectoryName = "keys"
 	// archiveScanTimeout, before scaling, bounds one page of a cold range.
 	archiveScanTimeout = 5 * time.Second
 )
@@ -23,7 +22,7 @@ const (
 func (n *Node) openKeyIndex(options Options) *keyindex.Index {
 	return keyindex.Open(keyindex.Options{
 		Loop: options.Loop, Network: options.Network, Logger: options.Logger, Timing: options.Timing, Pacer: n.Store.GetPacer(),
-		FS: n.Store.GetFS(), Directory: options.FS.PathJoin(n.Store.GetDirectory(), keyIndexDirectoryName), StoreID: n.Store.GetID(),
+		FS: n.Store.GetFS(), Directory: options.FS.PathJoin(n.Store.GetDirectory(), keyindex.DirectoryName), StoreID: n.Store.GetID(),
 		MemoryBytes: cmp.Or(options.KeyIndexBytes, options.MemoryBytes/keyIndexDivisor), ListPeers: n.Store.ListOtherMembers,
 		ScanArchive: func(startKey, endKey []byte, purgedID uint64, done func(keyindex.KeyPage, error)) {
 			eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
