@@ -298,6 +298,8 @@ type ClusterStatus struct {
 	BackupLagMs uint32 `protobuf:"varint,16,opt,name=backup_lag_ms,json=backupLagMs,proto3" json:"backup_lag_ms,omitempty"`
 	// Absent if the cluster has no witnesses, or if their state is unknown.
 	Cosigning *CosigningStatus `protobuf:"bytes,190,opt,name=cosigning,proto3" json:"cosigning,omitempty"`
+	// Absent unless the cluster was restored from a snapshot, or if the progress is unknown.
+	History *HistoryStatus `protobuf:"bytes,230,opt,name=history,proto3" json:"history,omitempty"`
 	// The highest age of a purged bound, among the hot ranges that have rows to archive.
 	PurgedBoundAgeMs uint32 `protobuf:"varint,110,opt,name=purged_bound_age_ms,json=purgedBoundAgeMs,proto3" json:"purged_bound_age_ms,omitempty"`
 	// The longest time for which a hot range has been moving a period to the archive, or zero.
@@ -542,6 +544,13 @@ func (x *ClusterStatus) GetBackupLagMs() uint32 {
 func (x *ClusterStatus) GetCosigning() *CosigningStatus {
 	if x != nil {
 		return x.Cosigning
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetHistory() *HistoryStatus {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -2882,7 +2891,7 @@ var File_kalden_v1_admin_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x19kalden/v1/cosigning.proto\x1a\x19kalden/v1/diagnosis.proto\x1a\x16kalden/v1/ledger.proto\x1a\x19kalden/v1/processes.proto\x1a\x18kalden/v1/recovery.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
+	"\x15kalden/v1/admin.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x15kalden/v1/clock.proto\x1a\x19kalden/v1/cosigning.proto\x1a\x19kalden/v1/diagnosis.proto\x1a\x17kalden/v1/history.proto\x1a\x16kalden/v1/ledger.proto\x1a\x19kalden/v1/processes.proto\x1a\x18kalden/v1/recovery.proto\x1a\x15kalden/v1/trace.proto\"<\n" +
 	"\x1bSetEvidenceTailCountRequest\x12\x1d\n" +
 	"\n" +
 	"tail_count\x18\x01 \x01(\rR\ttailCount\"=\n" +
@@ -2894,7 +2903,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\">\n" +
 	"\x13PreferRacksResponse\x12'\n" +
 	"\x0fpreferred_racks\x18\x01 \x03(\tR\x0epreferredRacks\"\x12\n" +
-	"\x10GetStatusRequest\"\xca\x0e\n" +
+	"\x10GetStatusRequest\"\xff\x0e\n" +
 	"\rClusterStatus\x123\n" +
 	"\tdiagnosis\x18\x96\x01 \x01(\v2\x14.kalden.v1.DiagnosisR\tdiagnosis\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
@@ -2928,7 +2937,8 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x15backup_scan_timestamp\x18= \x01(\x04R\x13backupScanTimestamp\x12:\n" +
 	"\x19backup_snapshot_timestamp\x18> \x01(\x04R\x17backupSnapshotTimestamp\x12\"\n" +
 	"\rbackup_lag_ms\x18\x10 \x01(\rR\vbackupLagMs\x129\n" +
-	"\tcosigning\x18\xbe\x01 \x01(\v2\x1a.kalden.v1.CosigningStatusR\tcosigning\x12-\n" +
+	"\tcosigning\x18\xbe\x01 \x01(\v2\x1a.kalden.v1.CosigningStatusR\tcosigning\x123\n" +
+	"\ahistory\x18\xe6\x01 \x01(\v2\x18.kalden.v1.HistoryStatusR\ahistory\x12-\n" +
 	"\x13purged_bound_age_ms\x18n \x01(\rR\x10purgedBoundAgeMs\x12-\n" +
 	"\x13archive_pass_age_ms\x18o \x01(\rR\x10archivePassAgeMs\x12E\n" +
 	"\x10stopped_replicas\x18F \x03(\v2\x1a.kalden.v1.StoppedReplicasR\x0fstoppedReplicas\x12>\n" +
@@ -3206,18 +3216,19 @@ var file_kalden_v1_admin_proto_goTypes = []any{
 	(*Diagnosis)(nil),                    // 41: kalden.v1.Diagnosis
 	(*LedgerClock)(nil),                  // 42: kalden.v1.LedgerClock
 	(*CosigningStatus)(nil),              // 43: kalden.v1.CosigningStatus
-	(*ProcessDifference)(nil),            // 44: kalden.v1.ProcessDifference
-	(Outcome)(0),                         // 45: kalden.v1.Outcome
-	(*ListSlowRequestsRequest)(nil),      // 46: kalden.v1.ListSlowRequestsRequest
-	(*StepClockRequest)(nil),             // 47: kalden.v1.StepClockRequest
-	(*RemoveGatewayRequest)(nil),         // 48: kalden.v1.RemoveGatewayRequest
-	(*ListProcessesRequest)(nil),         // 49: kalden.v1.ListProcessesRequest
-	(*RecoverRangesRequest)(nil),         // 50: kalden.v1.RecoverRangesRequest
-	(*TransferResult)(nil),               // 51: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil),     // 52: kalden.v1.ListSlowRequestsResponse
-	(*RemoveGatewayResponse)(nil),        // 53: kalden.v1.RemoveGatewayResponse
-	(*ListProcessesResponse)(nil),        // 54: kalden.v1.ListProcessesResponse
-	(*RecoverRangesResponse)(nil),        // 55: kalden.v1.RecoverRangesResponse
+	(*HistoryStatus)(nil),                // 44: kalden.v1.HistoryStatus
+	(*ProcessDifference)(nil),            // 45: kalden.v1.ProcessDifference
+	(Outcome)(0),                         // 46: kalden.v1.Outcome
+	(*ListSlowRequestsRequest)(nil),      // 47: kalden.v1.ListSlowRequestsRequest
+	(*StepClockRequest)(nil),             // 48: kalden.v1.StepClockRequest
+	(*RemoveGatewayRequest)(nil),         // 49: kalden.v1.RemoveGatewayRequest
+	(*ListProcessesRequest)(nil),         // 50: kalden.v1.ListProcessesRequest
+	(*RecoverRangesRequest)(nil),         // 51: kalden.v1.RecoverRangesRequest
+	(*TransferResult)(nil),               // 52: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil),     // 53: kalden.v1.ListSlowRequestsResponse
+	(*RemoveGatewayResponse)(nil),        // 54: kalden.v1.RemoveGatewayResponse
+	(*ListProcessesResponse)(nil),        // 55: kalden.v1.ListProcessesResponse
+	(*RecoverRangesResponse)(nil),        // 56: kalden.v1.RecoverRangesResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
 	41, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
@@ -3228,80 +3239,81 @@ var file_kalden_v1_admin_proto_depIdxs = []int32{
 	10, // 5: kalden.v1.ClusterStatus.waiting_ranges:type_name -> kalden.v1.WaitingRanges
 	6,  // 6: kalden.v1.ClusterStatus.repair:type_name -> kalden.v1.RepairStatus
 	43, // 7: kalden.v1.ClusterStatus.cosigning:type_name -> kalden.v1.CosigningStatus
-	9,  // 8: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
-	8,  // 9: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
-	7,  // 10: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
-	44, // 11: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
-	13, // 12: kalden.v1.TrustDisksResponse.nodes:type_name -> kalden.v1.DiskTrust
-	10, // 13: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
-	19, // 14: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
-	5,  // 15: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
-	38, // 16: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
-	26, // 17: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
-	26, // 18: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
-	21, // 19: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
-	22, // 20: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
-	35, // 21: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
-	18, // 22: kalden.v1.Overview.busiest_ranges:type_name -> kalden.v1.RangeLoad
-	45, // 23: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
-	20, // 24: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
-	24, // 25: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
-	26, // 26: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
-	25, // 27: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	25, // 28: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
-	26, // 29: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
-	26, // 30: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
-	25, // 31: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
-	35, // 32: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
-	38, // 33: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
-	26, // 34: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
-	4,  // 35: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
-	16, // 36: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
-	23, // 37: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
-	46, // 38: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
-	47, // 39: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	0,  // 40: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
-	2,  // 41: kalden.v1.Admin.PreferRacks:input_type -> kalden.v1.PreferRacksRequest
-	27, // 42: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	29, // 43: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	30, // 44: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	32, // 45: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	36, // 46: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	33, // 47: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	48, // 48: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
-	49, // 49: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
-	39, // 50: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	39, // 51: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	11, // 52: kalden.v1.Admin.TrustDisks:input_type -> kalden.v1.TrustDisksRequest
-	14, // 53: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	50, // 54: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
-	39, // 55: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	5,  // 56: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	17, // 57: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	51, // 58: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	52, // 59: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	42, // 60: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	1,  // 61: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
-	3,  // 62: kalden.v1.Admin.PreferRacks:output_type -> kalden.v1.PreferRacksResponse
-	28, // 63: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	26, // 64: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	31, // 65: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	26, // 66: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	37, // 67: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	34, // 68: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	53, // 69: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
-	54, // 70: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
-	40, // 71: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	40, // 72: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	12, // 73: kalden.v1.Admin.TrustDisks:output_type -> kalden.v1.TrustDisksResponse
-	15, // 74: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	55, // 75: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
-	40, // 76: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	56, // [56:77] is the sub-list for method output_type
-	35, // [35:56] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	44, // 8: kalden.v1.ClusterStatus.history:type_name -> kalden.v1.HistoryStatus
+	9,  // 9: kalden.v1.ClusterStatus.stopped_replicas:type_name -> kalden.v1.StoppedReplicas
+	8,  // 10: kalden.v1.ClusterStatus.degraded_nodes:type_name -> kalden.v1.DegradedNode
+	7,  // 11: kalden.v1.ClusterStatus.degraded_links:type_name -> kalden.v1.DegradedLink
+	45, // 12: kalden.v1.ClusterStatus.differences:type_name -> kalden.v1.ProcessDifference
+	13, // 13: kalden.v1.TrustDisksResponse.nodes:type_name -> kalden.v1.DiskTrust
+	10, // 14: kalden.v1.AcceptDataLossResponse.ended_waits:type_name -> kalden.v1.WaitingRanges
+	19, // 15: kalden.v1.Overview.transfer_statistics:type_name -> kalden.v1.OutcomeStatistics
+	5,  // 16: kalden.v1.Overview.status:type_name -> kalden.v1.ClusterStatus
+	38, // 17: kalden.v1.Overview.nodes:type_name -> kalden.v1.NodeInfo
+	26, // 18: kalden.v1.Overview.unavailable_ranges:type_name -> kalden.v1.RangeInfo
+	26, // 19: kalden.v1.Overview.under_replicated_ranges:type_name -> kalden.v1.RangeInfo
+	21, // 20: kalden.v1.Overview.hot_accounts:type_name -> kalden.v1.HotAccount
+	22, // 21: kalden.v1.Overview.oldest_lock:type_name -> kalden.v1.LockInfo
+	35, // 22: kalden.v1.Overview.gateways:type_name -> kalden.v1.GatewayInfo
+	18, // 23: kalden.v1.Overview.busiest_ranges:type_name -> kalden.v1.RangeLoad
+	46, // 24: kalden.v1.OutcomeStatistics.outcome:type_name -> kalden.v1.Outcome
+	20, // 25: kalden.v1.OutcomeStatistics.latency_buckets:type_name -> kalden.v1.LatencyBucket
+	24, // 26: kalden.v1.LockInfo.primary_range:type_name -> kalden.v1.RangeLeader
+	26, // 27: kalden.v1.ListRangesResponse.ranges:type_name -> kalden.v1.RangeInfo
+	25, // 28: kalden.v1.GetRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	25, // 29: kalden.v1.SplitRangeRequest.selector:type_name -> kalden.v1.RangeSelector
+	26, // 30: kalden.v1.SplitRangeResponse.left:type_name -> kalden.v1.RangeInfo
+	26, // 31: kalden.v1.SplitRangeResponse.right:type_name -> kalden.v1.RangeInfo
+	25, // 32: kalden.v1.TransferLeaderRequest.selector:type_name -> kalden.v1.RangeSelector
+	35, // 33: kalden.v1.ListGatewaysResponse.gateways:type_name -> kalden.v1.GatewayInfo
+	38, // 34: kalden.v1.ListNodesResponse.nodes:type_name -> kalden.v1.NodeInfo
+	26, // 35: kalden.v1.ChangeNodesResponse.blocking_ranges:type_name -> kalden.v1.RangeInfo
+	4,  // 36: kalden.v1.Admin.GetStatus:input_type -> kalden.v1.GetStatusRequest
+	16, // 37: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
+	23, // 38: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
+	47, // 39: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
+	48, // 40: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	0,  // 41: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
+	2,  // 42: kalden.v1.Admin.PreferRacks:input_type -> kalden.v1.PreferRacksRequest
+	27, // 43: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	29, // 44: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	30, // 45: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	32, // 46: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	36, // 47: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	33, // 48: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	49, // 49: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
+	50, // 50: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
+	39, // 51: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	39, // 52: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	11, // 53: kalden.v1.Admin.TrustDisks:input_type -> kalden.v1.TrustDisksRequest
+	14, // 54: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	51, // 55: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
+	39, // 56: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	5,  // 57: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	17, // 58: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	52, // 59: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	53, // 60: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	42, // 61: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	1,  // 62: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
+	3,  // 63: kalden.v1.Admin.PreferRacks:output_type -> kalden.v1.PreferRacksResponse
+	28, // 64: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	26, // 65: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	31, // 66: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	26, // 67: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	37, // 68: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	34, // 69: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	54, // 70: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
+	55, // 71: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
+	40, // 72: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	40, // 73: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	12, // 74: kalden.v1.Admin.TrustDisks:output_type -> kalden.v1.TrustDisksResponse
+	15, // 75: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	56, // 76: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
+	40, // 77: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	57, // [57:78] is the sub-list for method output_type
+	36, // [36:57] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_admin_proto_init() }
@@ -3312,6 +3324,7 @@ func file_kalden_v1_admin_proto_init() {
 	file_kalden_v1_clock_proto_init()
 	file_kalden_v1_cosigning_proto_init()
 	file_kalden_v1_diagnosis_proto_init()
+	file_kalden_v1_history_proto_init()
 	file_kalden_v1_ledger_proto_init()
 	file_kalden_v1_processes_proto_init()
 	file_kalden_v1_recovery_proto_init()

@@ -125,6 +125,8 @@ type PrepareBackupResponse struct {
 	StateRootTimestamp uint64 `protobuf:"varint,21,opt,name=state_root_timestamp,json=stateRootTimestamp,proto3" json:"state_root_timestamp,omitempty"`
 	// The keys that the log revokes.
 	RevokedKeyIds []uint64 `protobuf:"varint,22,rep,packed,name=revoked_key_ids,json=revokedKeyIds,proto3" json:"revoked_key_ids,omitempty"`
+	// Empty unless the cluster lacks the history before a snapshot. A new backup then starts there. Opaque.
+	Base          []byte `protobuf:"bytes,30,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +262,13 @@ func (x *PrepareBackupResponse) GetStateRootTimestamp() uint64 {
 func (x *PrepareBackupResponse) GetRevokedKeyIds() []uint64 {
 	if x != nil {
 		return x.RevokedKeyIds
+	}
+	return nil
+}
+
+func (x *PrepareBackupResponse) GetBase() []byte {
+	if x != nil {
+		return x.Base
 	}
 	return nil
 }
@@ -1234,7 +1243,7 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x16\n" +
 	"\x06attach\x18\x02 \x01(\bR\x06attach\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xfc\x04\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x90\x05\n" +
 	"\x15PrepareBackupResponse\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.kalden.v1.SignedCheckpointR\n" +
@@ -1258,7 +1267,8 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"can_attest\x18\r \x01(\bR\tcanAttest\x12,\n" +
 	"\x12can_sign_snapshots\x18\x14 \x01(\bR\x10canSignSnapshots\x120\n" +
 	"\x14state_root_timestamp\x18\x15 \x01(\x04R\x12stateRootTimestamp\x12&\n" +
-	"\x0frevoked_key_ids\x18\x16 \x03(\x04R\rrevokedKeyIds\"P\n" +
+	"\x0frevoked_key_ids\x18\x16 \x03(\x04R\rrevokedKeyIds\x12\x12\n" +
+	"\x04base\x18\x1e \x01(\fR\x04base\"P\n" +
 	"\x17ReadBackupLeavesRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x14\n" +

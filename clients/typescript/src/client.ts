@@ -8,6 +8,7 @@ import { Gateway } from "./gateway.js";
 import { AdminDefinition } from "./generated/kalden/v1/admin.js";
 import { BackupDefinition } from "./generated/kalden/v1/backup.js";
 import { CosigningDefinition } from "./generated/kalden/v1/cosigning.js";
+import { HistoryDefinition } from "./generated/kalden/v1/history.js";
 import { EvidenceDefinition } from "./generated/kalden/v1/evidence.js";
 import { FeedDefinition } from "./generated/kalden/v1/feed.js";
 import { ImportDefinition } from "./generated/kalden/v1/import.js";
@@ -79,6 +80,7 @@ export class Client {
   readonly import: Service<ImportDefinition>;
   readonly backup: Service<BackupDefinition>;
   readonly cosigning: Service<CosigningDefinition>;
+  readonly history: Service<HistoryDefinition>;
   readonly admin: Service<AdminDefinition>;
   readonly #timeoutMs: number;
   readonly #transfers: Dispatcher;
@@ -105,6 +107,7 @@ export class Client {
     this.import = this.#bindService(ImportDefinition);
     this.backup = this.#bindService(BackupDefinition);
     this.cosigning = this.#bindService(CosigningDefinition);
+    this.history = this.#bindService(HistoryDefinition);
     this.admin = this.#bindService(AdminDefinition);
   }
 

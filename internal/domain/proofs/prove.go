@@ -91,6 +91,9 @@ func (s *Service) selectRoot(rows *store, query *Query) (Root, error) {
 	}
 	cutoff := head.Newest.CutoffTimestamp
 	if query.IsRotated = head.Newest.IsRotated; cutoff == 0 {
+		if err := s.options.Sealer.CheckHistory(rows.task, rows.getDeadline()); err != nil {
+			return Root{}, err
+		}
 		if hasSecret, err := rows.hasSecret(); !hasSecret {
 			return Root{}, cmp.Or(err, fmt.Errorf("%w yet: wait until after midnight in UTC, or run `kalden evidence publish-state`", ErrNoRoot))
 		}

@@ -152,6 +152,9 @@ type Request struct {
 // A late release fails only a call with MinCutoffTimestamp: the repetition of another would request a further root.
 func (s *Service) Publish(task *eventloop.Task, request Request, waitDeadline, deadline time.Duration) (Publication, error) {
 	rows := s.newStore(task, deadline)
+	if err := s.options.Sealer.CheckHistory(task, deadline); err != nil {
+		return Publication{}, err
+	}
 	timestamp, err := rows.getTimestamp()
 	if err == nil && request.MinCutoffTimestamp > timestamp {
 		err = fmt.Errorf("min_cutoff_timestamp=%d: %w", request.MinCutoffTimestamp, txn.ErrFutureTimestamp)
@@ -204,6 +207,10 @@ func (s *Service) measureProgress(rows *store, head Head, request Request, publi
 
 // advancePublication begins a root if one is due, computes the segments that no other gateway does, and commits the root once all exist.
 func (s *Service) advancePublication(rows *store) error {
+	// The first root of a restored cluster reads all entries.
+	if err := s.options.Sealer.CheckHistory(rows.task, rows.getDeadline()); err != nil {
+		return err
+	}
 	head, err := s.readHead(rows)
 	if err == nil && head.Pending.CutoffTimestamp == 0 {
 		err = s.beginRootIfDue(rows, &head)

@@ -54,6 +54,10 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 	if err != nil {
 		return nil, err
 	}
+	history, err := s.ReadHistory(task, deadline)
+	if err != nil {
+		return nil, err
+	}
 	response := &kaldenv1.PrepareBackupResponse{
 		ClusterId:        s.options.ClusterID,
 		Checkpoint:       &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp},
@@ -62,6 +66,9 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 		CanAttest: !s.HasRevokedCheckpointKey(),
 	}
 	s.describeSnapshotSigning(head, response)
+	if !history.isAttached() {
+		response.Base = history.BackupBase
+	}
 	if current.ConfirmedTimestamp == current.Release.Timestamp {
 		response.ConfirmedTreeSize, response.ConfirmedTimestamp = current.Release.TreeSize, current.Release.Timestamp
 	}

@@ -56,9 +56,17 @@ type Head struct {
 	IsFork bool `json:"is_fork,omitempty"`
 	// IsRestored is set if a restore has created the log. Earlier releases did not set it.
 	IsRestored bool `json:"is_restored,omitempty"`
+	// Snapshot is zero unless that restore started from a snapshot.
+	Snapshot SnapshotPosition `json:"snapshot,omitzero"`
 
 	// version is that of the journal. It is zero, like every field, before the first append.
 	version uint64
+}
+
+// SnapshotPosition is the cutoff of a state snapshot, and the number of records that committed by it.
+type SnapshotPosition struct {
+	Timestamp uint64 `json:"timestamp"`
+	TreeSize  uint64 `json:"tree_size"`
 }
 
 func (h *Head) hasActiveKey(signer *evidence.Signer) bool {

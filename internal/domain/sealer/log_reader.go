@@ -112,6 +112,9 @@ func (r *logReader) readLeaves(transferIDs []uint64) ([][]byte, error) {
 func (r *logReader) findLeafIndex(row txn.Evidence) (uint64, error) {
 	// The row is in one of the bundles from bundleIndex to lastIndex, inclusively.
 	bundleIndex, lastIndex := uint64(0), r.head.Tree.Size/evidence.BundleSize
+	if row.CommitTimestamp > r.head.Snapshot.Timestamp {
+		bundleIndex = r.head.Snapshot.TreeSize / evidence.BundleSize // Earlier bundles may not be attached.
+	}
 	for bundleIndex < lastIndex {
 		probes := make([]uint64, searchProbeCount)
 		for position := range probes {

@@ -32,6 +32,9 @@ func (r *Rebuilder) SkipRecords(tree evidence.Tree, keyChanges []*evidence.KeyCh
 	}
 }
 
+// SetSnapshot marks the log as one whose earlier records are attached later.
+func (r *Rebuilder) SetSnapshot(position SnapshotPosition) { r.head.Snapshot = position }
+
 // AddRecords returns the write that appends the next records of the log. The journal is valid only
 // after the write for the last record, and needs at least one write, which may have no records.
 func (r *Rebuilder) AddRecords(rows []txn.Evidence) txn.JournalAppend {

@@ -128,7 +128,7 @@ func extendHead(head *Head, records []txn.Leaf, bound uint64) (next *Head, items
 		Format: journalFormat, RootKey: head.RootKey, TailCount: head.TailCount, IsIdle: len(records) == 0,
 		Tree: head.Tree.Clone(), Timestamp: bound, RescanTimestamp: bound + 1, RevokedKeys: slices.Clone(head.RevokedKeys),
 		UncommittedFrom: head.UncommittedFrom, IsFork: head.IsFork, IsRestored: head.IsRestored, ActiveKeys: map[evidence.KeyID][]byte{},
-		LacksRevocations: head.LacksRevocations,
+		LacksRevocations: head.LacksRevocations, Snapshot: head.Snapshot,
 	}
 	maps.Copy(next.ActiveKeys, head.ActiveKeys)
 	current := bundle{transferIDs: slices.Clone(head.PartialBundle)}

@@ -94,6 +94,8 @@ type Sealer struct {
 	cosignedReadNumber, cosigningReadCount uint64
 	// lastAttachment is the newest that any caller has read.
 	lastAttachment Attachment
+	// attachedHistory is zero until a read has found all history attached.
+	attachedHistory History
 	// proofReader has the bundles and hashes that recent receipts needed. It may be nil.
 	proofReader *logReader
 	// samples is ordered by time, and holds at most one sample that is older than boundAge.

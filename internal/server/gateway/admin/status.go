@@ -103,6 +103,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		BackupScanTimestamp:       probed.attachment.ScanTimestamp,
 		BackupSnapshotTimestamp:   probed.attachment.SnapshotTimestamp,
 		Cosigning:                 buildCosigningStatus(probed.cosigning, clock),
+		History:                   probed.history.GetStatus(),
 	}
 }
 
@@ -117,6 +118,7 @@ type statusProbes struct {
 	attachment              sealer.Attachment
 	attachmentErr           error
 	cosigning               sealer.Cosigning
+	history                 sealer.History
 }
 
 func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
@@ -141,6 +143,9 @@ func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
 		},
 		func(client placement.Client) {
 			probed.cosigning, _ = s.core.Sealer.ReadCosigning(client.Task, client.Deadline)
+		},
+		func(client placement.Client) {
+			probed.history, _ = s.core.Sealer.ReadHistory(client.Task, client.Deadline)
 		},
 	}
 	core.RunConcurrently(client.WithTimeout(leaderProbeTimeout), len(probes), func(client placement.Client, index int) { probes[index](client) })

@@ -55,7 +55,7 @@ func convertEvidenceError(err error) error {
 	switch {
 	case errors.Is(err, sealer.ErrInvalidArgument), errors.Is(err, txn.ErrFutureTimestamp):
 		err = status.Error(codes.InvalidArgument, err.Error())
-	case errors.Is(err, sealer.ErrLostHistory), errors.Is(err, proofs.ErrNoRoot), errors.Is(err, sealer.ErrNoWitnesses):
+	case errors.Is(err, sealer.ErrLostHistory), errors.Is(err, proofs.ErrNoRoot), errors.Is(err, sealer.ErrNoWitnesses), errors.Is(err, sealer.ErrNoSnapshotRestore):
 		err = status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, txn.ErrNotFound):
 		err = status.Error(codes.NotFound, err.Error())

@@ -24,6 +24,7 @@ func (s *Server) listServices() []service {
 		newService(&kaldenv1.Proofs_ServiceDesc, &proofsService{Server: s}, proofsRoles, kaldenv1.NewProofsClient, kaldenv1.RegisterProofsHandlerClient),
 		newService(&kaldenv1.Import_ServiceDesc, &importService{Server: s}, importRoles, kaldenv1.NewImportClient, kaldenv1.RegisterImportHandlerClient),
 		s.newCosigningService(),
+		s.newHistoryService(),
 		newService(&kaldenv1.Backup_ServiceDesc, &backupService{Server: s}, backupRoles, kaldenv1.NewBackupClient, kaldenv1.RegisterBackupHandlerClient),
 		newService(&kaldenv1.Admin_ServiceDesc, s.admin, admin.Roles, kaldenv1.NewAdminClient, kaldenv1.RegisterAdminHandlerClient),
 	}

@@ -1,0 +1,113 @@
+package sealer
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// historyJournalID is the journal whose head is the History. It has no items.
+const historyJournalID = 8
+
+// ErrNoSnapshotRestore reports a call about the history of a cluster that never lacked any.
+var ErrNoSnapshotRestore = errors.New("the cluster was not restored from a snapshot, so it has all its history")
+
+// History describes the records that a restore from a snapshot has omitted. It only tells background work when to
+// start, and operators how far the attachment is: each range decides by itself whether it can answer a read.
+type History struct {
+	// Timestamp and TreeSize are those of the snapshot.
+	Timestamp uint64 `json:"timestamp"`
+	TreeSize  uint64 `json:"tree_size"`
+	// Origin is that of kaldenv1.GetHistoryResponse, and BackupBase that of kaldenv1.PrepareBackupResponse.
+	Origin     json.RawMessage `json:"origin"`
+	BackupBase json.RawMessage `json:"backup_base"`
+	// Attached is ascending, and no two of its elements overlap or touch.
+	Attached []indexSpan `json:"attached"`
+
+	version uint64
+}
+
+// indexSpan is the records in [Start, End).
+type indexSpan struct {
+	Start uint64 `json:"start"`
+	End   uint64 `json:"end"`
+}
+
+func (h *History) countAttached() (count uint64) {
+	for _, span := range h.Attached {
+		count += span.End - span.Start
+	}
+	return count
+}
+
+func (h *History) isAttached() bool { return h.countAttached() == h.TreeSize }
+
+func (h *History) addSpan(added indexSpan) {
+	spans := append(slices.Clone(h.Attached), added)
+	slices.SortFunc(spans, func(first, second indexSpan) int { return cmp.Compare(first.Start, second.Start) })
+	h.Attached = spans[:1]
+	for _, span := range spans[1:] {
+		if last := &h.Attached[len(h.Attached)-1]; span.Start <= last.End {
+			last.End = max(last.End, span.End)
+		} else {
+			h.Attached = append(h.Attached, span)
+		}
+	}
+}
+
+// GetStatus returns nil for a cluster that was not restored from a snapshot.
+func (h *History) GetStatus() *kaldenv1.HistoryStatus {
+	if h.Timestamp == 0 {
+		return nil
+	}
+	return &kaldenv1.HistoryStatus{SnapshotTimestamp: h.Timestamp, RecordCount: h.TreeSize, AttachedRecordCount: h.countAttached()}
+}
+
+// NewAppend returns the write that replaces the version of h that was read, or creates the first.
+func (h *History) NewAppend() txn.JournalAppend {
+	return txn.JournalAppend{JournalID: historyJournalID, ExpectedVersion: h.version, HeadValue: protocol.EncodeJSON(h)}
+}
+
+// ReadHistory returns the zero value for a cluster that was not restored from a snapshot. Once the gateway
+// has a head of the log, it reads only while history is missing.
+func (s *Sealer) ReadHistory(task *eventloop.Task, deadline time.Duration) (History, error) {
+	if s.head.version == 0 {
+		if _, err := s.WaitForHead(task, 0, deadline); err != nil {
+			return History{}, err
+		}
+	}
+	if s.head.Snapshot.Timestamp == s.attachedHistory.Timestamp {
+		return s.attachedHistory, nil
+	}
+	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
+		s.options.Transactions.ReadJournalHead(historyJournalID, deadline, done)
+	})
+	current := History{version: stored.Version}
+	if err == nil {
+		err = json.Unmarshal(stored.Value, &current)
+	}
+	if err != nil {
+		return History{}, fmt.Errorf("read the progress of the history: %w", err)
+	}
+	if current.isAttached() {
+		s.attachedHistory = current
+	}
+	return current, nil
+}
+
+// CheckHistory fails with txn.ErrMissingHistory until all history is attached. Work that reads the whole ledger calls it first.
+func (s *Sealer) CheckHistory(task *eventloop.Task, deadline time.Duration) error {
+	current, err := s.ReadHistory(task, deadline)
+	if err == nil && !current.isAttached() {
+		return txn.MissingHistoryError{Bound: current.Timestamp}
+	}
+	return err
+}
