@@ -55,6 +55,8 @@ type State struct {
 	RootHash  tlog.Hash `json:"root_hash"`
 	Segments  Digest    `json:"segments,omitempty"`
 	Unsealed  Unsealed  `json:"unsealed,omitzero"`
+	// BaseTimestamp is zero unless the backup is partial. Segments then lacks those that started by it.
+	BaseTimestamp uint64 `json:"base_timestamp,string,omitempty"`
 	// Head is the newest known one up to Timestamp, and LaterHead one that a later State can take for that. Both may be zero.
 	Head      Head `json:"head,omitzero"`
 	LaterHead Head `json:"later_head,omitzero"`

@@ -26,6 +26,8 @@ type Attester struct {
 	RevokedKeys                           []evidence.KeyID
 	SealedTimestamp, MinUnsealedTimestamp uint64
 	TailChanges                           []keyspace.TailChange
+	// SnapshotTimestamp is the cutoff of the snapshot from which the cluster was restored, or zero. A partial backup starts after it.
+	SnapshotTimestamp uint64
 }
 
 func (a *Attester) openState(signed []byte) (state State, isValid bool) {
@@ -61,6 +63,8 @@ func (a *Attester) AttestRequests(scan *kaldenv1.ScanUncommittedRequestsRequest,
 	state, isValid := State{ClusterID: a.ClusterID}, true
 	if len(scan.Attestation) > 0 {
 		state, isValid = a.openState(scan.Attestation)
+	} else if scan.MinTimestamp == a.SnapshotTimestamp+1 {
+		state.Timestamp, state.BaseTimestamp = a.SnapshotTimestamp, a.SnapshotTimestamp
 	}
 	if !isValid || state.Scan.Reread != "" || scan.MinTimestamp != state.Timestamp+1 ||
 		state.Scan.NextPage != identifyPage(scanRequests, scan.MinTimestamp, scan.MaxTimestamp, scan.PageToken) {

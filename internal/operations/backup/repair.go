@@ -102,6 +102,10 @@ func (s *stepReader) selectLeaves(ctx context.Context, bundle tiles.Tile, stored
 	return leaves, nil
 }
 
+func getChildTile(parent tiles.Tile, offset uint64) tiles.Tile {
+	return tiles.Tile{Level: parent.Level - 1, Index: parent.Index*evidence.BundleSize + offset, Width: evidence.BundleSize}
+}
+
 // repairTile returns the correct hashes of tile, and stores them. It descends to each child that differs from its hash.
 func (s *stepReader) repairTile(ctx context.Context, tile tiles.Tile) ([]tlog.Hash, error) {
 	if tile.Level == 0 {
@@ -113,7 +117,12 @@ func (s *stepReader) repairTile(ctx context.Context, tile tiles.Tile) ([]tlog.Ha
 	}
 	hashes := make([]tlog.Hash, tile.Width)
 	err = s.runForEach(ctx, 0, uint64(tile.Width), func(offset uint64) error {
-		child := tiles.Tile{Level: tile.Level - 1, Index: tile.Index*evidence.BundleSize + offset, Width: evidence.BundleSize}
+		child := getChildTile(tile, offset)
+		// A partial backup lacks the children that end by its base.
+		if (child.Index+1)<<(tile.Level*evidence.BundleHeight) <= s.baseTreeSize && len(stored) == tile.Width*tlog.HashSize {
+			hashes[offset] = tlog.Hash(stored[offset*tlog.HashSize:])
+			return nil
+		}
 		childHashes, err := tiles.ReadHashes(s, child)
 		if err != nil || len(stored) != tile.Width*tlog.HashSize || evidence.ComputeRoot(childHashes) != tlog.Hash(stored[offset*tlog.HashSize:]) {
 			childHashes, err = s.repairTile(ctx, child)

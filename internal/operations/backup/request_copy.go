@@ -23,9 +23,9 @@ func newRequestCopy(list backupformat.SegmentList, copied backupformat.Interval)
 	return &requestCopy{list: list, scan: &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: copied.Min, MaxTimestamp: copied.Max}}
 }
 
-// newWholeCopy returns the copy that replaces all segments of stored.
-func (s *scan) newWholeCopy(stored *backupformat.Manifest) *requestCopy {
-	whole := newRequestCopy(backupformat.SegmentList{}, backupformat.Interval{Min: 1, Max: stored.Timestamp})
+// newWholeCopy returns the copy that replaces all segments of stored by those after baseTimestamp.
+func (s *scan) newWholeCopy(stored *backupformat.Manifest, baseTimestamp uint64) *requestCopy {
+	whole := newRequestCopy(backupformat.SegmentList{}, backupformat.Interval{Min: baseTimestamp + 1, Max: stored.Timestamp})
 	if s.shared.canAttest.Load() {
 		whole.scan.Checkpoint = stored.SignedCheckpoint
 	}
@@ -73,7 +73,7 @@ func (s *scan) attestBackup(ctx context.Context) (needsRound bool, _ error) {
 	}
 	if s.attestedCopy == nil {
 		s.Logger.Info("the backup has no attestation, so its refusals and cancellations are copied again")
-		s.attestedCopy = s.newWholeCopy(stored)
+		s.attestedCopy = s.newWholeCopy(stored, stored.Base.Timestamp)
 	}
 	if err := s.copyRequests(ctx, s.attestedCopy); err != nil {
 		return false, fmt.Errorf("attest the backup: %w", err)

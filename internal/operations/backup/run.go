@@ -84,6 +84,13 @@ func (w *Writer) RunOnce(ctx context.Context, interval time.Duration) (backupfor
 			_, err = w.scan.advanceScan(ctx)
 		} else if errors.Is(err, errSegmentLost) {
 			continue
+		} else if err == nil && w.scan.canCompleteBackup() {
+			for err == nil && w.scan.canCompleteBackup() {
+				_, err = w.scan.completeBackup(ctx)
+			}
+			if err == nil {
+				continue
+			}
 		} else if err == nil && !hasAttested {
 			var attestErr error
 			if hasAttested, attestErr = w.scan.attestBackup(ctx); hasAttested {

@@ -34,6 +34,7 @@ type scan struct {
 	hasLossRecord    bool
 	storedLossRecord lossRecord
 	attestedCopy     *requestCopy
+	completingCopy   *requestCopy
 }
 
 // ScanStep describes a call of RunScanStep.
@@ -52,6 +53,8 @@ type stepReader struct {
 	// lostPath is that of sharedState at the start of the step.
 	lostPath        string
 	hasReadLostPath atomic.Bool
+	// baseTreeSize is that of backupformat.Base.
+	baseTreeSize uint64
 }
 
 func (s *stepReader) ReadFile(path string) ([]byte, error) {
@@ -78,6 +81,9 @@ func (s *stepReader) reportLoss(path string) {
 // RunScanStep checks the next few hundred files, and copies the lost ones from the cluster again. After an
 // error, the next call repeats the step.
 func (w *Writer) RunScanStep(ctx context.Context) (ScanStep, error) {
+	if w.scan.canCompleteBackup() {
+		return w.scan.completeBackup(ctx)
+	}
 	needsRound, attestErr := w.scan.attestBackup(ctx)
 	if needsRound {
 		return ScanStep{}, nil
@@ -100,7 +106,8 @@ func (s *scan) checkNextFiles(ctx context.Context, stored *backupformat.Manifest
 	if stored == nil || stored.GetRecoveryPoint() == 0 || previous.needsRound() {
 		return ScanStep{}, errScanWaits
 	}
-	reader, result := &stepReader{Store: s.Store, options: s.Options, lostPath: s.shared.getLostPath()}, &scanResult{progress: previous.progress}
+	reader := &stepReader{Store: s.Store, options: s.Options, lostPath: s.shared.getLostPath(), baseTreeSize: stored.Base.TreeSize}
+	result := &scanResult{progress: previous.progress}
 	if err := s.storeScanPosition(stored.BackupID, previous.progress); err != nil {
 		return ScanStep{}, err
 	}
@@ -113,23 +120,29 @@ func (s *scan) checkNextFiles(ctx context.Context, stored *backupformat.Manifest
 	switch progress := &result.progress; {
 	case progress.Timestamp == 0:
 		progress.Timestamp, progress.BundleCount = stored.GetRecoveryPoint(), stored.TreeSize/evidence.BundleSize
+		progress.NextBundle = stored.Base.TreeSize / evidence.BundleSize
 		err = errors.Join(s.scanRequestList(ctx, reader, stored, result), reader.scanUnsealedList(ctx, stored, result))
 	case progress.NextList != "":
 		err = s.scanRequestList(ctx, reader, stored, result)
 	case progress.NextUnsealedList != "":
 		err = reader.scanUnsealedList(ctx, stored, result)
 	case progress.NextBundle < progress.BundleCount:
-		endBundle := min(progress.NextBundle+scanStepBundleCount, progress.BundleCount)
+		endBundle := getStepEndBundle(progress.NextBundle, progress.BundleCount)
 		err = reader.repairBundles(ctx, progress.NextBundle, endBundle)
 		progress.NextBundle = endBundle
 	default:
-		*progress, step.IsPassComplete = backupformat.ScanProgress{CompletedTimestamp: progress.Timestamp}, true
+		*progress, step.IsPassComplete = backupformat.ScanProgress{CompletedTimestamp: progress.Timestamp, CopiedBundleCount: progress.CopiedBundleCount}, true
 	}
 	result.progress.StepCount = previous.progress.StepCount + 1
 	if step.ByteCount = reader.byteCount.Load(); err == nil {
 		err = s.finishStep(reader, result)
 	}
 	return step, err
+}
+
+// getStepEndBundle aligns the steps, so that one of them ends with each full tile.
+func getStepEndBundle(startBundle, bundleCount uint64) uint64 {
+	return min(startBundle-startBundle%scanStepBundleCount+scanStepBundleCount, bundleCount)
 }
 
 func (s *scan) finishStep(reader *stepReader, result *scanResult) (err error) {
@@ -150,7 +163,7 @@ func (s *scan) scanRequestList(ctx context.Context, reader *stepReader, stored *
 	result.progress.NextList, err = reader.repairList(ctx, stored.SegmentList, result.progress.NextList)
 	// A whole copy can take hours, so it does not run within the first round.
 	if backupformat.IsLost(err) && s.shared.getManifest() != nil {
-		result.newCopy = s.newWholeCopy(stored)
+		result.newCopy = s.newWholeCopy(stored, stored.Base.Timestamp)
 		return s.copyRequests(ctx, result.newCopy)
 	}
 	return err

@@ -23,6 +23,9 @@ func (r *scanResult) needsRound() bool { return r.newCopy != nil || r.isUnsealed
 func (r *scanResult) replaceLists(next *backupformat.Manifest) {
 	if r.newCopy != nil {
 		next.SegmentList, next.Timestamp, next.Attestation = r.newCopy.list, r.newCopy.scan.MaxTimestamp, r.newCopy.scan.Attestation
+		if r.newCopy.scan.MinTimestamp == 1 {
+			next.Base = backupformat.Base{}
+		}
 	}
 	if r.isUnsealedLost {
 		next.Unsealed = backupformat.UnsealedOutcomes{}
@@ -33,6 +36,8 @@ func (r *scanResult) replaceLists(next *backupformat.Manifest) {
 type sharedState struct {
 	// canAttest is that of the newest kaldenv1.PrepareBackupResponse.
 	canAttest atomic.Bool
+	// lacksHistory reports that it has a Base.
+	lacksHistory atomic.Bool
 	// manifestStepCount is the scan's StepCount in the last manifest that this writer has stored.
 	manifestStepCount atomic.Uint64
 

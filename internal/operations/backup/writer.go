@@ -121,10 +121,14 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	w.shared.canAttest.Store(prepared.CanAttest)
 	w.snapshotExchange.observeResponse(prepared)
 	w.snapshotExchange.copyCatalogTo(&next)
+	w.shared.lacksHistory.Store(len(prepared.Base) > 0)
 	if err := w.updateAttachment(&next, locationID); err != nil {
 		return backupformat.Status{}, err
 	}
 	if err := w.checkNotStale(&next, prepared); err != nil {
+		return backupformat.Status{}, err
+	}
+	if err := w.beginPartialBackup(&next, prepared.Base); err != nil {
 		return backupformat.Status{}, err
 	}
 	scanned := w.shared.getScanResult()
@@ -205,7 +209,7 @@ func (w *Writer) copySegments(ctx context.Context, next *backupformat.Manifest, 
 	if scanned.replaceLists(next); !prepared.CanAttest {
 		next.Attestation = nil
 	}
-	if added := (backupformat.Interval{Min: next.Timestamp + 1, Max: checkpoint.Timestamp}); added.Min <= added.Max {
+	if added := (backupformat.Interval{Min: max(next.Timestamp, next.Base.Timestamp) + 1, Max: checkpoint.Timestamp}); added.Min <= added.Max {
 		copied := newRequestCopy(next.SegmentList, added)
 		if len(next.Attestation) > 0 || next.Timestamp == 0 && prepared.CanAttest {
 			copied.scan.Checkpoint, copied.scan.Attestation = signed, next.Attestation

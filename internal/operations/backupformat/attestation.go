@@ -58,7 +58,7 @@ func (m *Manifest) OpenAttestation(rootKey ed25519.PublicKey, isSealedOnly bool)
 	switch {
 	case err != nil:
 		return state, NewAttestationError("the manifest has an %w", err)
-	case !state.IsComplete() || state.Timestamp != m.Timestamp || state.Segments != m.computeDigest():
+	case !state.IsComplete() || state.Timestamp != m.Timestamp || state.BaseTimestamp != m.Base.Timestamp || state.Segments != m.computeDigest():
 		return state, NewAttestationError("the manifest does not have the attested segments up to timestamp=%d", state.Timestamp)
 	case !isSealedOnly && state.Unsealed != m.Unsealed.computeAttested():
 		return state, NewAttestationError("the manifest does not have the attested unsealed outcomes up to timestamp=%d", state.Unsealed.Timestamp)

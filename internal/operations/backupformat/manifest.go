@@ -56,6 +56,8 @@ type Manifest struct {
 	Clock      ClockSample      `json:"clock,omitzero"`
 	Scan       ScanProgress     `json:"scan,omitzero"`
 	Unsealed   UnsealedOutcomes `json:"unsealed,omitzero"`
+	// Base is zero unless the backup is partial.
+	Base Base `json:"base,omitzero"`
 	// IsFork is that of the newest kaldenv1.PrepareBackupResponse. A restore passes it on.
 	IsFork bool `json:"is_fork,omitempty"`
 	// Attestation is a gateway's signed attestation.State of the segments and of Unsealed, or empty.
@@ -85,6 +87,8 @@ type ScanProgress struct {
 	NextList         string `json:"next_list"`
 	NextUnsealedList string `json:"next_unsealed_list"`
 	NextBundle       uint64 `json:"next_bundle"`
+	// CopiedBundleCount counts the bundles before Manifest.Base that the backup has.
+	CopiedBundleCount uint64 `json:"copied_bundle_count,omitempty"`
 	// StepCount counts the steps of all passes.
 	StepCount uint64 `json:"step_count,omitempty"`
 }
@@ -108,6 +112,8 @@ type Status struct {
 	SnapshotTimestamp uint64 `json:"snapshot_timestamp,string"`
 	// IsAttached reports that the backup holds every checkpoint that the cluster has released.
 	IsAttached bool `json:"is_attached"`
+	// Base is that of the manifest.
+	Base Base `json:"base,omitzero"`
 }
 
 // ReadStatus reads the manifest of a backup, and verifies no other file.
@@ -133,7 +139,7 @@ func (m *Manifest) GetStatus() Status {
 	return Status{
 		TreeSize: m.TreeSize, Timestamp: m.GetRecoveryPoint(), SealedTimestamp: m.Timestamp, ReleaseLimit: m.ReleaseLimit,
 		UndecidedCount: len(m.Unsealed.UndecidedTimestamps), CompleteTimestamp: completeTimestamp, LossID: m.computeLossID(), IsAttached: m.IsAttached,
-		SnapshotTimestamp: m.SnapshotTimestamp,
+		SnapshotTimestamp: m.SnapshotTimestamp, Base: m.Base,
 	}
 }
 
