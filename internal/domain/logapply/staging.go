@@ -47,7 +47,7 @@ type stagedTable struct {
 	multiraft.Host
 	descriptor protocol.Descriptor
 	rows       *storage.Range
-	machine    multiraft.StateMachine
+	machine    *mvcc.Machine
 	// state is set by FinishWrites.
 	state, detachedResult []byte
 	// isArchived means that the table has only its retained rows left.
@@ -71,7 +71,7 @@ func OpenStaging(fs vfs.FS, directory string, memoryBytes int64, fail func(error
 	cache := mvcc.NewCache(memoryBytes / accountCacheDivisor)
 	addTable := func(startKey, endKey []byte) *stagedTable {
 		staged := &stagedTable{descriptor: protocol.Descriptor{StartKey: startKey, EndKey: endKey}, rows: engine.OpenRange(startKey, endKey)}
-		staged.machine = cache.Open(staged, nil)
+		staged.machine = cache.Open(staged, nil).(*mvcc.Machine)
 		s.tables = append(s.tables, staged)
 		return staged
 	}

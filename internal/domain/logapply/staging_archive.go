@@ -40,7 +40,7 @@ func (s *Staging) ArchiveHistory(ctx context.Context, rangeBytes int, bound uint
 // ArchiveTables runs one archive pass on each hot table that isSelected.
 func (s *Staging) ArchiveTables(ctx context.Context, bound uint64, isSelected func(startKey []byte, activeBytes uint64) bool) error {
 	for _, table := range s.tables {
-		if periods, isHot := table.machine.(*mvcc.Machine).GetPeriods(); isHot && isSelected(table.descriptor.StartKey, periods.ActiveBytes) {
+		if periods, isHot := table.machine.GetPeriods(); isHot && isSelected(table.descriptor.StartKey, periods.ActiveBytes) {
 			if err := s.archiveTable(ctx, table, bound); err != nil {
 				return fmt.Errorf("archive table=%s: %w", table.getTable(), err)
 			}
@@ -50,10 +50,11 @@ func (s *Staging) ArchiveTables(ctx context.Context, bound uint64, isSelected fu
 	return nil
 }
 
-// archiveTable freezes period 0 at bound, which is therefore its ID.
+// archiveTable freezes the active period at bound, which is therefore its ID.
 func (s *Staging) archiveTable(ctx context.Context, hot *stagedTable, bound uint64) error {
 	startKey := hot.descriptor.StartKey
-	_, err := hot.execute(mvcc.AppendFreezePeriod(nil, startKey, 0, bound))
+	periods, _ := hot.machine.GetPeriods()
+	_, err := hot.execute(mvcc.AppendFreezePeriod(nil, startKey, periods.Active, bound))
 	for cursor := startKey; err == nil && !bytes.Equal(cursor, hot.descriptor.EndKey); {
 		if cursor, err = s.archivePage(hot, bound, cursor); err == nil {
 			err = cmp.Or(s.flushFullBuffers(), ctx.Err())
@@ -81,7 +82,8 @@ func (s *Staging) archivePage(hot *stagedTable, periodID uint64, startKey []byte
 		endKey = hot.descriptor.EndKey
 	}
 	if err == nil {
-		_, err = s.archive.execute(mvcc.AppendArchiveRows(nil, keyspace.AppendArchiveKey(nil, startKey), keyspace.AppendArchiveKey(nil, endKey), periodID, rows))
+		// The new cluster starts above periodID, which is therefore the watermark too.
+		_, err = s.archive.execute(mvcc.AppendArchivePages(nil, keyspace.AppendArchiveKey(nil, startKey), keyspace.AppendArchiveKey(nil, endKey), periodID, 0, periodID, rows))
 	}
 	if err == nil {
 		_, err = hot.execute(mvcc.AppendAdvanceCursor(nil, startKey, endKey, periodID))

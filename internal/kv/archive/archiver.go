@@ -200,6 +200,7 @@ func (a *Archiver) checkRanges() {
 		}
 		if allowedCount = max(allowedCount, periodCount); next == nil || hot.passTime < next.hot.passTime {
 			next = &pass{Archiver: a, hot: hot, span: span, period: periods.PurgedCount, purgedID: periods.GetPurgedID(), cursor: periods.Cursor}
+			next.watermark = machine.(*mvcc.Machine).MeasurePeriodWatermark()
 		}
 	}, func() {
 		a.ranges, a.status, a.checkTime, a.isChecking = ranges, total, now, false

@@ -35,6 +35,8 @@ type pass struct {
 	cursor []byte
 	// purgedID is that of the previous period, or zero.
 	purgedID uint64
+	// watermark tells a recovery of a cold range where to start. It is zero in a pass that continues an earlier one.
+	watermark uint64
 	// periodID is known from the freeze on.
 	periodID uint64
 	// bound becomes the purged bound, no earlier than purgeTime.
@@ -171,7 +173,7 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 		var write []byte
 		p.processPage(func() {
 			if written := rows[:countRowsBelow(writeEndKey)]; usesPages {
-				write = mvcc.AppendArchivePages(nil, startKey, writeEndKey, p.periodID, p.purgedID, written)
+				write = mvcc.AppendArchivePages(nil, startKey, writeEndKey, p.periodID, p.purgedID, p.watermark, written)
 			} else {
 				write = mvcc.AppendArchiveRows(nil, startKey, writeEndKey, p.periodID, written)
 			}

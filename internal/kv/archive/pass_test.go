@@ -154,7 +154,7 @@ func TestPeriodsAgeWhileLedgerIsAheadOfWallClock(t *testing.T) {
 
 func TestPagesAreSentOnlyOnceTheClusterVersionAllowsThem(t *testing.T) {
 	r := startReplicatedRange(t, 0)
-	for index, expectedWrite := range [][]byte{mvcc.AppendArchiveRows(nil, nil, nil, 1, nil), mvcc.AppendArchivePages(nil, nil, nil, 1, 0, nil)} {
+	for index, expectedWrite := range [][]byte{mvcc.AppendArchiveRows(nil, nil, nil, 1, nil), mvcc.AppendArchivePages(nil, nil, nil, 1, 0, 0, nil)} {
 		r.cancelRequest(mvcc.Digest{byte(index)})
 		r.world.RunFor(5 * time.Second)
 		require.Equal(t, expectedWrite[0], r.coldWriteCode)

@@ -13,6 +13,8 @@ import (
 type archiveTable struct {
 	baseTable
 	coverage coverage
+	// watermarks maps each key to the highest Machine.MeasurePeriodWatermark of the periods that the range has.
+	watermarks coverage
 }
 
 // AllowsReplicaReads implements multiraft.ReplicaReader.
@@ -41,7 +43,8 @@ func AppendArchiveRows(buffer, startKey, endKey []byte, periodID uint64, rows []
 
 // AppendArchivePages is AppendArchiveRows with the rows in the pages that the range will store. It needs versions.Extensions.
 // It yields StatusRejected unless the range has the preceding period purgedID, whose loss a higher coverage would hide.
-func AppendArchivePages(buffer, startKey, endKey []byte, periodID, purgedID uint64, rows []Row) []byte {
+// watermark is a result of Machine.MeasurePeriodWatermark for periodID, or zero.
+func AppendArchivePages(buffer, startKey, endKey []byte, periodID, purgedID, watermark uint64, rows []Row) []byte {
 	var encoder storage.PageEncoder
 	var key []byte
 	for _, row := range rows {
@@ -49,7 +52,7 @@ func AppendArchivePages(buffer, startKey, endKey []byte, periodID, purgedID uint
 		encoder.AddRow(key, row.Value)
 	}
 	buffer = codec.AppendBytes(codec.AppendUvarint(beginOperation(buffer, codeArchivePages, startKey), periodID), endKey)
-	return append(codec.AppendUvarint(buffer, purgedID), encoder.FinishPages()...)
+	return append(codec.AppendUvarint(codec.AppendUvarint(buffer, purgedID), watermark), encoder.FinishPages()...)
 }
 
 // AppendReadArchived encodes read, whose key is an archive key, such that it yields StatusRejected unless
@@ -109,7 +112,11 @@ func (t *archiveTable) applyWrite(w *write, result []byte) []byte {
 	operationCode, startKey, arguments := w.code, w.key, w.arguments
 	reader := codec.NewReader(arguments)
 	periodID, endKey := reader.ReadUvarint(), reader.ReadBytes()
-	if operationCode == codeArchivePages && t.coverage.getLowestID(startKey, endKey) < reader.ReadUvarint() {
+	var purgedID, watermark uint64
+	if operationCode == codeArchivePages {
+		purgedID, watermark = reader.ReadUvarint(), reader.ReadUvarint()
+	}
+	if t.coverage.getLowestID(startKey, endKey) < purgedID {
 		return appendStatus(result, StatusRejected)
 	}
 	isValidRow := func(key, row []byte) bool {
@@ -121,6 +128,7 @@ func (t *archiveTable) applyWrite(w *write, result []byte) []byte {
 	}
 	endKey = getLowerKey(endKey, t.span.EndKey)
 	t.coverage = t.coverage.raiseID(startKey, endKey, periodID).clipTo(t.span)
+	t.watermarks = t.watermarks.raiseID(startKey, endKey, watermark).clipTo(t.span)
 	return append(appendStatus(result, StatusOK), endKey...)
 }
 

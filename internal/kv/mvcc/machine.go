@@ -19,7 +19,10 @@ import (
 const formatVersion = 1
 
 // The tags of the optional fields of the Save state, which follow its version. They need versions.Extensions.
-const tagMissingHistory tagged.Tag = 1
+const (
+	tagMissingHistory tagged.Tag = iota + 1
+	tagWatermarks
+)
 
 // Machine is the state machine of one range. It implements multiraft.StateMachine. It holds what all
 // tables share, and passes each operation to its table.
@@ -100,14 +103,14 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		host: host, rows: host.GetRows(), span: span, tableID: keyspace.GetTable(span.StartKey),
 		cache: c, id: host.GetRows().GetLineage(), startPrefix: keyspace.GetKeyPrefix(span.StartKey), endPrefix: keyspace.GetKeyPrefix(span.EndKey),
 	}
-	hasLocks, archiveState := false, []byte(nil)
+	hasLocks, archiveState, watermarks := false, []byte(nil), []byte(nil)
 	if len(state) > 0 {
 		reader := codec.NewReader(state)
 		if version := reader.ReadUint8(); version != formatVersion {
 			panic(fmt.Sprintf("range %d has row format version %d; this binary reads version %d", span.ID, version, formatVersion))
 		}
 		fields := reader.BeginFields()
-		m.missing = decodeMissingHistory(fields.ReadString(tagMissingHistory), span)
+		m.missing, watermarks = decodeMissingHistory(fields.ReadString(tagMissingHistory), span), fields.ReadString(tagWatermarks)
 		reader.EndFields(&fields)
 		m.lastArrival, m.closedBound, m.highestEvidence = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 		m.highestUncommitted = reader.ReadUvarint()
@@ -115,7 +118,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		assertRowDecoded(reader.Finish(), span.StartKey)
 	}
 	m.table = newTable(m)
-	if m.restoreArchiveState(archiveState); hasLocks {
+	if m.restoreArchiveState(archiveState, watermarks); hasLocks {
 		m.predecessor = c.closed
 		host.RunOffLoop(m.restoreLocks)
 	}
@@ -136,6 +139,9 @@ func (m *Machine) Save() []byte {
 		m.queue, m.parsed = writeQueue{}, write{}
 	}
 	fields := tagged.NewWriter([]byte{formatVersion}).AddBytes(tagMissingHistory, m.missing.encodeState())
+	if cold, isCold := m.table.(*archiveTable); isCold {
+		fields = fields.AddBytes(tagWatermarks, cold.watermarks.appendTo(nil))
+	}
 	state := codec.AppendUvarint(fields.FinishBlock(), m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
 	return m.appendArchiveState(codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.index.count > 0))

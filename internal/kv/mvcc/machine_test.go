@@ -192,7 +192,7 @@ func FuzzOperations(f *testing.F) {
 		mvcc.AppendAdvanceCursor(nil, requestStartKey, requestEndKey, 20),
 		mvcc.AppendPurgePeriod(nil, requestStartKey, 20, 20),
 		mvcc.AppendArchiveRows(nil, coldKey, getColdKey(requestEndKey), 20, []mvcc.Row{{Key: requestKey, Value: []byte{4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0}}}),
-		mvcc.AppendArchivePages(nil, coldKey, getColdKey(requestEndKey), 20, 0, []mvcc.Row{{Key: requestKey, Value: []byte{4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0}}}),
+		mvcc.AppendArchivePages(nil, coldKey, getColdKey(requestEndKey), 20, 0, 0, []mvcc.Row{{Key: requestKey, Value: []byte{4, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0}}}),
 		mvcc.AppendReadArchived(nil, mvcc.AppendReadRequest(nil, coldKey, false), 1),
 		mvcc.AppendReadArchived(nil, buildRequestScan(coldKey, getColdKey(requestEndKey)), 0),
 		(&mvcc.Scan{Kind: mvcc.ScanEntries, StartKey: accountKey, EndKey: evidenceKey, MaxTimestamp: 20}).AppendTo(nil),

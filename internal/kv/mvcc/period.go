@@ -88,10 +88,10 @@ func (m *Machine) appendArchiveState(state []byte) []byte {
 	return state
 }
 
-func (m *Machine) restoreArchiveState(state []byte) {
+func (m *Machine) restoreArchiveState(state, watermarks []byte) {
 	reader := codec.NewReader(state)
 	if cold, isCold := m.table.(*archiveTable); isCold {
-		cold.coverage = readCoverage(&reader, m.span)
+		cold.coverage, cold.watermarks = readCoverage(&reader, m.span), readCoverage(new(codec.NewReader(watermarks)), m.span)
 	} else if len(state) > 0 {
 		m.periods = Periods{
 			Active: reader.ReadUvarint(), PurgedCount: reader.ReadUvarint(), PurgedBound: reader.ReadUvarint(),

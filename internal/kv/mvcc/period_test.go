@@ -120,7 +120,7 @@ func TestColdRangeAnswersOnlyForCoveredPeriods(t *testing.T) {
 	t.Run("rows", func(t *testing.T) { checkCoverage(t, mvcc.AppendArchiveRows) })
 	t.Run("pages", func(t *testing.T) {
 		checkCoverage(t, func(buffer, startKey, endKey []byte, periodID uint64, rows []mvcc.Row) []byte {
-			return mvcc.AppendArchivePages(buffer, startKey, endKey, periodID, 0, rows)
+			return mvcc.AppendArchivePages(buffer, startKey, endKey, periodID, 0, 0, rows)
 		})
 	})
 }
@@ -191,9 +191,9 @@ func TestColdRangeRejectsAPageThatWouldHideALostPeriod(t *testing.T) {
 	f := newFixture(t)
 	f.Split(keyspace.GetArchiveStartKey())
 	startKey, middleKey, endKey := getColdKey(requestStartKey), getColdKey(getRequestKey(4)), getColdKey(requestEndKey)
-	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchivePages(nil, startKey, middleKey, 50, 0, nil))
-	f.requireStatus(mvcc.StatusRejected, startKey, mvcc.AppendArchivePages(nil, startKey, endKey, 60, 50, nil))
-	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchivePages(nil, startKey, middleKey, 60, 50, nil))
+	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchivePages(nil, startKey, middleKey, 50, 0, 0, nil))
+	f.requireStatus(mvcc.StatusRejected, startKey, mvcc.AppendArchivePages(nil, startKey, endKey, 60, 50, 0, nil))
+	f.requireStatus(mvcc.StatusOK, startKey, mvcc.AppendArchivePages(nil, startKey, middleKey, 60, 50, 0, nil))
 	f.requireAnswer(mvcc.StatusRejected, f.startRead(middleKey, mvcc.AppendReadArchived(nil, mvcc.AppendReadRequest(nil, middleKey, false), 50)))
 	for expectedID, readEndKey := range map[uint64][]byte{60: middleKey, 0: endKey} {
 		coveredID, _, err := mvcc.DecodeCoverage(f.requireAnswer(mvcc.StatusOK, f.startRead(startKey, mvcc.AppendReadCoverage(nil, startKey, readEndKey))))

@@ -65,6 +65,8 @@ type Survey struct {
 	// CoveredID is the lowest coverage of the surveyed keys of a cold range, and FirstRow the first row among them.
 	CoveredID uint64
 	FirstRow  Row
+	// CoveredWatermark is a Machine.MeasurePeriodWatermark up to which the cold range has all rows of those keys.
+	CoveredWatermark uint64
 }
 
 // SurveyedLock is a lock with its value.
@@ -94,6 +96,7 @@ func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	}
 	if cold, isCold := m.table.(*archiveTable); isCold && bytes.Compare(key, endKey) < 0 {
 		survey.CoveredID, survey.FirstRow = cold.coverage.getLowestID(key, endKey), cold.findFirstRow(key, endKey)
+		survey.CoveredWatermark = cold.watermarks.getLowestID(key, endKey)
 	}
 	for held := m.locks.oldest; held != nil && held.kind == lockPrimary && len(survey.PrimaryLocks) < MaxScannedRowCount; held = held.links[scopeRange].newer {
 		survey.PrimaryLocks = append(survey.PrimaryLocks, held.Attempt)
@@ -111,18 +114,7 @@ func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 //   - An attempt gets its commit timestamp after its prewrites are queued. If an account range lacks one of them, that
 //     timestamp exceeds each one in the range's entries.
 func (m *Machine) MeasureWatermark() uint64 {
-	belowLocks := uint64(math.MaxUint64)
-	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
-		if belowLocks = min(belowLocks, held.StartTimestamp-1); held.account != nil && held.account.locks.oldest == held {
-			for _, entry := range held.account.getUnnumbered() {
-				belowLocks = min(belowLocks, entry.StartTimestamp-1)
-			}
-			m.table.(*accountTable).visitSpilled(held.account, 0, maxTimestamp, false, func(entry recentEntry) bool {
-				belowLocks = min(belowLocks, entry.StartTimestamp-1)
-				return true
-			})
-		}
-	}
+	belowLocks := m.getTimestampBelowLocks()
 	switch {
 	case m.tableID == keyspace.TableEvidence:
 		return min(belowLocks, m.closedBound)
@@ -137,6 +129,32 @@ func (m *Machine) MeasureWatermark() uint64 {
 		return rowCount < measuredRowCount
 	})
 	return highest
+}
+
+// MeasurePeriodWatermark returns a timestamp such that the periods up to the active one have every entry and final cell that
+// committed by it, and every request row that started by it. It is zero while a period is frozen. See MeasureWatermark.
+func (m *Machine) MeasurePeriodWatermark() uint64 {
+	if m.periods.HasFrozen() {
+		return 0
+	}
+	return min(m.getTimestampBelowLocks(), m.periods.PurgedBound)
+}
+
+// getTimestampBelowLocks returns the highest timestamp below the start of all locks and unnumbered entries.
+func (m *Machine) getTimestampBelowLocks() uint64 {
+	belowLocks := uint64(math.MaxUint64)
+	for held := m.locks.oldest; held != nil; held = held.links[scopeRange].newer {
+		if belowLocks = min(belowLocks, held.StartTimestamp-1); held.account != nil && held.account.locks.oldest == held {
+			for _, entry := range held.account.getUnnumbered() {
+				belowLocks = min(belowLocks, entry.StartTimestamp-1)
+			}
+			m.table.(*accountTable).visitSpilled(held.account, 0, maxTimestamp, false, func(entry recentEntry) bool {
+				belowLocks = min(belowLocks, entry.StartTimestamp-1)
+				return true
+			})
+		}
+	}
+	return belowLocks
 }
 
 // advanceJournals raises the version of each head above those of the lost history, which gateways may have cached.

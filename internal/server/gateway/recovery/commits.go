@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/kalden/kalden/evidence"
@@ -57,7 +58,7 @@ func (a *planApplier) findPreviousRows() (map[*incompleteRange]mvcc.Row, error) 
 	for _, cold := range a.ranges {
 		for key := cold.EndKey; len(cold.gaps) > 0 && rows[cold].Key == nil && bytes.Compare(key, endKey) < 0; {
 			survey, err := a.surveyRange(key, endKey)
-			if err != nil {
+			if err = cmp.Or(err, requireHistory(&survey)); err != nil {
 				return nil, err
 			}
 			rows[cold], key = survey.FirstRow, survey.EndKey

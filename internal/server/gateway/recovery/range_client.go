@@ -59,13 +59,13 @@ func (c *rangeClient) getDeadline(timeout time.Duration) time.Duration {
 }
 
 func isPermanentError(err error) bool {
-	return errors.Is(err, ErrRefused) || errors.Is(err, protocol.ErrAdminRefused) || errors.Is(err, txn.ErrNotFound)
+	return errors.Is(err, ErrRefused) || errors.Is(err, protocol.ErrAdminRefused) || errors.Is(err, txn.ErrNotFound) || errors.Is(err, txn.ErrMissingHistory)
 }
 
 // completeCall repeats call until it succeeds or is refused, for at most retryTimeout.
 func (c *rangeClient) completeCall(call func(deadline time.Duration) error) error {
 	policy := eventloop.RetryPolicy{Delay: c.gateway.Timing.Apply(retryInterval), Deadline: c.getDeadline(retryTimeout), IsPermanent: isPermanentError}
-	return c.task.RetryCall(policy, func() error { return call(c.getDeadline(operationTimeout)) })
+	return refuseMissingHistory(c.task.RetryCall(policy, func() error { return call(c.getDeadline(operationTimeout)) }))
 }
 
 // awaitCall is completeCall for an asynchronous call.

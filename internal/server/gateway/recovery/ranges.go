@@ -18,6 +18,8 @@ type incompleteRange struct {
 	steps []byte
 	// gaps lists, for a cold range, the spans that lack a period.
 	gaps []coverageGap
+	// coveredWatermark is the lowest mvcc.Survey.CoveredWatermark of a cold range.
+	coveredWatermark uint64
 	// purgedBound is that of an account range.
 	purgedBound uint64
 }
@@ -62,6 +64,17 @@ func (s rangeSet) findTail(tailIndex int) *incompleteRange {
 
 func (s rangeSet) hasGaps() bool {
 	return slices.ContainsFunc(s, func(cold *incompleteRange) bool { return len(cold.gaps) > 0 })
+}
+
+// findLowestCoveredWatermark considers only the cold ranges with gaps.
+func (s rangeSet) findLowestCoveredWatermark() uint64 {
+	lowest := uint64(math.MaxUint64)
+	for _, cold := range s {
+		if len(cold.gaps) > 0 {
+			lowest = min(lowest, cold.coveredWatermark)
+		}
+	}
+	return lowest
 }
 
 // mayLackRows reports whether the range of a hot key, or its cold range, may lack rows of that key.

@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
@@ -69,6 +71,7 @@ type archiveLoss struct {
 // findGaps compares the coverage of each cold range with the periods of its hot ranges.
 func (c *factCollector) findGaps() error {
 	for _, cold := range c.ranges {
+		cold.coveredWatermark = math.MaxUint64
 		for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
 			key := getHigherKey(cold.StartKey, keyspace.AppendArchiveKey(nil, table.GetStartKey()))
 			for endKey := getLowerKey(cold.EndKey, keyspace.AppendArchiveKey(nil, table.GetEndKey())); bytes.Compare(key, endKey) < 0; {
@@ -93,17 +96,35 @@ func (c *factCollector) checkCoverage(cold *incompleteRange, hot *mvcc.Survey, r
 		return nil
 	}
 	survey, err := c.surveyRange(required.startKey, required.endKey)
-	if survey.CoveredID < hot.PurgedID {
+	// A replay also adds the entries of the spans without a gap, each of which continues the previous one.
+	if cold.coveredWatermark = min(cold.coveredWatermark, survey.CoveredWatermark); survey.CoveredID < hot.PurgedID {
 		required.purgedBound = hot.PurgedBound
 	}
 	if err == nil && survey.CoveredID < required.periodID {
-		cold.gaps = append(cold.gaps, required)
+		cold.gaps, err = append(cold.gaps, required), requireHistory(&survey)
 	}
 	if err == nil && keyspace.GetTable(keyspace.GetHotKey(required.startKey)) == keyspace.TableRequest {
 		c.archiveLoss.lacksFirstRequestPeriod = c.archiveLoss.lacksFirstRequestPeriod || survey.CoveredID < min(required.periodID, c.scope.journal.uncommittedFrom)
 		if survey.CoveredID < hot.PurgedID {
 			c.archiveLoss.lostRowBound = max(c.archiveLoss.lostRowBound, hot.PurgedBound)
 		}
+	}
+	return err
+}
+
+// requireHistory fails for a cold range that may lack the entry which a replayed one continues.
+func requireHistory(cold *mvcc.Survey) error {
+	if cold.Missing.Bound != 0 {
+		return refuseMissingHistory(txn.MissingHistoryError{Bound: cold.Missing.Bound})
+	}
+	return nil
+}
+
+// refuseMissingHistory returns any other error unchanged.
+func refuseMissingHistory(err error) error {
+	if missing, isMissing := errors.AsType[txn.MissingHistoryError](err); isMissing {
+		return fmt.Errorf("%w: the recovery needs the history up to timestamp=%d, which is not attached; run `kalden restore-history` or, if that needs a lost range, restore a backup",
+			ErrRefused, missing.Bound)
 	}
 	return err
 }
@@ -121,7 +142,7 @@ func (c *factCollector) chooseInterval() (err error) {
 	}
 	c.sleepScaled(time.Second) // The attempts on other ranges end, so that none is rolled back.
 	c.scope.windows, c.scope.windowLow = c.listWindows(c.scope.bound)
-	head, lowestCommit := c.scope.journal.stored.Head, c.scope.windowLow
+	head, lowestCommit := c.scope.journal.stored.Head, min(c.scope.windowLow, c.ranges.findLowestCoveredWatermark())
 	for _, target := range c.ranges.listRanges(keyspace.TableAccount) {
 		survey, err := c.surveyRange(target.StartKey, nil)
 		if err != nil {
@@ -131,7 +152,7 @@ func (c *factCollector) chooseInterval() (err error) {
 	}
 	c.scope.minTimestamp = min(max(head.RescanTimestamp, 1)-1, c.scope.windowLow, findLowestTimestamp(c.ranges.listRanges(keyspace.TableRequest))) + 1
 	if c.ranges.hasGaps() {
-		c.scope.minTimestamp = 1 // A lock can outlive any number of periods.
+		c.scope.minTimestamp = min(c.scope.minTimestamp, c.ranges.findLowestCoveredWatermark()+1)
 	}
 	return c.completeCall(func(time.Duration) (err error) {
 		c.scope.sealedPrefix, c.scope.prefixTimestamp, err = c.gateway.Sealer.VisitSealedSuffix(c.task, c.transactions, head, lowestCommit, func(transferIDs []uint64) {

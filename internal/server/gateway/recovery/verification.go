@@ -99,12 +99,13 @@ func visitImpliedRows(row mvcc.AttemptRow, visit func(mvcc.Trace)) error {
 	return err
 }
 
-// hashComparedRow returns 0 for a row that target may have purged, or that the evidence table need not have.
+// hashComparedRow returns 0 for a row that target may have purged, that precedes the replay, or that the evidence table need not have.
 func (a *planApplier) hashComparedRow(target *incompleteRange, row mvcc.Trace) uint64 {
 	switch {
 	case row.IsUncommitted && row.Timestamp < a.scope.journal.uncommittedFrom,
 		target.isInTable(keyspace.TableRequest) && row.StartTimestamp <= target.Recovery.GetWatermark(),
 		target.isInTable(keyspace.TableAccount) && row.Timestamp <= target.purgedBound,
+		keyspace.IsArchiveKey(target.StartKey) && (row.Timestamp <= target.coveredWatermark || !row.IsEntry && row.StartTimestamp <= target.coveredWatermark),
 		keyspace.IsArchiveKey(target.StartKey) && row.Timestamp > a.scope.bound:
 		return 0
 	}

@@ -25,7 +25,7 @@ func init() {
 		mutation{"cold_scan_ignores_coverage", mvcc, "", "if t.coverage.getLowestID(key, scan.EndKey) < purgedID {", "if t.coverage.getID(key) < purgedID {"},
 	)
 	addTargeted(targetedTest{archive, "^TestNoPeriodIsPurgedAfterTheArchiveHasLostAnEarlierOne$"},
-		mutation{"page_hides_lost_period", mvcc, "", "< reader.ReadUvarint() {\n\t\treturn appendStatus(result, StatusRejected)", "< 0*reader.ReadUvarint() {\nreturn appendStatus(result, StatusRejected)"},
+		mutation{"page_hides_lost_period", mvcc, "", "(startKey, endKey) < purgedID {\n\t\treturn appendStatus(result, StatusRejected)", "(startKey, endKey) < 0*purgedID {\nreturn appendStatus(result, StatusRejected)"},
 	)
 	addTargeted(targetedTest{archive, "^TestPeriodIsPurgedOnlyOnceAMajorityOfTheColdRangeHasIt$"},
 		mutation{"purge_ignores_coverage", archive, "", "if err := p.confirmCoverage(); err != nil {", "if err := p.confirmCoverage(); false {"},
