@@ -104,6 +104,9 @@ func newBackupRunCommand() *cobra.Command {
 			return printResult(command, status, func(output io.Writer) {
 				fmt.Fprintf(output, "Stored the new records in %s. Its manifest covers %d records up to %s.\n", args[0], status.TreeSize, formatTimestamp(status.SealedTimestamp))
 				printUnsealedOutcomes(output, status)
+				if status.Base.TreeSize > 0 {
+					fmt.Fprintf(output, "It is partial: the first %d records are only in the backup from which the cluster was restored.\n", status.Base.TreeSize)
+				}
 				fmt.Fprintln(output, "This run may not have checked every earlier file. `kalden backup verify` checks the whole backup.")
 			})
 		})
@@ -126,16 +129,30 @@ func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(locati
 	checkpointPath := command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint known to be released, which the backup must extend")
 	isSealedOnly := command.Flags().Bool("sealed-only", false, "omit the transfers that the backup stored while sealing was stopped")
 	omittedIDs := command.Flags().UintSlice("omit-transfers", nil, "comma-separated `IDS` of unsealed transfers to omit, because they depend on a lost one")
-	allowsUnattested := addUnattestedFlag(command)
+	allowsUnattested, openBase := addUnattestedFlag(command), addBaseBackupFlag(command, openStore)
 	return func(location string) (options restore.VerifyOptions, err error) {
 		for _, transferID := range *omittedIDs {
 			options.OmittedTransferIDs = append(options.OmittedTransferIDs, uint64(transferID))
 		}
 		options.ReportProgress, options.IsSealedOnly, options.AllowsUnattested = progress.showProgress, *isSealedOnly, *allowsUnattested
+		if options.BaseStore, err = openBase(); err != nil {
+			return options, err
+		}
 		if options.Store, err = openStore(location); err == nil && *checkpointPath != "" {
 			options.ReleasedCheckpoint, err = readProofFile(*checkpointPath, "checkpoint")
 		}
 		return options, err
+	}
+}
+
+// addBaseBackupFlag returns a function that yields nil without the flag.
+func addBaseBackupFlag(command *cobra.Command, openStore func(string) (objectstore.Store, error)) func() (objectstore.Store, error) {
+	location := command.Flags().String("base-backup", "", "for a partial backup: `LOCATION` of the backup from whose snapshot its cluster was restored")
+	return func() (store objectstore.Store, err error) {
+		if *location != "" {
+			store, err = openStore(*location)
+		}
+		return store, err
 	}
 }
 

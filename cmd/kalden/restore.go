@@ -42,7 +42,7 @@ func newRestoreNodeCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	openStore, applyMemoryLimit := addStoreFlags(command), addRestoreMemoryFlag(command)
-	options := restore.NodeOptions{Fail: exitWithError}
+	options, openBase := restore.NodeOptions{Fail: exitWithError}, addBaseBackupFlag(command, openStore)
 	command.Flags().StringVar(&options.Directory, "node-directory", "", "this node's `DIR` from \"kalden restore --parallel\"")
 	cobra.CheckErr(command.MarkFlagRequired("node-directory"))
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
@@ -50,6 +50,9 @@ func newRestoreNodeCommand() *cobra.Command {
 			return err
 		}
 		if options.Store, err = openStore(args[0]); err != nil {
+			return err
+		}
+		if options.BaseStore, err = openBase(); err != nil {
 			return err
 		}
 		options.Logger = newRestoreLogger()
@@ -77,6 +80,8 @@ func newRestoreCommand() *cobra.Command {
 	startTime := command.Flags().Time("start-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 `TIME` after the old cluster's last timestamp, at which new timestamps start (default: computed from the clock)")
 	isParallel := command.Flags().Bool("parallel", false, "leave the work to \"kalden restore-node\" on every node, and wait for them")
+	fromSnapshot := command.Flags().Bool("from-snapshot", false, "restore only the present state, so that the cluster posts before \"kalden restore-history\" has attached the rest")
+	minSnapshotAge := command.Flags().Duration("min-snapshot-age", time.Hour, "take the newest snapshot that is this much older than the recovery point, if there is one")
 	keepsPlan := command.Flags().Bool("keep-plan", false, "finish an interrupted --parallel --allow-fork at its recovery point, although the backup has grown")
 	endorsements := command.Flags().StringToInt64("endorse-until", nil,
 		"state that the records of a key that an earlier release revoked are genuine, as `KEY_ID=COMMIT_TIMESTAMP`")
@@ -88,6 +93,9 @@ func newRestoreCommand() *cobra.Command {
 		}
 		if !startTime.IsZero() && !time.Unix(0, startTime.UnixNano()).Equal(*startTime) {
 			return fmt.Errorf("--start-time=%s is outside the range of timestamps", startTime.Format(time.RFC3339))
+		}
+		if *minSnapshotAge < 0 {
+			return fmt.Errorf("--min-snapshot-age=%s must not be negative", *minSnapshotAge)
 		}
 		options := restore.Options{
 			AllowsFork: *allowsFork, IsMoved: *isMoved, AssumesStopped: *assumesStopped, AcceptedLossID: *acceptedLossID, StartTime: *startTime, MemoryBytes: memoryBytes,
@@ -104,6 +112,7 @@ func newRestoreCommand() *cobra.Command {
 		if options.VerifyOptions, err = getOptions(args[0]); err != nil {
 			return err
 		}
+		options.FromSnapshot, options.MinSnapshotAge = *fromSnapshot, *minSnapshotAge
 		if options.RootPrivateKey, err = evidence.ReadPrivateKey(*rootKeyPath); err != nil {
 			return err
 		}
@@ -127,6 +136,10 @@ func newRestoreCommand() *cobra.Command {
 			}
 			summary.printText(output)
 			fmt.Fprintln(output, "Give each client its new credential from the directory clients, and start a backup to a new location.")
+			if report.FromSnapshotTimestamp != 0 {
+				fmt.Fprintf(output, "The cluster lacks the history up to %s. Once it runs, attach that with `kalden restore-history`, and keep the backup until then.\n",
+					formatTimestamp(report.FromSnapshotTimestamp))
+			}
 		})
 	}
 	return command

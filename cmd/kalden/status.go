@@ -88,6 +88,7 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 				fmt.Fprintf(output, "Backup snapshot\tthe state at %s\n", formatTimestamp(status.BackupSnapshotTimestamp))
 			}
 		}
+		printHistoryStatus(output, status.History)
 		printCosigningStatus(output, status.Cosigning)
 		printDifferences(output, status)
 	})

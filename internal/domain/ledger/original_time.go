@@ -12,7 +12,7 @@ import (
 const (
 	// maxOriginalTimeLead tolerates clock skew. After a mistyped year, the accounts would admit no further import.
 	maxOriginalTimeLead = 24 * time.Hour
-	// minOriginalYear is the first year whose times convertOriginalTime keeps in order.
+	// minOriginalYear is the first year whose times ConvertOriginalTime keeps in order.
 	minOriginalYear = 1426
 )
 

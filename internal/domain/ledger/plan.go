@@ -89,7 +89,7 @@ func planTransfer(buffer []txn.Add, detailsBuffer []byte, transfer *evidence.Tra
 	adds = netPostings(buffer, transfer.Postings)
 	setDetails(adds, detailsBuffer, transfer)
 	if transfer.Force || transfer.OriginalTime != "" {
-		modifiers := &txn.Modifiers{IsForced: transfer.Force, OriginalTime: convertOriginalTime(transfer.OriginalTime)}
+		modifiers := &txn.Modifiers{IsForced: transfer.Force, OriginalTime: ConvertOriginalTime(transfer.OriginalTime)}
 		for index := range adds {
 			adds[index].Modifiers = modifiers
 		}
@@ -106,9 +106,9 @@ func planTransfer(buffer []txn.Add, detailsBuffer []byte, transfer *evidence.Tra
 	return adds, nil
 }
 
-// convertOriginalTime maps a valid time to a positive number of seconds, and an empty one to zero. A finer unit would
+// ConvertOriginalTime maps a valid time to a positive number of seconds, and an empty one to zero. A finer unit would
 // make the row of an imported account with an overdraft limit too large for the account cache.
-func convertOriginalTime(text string) uint64 {
+func ConvertOriginalTime(text string) uint64 {
 	const epochOffset = 1 << 34 // Each time of the years 1426 to 2514 then takes five bytes.
 	if text == "" {
 		return 0

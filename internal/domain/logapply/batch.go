@@ -9,6 +9,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 // Operation is an mvcc write and the status that it yields if the backup is consistent.
@@ -43,9 +44,18 @@ type RecordBatch struct {
 
 // AddJournalWrite adds the write that seals the records of the batch.
 func (r *RecordBatch) AddJournalWrite(journal *sealer.Rebuilder) {
-	change := journal.AddRecords(r.rows)
+	r.Writes.AddJournalAppend(journal.AddRecords(r.rows))
+}
+
+// AddJournalAppend adds change.
+func (b *Batch) AddJournalAppend(change txn.JournalAppend) {
 	key := keyspace.AppendJournalKey(nil, change.JournalID)
-	r.Writes.addWrites(keyspace.TableJournal, mvcc.AppendJournalAppend(nil, key, 0, change.ExpectedVersion, change.HeadValue, change.Items))
+	b.addWrites(keyspace.TableJournal, mvcc.AppendJournalAppend(nil, key, 0, change.ExpectedVersion, change.HeadValue, change.Items))
+}
+
+// BuildJournalItems seals the records of the batch, and returns the items of the bundles that they complete.
+func (r *RecordBatch) BuildJournalItems(journal *sealer.Rebuilder) [][]byte {
+	return journal.AddRecords(r.rows).Items
 }
 
 // AddRecord adds the transaction that committed the log entry data.
@@ -65,12 +75,30 @@ func (r *RecordBatch) AddRecord(data []byte, tailCount int) error {
 	key := keyspace.AppendRequestKey(nil, leaf.RequestDigest)
 	b.addWrites(keyspace.TableRequest, mvcc.AppendPrewriteRequest(newPayloadBuffer(), key, attempt, fingerprint),
 		mvcc.AppendCommitRequest(newPayloadBuffer(), key, leaf.TransferID, leaf.CommitTimestamp))
+	r.addEvidenceRow(&leaf, data, tailCount)
+	return nil
+}
 
-	_, stored, err := evidence.CutLeaf(data)
-	key = keyspace.AppendEvidenceKey(nil, keyspace.GetTailIndex(leaf.TransferID, tailCount), leaf.TransferID)
-	b.addSecondary(&leaf, key, mvcc.AppendPrewriteEvidence(newPayloadBuffer(), key, attempt, stored))
-	r.rows = append(r.rows, mvcc.Evidence{StartTimestamp: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp, Value: stored})
+// AddEvidence is AddRecord for a record whose effects a snapshot has. It adds only its evidence row and its place in the journal.
+func (r *RecordBatch) AddEvidence(data []byte, tailCount int) error {
+	leaf, err := evidence.ParseLeaf(data)
+	if err == nil {
+		r.addEvidenceRow(&leaf, data, tailCount)
+	}
 	return err
+}
+
+func (r *RecordBatch) addEvidenceRow(leaf *evidence.Leaf, data []byte, tailCount int) {
+	row, attempt := newEvidenceRow(leaf, data), mvcc.Attempt{StartTimestamp: leaf.TransferID, Primary: leaf.RequestDigest}
+	key := keyspace.AppendEvidenceKey(nil, keyspace.GetTailIndex(leaf.TransferID, tailCount), leaf.TransferID)
+	r.Writes.addSecondary(leaf, key, mvcc.AppendPrewriteEvidence(newPayloadBuffer(), key, &attempt, row.Value))
+	r.rows = append(r.rows, row)
+}
+
+// newEvidenceRow requires that leaf was parsed from data.
+func newEvidenceRow(leaf *evidence.Leaf, data []byte) mvcc.Evidence {
+	_, stored, _ := evidence.CutLeaf(data)
+	return mvcc.Evidence{StartTimestamp: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp, Value: stored}
 }
 
 // addAccountWrites adds the record's effect on accounts, and returns the fingerprint of its request.

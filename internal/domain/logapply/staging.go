@@ -40,6 +40,9 @@ type Staging struct {
 	flush       *storage.Flush
 	flushErrors chan error
 	oracleState []byte
+	// cutoffTimestamp and tailCount are those of StartAfterHistory, or zero.
+	cutoffTimestamp uint64
+	tailCount       int
 }
 
 // stagedTable is the multiraft.Host of one table. The other methods of Host serve only reads and leaders.
@@ -185,7 +188,7 @@ func (s *Staging) ListSplitKeys(rangeBytes int) (splitKeys [][]byte) {
 			}
 		}
 	}
-	return splitKeys
+	return append(splitKeys, s.listHistoryEndKeys()...)
 }
 
 // ReadRange is a multiraft.ReadInitialRange. As after a split, each range has its table's state.
@@ -200,6 +203,21 @@ func (s *Staging) ReadRange(descriptor *protocol.Descriptor) (*storage.Snapshot,
 		}
 	}
 	return s.engine.OpenRange(descriptor.StartKey, descriptor.EndKey).NewSnapshot(), state
+}
+
+// ScanRows visits the evidence, journal or archived rows in [startKey, endKey), after FinishWrites. It may run concurrently.
+func (s *Staging) ScanRows(startKey, endKey []byte, visit func(key, row []byte) bool) {
+	needsMore := true
+	for _, table := range s.tables {
+		if span := &table.descriptor; needsMore && bytes.Compare(startKey, span.EndKey) < 0 && bytes.Compare(span.StartKey, endKey) < 0 {
+			rows := s.engine.OpenRange(span.StartKey, span.EndKey).NewFrozenSnapshot(storage.ColumnData, startKey, endKey)
+			rows.Scan(func(key, row []byte) bool {
+				needsMore = visit(key, row)
+				return needsMore
+			})
+			rows.Close()
+		}
+	}
 }
 
 // CloseEngine waits for a running flush, and releases the directory.

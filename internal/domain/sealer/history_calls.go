@@ -65,7 +65,7 @@ func decodeHistoryPage(request *kaldenv1.AttachHistoryRequest, snapshotTimestamp
 	for reader := codec.NewReader(request.Rows); reader.Len() > 0; {
 		row := mvcc.Row{Key: reader.ReadBytes(), Value: reader.ReadBytes()}
 		isInOrder := bytes.Compare(previousKey, row.Key) < 0 && bytes.Compare(page.StartKey, row.Key) <= 0 && bytes.Compare(row.Key, page.EndKey) < 0
-		if !isInOrder || !mvcc.IsHistoryRow(row.Key, row.Value, page.HistoryInterval) {
+		if !isInOrder || !page.ContainsRow(row.Key, row.Value) {
 			return page, fmt.Errorf("%w: rows[%d] with key=%.32x is malformed, out of order, or outside the page", ErrInvalidArgument, len(page.Rows), row.Key)
 		}
 		page.Rows, previousKey = append(page.Rows, row), row.Key

@@ -2,9 +2,12 @@ package keyindex
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -18,13 +21,27 @@ type Prefill struct {
 	StoreID   protocol.StoreID
 	// History is that of every request range, which has purged all its periods.
 	History History
-	// VisitPrefixes yields the prefixes in [start, end) of all those periods, in ascending order.
-	VisitPrefixes func(start, end uint64, visit func(prefixes []uint64) error) error
+	// Sources together have the prefixes of all those periods. They are called concurrently.
+	Sources []PrefixSource
+	// TemporaryDirectory receives up to twice the size of the index, if there are over maxMergedSourceCount sources.
+	TemporaryDirectory string
 }
 
-// WriteRange durably stores the partitions of one request range.
-func (p *Prefill) WriteRange(descriptor *protocol.Descriptor) error {
-	return p.writePartitions(newSpan(descriptor.StartKey, descriptor.EndKey), maxPartitionBytes/blockSize/2)
+// WriteRanges durably stores the partitions of the request ranges among descriptors.
+func (p *Prefill) WriteRanges(descriptors []*protocol.Descriptor, workerCount int) error {
+	descriptors = slices.DeleteFunc(slices.Clone(descriptors), func(other *protocol.Descriptor) bool {
+		return keyspace.GetTable(other.StartKey) != keyspace.TableRequest
+	})
+	var group errgroup.Group
+	group.SetLimit(workerCount)
+	for _, descriptor := range descriptors {
+		whole, partCount := newSpan(descriptor.StartKey, descriptor.EndKey), uint64(max(1, workerCount/len(descriptors)))
+		for index := uint64(0); index < partCount && !whole.isEmpty(); index++ {
+			part := span{whole.start + (whole.end-whole.start)*index/partCount, whole.start + (whole.end-whole.start)*(index+1)/partCount}
+			group.Go(func() error { return p.writePartitions(part, maxPartitionBytes/blockSize/2) })
+		}
+	}
+	return group.Wait()
 }
 
 func (p *Prefill) writePartitions(remaining span, maxBlockCount int) error {
@@ -44,10 +61,7 @@ func (p *Prefill) writePartitions(remaining span, maxBlockCount int) error {
 	}
 	err, lastPrefix := beginRun(), uint64(0)
 	if err == nil {
-		err = p.VisitPrefixes(remaining.start, remaining.end, func(prefixes []uint64) error {
-			if len(prefixes) == 0 {
-				return nil
-			}
+		err = mergeSources(p.Sources, remaining, p.TemporaryDirectory, func(prefixes []uint64) error {
 			if writer.blockCount >= maxBlockCount && prefixes[0] > lastPrefix {
 				if err := errors.Join(finishRun(prefixes[0]), beginRun()); err != nil {
 					return err

@@ -138,7 +138,7 @@ func (m *Machine) attachHistory(startKey, arguments, result []byte) []byte {
 	nextKey := m.missing.GetNextKey(interval, m.span.StartKey, m.span.EndKey)
 	if bytes.Compare(startKey, nextKey) <= 0 && bytes.Compare(nextKey, getLowerKey(endKey, m.span.EndKey)) < 0 {
 		isValidRow := func(key, row []byte) bool {
-			return bytes.Compare(startKey, key) <= 0 && bytes.Compare(key, endKey) < 0 && IsHistoryRow(key, row, interval)
+			return bytes.Compare(startKey, key) <= 0 && bytes.Compare(key, endKey) < 0 && interval.ContainsRow(key, row)
 		}
 		if !m.storeHistoryRows(encodedRows, isValidRow) {
 			return appendStatus(result, StatusMalformed)
@@ -174,29 +174,36 @@ func isLogItemKey(key []byte) bool {
 	return len(key) == journalKeySize+timestampSize && keyspace.GetTable(key) == keyspace.TableJournal && key[1] == 0
 }
 
-// IsHistoryRow reports whether a row of an evidence, journal or cold range is well-formed, and can belong to interval.
-func IsHistoryRow(key, row []byte, interval HistoryInterval) bool {
-	var timestamp uint64
+// getHistoryTimestamp returns the timestamp that assigns an evidence row or an archived row to an interval, or 0 for any other.
+func getHistoryTimestamp(key, row []byte) uint64 {
 	switch {
 	case len(row) == 0:
 	case keyspace.IsArchiveKey(key):
-		hotKey, isValid := keyspace.GetHotKey(key), false
-		if timestamp, isValid = getArchivedTimestamp(hotKey, row); !isValid {
-			return false
+		hotKey := keyspace.GetHotKey(key)
+		if timestamp, isValid := getArchivedTimestamp(hotKey, row); isValid && (keyspace.GetTable(hotKey) != keyspace.TableRequest || RequestState(row[0]) == RequestCommitted) {
+			return timestamp
+		} else if isValid {
+			request, _ := DecodeRequest(row)
+			return request.StartTimestamp
 		}
-		if keyspace.GetTable(hotKey) == keyspace.TableRequest && RequestState(row[0]) != RequestCommitted {
-			timestamp = keyspace.GetKeyPrefix(row[1:])
+	case len(key) == evidenceKeySize && keyspace.GetTable(key) == keyspace.TableEvidence && !isGroupRow(row):
+		if attempt, err := DecodeAttemptRow(key, row); err == nil && attempt.Committed != nil {
+			return attempt.Committed.CommitTimestamp
+		} else if err == nil {
+			return attempt.StartTimestamp
 		}
-	case len(key) == evidenceKeySize && keyspace.GetTable(key) == keyspace.TableEvidence:
-		attempt, err := DecodeAttemptRow(key, row)
-		if err != nil || isGroupRow(row) {
-			return false
-		}
-		if timestamp = attempt.StartTimestamp; attempt.Committed != nil {
-			timestamp = attempt.Committed.CommitTimestamp
-		}
-	default:
-		return isLogItemKey(key)
 	}
-	return interval.Low < timestamp && timestamp <= interval.High
+	return 0
+}
+
+// ContainsRow reports whether a row of an evidence, journal or cold range is well-formed, and can belong to the interval.
+func (i HistoryInterval) ContainsRow(key, row []byte) bool {
+	timestamp := getHistoryTimestamp(key, row)
+	return i.Low < timestamp && timestamp <= i.High || isLogItemKey(key) && len(row) > 0
+}
+
+// FollowsRow reports whether a row is well-formed, and belongs to an earlier interval.
+func (i HistoryInterval) FollowsRow(key, row []byte) bool {
+	timestamp := getHistoryTimestamp(key, row)
+	return timestamp != 0 && timestamp <= i.Low
 }

@@ -43,9 +43,9 @@ func (m *Machine) SeedAccount(key []byte, seed *AccountSeed) {
 }
 
 // SeedOpenCell stores a cell that is not final in an account range.
-func (m *Machine) SeedOpenCell(id keyspace.CellID, cell Cell) {
+func (m *Machine) SeedOpenCell(key []byte, cell Cell) {
 	value := append(codec.AppendBool(nil, false), cell.Value...)
-	m.rows.Set(storage.ColumnRetained, keyspace.AppendCellKey(nil, id), appendCellRow(nil, cell.StartTimestamp, cell.CommitTimestamp, value))
+	m.rows.Set(storage.ColumnRetained, key, appendCellRow(nil, cell.StartTimestamp, cell.CommitTimestamp, value))
 }
 
 // SeedRequest stores a final request row in a cold range.
@@ -54,7 +54,7 @@ func (m *Machine) SeedRequest(digest Digest, request *Request) {
 }
 
 // SeedEvidence stores a committed record in an evidence range.
-func (m *Machine) SeedEvidence(tailIndex byte, record Evidence) {
+func (m *Machine) SeedEvidence(key []byte, record Evidence) {
 	row := append(codec.AppendUvarint(nil, record.CommitTimestamp-record.StartTimestamp), record.Value...)
-	m.rows.Set(storage.ColumnData, keyspace.AppendEvidenceKey(nil, tailIndex, record.StartTimestamp), row)
+	m.rows.Set(storage.ColumnData, key, row)
 }

@@ -75,7 +75,7 @@ func CreateDirectory(ctx context.Context, options Options, layout provision.Layo
 	return CreateCluster(ctx, options, Target{
 		RestoreID: restoreID, WorkDirectory: workDirectory, RowsFS: vfs.Default, TailCount: topology.EvidenceTailCount,
 		WriteCluster: func(content Content) error {
-			return writeCluster(ctx, options, provision.Layout(cluster), topology, content)
+			return writeCluster(options, provision.Layout(cluster), topology, content)
 		},
 		PublishCluster: func() error { return durable.Rename(cluster, directory) },
 	})
@@ -133,7 +133,7 @@ func mayHaveMarker(store objectstore.Store, restoreID string) bool {
 	return isOwn || err != nil && !errors.Is(err, backupformat.ErrRestored)
 }
 
-func writeCluster(ctx context.Context, options Options, layout provision.Layout, topology provision.Topology, content Content) error {
+func writeCluster(options Options, layout provision.Layout, topology provision.Topology, content Content) error {
 	var storeCount atomic.Int64
 	reportProgress := func(doneCount int64) {
 		options.ReportProgress("writing data directories", doneCount, int64(len(topology.Nodes)))
@@ -146,7 +146,7 @@ func writeCluster(ctx context.Context, options Options, layout provision.Layout,
 		Callers:    content.Callers,
 		WriteStore: func(dataDirectory string, manifest multiraft.Manifest) error {
 			defer func() { reportProgress(storeCount.Add(1)) }()
-			return multiraft.WritePrefilledStore(ctx, vfs.Default, dataDirectory, manifest, content.ReadRange, options.Fail)
+			return content.WriteStore(vfs.Default, dataDirectory, manifest)
 		},
 	})
 	if err != nil {

@@ -40,7 +40,7 @@ func coordinateRestore(ctx context.Context, options Options, topology provision.
 	layout := provision.Layout(filepath.Join(workDirectory, clusterName))
 	arguments := backupformat.ComputeHash(protocol.EncodeJSON([]any{
 		topology, options.RootKey, options.ReleasedCheckpoint, options.IsSealedOnly, options.OmittedTransferIDs, options.StartTime.UTC(), options.AllowsFork,
-		options.AllowsUnattested, options.EndorsedTimestamps,
+		options.AllowsUnattested, options.EndorsedTimestamps, backup.snapshot != nil, options.MinSnapshotAge,
 	}))
 	plan, err := readPlan(workDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -135,6 +135,9 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 	if err := options.finishExport(ctx, backup); err != nil {
 		return err
 	}
+	if p.Snapshot, err = planSnapshot(ctx, backup, &options); err != nil {
+		return err
+	}
 	export := backup.export
 	p.Build, p.PlacementSeed, p.VerifierSeed, p.RangeBytes = getBuildID(), mathrand.Uint64()|1, rand.Text(), cmp.Or(options.RangeBytes, defaultRangeBytes)
 	p.RootKey, p.SignedCheckpoint, p.ReleasedCheckpoint, p.TreeSize = options.RootKey, export.SignedCheckpoint, options.ReleasedCheckpoint, export.Checkpoint.TreeSize
@@ -143,7 +146,7 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 	if err := cmp.Or(copyPartialTiles(export, overlay), p.divideLog(ctx, export)); err != nil {
 		return err
 	}
-	for list := p.Manifest.SegmentList; list.Previous != ""; {
+	for list := p.Manifest.SegmentList; list.Previous != "" && (len(list.Intervals) == 0 || list.Intervals[0].Max > p.Snapshot.CutoffTimestamp); {
 		p.SegmentLists = append(p.SegmentLists, list.Previous)
 		if list, err = backupformat.ReadSegmentList(backup.Store, list.Previous); cmp.Or(err, ctx.Err()) != nil {
 			return cmp.Or(err, ctx.Err())
@@ -218,7 +221,7 @@ func (p *parallelPlan) waitForNodes(ctx context.Context, client *outputClient, l
 	if err != nil {
 		return nil, err
 	}
-	var callers []string
+	callers := slices.Clone(p.Snapshot.Callers)
 	for _, summary := range verified {
 		callers = append(callers, summary.Callers...)
 	}
@@ -241,13 +244,17 @@ func (p *parallelPlan) waitForStores(ctx context.Context, client *outputClient) 
 
 // buildReport makes the checks that span shards. Without replayed, it omits that of the balances.
 func (p *parallelPlan) buildReport(verified []verifySummary, replayed []replaySummary) (*Report, error) {
-	report := &Report{Status: p.Manifest.GetStatus(), StartTimestamp: p.MinStartTimestamp, IsAttested: p.Attested.Timestamp != 0}
+	report := new(p.Snapshot.Report)
+	report.Status, report.StartTimestamp, report.IsAttested = p.Manifest.GetStatus(), p.MinStartTimestamp, p.Attested.Timestamp != 0
 	report.TreeSize = p.TreeSize
 	var sliceReports []verifier.SliceReport
 	for _, summary := range verified {
 		sliceReports, report.StartTimestamp = append(sliceReports, summary.Slice), max(report.StartTimestamp, summary.HighestTimestamp)
 		report.RefusalCount += summary.RefusalCount
 		report.CancellationCount += summary.CancellationCount
+	}
+	if p.Snapshot.History != nil {
+		return report, nil
 	}
 	var sums []verifier.BalanceSums
 	for _, summary := range replayed {

@@ -25,6 +25,7 @@ import (
 	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/provision"
+	"github.com/kalden/kalden/internal/operations/statesnapshot"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -47,7 +48,8 @@ const (
 
 // NodeOptions configures RunNode.
 type NodeOptions struct {
-	Store objectstore.Store
+	// BaseStore is that of SnapshotOptions.
+	Store, BaseStore objectstore.Store
 	// Directory is the node's, from a restore with IsParallel.
 	Directory   string
 	MemoryBytes int64
@@ -63,6 +65,9 @@ type nodeWorker struct {
 	export   *tiles.Snapshot
 	client   *outputClient
 	outputs  outputStore
+	// snapshot is nil if the whole log is restored.
+	snapshot      *statesnapshot.Snapshot
+	controlLeaves []verifier.IndexedLeaf
 	// hotBounds has the start keys of the hot ranges.
 	hotBounds            [][]byte
 	nodeIndex, taskLimit int
@@ -76,6 +81,9 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	workDirectory := filepath.Join(options.Directory, nodeWorkName)
 	w := &nodeWorker{NodeOptions: options, outputs: outputStore{directory: workDirectory, outputs: map[string]*storedOutput{}}}
 	if err := w.loadPlan(workDirectory); err != nil {
+		return err
+	}
+	if err := w.openSnapshot(ctx); err != nil {
 		return err
 	}
 	lock, err := lockWorkDirectory(workDirectory)
@@ -218,7 +226,7 @@ func (w *nodeWorker) runStages(ctx context.Context) error {
 		return err
 	}
 	verified, err := runStage(ctx, w, stageVerify, func(ctx context.Context, shard int, output *taskOutput, _ string) (verifySummary, error) {
-		return w.verifyShard(ctx, shard, slices.Concat(keyChanges...), output)
+		return w.verifyShard(ctx, shard, slices.Concat(w.controlLeaves, slices.Concat(keyChanges...)), output)
 	})
 	if err != nil {
 		return err
@@ -243,12 +251,12 @@ func (w *nodeWorker) runStages(ctx context.Context) error {
 	}
 	pendingPath := filepath.Join(w.Directory, pendingConfigName)
 	// The summary is random, so that the coordinator can tell a repeated task.
-	_, err = runStage(ctx, w, stageStore, func(ctx context.Context, _ int, _ *taskOutput, _ string) (string, error) {
+	_, err = runStage(ctx, w, stageStore, func(ctx context.Context, _ int, _ *taskOutput, temporaryDirectory string) (string, error) {
 		// The rename commits the store. After it the node may have run, so its store is never written again.
 		if _, err := os.Stat(pendingPath); errors.Is(err, fs.ErrNotExist) {
 			return rand.Text(), durable.SyncDirectory(w.Directory)
 		}
-		if err := w.writeStore(ctx, replayed, report.StartTimestamp); err != nil {
+		if err := w.writeStore(ctx, replayed, report.StartTimestamp, temporaryDirectory); err != nil {
 			return "", err
 		}
 		return rand.Text(), durable.Rename(pendingPath, filepath.Join(w.Directory, configName))

@@ -58,6 +58,7 @@ type parallelPlan struct {
 	MinStartTimestamp uint64
 	RangeBytes        int
 	TreeSize          uint64
+	Snapshot          plannedSnapshot
 	// EvidenceBounds has, for each shard, the lowest transfer ID of its evidence rows.
 	EvidenceBounds []uint64
 }
@@ -68,15 +69,27 @@ func (p *parallelPlan) getTailCount() int { return cmp.Or(p.Topology.EvidenceTai
 
 // getSlice returns the bundles that the tasks of shard read from the backup, and whose journal items it has.
 func (p *parallelPlan) getSlice(shard int) verifier.Slice {
-	bundleCount, shardCount := tiles.CountBundles(p.TreeSize), uint64(p.getShardCount())
-	return verifier.Slice{StartBundle: uint64(shard) * bundleCount / shardCount, EndBundle: uint64(shard+1) * bundleCount / shardCount, WorkerCount: readWorkerCount}
+	getStartBundle := func(shard int) uint64 {
+		return p.Snapshot.TreeSize/evidence.BundleSize + uint64(shard)*p.countBundles()/uint64(p.getShardCount())
+	}
+	return verifier.Slice{StartBundle: getStartBundle(shard), EndBundle: getStartBundle(shard + 1), WorkerCount: readWorkerCount}
+}
+
+// countBundles omits those that end by the snapshot.
+func (p *parallelPlan) countBundles() uint64 {
+	return tiles.CountBundles(p.TreeSize) - p.Snapshot.TreeSize/evidence.BundleSize
+}
+
+// getHashBound returns the lowest value of the two key bytes that selects shard.
+func (p *parallelPlan) getHashBound(shard int) int {
+	return (shard*hashPrefixCount + p.getShardCount() - 1) / p.getShardCount()
 }
 
 // divideLog chooses the shards such that most evidence rows stay on the node that reads them.
 func (p *parallelPlan) divideLog(ctx context.Context, export *tiles.Snapshot) error {
 	nodeCount := uint64(len(p.Topology.Nodes))
-	shardCount := nodeCount * max(minShardsPerNode, p.TreeSize/nodeCount/recordsPerShard)
-	p.EvidenceBounds = make([]uint64, max(1, min(shardCount, hashPrefixCount, tiles.CountBundles(p.TreeSize))))
+	shardCount := nodeCount * max(minShardsPerNode, (p.TreeSize-p.Snapshot.TreeSize)/nodeCount/recordsPerShard)
+	p.EvidenceBounds = make([]uint64, max(1, min(shardCount, hashPrefixCount, p.countBundles())))
 	shard := 0
 	return tiles.RunPipeline(ctx, 1, uint64(p.getShardCount()), 4*readWorkerCount, func(index uint64) func() (uint64, error) {
 		return func() (uint64, error) {
@@ -119,7 +132,7 @@ func (p *parallelPlan) listSpans(shard int) (spans []storage.Span) {
 	archiveBounds := [][]byte{keyspace.GetArchiveStartKey(), keyspace.AppendArchiveKey(nil, keyspace.TableRequest.GetStartKey()), keyspace.TableJournal.GetEndKey()}
 	for tableIndex, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
 		getBound := func(index int) []byte {
-			return binary.BigEndian.AppendUint16(table.GetStartKey(), uint16((index*hashPrefixCount+shardCount-1)/shardCount))
+			return binary.BigEndian.AppendUint16(table.GetStartKey(), uint16(p.getHashBound(index)))
 		}
 		addSpan(shard, table.GetStartKey(), table.GetEndKey(), getBound)
 		addSpan(shard, archiveBounds[tableIndex], archiveBounds[tableIndex+1], func(index int) []byte { return keyspace.AppendArchiveKey(nil, getBound(index)) })

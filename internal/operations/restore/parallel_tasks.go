@@ -115,38 +115,19 @@ func (w *nodeWorker) verifyShard(ctx context.Context, shard int, keyChanges []ve
 			}
 		}
 	}
-	var journal *sealer.Rebuilder
-	addLeaves := func(tree *evidence.Tree, leaves [][]byte) error {
-		if journal == nil {
-			journal = sealer.NewRebuilder(w.export.Checkpoint, plan.SignedCheckpoint, plan.getTailCount(), plan.IsFork)
-			journal.SkipRecords(*tree, parseKeyChanges(keyChanges, tree.Size))
-		}
-		records := logapply.RecordBatch{Callers: callers}
-		if err := addPage(&records, logreader.Page{StartIndex: tree.Size, Leaves: leaves}, plan.getTailCount()); err != nil {
-			return err
-		}
-		records.AddJournalWrite(journal)
-		return items.addBatch(&records.Writes)
-	}
-	summary.Slice, err = verifier.VerifySlice(ctx, w.export, verifier.SliceOptions{
-		Options: verifier.Options{RootKey: plan.RootKey, EarlierCheckpoint: plan.ReleasedCheckpoint, OriginalCheckpoint: plan.StoredCheckpoint},
-		Slice:   plan.getSlice(shard), KeyChanges: keyChanges, Seed: plan.VerifierSeed, VisitLeaves: addLeaves,
-		VisitEvent: func(keyHash uint32, event []byte) {
-			items.addItem(int(keyHash)%plan.getShardCount(), eventTag, logapply.Operation{Payload: event})
-		},
-	})
-	if err != nil {
-		return summary, cmp.Or(items.err, ctx.Err(), fmt.Errorf("NOT VERIFIED: %w", err))
-	}
-	if journal == nil {
-		err = addLeaves(&evidence.Tree{}, nil) // An empty log has a head too.
+	replay := &logReplay{export: w.export, tailCount: plan.getTailCount(), isFork: plan.IsFork, keyChanges: keyChanges}
+	if w.snapshot == nil {
+		summary.Slice, err = w.verifySlice(ctx, replay, &items, callers)
+	} else {
+		replay.snapshot = getPosition(w.snapshot)
+		err = w.shuffleVerifiedRecords(ctx, replay, &items, callers)
 	}
 	if err = cmp.Or(err, items.writeBlocks()); err != nil {
 		return summary, err
 	}
 	summary.BusiestShard = slices.Index(items.accountWriteCounts, slices.Max(items.accountWriteCounts))
 	items.streamPrefix, summary.Callers = requestsStream, slices.Sorted(maps.Keys(callers))
-	requests := source{VerifyOptions: VerifyOptions{Store: w.Store}, manifest: plan.Manifest}
+	requests := source{VerifyOptions: VerifyOptions{Store: w.Store}, manifest: plan.Manifest, report: Report{FromSnapshotTimestamp: plan.Snapshot.CutoffTimestamp}}
 	if requests.manifest.Previous = ""; shard == 0 {
 		err = requests.visitRequests(ctx, plan.getTailCount(), items.addBatch)
 	}
@@ -162,14 +143,35 @@ func (w *nodeWorker) verifyShard(ctx context.Context, shard int, keyChanges []ve
 	return summary, cmp.Or(err, items.writeBlocks())
 }
 
-// parseKeyChanges returns the changes before endIndex. The task that has a malformed one fails.
-func parseKeyChanges(leaves []verifier.IndexedLeaf, endIndex uint64) (changes []*evidence.KeyChange) {
-	for _, indexed := range leaves {
-		if leaf, err := evidence.ParseLeaf(indexed.Data); err == nil && indexed.Index < endIndex {
-			changes = append(changes, leaf.KeyChange)
+func (w *nodeWorker) verifySlice(ctx context.Context, replay *logReplay, items *shuffler, callers map[string]bool) (verifier.SliceReport, error) {
+	var journal *sealer.Rebuilder
+	addLeaves := func(tree *evidence.Tree, leaves [][]byte) error {
+		if journal == nil {
+			journal = replay.newJournal(*tree)
 		}
+		records, err := replay.decodePage(logreader.Page{StartIndex: tree.Size, Leaves: leaves})
+		if err != nil {
+			return err
+		}
+		maps.Copy(callers, records.Callers)
+		records.AddJournalWrite(journal)
+		return items.addBatch(&records.Writes)
 	}
-	return changes
+	plan := w.plan
+	report, err := verifier.VerifySlice(ctx, w.export, verifier.SliceOptions{
+		Options: verifier.Options{RootKey: plan.RootKey, EarlierCheckpoint: plan.ReleasedCheckpoint, OriginalCheckpoint: plan.StoredCheckpoint},
+		Slice:   plan.getSlice(items.ownShard), KeyChanges: replay.keyChanges, Seed: plan.VerifierSeed, VisitLeaves: addLeaves,
+		VisitEvent: func(keyHash uint32, event []byte) {
+			items.addItem(int(keyHash)%plan.getShardCount(), eventTag, logapply.Operation{Payload: event})
+		},
+	})
+	if err != nil {
+		return report, cmp.Or(items.err, ctx.Err(), fmt.Errorf("NOT VERIFIED: %w", err))
+	}
+	if journal == nil {
+		err = addLeaves(&evidence.Tree{}, nil) // An empty log has a head too.
+	}
+	return report, err
 }
 
 // replaySummary is the summary of a task of stageReplay.
@@ -194,6 +196,11 @@ func (w *nodeWorker) replayShard(ctx context.Context, shard int, startTimestamp 
 	}
 	defer func() { err = errors.Join(err, staged.CloseEngine()) }()
 	staged.SetJournalOffset(w.plan.getSlice(shard).StartBundle)
+	if w.snapshot != nil {
+		if err := w.seedShard(ctx, shard, staged); err != nil {
+			return summary, err
+		}
+	}
 	shardCount := w.plan.getShardCount()
 	selectStream := func(index int) (task, string) {
 		return task{stageVerify, index % shardCount}, [...]string{recordsStream, requestsStream}[index/shardCount] + strconv.Itoa(shard)
@@ -223,10 +230,13 @@ func (w *nodeWorker) replayShard(ctx context.Context, shard int, startTimestamp 
 	}
 	// Every shard archives, so that the parts of a hot range have one archive state, and rows in one column.
 	if err == nil {
-		err = staged.ArchiveTables(ctx, startTimestamp, func(startKey []byte, _ uint64) bool { return isHotKey(startKey) })
+		err = staged.ArchiveTables(ctx, startTimestamp, selectHotTables)
 	}
 	if err == nil {
 		err = staged.FinishWrites(startTimestamp)
+	}
+	if err == nil && w.snapshot != nil {
+		err = writePrefixesStream(staged, output)
 	}
 	if err != nil {
 		return summary, err
@@ -243,7 +253,7 @@ func (w *nodeWorker) replayShard(ctx context.Context, shard int, startTimestamp 
 }
 
 // writeStore writes this node's replicas from the parts of all shards.
-func (w *nodeWorker) writeStore(ctx context.Context, replayed []replaySummary, startTimestamp uint64) error {
+func (w *nodeWorker) writeStore(ctx context.Context, replayed []replaySummary, startTimestamp uint64, temporaryDirectory string) error {
 	var parts []rangePart
 	var splitKeys [][]byte
 	for shard, summary := range replayed {
@@ -289,6 +299,10 @@ func (w *nodeWorker) writeStore(ctx context.Context, replayed []replaySummary, s
 		}
 		return group.Wait()
 	})
+	if err == nil && w.snapshot != nil {
+		keys := keyIndexBuilder{w.snapshot, w.newReplayedKeySource(ctx), startTimestamp, temporaryDirectory}
+		err = keys.writeIndex(ctx, vfs.Default, w.settings.DataDirectory, own)
+	}
 	if err != nil {
 		return err
 	}

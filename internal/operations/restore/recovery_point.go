@@ -24,12 +24,12 @@ import (
 
 // overlayStore reads the files that it lacks from base, which it never changes.
 type overlayStore struct {
-	tiles.Directory
+	tiles.Store
 	base tiles.Store
 }
 
 func (s overlayStore) ReadFile(path string) ([]byte, error) {
-	content, err := s.Directory.ReadFile(path)
+	content, err := s.Store.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.base.ReadFile(path)
 	}

@@ -78,7 +78,8 @@ type Target struct {
 type Content struct {
 	// SplitKeys are those of placement.BootstrapOptions.
 	SplitKeys [][]byte
-	ReadRange multiraft.ReadInitialRange
+	// WriteStore writes the data directory of one node. It may be called concurrently.
+	WriteStore func(fs vfs.FS, dataDirectory string, manifest multiraft.Manifest) error
 	// Identities is that of kaldenv1.PrepareBackupResponse. It is empty for a backup of format 1.
 	Identities []byte
 	// Callers lists the identities that have posted a transfer.
@@ -106,7 +107,7 @@ func CreateCluster(ctx context.Context, options Options, target Target) (*Report
 // openRestorableSource sets o.RootKey, and makes the checks that precede the work of a local or parallel restore.
 func (o *Options) openRestorableSource(ctx context.Context, restoreID, workDirectory string) (*source, error) {
 	o.RootKey = evidence.GetPublicKey(o.RootPrivateKey)
-	backup, err := openSource(o.VerifyOptions, workDirectory)
+	backup, err := openSource(ctx, o.VerifyOptions, workDirectory)
 	if err != nil || o.AllowsFork {
 		return backup, err
 	}
@@ -157,16 +158,40 @@ func buildCluster(ctx context.Context, backup *source, options Options, target T
 	}
 	backup.report.StartTimestamp = options.computeStartTimestamp(backup)
 	rangeBytes := cmp.Or(options.RangeBytes, defaultRangeBytes)
-	if err := staged.ArchiveHistory(ctx, rangeBytes, backup.report.StartTimestamp); err != nil {
+	if err := options.archiveRows(ctx, backup, staged, rangeBytes); err != nil {
 		return err
 	}
 	if err := staged.FinishWrites(backup.report.StartTimestamp); err != nil {
 		return err
 	}
+	keys := keyIndexBuilder{backup.snapshot, newStagedKeySource(staged), backup.report.StartTimestamp, target.WorkDirectory}
 	return target.WriteCluster(Content{
-		SplitKeys: staged.ListSplitKeys(rangeBytes), ReadRange: staged.ReadRange,
-		Identities: backup.manifest.Identities, Callers: slices.Sorted(maps.Keys(backup.callers)),
+		SplitKeys: staged.ListSplitKeys(rangeBytes), Identities: backup.manifest.Identities, Callers: slices.Sorted(maps.Keys(backup.callers)),
+		WriteStore: func(fs vfs.FS, dataDirectory string, manifest multiraft.Manifest) error {
+			if err := multiraft.WritePrefilledStore(ctx, fs, dataDirectory, manifest, staged.ReadRange, options.Fail); err != nil || backup.snapshot == nil {
+				return err
+			}
+			return keys.writeIndex(ctx, fs, dataDirectory, manifest)
+		},
 	})
+}
+
+// archiveRows always archives after a snapshot, so that the hot ranges get a purged bound above its cutoff.
+func (o *Options) archiveRows(ctx context.Context, backup *source, staged *logapply.Staging, rangeBytes int) error {
+	if backup.snapshot == nil {
+		return staged.ArchiveHistory(ctx, rangeBytes, backup.report.StartTimestamp)
+	}
+	history, err := backup.describeHistory(o)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(storeHistory(staged, history), staged.ArchiveTables(ctx, backup.report.StartTimestamp, selectHotTables))
+}
+
+func selectHotTables(startKey []byte, _ uint64) bool { return isHotKey(startKey) }
+
+func (o *Options) newSigner() *evidence.Signer {
+	return evidence.CertifyKey(o.RootPrivateKey, o.CheckpointKey, evidence.PurposeCheckpoints, "restore")
 }
 
 // signExport signs a checkpoint that alignExport has changed, or that is older than a released one of the same tree.
@@ -180,8 +205,7 @@ func (o *Options) signExport(backup *source) (err error) {
 	export := backup.export
 	timestamp := max(export.Checkpoint.Timestamp, backup.manifest.ReleaseLimit, released.Timestamp)
 	if backup.highestTimestamp = max(backup.highestTimestamp, timestamp); export.SignedCheckpoint == nil || export.Checkpoint.Timestamp < timestamp {
-		signer := evidence.CertifyKey(o.RootPrivateKey, o.CheckpointKey, evidence.PurposeCheckpoints, "restore")
-		export.SignedCheckpoint = signer.SignCheckpoint(export.Checkpoint.TreeSize, export.Checkpoint.RootHash, timestamp)
+		export.SignedCheckpoint = o.newSigner().SignCheckpoint(export.Checkpoint.TreeSize, export.Checkpoint.RootHash, timestamp)
 		export.Checkpoint, err = evidence.OpenCheckpoint(export.SignedCheckpoint, o.RootKey)
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,10 +21,12 @@ import (
 	"github.com/kalden/kalden/internal/domain/logapply"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
+	"github.com/kalden/kalden/internal/operations/statesnapshot"
 )
 
 // VerifyOptions selects a backup and what it is checked against.
 type VerifyOptions struct {
+	SnapshotOptions
 	Store objectstore.Store
 	// RootKey is the bank's public key.
 	RootKey ed25519.PublicKey
@@ -49,6 +52,8 @@ type Report struct {
 	IsAttested bool `json:"is_attested"`
 	// StartTimestamp is the timestamp above which a restored cluster starts.
 	StartTimestamp uint64 `json:"start_timestamp,string,omitempty"`
+	// FromSnapshotTimestamp is the cutoff of the state snapshot at which the reading began, or zero.
+	FromSnapshotTimestamp uint64 `json:"from_snapshot_timestamp,string,omitempty"`
 }
 
 // source is one state of a backup.
@@ -69,6 +74,9 @@ type source struct {
 	report        Report
 	// keys is set by verifyExport.
 	keys []verifier.KeySummary
+	// snapshot is nil if the whole log is read. It is the last of catalog.
+	snapshot *statesnapshot.Snapshot
+	catalog  statesnapshot.Catalog
 	// callers holds the identities of the replayed transfers.
 	callers map[string]bool
 	// comparesRemoteTiles makes downloadExport check the stored hash tiles, which only a parallel restore needs.
@@ -79,7 +87,7 @@ type source struct {
 
 // Verify checks everything that a restore reads, and changes nothing. It writes temporary files to workDirectory.
 func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*Report, error) {
-	backup, err := openSource(options, workDirectory)
+	backup, err := openSource(ctx, options, workDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -90,10 +98,7 @@ func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*
 	backup.comparesRemoteTiles = true
 	if err = backup.prepareExport(ctx); err == nil {
 		var requestsErr error
-		err = backup.verifyExport(ctx, verifier.Options{
-			ReportProgress: func(recordCount, treeSize uint64) {
-				options.ReportProgress("verifying", int64(recordCount), int64(treeSize))
-			},
+		err = backup.verifyWithProgress(ctx, verifier.Options{
 			// A restore finds a request with two outcomes in its replay.
 			ListUncommittedDigests: func(addDigest func([evidence.DigestSize]byte) error) error {
 				backup.visitDigest = addDigest
@@ -112,12 +117,9 @@ func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*
 	return &backup.report, nil
 }
 
-func openSource(options VerifyOptions, workDirectory string) (_ *source, err error) {
+func openSource(ctx context.Context, options VerifyOptions, workDirectory string) (_ *source, err error) {
 	s := &source{VerifyOptions: options, workDirectory: workDirectory, callers: map[string]bool{}}
-	if s.manifest, err = backupformat.ReadManifest(s.Store); err != nil {
-		return nil, err
-	}
-	if s.export, err = tiles.OpenSnapshot(s.Store, s.RootKey); err != nil {
+	if err := s.readManifest(); err != nil {
 		return nil, err
 	}
 	s.storedCheckpoint = s.export.SignedCheckpoint
@@ -125,7 +127,10 @@ func openSource(options VerifyOptions, workDirectory string) (_ *source, err err
 	if timestamp < s.manifest.Timestamp {
 		return nil, fmt.Errorf("file %s has timestamp=%d, which is older than the manifest's %d", tiles.CheckpointPath, timestamp, s.manifest.Timestamp)
 	}
-	if s.attested, err = checkAttestation(&s.manifest, &options, s.export.Checkpoint, 0); err != nil {
+	if err := s.selectSnapshot(ctx); err != nil {
+		return nil, err
+	}
+	if s.attested, err = checkAttestation(&s.manifest, &options, s.export.Checkpoint, s.report.FromSnapshotTimestamp); err != nil {
 		return nil, s.addSealedOnlyAdvice(err)
 	}
 	s.report.IsAttested = s.attested.Timestamp != 0
@@ -171,9 +176,10 @@ func (s tileComparingStore) WriteFile(path string, content []byte) error {
 	return s.Directory.WriteFile(path, content)
 }
 
-// downloadExport copies a remote log, which would otherwise be read twice and one bundle at a time.
+// downloadExport copies a remote log, which would otherwise be read twice and one bundle at a time. It leaves one of which
+// only the end is needed.
 func (s *source) downloadExport(ctx context.Context) error {
-	if !s.Store.IsRemote() {
+	if !s.Store.IsRemote() || s.snapshot != nil {
 		return nil
 	}
 	local := tiles.Directory(filepath.Join(s.workDirectory, "export"))
@@ -196,11 +202,29 @@ func (s *source) downloadExport(ctx context.Context) error {
 	return err
 }
 
+// verifyWithProgress is verifyExport without a replay beside it, which would check the snapshot's accounts.
+func (s *source) verifyWithProgress(ctx context.Context, options verifier.Options) error {
+	options.ReportProgress = func(recordCount, treeSize uint64) { s.ReportProgress("verifying", int64(recordCount), int64(treeSize)) }
+	if s.snapshot != nil {
+		if err := s.snapshot.VisitAccounts(ctx, func(*verifier.Account) error { return nil }); err != nil {
+			return fmt.Errorf("NOT VERIFIED: %w", err)
+		}
+	}
+	return s.verifyExport(ctx, options)
+}
+
+func (s *source) verifyRecords(ctx context.Context, options verifier.Options) (*verifier.Report, error) {
+	if s.snapshot != nil {
+		return s.snapshot.VerifyLaterRecords(ctx, s.export, s.catalog.KeyID, options)
+	}
+	return verifier.VerifySnapshot(ctx, s.export, options)
+}
+
 // verifyExport adds the keys and the directory of s to options.
 func (s *source) verifyExport(ctx context.Context, options verifier.Options) error {
 	options.RootKey, options.TemporaryDirectory = s.RootKey, s.workDirectory
 	options.EarlierCheckpoint, options.OriginalCheckpoint = s.ReleasedCheckpoint, s.storedCheckpoint
-	verified, err := verifier.VerifySnapshot(ctx, s.export, options)
+	verified, err := s.verifyRecords(ctx, options)
 	if err != nil {
 		return fmt.Errorf("NOT VERIFIED: %w", err)
 	}
@@ -211,8 +235,13 @@ func (s *source) verifyExport(ctx context.Context, options verifier.Options) err
 	return err
 }
 
-// visitRequests passes the writes of the refusals and cancellations to visit, one segment at a time.
+// visitRequests passes the writes of the refusals and cancellations after the snapshot to visit, one segment at a time.
 func (s *source) visitRequests(ctx context.Context, tailCount int, visit func(*logapply.Batch) error) error {
+	return s.visitRequestsIn(ctx, backupformat.Interval{Min: s.report.FromSnapshotTimestamp + 1, Max: math.MaxUint64}, tailCount, visit)
+}
+
+// visitRequestsIn selects the sealed ones by their start timestamps.
+func (s *source) visitRequestsIn(ctx context.Context, selected backupformat.Interval, tailCount int, visit func(*logapply.Batch) error) error {
 	visitSegment := func(requests []*kaldenv1.UncommittedRequest) error {
 		var writes logapply.Batch
 		for _, request := range requests {
@@ -231,13 +260,7 @@ func (s *source) visitRequests(ctx context.Context, tailCount int, visit func(*l
 		}
 		return visit(&writes)
 	}
-	err := s.manifest.VisitSegments(ctx, s.Store, func(content []byte) error {
-		var segment kaldenv1.ScanUncommittedRequestsResponse
-		if err := proto.Unmarshal(content, &segment); err != nil {
-			return err
-		}
-		return visitSegment(segment.Requests)
-	})
+	err := s.manifest.VisitRequests(ctx, s.Store, selected, visitSegment)
 	if err == nil {
 		err = s.manifest.Unsealed.VisitSegments(ctx, s.Store, func(content []byte) error {
 			var segment kaldenv1.ScanUnsealedResponse

@@ -3,6 +3,7 @@ package statesnapshot
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,11 +33,21 @@ func (s *Snapshot) VisitAccounts(ctx context.Context, visit func(*verifier.Accou
 
 // visitStoredAccounts checks only the hashes of the files.
 func (s *Snapshot) visitStoredAccounts(ctx context.Context, visit func(*verifier.Account) error) error {
+	return s.VisitAccountSpan(ctx, 0, 1<<32, visit)
+}
+
+// VisitAccountSpan yields the accounts whose IDs have a CRC-32C in [startChecksum, endChecksum). It checks only the hashes of the files.
+func (s *Snapshot) VisitAccountSpan(ctx context.Context, startChecksum, endChecksum uint64, visit func(*verifier.Account) error) error {
 	chunks, err := s.backup.readChunkList(s.AccountsHash)
-	if err != nil {
+	if err != nil || len(chunks) == 0 {
 		return err
 	}
+	// The accounts of one checksum can begin in the previous chunk.
+	if chunks = chunks[:findChunk(chunks, endChecksum-1)+1]; startChecksum > 0 {
+		chunks = chunks[findChunk(chunks, startChecksum-1):]
+	}
 	return visitChunks(ctx, s.backup, chunks, func(rows []row) (accounts []*verifier.Account, err error) {
+		rows = slices.DeleteFunc(rows, func(stored row) bool { return stored.key < startChecksum || stored.key >= endChecksum })
 		accounts = make([]*verifier.Account, len(rows))
 		for index := 0; index < len(rows) && err == nil; index++ {
 			accounts[index], err = verifier.ParseAccount(rows[index].value)

@@ -128,6 +128,14 @@ func (s *Snapshot) ReadControlLeaves(ctx context.Context) (leaves []verifier.Ind
 	return leaves, err
 }
 
+// WithWorkerCount returns a copy of s with another Backup.WorkerCount.
+func (s *Snapshot) WithWorkerCount(workerCount int) *Snapshot {
+	copied := *s
+	copied.backup = new(*s.backup)
+	copied.backup.WorkerCount = workerCount
+	return &copied
+}
+
 // VisitKeyPrefixes yields the ascending, distinct prefixes of run in [startPrefix, endPrefix). visit may keep the slice.
 func (s *Snapshot) VisitKeyPrefixes(ctx context.Context, run KeyRun, startPrefix, endPrefix uint64, visit func(prefixes []uint64) error) error {
 	chunks, err := s.backup.readChunkList(run.Hash)

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/repair"
 )
@@ -9,7 +11,10 @@ import (
 func (s *Store) GetID() protocol.StoreID { return s.id }
 
 // GetDirectory returns the directory that is discarded with the store.
-func (s *Store) GetDirectory() string { return s.options.FS.PathJoin(s.options.Directory, storeName) }
+func (s *Store) GetDirectory() string { return GetStoreDirectory(s.options.FS, s.options.Directory) }
+
+// GetStoreDirectory is Store.GetDirectory for a data directory whose store is not open.
+func GetStoreDirectory(fs vfs.FS, directory string) string { return fs.PathJoin(directory, storeName) }
 
 // ListOtherMembers returns the addresses of the other replicas of a range, if the store runs one.
 func (s *Store) ListOtherMembers(rangeID protocol.RangeID) (addresses []string, isRunning bool) {

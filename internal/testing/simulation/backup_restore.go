@@ -268,7 +268,7 @@ func (r *run) restoreCluster(c *command, restoreID string) (restored restoredClu
 	}, restore.Target{
 		RestoreID: restoreID, WorkDirectory: workDirectory, RowsFS: vfs.NewMem(), TailCount: scenario.Cluster.Bootstrap.TailCount,
 		WriteCluster: func(content restore.Content) (err error) {
-			scenario.Cluster.Bootstrap.SplitKeys, scenario.Cluster.ReadInitialRange = content.SplitKeys, content.ReadRange
+			scenario.Cluster.Bootstrap.SplitKeys, scenario.Cluster.WriteStore = content.SplitKeys, content.WriteStore
 			restored.run, err = newRun(simworld.New(r.random.Uint64()), scenario, nil)
 			return err
 		},

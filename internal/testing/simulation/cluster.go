@@ -4,7 +4,6 @@ package simulation
 
 import (
 	"cmp"
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -49,8 +48,8 @@ type ClusterOptions struct {
 	MemoryBytes int64
 	// KeyIndexBytes is that of node.Options.
 	KeyIndexBytes int64
-	// ReadInitialRange, if not nil, supplies the content of a restored cluster.
-	ReadInitialRange multiraft.ReadInitialRange
+	// WriteStore, if not nil, supplies the content of a restored cluster.
+	WriteStore func(files vfs.FS, dataDirectory string, manifest multiraft.Manifest) error
 	// MachineCount, if set, is the number of hosts that the nodes' addresses share. It must be a multiple of 3.
 	MachineCount int
 	// SyncTime is how long each sync of a file delays its job.
@@ -163,8 +162,8 @@ func NewCluster(world *simworld.World, logger *slog.Logger, options ClusterOptio
 }
 
 func (o *ClusterOptions) writeStore(files vfs.FS, manifest multiraft.Manifest) error {
-	if o.ReadInitialRange != nil {
-		return multiraft.WritePrefilledStore(context.Background(), files, dataDirectory, manifest, o.ReadInitialRange, nil)
+	if o.WriteStore != nil {
+		return o.WriteStore(files, dataDirectory, manifest)
 	}
 	return multiraft.WriteManifest(files, dataDirectory, manifest)
 }

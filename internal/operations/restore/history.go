@@ -1,0 +1,267 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/domain/logapply"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/operations/backupformat"
+	"github.com/kalden/kalden/internal/operations/statesnapshot"
+)
+
+// HistoryOptions configures AttachHistory.
+type HistoryOptions struct {
+	// Only Store, RootKey, AllowsUnattested and ReportProgress apply.
+	VerifyOptions
+	Service kaldenv1.HistoryClient
+	// TemporaryDirectory receives the rows of WorkerCount intervals.
+	TemporaryDirectory string
+	WorkerCount        int
+	MemoryBytes        int64
+	// BytesPerSecond bounds the rows that all workers together send.
+	BytesPerSecond float64
+	// The call attaches the intervals whose number modulo ShardCount is ShardIndex.
+	ShardIndex, ShardCount int
+	// RetryTimeout is the time for which a call is repeated while the cluster is unavailable.
+	RetryTimeout time.Duration
+	Logger       *slog.Logger
+	// Fail is that of storage.Options.
+	Fail func(error)
+}
+
+// historyOrigin is what a restore has verified of its backup. The cluster stores it, so that no other history can be attached.
+type historyOrigin struct {
+	// Snapshots has those before End.
+	Snapshots            []statesnapshot.Entry     `json:"snapshots"`
+	End                  intervalEnd               `json:"end"`
+	RevocationTimestamps map[evidence.KeyID]uint64 `json:"revocation_timestamps"`
+}
+
+// intervalEnd describes the ledger at the cutoff of a snapshot.
+type intervalEnd struct {
+	sealer.SnapshotPosition
+	RootHash tlog.Hash `json:"root_hash"`
+	// UncommittedCount counts the refusals and cancellations.
+	UncommittedCount uint64 `json:"uncommitted_count"`
+}
+
+func newIntervalEnd(snapshot *statesnapshot.Snapshot) intervalEnd {
+	return intervalEnd{
+		SnapshotPosition: getPosition(snapshot), RootHash: snapshot.Tree.ComputeRoot(nil), UncommittedCount: snapshot.RefusalCount + snapshot.CancellationCount,
+	}
+}
+
+// historyAttacher is one call of AttachHistory.
+type historyAttacher struct {
+	HistoryOptions
+	backup        *source
+	snapshots     *statesnapshot.Backup
+	origin        historyOrigin
+	tailCount     int
+	sender        *historySender
+	workDirectory string
+}
+
+// AttachHistory gives a running cluster the history that its restore from a snapshot has omitted. It replays each interval between two
+// snapshots by itself, newest first, and skips what the ranges have. It keeps no state, so any number of calls may run or be killed.
+func AttachHistory(ctx context.Context, options HistoryOptions) (_ *kaldenv1.HistoryStatus, err error) {
+	a := &historyAttacher{HistoryOptions: options, sender: newHistorySender(&options)}
+	described, err := callWithRetries(ctx, a.sender, a.Service.GetHistory, &kaldenv1.GetHistoryRequest{})
+	if err == nil {
+		a.tailCount, err = int(described.TailCount), a.openBackup(described.Origin)
+	}
+	if err != nil {
+		return nil, err
+	}
+	lock, err := a.createWorkDirectory()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(a.workDirectory), lock.Close()) }()
+	a.reportStatus(described.Status)
+	// A further pass finds the pages that a range has lost meanwhile.
+	for hasAttached := true; hasAttached; {
+		if hasAttached, err = a.runPass(ctx); err != nil {
+			return nil, err
+		}
+	}
+	described, err = callWithRetries(ctx, a.sender, a.Service.GetHistory, &kaldenv1.GetHistoryRequest{})
+	return described.GetStatus(), err
+}
+
+// createWorkDirectory first removes those of killed calls, which are not locked.
+func (a *historyAttacher) createWorkDirectory() (*tiles.Lock, error) {
+	prefix := fmt.Sprintf("kalden-history-%d-%d-", a.origin.End.Timestamp, a.ShardIndex)
+	entries, err := os.ReadDir(a.TemporaryDirectory)
+	for _, entry := range entries {
+		if path := filepath.Join(a.TemporaryDirectory, entry.Name()); entry.IsDir() && strings.HasPrefix(entry.Name(), prefix) {
+			if lock, lockErr := tiles.Directory(path).AcquireLock(); lockErr == nil {
+				err = errors.Join(err, os.RemoveAll(path), lock.Close())
+			}
+		}
+	}
+	if err == nil {
+		a.workDirectory, err = os.MkdirTemp(a.TemporaryDirectory, prefix)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("temporary directory: %w", err)
+	}
+	return lockWorkDirectory(a.workDirectory)
+}
+
+func (a *historyAttacher) reportStatus(status *kaldenv1.HistoryStatus) {
+	a.ReportProgress("attaching history", int64(status.AttachedRecordCount), int64(status.RecordCount))
+}
+
+func (a *historyAttacher) openBackup(encodedOrigin []byte) (err error) {
+	a.backup = &source{VerifyOptions: a.VerifyOptions}
+	if err := cmp.Or(json.Unmarshal(encodedOrigin, &a.origin), a.backup.readManifest()); err != nil {
+		return err
+	}
+	var signedCatalog []byte
+	if a.snapshots, signedCatalog, err = a.backup.openSnapshots(); err != nil {
+		return err
+	}
+	catalog, err := a.snapshots.OpenCatalog(signedCatalog)
+	if err != nil {
+		return err
+	}
+	// Another copy of the backup, or a later state of a rehearsal's, may keep fewer snapshots.
+	a.origin.Snapshots = slices.DeleteFunc(a.origin.Snapshots, func(entry statesnapshot.Entry) bool { return !slices.Contains(catalog.Entries, entry) })
+	if treeSize := a.backup.manifest.TreeSize; treeSize < a.origin.End.TreeSize || a.backup.manifest.Timestamp < a.origin.End.Timestamp {
+		return fmt.Errorf("backup %q ends after %d records, before the snapshot with tree_size=%d from which the cluster was restored", a.Store, treeSize, a.origin.End.TreeSize)
+	}
+	a.backup.IsSealedOnly = true
+	attested, err := checkAttestation(&a.backup.manifest, &a.backup.VerifyOptions, a.backup.export.Checkpoint, 0)
+	return cmp.Or(err, checkAttestingKey(&attested, attested.KeyID, a.origin.RevocationTimestamps[attested.KeyID]))
+}
+
+// getBoundary returns the position before the interval with the given number, which is that after the previous one.
+func (a *historyAttacher) getBoundary(number int) sealer.SnapshotPosition {
+	switch {
+	case number == 0:
+		return sealer.SnapshotPosition{}
+	case number > len(a.origin.Snapshots):
+		return a.origin.End.SnapshotPosition
+	}
+	return sealer.SnapshotPosition{Timestamp: a.origin.Snapshots[number-1].CutoffTimestamp, TreeSize: a.origin.Snapshots[number-1].TreeSize}
+}
+
+func (a *historyAttacher) runPass(ctx context.Context) (hasAttached bool, _ error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(a.WorkerCount)
+	wasLacking := make([]bool, len(a.origin.Snapshots)+1)
+	for number := range slices.Backward(wasLacking) {
+		if number%a.ShardCount != a.ShardIndex {
+			continue
+		}
+		group.Go(func() (err error) {
+			start, end := a.getBoundary(number), a.getBoundary(number+1)
+			interval := mvcc.HistoryInterval{Low: start.Timestamp, High: end.Timestamp}
+			if wasLacking[number], err = a.sender.isLacking(ctx, interval); wasLacking[number] {
+				err = a.attachInterval(ctx, number, interval)
+			}
+			if err == nil {
+				err = a.confirmRecords(ctx, start.TreeSize, end.TreeSize)
+			}
+			if err != nil {
+				return fmt.Errorf("records %d to %d: %w", start.TreeSize, end.TreeSize-1, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.Contains(wasLacking, true), err
+}
+
+func (a *historyAttacher) confirmRecords(ctx context.Context, startIndex, endIndex uint64) error {
+	status, err := callWithRetries(ctx, a.sender, a.Service.ConfirmHistory, &kaldenv1.ConfirmHistoryRequest{StartIndex: startIndex, EndIndex: endIndex})
+	if err == nil {
+		a.reportStatus(status)
+	}
+	return err
+}
+
+// attachInterval sends no row before it has verified all.
+func (a *historyAttacher) attachInterval(ctx context.Context, number int, interval mvcc.HistoryInterval) (err error) {
+	directory := filepath.Join(a.workDirectory, fmt.Sprint("interval-", number))
+	staged, err := logapply.OpenStaging(vfs.Default, directory, a.MemoryBytes/int64(a.WorkerCount), a.Fail)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, staged.CloseEngine(), os.RemoveAll(directory)) }()
+	start, end, err := a.openBoundaries(ctx, number)
+	if err == nil {
+		err = a.replayInterval(ctx, start, end, staged)
+	}
+	if err == nil {
+		err = staged.ArchiveTables(ctx, end.Timestamp, selectHotTables)
+	}
+	if err == nil {
+		err = staged.FinishWrites(end.Timestamp)
+	}
+	if err != nil {
+		return err
+	}
+	return a.sender.sendRows(ctx, interval, staged)
+}
+
+func (a *historyAttacher) openBoundaries(ctx context.Context, number int) (start *statesnapshot.Snapshot, end intervalEnd, err error) {
+	if start, end = a.snapshots.NewEmptySnapshot(), a.origin.End; number > 0 {
+		start, err = a.snapshots.OpenSnapshot(ctx, a.origin.Snapshots[number-1])
+	}
+	if err != nil || number == len(a.origin.Snapshots) {
+		return start, end, err
+	}
+	next, err := a.snapshots.OpenSnapshot(ctx, a.origin.Snapshots[number])
+	if err != nil {
+		return nil, end, err
+	}
+	return start, newIntervalEnd(next), nil
+}
+
+// replayInterval checks no signature and no rule, because the signed snapshot at end has the hash of records that passed both.
+func (a *historyAttacher) replayInterval(ctx context.Context, start *statesnapshot.Snapshot, end intervalEnd, staged *logapply.Staging) error {
+	reached := newIntervalEnd(start)
+	if reached.TreeSize > 0 {
+		if err := newSeeder(start, staged, a.tailCount).seedState(ctx); err != nil {
+			return err
+		}
+	}
+	replay, startBundle := logReplay{export: a.backup.export, tailCount: a.tailCount, snapshot: reached.SnapshotPosition}, reached.TreeSize/evidence.BundleSize
+	staged.SetJournalOffset(startBundle)
+	tree, err := replay.replayRecords(ctx, startBundle, end.TreeSize, func(records *logapply.RecordBatch, _ uint64) error { return staged.ApplyBatch(&records.Writes) })
+	if err != nil {
+		return err
+	}
+	requests := source{VerifyOptions: a.VerifyOptions, manifest: a.backup.manifest}
+	requests.manifest.Unsealed = backupformat.UnsealedOutcomes{}
+	if err := requests.visitRequestsIn(ctx, backupformat.Interval{Min: reached.Timestamp + 1, Max: end.Timestamp}, a.tailCount, staged.ApplyBatch); err != nil {
+		return err
+	}
+	if tree.ComputeRoot(nil) != end.RootHash {
+		return fmt.Errorf("NOT VERIFIED: backup %q has another log than that from which the cluster was restored", a.Store)
+	}
+	if count := reached.UncommittedCount + requests.report.RefusalCount + requests.report.CancellationCount; count != end.UncommittedCount {
+		return fmt.Errorf("NOT VERIFIED: backup %q has %d refusals and cancellations up to timestamp=%d, but the snapshot %d", a.Store, count, end.Timestamp, end.UncommittedCount)
+	}
+	return nil
+}
