@@ -178,6 +178,12 @@ func callBackupService(task *eventloop.Task, service *sealer.Sealer, message pro
 		return service.ConfirmBackup(task, request, deadline)
 	case *kaldenv1.SignSnapshotCatalogRequest:
 		return service.SignSnapshotCatalog(task, request, deadline)
+	case *kaldenv1.GetHistoryRequest:
+		return service.GetHistory(task, request, deadline)
+	case *kaldenv1.AttachHistoryRequest:
+		return service.AttachHistory(task, request, deadline)
+	case *kaldenv1.ConfirmHistoryRequest:
+		return service.ConfirmHistory(task, request, deadline)
 	case *kaldenv1.GetBackupAttachmentRequest:
 		return service.GetBackupAttachment(task, request, deadline)
 	default:
