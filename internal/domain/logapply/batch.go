@@ -2,6 +2,7 @@ package logapply
 
 import (
 	"fmt"
+	"math"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -124,8 +125,9 @@ func (b *Batch) AddUncommitted(request *kaldenv1.UncommittedRequest, maxTimestam
 	key := keyspace.AppendRequestKey(nil, row.Digest)
 	b.addWrites(keyspace.TableRequest, mvcc.AppendPrewriteRequest(nil, key, &mvcc.Attempt{StartTimestamp: start}, row.Fingerprint))
 	if request.Cancelled {
+		// The cancellation was stored, so its lookup has covered any period that a snapshot stands for.
 		row.State = mvcc.RequestCancelled
-		b[keyspace.TableRequest] = append(b[keyspace.TableRequest], Operation{mvcc.AppendCancelRequest(nil, key, row.Timestamp, 0), mvcc.StatusFinal})
+		b[keyspace.TableRequest] = append(b[keyspace.TableRequest], Operation{mvcc.AppendCancelRequest(nil, key, row.Timestamp, math.MaxInt64), mvcc.StatusFinal})
 	} else {
 		b.addWrites(keyspace.TableRequest, mvcc.AppendRefuseRequest(nil, key, start, row.Timestamp, row.Reason))
 	}
