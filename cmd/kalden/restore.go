@@ -80,7 +80,6 @@ func newRestoreCommand() *cobra.Command {
 	startTime := command.Flags().Time("start-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 `TIME` after the old cluster's last timestamp, at which new timestamps start (default: computed from the clock)")
 	isParallel := command.Flags().Bool("parallel", false, "leave the work to \"kalden restore-node\" on every node, and wait for them")
-	fromSnapshot := command.Flags().Bool("from-snapshot", false, "restore only the present state, so that the cluster posts before \"kalden restore-history\" has attached the rest")
 	minSnapshotAge := command.Flags().Duration("min-snapshot-age", time.Hour, "take the newest snapshot that is this much older than the recovery point, if there is one")
 	keepsPlan := command.Flags().Bool("keep-plan", false, "finish an interrupted --parallel --allow-fork at its recovery point, although the backup has grown")
 	endorsements := command.Flags().StringToInt64("endorse-until", nil,
@@ -112,7 +111,7 @@ func newRestoreCommand() *cobra.Command {
 		if options.VerifyOptions, err = getOptions(args[0]); err != nil {
 			return err
 		}
-		options.FromSnapshot, options.MinSnapshotAge = *fromSnapshot, *minSnapshotAge
+		options.MinSnapshotAge = *minSnapshotAge
 		if options.RootPrivateKey, err = evidence.ReadPrivateKey(*rootKeyPath); err != nil {
 			return err
 		}

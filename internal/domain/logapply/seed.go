@@ -37,7 +37,7 @@ func (s *Staging) getTable(table keyspace.Table) *stagedTable {
 // SeedAccount adds an account without its entries.
 func (s *Staging) SeedAccount(account *verifier.Account) error {
 	put := ledger.NewPut(&account.Opening)
-	terms := mvcc.Terms{Held: account.Held, Status: mvcc.AccountStatus(account.Status - evidence.StatusOpen)}
+	terms := mvcc.Terms{Held: account.Held, Blocked: account.Blocked, Status: mvcc.AccountStatus(account.Status - evidence.StatusOpen)}
 	if account.AllowNegative != account.Opening.AllowNegative || account.OverdraftLimit != account.Opening.OverdraftLimit {
 		terms.Minimum, terms.HasMinimum = -account.OverdraftLimit, true
 	}

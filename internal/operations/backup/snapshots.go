@@ -35,10 +35,10 @@ type snapshotStep struct {
 	manifest *backupformat.Manifest
 }
 
-// beginStep returns nil while the cluster signs no snapshot, or while a snapshot could rest on refusals that no attestation covers.
+// beginStep returns nil while the backup is partial, while the cluster signs no snapshot, or while a snapshot could rest on refusals that no attestation covers.
 func (w *snapshotWriter) beginStep() *snapshotStep {
 	stored := w.shared.getManifest()
-	if stored == nil || !w.exchange.getView().canSign || len(stored.Attestation) == 0 && (w.shared.canAttest.Load() || checkHasAttestation(stored, w.RootKey) != nil) {
+	if stored == nil || stored.Base.TreeSize != 0 || !w.exchange.getView().canSign || len(stored.Attestation) == 0 && (w.shared.canAttest.Load() || checkHasAttestation(stored, w.RootKey) != nil) {
 		return nil
 	}
 	return &snapshotStep{snapshotWriter: w, manifest: stored, Backup: &statesnapshot.Backup{

@@ -33,6 +33,9 @@ func planSnapshot(ctx context.Context, backup *source, options *Options) (planne
 	if backup.snapshot == nil {
 		return planned, nil
 	}
+	if err := backup.snapshot.VisitAccounts(ctx, func(*verifier.Account) error { return nil }); err != nil {
+		return planned, wrapSnapshotError(err)
+	}
 	if err := backup.verifyWithProgress(ctx, verifier.Options{SkipsStateRoots: true}); err != nil {
 		return planned, err
 	}

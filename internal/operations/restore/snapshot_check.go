@@ -9,6 +9,10 @@ import (
 
 // checkSnapshotFiles precedes the long verification of the log, during which a writer may remove old snapshots.
 func (s *source) checkSnapshotFiles(ctx context.Context) (statesnapshot.Catalog, error) {
+	if s.snapshot != nil {
+		// An empty catalog leaves nothing to recompute.
+		return statesnapshot.Catalog{}, wrapSnapshotError(s.snapshots.CheckFiles(ctx, []statesnapshot.Entry{s.snapshot.GetEntry()}))
+	}
 	snapshots := &statesnapshot.Backup{Store: s.Store, Export: s.export, RootKey: s.RootKey}
 	catalog, err := snapshots.OpenCatalog(s.manifest.Snapshots)
 	if err == nil && catalog.GetNewestTimestamp() != s.manifest.SnapshotTimestamp {

@@ -65,7 +65,7 @@ func (s *source) selectSnapshot(ctx context.Context) error {
 	case s.catalog.Entries[index].CutoffTimestamp > s.manifest.Timestamp:
 		return errors.New("the backup has completed no round after the cutoff of its state snapshot")
 	}
-	s.catalog.Entries = s.catalog.Entries[:index+1]
+	s.snapshots, s.catalog.Entries = snapshots, s.catalog.Entries[:index+1]
 	if s.snapshot, err = snapshots.OpenSnapshot(ctx, s.catalog.Entries[index]); err != nil {
 		return fmt.Errorf("NOT VERIFIED: %w", err)
 	}

@@ -75,8 +75,9 @@ type source struct {
 	// keys is set by verifyExport.
 	keys []verifier.KeySummary
 	// snapshot is nil if the whole log is read. It is the last of catalog.
-	snapshot *statesnapshot.Snapshot
-	catalog  statesnapshot.Catalog
+	snapshot  *statesnapshot.Snapshot
+	catalog   statesnapshot.Catalog
+	snapshots *statesnapshot.Backup
 	// callers holds the identities of the replayed transfers.
 	callers map[string]bool
 	// comparesRemoteTiles makes downloadExport check the stored hash tiles, which only a parallel restore needs.
@@ -202,14 +203,9 @@ func (s *source) downloadExport(ctx context.Context) error {
 	return err
 }
 
-// verifyWithProgress is verifyExport without a replay beside it, which would check the snapshot's accounts.
+// verifyWithProgress is verifyExport without a replay beside it, which would report the progress.
 func (s *source) verifyWithProgress(ctx context.Context, options verifier.Options) error {
 	options.ReportProgress = func(recordCount, treeSize uint64) { s.ReportProgress("verifying", int64(recordCount), int64(treeSize)) }
-	if s.snapshot != nil {
-		if err := s.snapshot.VisitAccounts(ctx, func(*verifier.Account) error { return nil }); err != nil {
-			return fmt.Errorf("NOT VERIFIED: %w", err)
-		}
-	}
 	return s.verifyExport(ctx, options)
 }
 

@@ -153,7 +153,7 @@ func (c *snapshotRestoreTest) writeSnapshots(target *location) {
 	}
 	require.NoError(c.t, err)
 	hash, err := snapshots.WriteCatalog(catalog)
-	manifest.Snapshots = c.checkpointSigner.SignSnapshotCatalog(hash)
+	manifest.Snapshots, manifest.SnapshotTimestamp = c.checkpointSigner.SignSnapshotCatalog(hash), catalog.GetNewestTimestamp()
 	require.NoError(c.t, errors.Join(err, manifest.WriteToStore(target)))
 }
 
