@@ -62,3 +62,8 @@ func TestStateSnapshotsInADirectory(t *testing.T) {
 	t.Parallel()
 	checkStateSnapshots(t, t.TempDir())
 }
+
+func TestRestoreFromSnapshotWithADirectory(t *testing.T) {
+	t.Parallel()
+	checkRestoreFromSnapshot(t, t.TempDir())
+}

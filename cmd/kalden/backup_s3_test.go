@@ -203,3 +203,8 @@ func TestStateSnapshotsWithS3(t *testing.T) {
 		return store
 	})
 }
+
+func TestRestoreFromSnapshotWithS3(t *testing.T) {
+	t.Parallel()
+	checkRestoreFromSnapshot(t, "s3://snapshot-restore/bank", "--s3-endpoint="+createBucket(t, "snapshot-restore").Endpoint)
+}

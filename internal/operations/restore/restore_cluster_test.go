@@ -4,7 +4,9 @@ package restore_test
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,24 +16,35 @@ import (
 	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/operations/restore"
 )
 
 // The ranges are so small that they divide one account's archived entries, each tail and the journal.
 func TestRestoredClusterContinuesALedgerFromTheFuture(t *testing.T) {
 	t.Parallel()
 	for _, isParallel := range []bool{false, true} {
-		t.Run(fmt.Sprint("is_parallel=", isParallel), func(t *testing.T) {
-			t.Parallel()
-			testRestoredCluster(t, isParallel)
-		})
+		for _, fromSnapshot := range []bool{false, true} {
+			t.Run(fmt.Sprint("is_parallel=", isParallel, ",from_snapshot=", fromSnapshot), func(t *testing.T) {
+				t.Parallel()
+				testRestoredCluster(t, isParallel, fromSnapshot)
+			})
+		}
 	}
 }
 
-func testRestoredCluster(t *testing.T, isParallel bool) {
+func testRestoredCluster(t *testing.T, isParallel, fromSnapshot bool) {
 	old := backuptest.NewCluster(50)
-	old.AddTransfers(3600)
+	for range 3 {
+		if fromSnapshot {
+			old.AddStateRoot()
+		}
+		old.AddTransfers(1200)
+	}
 	old.AddCancellation("cancelled")
 	options := old.NewRestoreOptions(t, old.WriteBackup(t))
+	if options.FromSnapshot = fromSnapshot; fromSnapshot {
+		writeSnapshots(t, old, options.Store)
+	}
 	topology, releasePorts := reserveTopology(t)
 	options.Topology, options.RangeBytes, options.MemoryBytes = topology, 8<<10, 4<<20
 	var err error
@@ -54,6 +67,13 @@ func testRestoredCluster(t *testing.T, isParallel bool) {
 	result := cluster.PostTransfer(t.Context(), transfer)
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome)
 	require.Greater(t, result.TransferId, old.Timestamp)
+	if fromSnapshot {
+		_, err := restore.AttachHistory(t.Context(), restore.HistoryOptions{
+			VerifyOptions: old.NewVerifyOptions(options.Store), Service: kaldenv1.NewHistoryClient(cluster), TemporaryDirectory: t.TempDir(),
+			WorkerCount: 3, ShardCount: 1, MemoryBytes: 48 << 20, BytesPerSecond: 1 << 30, RetryTimeout: time.Minute, Logger: slog.Default(),
+		})
+		require.NoError(t, err)
+	}
 	statement, err := cluster.Ledger.ListEntries(t.Context(), &kaldenv1.ListEntriesRequest{Id: backuptest.GetAccountID(0), PageSize: 1000})
 	require.NoError(t, err)
 	require.Len(t, statement.Entries, 901)
@@ -77,6 +97,9 @@ func testRestoredCluster(t *testing.T, isParallel bool) {
 	require.NoError(t, err)
 	require.Empty(t, report.Problems)
 	require.EqualValues(t, 7202, report.EntryCount)
+	if fromSnapshot {
+		return // The ranges of the history split only at the size that placement has.
+	}
 	status, err := cluster.Admin.GetStatus(t.Context(), &kaldenv1.GetStatusRequest{})
 	require.NoError(t, err)
 	require.Greater(t, status.RangeCount, uint32(100))

@@ -21,6 +21,7 @@ import (
 	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/operations/restore"
 	"github.com/kalden/kalden/internal/replication/storage"
@@ -218,6 +219,28 @@ func BenchmarkRestore(b *testing.B) {
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(old.Tree.Size)*float64(b.N)/b.Elapsed().Seconds(), "records/s")
+}
+
+func writeSnapshots(t testing.TB, old *backuptest.Cluster, store objectstore.Store) {
+	_, err := old.NewWriter(store).RunOnce(t.Context(), 0)
+	require.NoError(t, err)
+}
+
+// BenchmarkSnapshotRestore is BenchmarkRestore from a snapshot, after which each account has had another transfer.
+func BenchmarkSnapshotRestore(b *testing.B) {
+	old := backuptest.NewCluster(*benchmarkAccountCount)
+	old.AddTransfers(*benchmarkTransferCount)
+	old.AddStateRoot()
+	old.AddTransfers(*benchmarkAccountCount)
+	store := old.WriteBackup(b)
+	writeSnapshots(b, old, store)
+	old.Leaves = nil
+	for b.Loop() {
+		options := old.NewRestoreOptions(b, store)
+		options.AllowsFork, options.FromSnapshot, options.MemoryBytes = true, true, 2<<30
+		_, err := backuptest.RunRestore(b.Context(), options)
+		require.NoError(b, err)
+	}
 }
 
 func TestFirstRestoredCheckpointIsNotOlderThanAReleasedOne(t *testing.T) {
