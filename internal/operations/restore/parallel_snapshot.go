@@ -39,6 +39,9 @@ func planSnapshot(ctx context.Context, backup *source, options *Options) (planne
 	if err := backup.verifyWithProgress(ctx, verifier.Options{SkipsStateRoots: true}); err != nil {
 		return planned, err
 	}
+	if err := backup.checkTreeEdge(ctx); err != nil {
+		return planned, err
+	}
 	planned = plannedSnapshot{Entry: backup.snapshot.GetEntry(), Report: backup.report, Callers: backup.snapshot.Callers}
 	planned.History, err = backup.describeHistory(options)
 	return planned, err

@@ -24,6 +24,18 @@ func (s *source) checkSnapshotFiles(ctx context.Context) (statesnapshot.Catalog,
 	return catalog, wrapSnapshotError(err)
 }
 
+// checkTreeEdge reads the files before s.snapshot that a restore needs and verifyExport omits. It follows prepareExport.
+func (s *source) checkTreeEdge(ctx context.Context) error {
+	if s.snapshot == nil {
+		return nil
+	}
+	_, err := s.readBaseTiles()
+	if err == nil {
+		err = visitEdgeItems(ctx, s.export, getPosition(s.snapshot), func(uint64, []byte) {})
+	}
+	return wrapSnapshotError(err)
+}
+
 // recomputeSnapshots follows verifyExport.
 func (s *source) recomputeSnapshots(ctx context.Context, catalog statesnapshot.Catalog) error {
 	err := statesnapshot.CheckCatalogKey(catalog.KeyID, s.keys)

@@ -65,17 +65,22 @@ func (s *seeder) seedCluster(ctx context.Context, export *tiles.Snapshot, contro
 	if err := s.seedRecords(controlLeaves); err != nil || !s.isSelected(sealer.GetJournalKey()) {
 		return err
 	}
-	// An item has the hashes of the subtrees that end with its bundle, so these items are the right edge of the tree.
-	for count := s.snapshot.Tree.Size / evidence.BundleSize; count > 0; count -= 1 << bits.TrailingZeros64(count) {
+	return visitEdgeItems(ctx, export, getPosition(s.snapshot), s.target.SeedJournalItem)
+}
+
+// visitEdgeItems yields the journal items that have the right edge of the tree of a snapshot. An item has the hashes of the subtrees
+// that end with its bundle.
+func visitEdgeItems(ctx context.Context, export *tiles.Snapshot, snapshot sealer.SnapshotPosition, visit func(bundleIndex uint64, item []byte)) error {
+	replay := logReplay{export: export, tailCount: 1, snapshot: snapshot}
+	for count := snapshot.TreeSize / evidence.BundleSize; count > 0; count -= 1 << bits.TrailingZeros64(count) {
 		reader, err := logreader.NewExport(export).NewReader((count - 1) * evidence.BundleSize)
 		if err != nil {
 			return err
 		}
-		replay := logReplay{export: export, tailCount: s.tailCount, snapshot: getPosition(s.snapshot)}
 		journal := replay.newJournal(reader.Cursor.Clone())
 		if err := logreader.ReadPages(ctx, reader, count*evidence.BundleSize, replay.decodePage, func(records *logapply.RecordBatch, _ logreader.Cursor) error {
 			for _, item := range records.BuildJournalItems(journal) {
-				s.target.SeedJournalItem(count-1, item)
+				visit(count-1, item)
 			}
 			return nil
 		}); err != nil {
@@ -85,13 +90,10 @@ func (s *seeder) seedCluster(ctx context.Context, export *tiles.Snapshot, contro
 	return nil
 }
 
-// describeHistory returns what the new cluster stores about the records before s.snapshot. It follows verifyExport.
-func (s *source) describeHistory(options *Options) (*sealer.History, error) {
-	tree, cutoff := &s.snapshot.Tree, s.snapshot.CutoffTimestamp
-	base := backupformat.BaseExport{
-		Base: backupformat.Base{Timestamp: cutoff, TreeSize: tree.Size}, SignedCheckpoint: options.newSigner().SignCheckpoint(tree.Size, tree.ComputeRoot(nil), cutoff),
-	}
+// readBaseTiles returns backupformat.BaseExport.PartialTiles for s.snapshot.
+func (s *source) readBaseTiles() (partialTiles [][]byte, _ error) {
 	var covered evidence.Tree
+	tree := &s.snapshot.Tree
 	for _, tile := range slices.Backward(tiles.ListPartialTiles(tree.Size)) {
 		stored := tile
 		stored.Width = tiles.GetBundle(tile.Index, s.export.Checkpoint.TreeSize>>(tile.Level*evidence.BundleHeight)).Width
@@ -102,10 +104,22 @@ func (s *source) describeHistory(options *Options) (*sealer.History, error) {
 		for _, hash := range hashes[:tile.Width] {
 			covered.AppendSubtree(tile.Level*evidence.BundleHeight, hash, nil)
 		}
-		base.PartialTiles = slices.Insert(base.PartialTiles, 0, tiles.EncodeHashes(hashes[:tile.Width]))
+		partialTiles = slices.Insert(partialTiles, 0, tiles.EncodeHashes(hashes[:tile.Width]))
 	}
 	if !slices.Equal(covered.Subtrees, tree.Subtrees) {
-		return nil, fmt.Errorf("NOT VERIFIED: the hash tiles of the first %d records are not those of the state snapshot", tree.Size)
+		return nil, fmt.Errorf("the hash tiles of the first %d records are not those of the state snapshot", tree.Size)
+	}
+	return partialTiles, nil
+}
+
+// describeHistory returns what the new cluster stores about the records before s.snapshot. It follows verifyExport.
+func (s *source) describeHistory(options *Options) (_ *sealer.History, err error) {
+	tree, cutoff := &s.snapshot.Tree, s.snapshot.CutoffTimestamp
+	base := backupformat.BaseExport{
+		Base: backupformat.Base{Timestamp: cutoff, TreeSize: tree.Size}, SignedCheckpoint: options.newSigner().SignCheckpoint(tree.Size, tree.ComputeRoot(nil), cutoff),
+	}
+	if base.PartialTiles, err = s.readBaseTiles(); err != nil {
+		return nil, wrapSnapshotError(err)
 	}
 	origin := historyOrigin{Snapshots: s.catalog.Entries[:len(s.catalog.Entries)-1], End: newIntervalEnd(s.snapshot), RevocationTimestamps: map[evidence.KeyID]uint64{}}
 	for _, key := range s.keys {

@@ -112,7 +112,7 @@ func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*
 	if err != nil {
 		return nil, backup.addSealedOnlyAdvice(err)
 	}
-	if err := backup.recomputeSnapshots(ctx, catalog); err != nil {
+	if err := cmp.Or(backup.checkTreeEdge(ctx), backup.recomputeSnapshots(ctx, catalog)); err != nil {
 		return nil, err
 	}
 	return &backup.report, nil
