@@ -27,7 +27,8 @@ func (w *Writer) beginPartialBackup(next *backupformat.Manifest, encodedBase []b
 	if err != nil {
 		return err
 	}
-	next.Format, next.Base = backupformat.CurrentFormat, export.Base
+	next.Base = export.Base
+	next.UpdateFormat()
 	if err := w.manifests.writeManifest(next); err != nil {
 		return err
 	}

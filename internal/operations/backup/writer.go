@@ -143,7 +143,8 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	} else {
 		next.GatewayURLs = gatewayURLs
 	}
-	if next.Format, next.Scan = backupformat.CurrentFormat, scanned.progress; w.planWrite(&stored, &next, options) || !w.manifests.isManifestDurable {
+	next.UpdateFormat()
+	if next.Scan = scanned.progress; w.planWrite(&stored, &next, options) || !w.manifests.isManifestDurable {
 		next.Clock = clock
 		if err := w.exportLog(ctx, stored.SignedCheckpoint, next.SignedCheckpoint); err != nil {
 			return backupformat.Status{}, err

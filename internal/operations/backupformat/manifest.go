@@ -17,6 +17,8 @@ const (
 	// CurrentFormat covers the manifest and the segments. Format 1 has only the fields up to SegmentList.
 	// Earlier writers of format 2 ignore and drop LocationTimes, MinUnsealedTimestamp, Attestation, ClusterID, WriteTime, Revision and the marks of unsealed outcomes.
 	CurrentFormat = 2
+	// partialFormat is CurrentFormat with a Base, which earlier releases would ignore.
+	partialFormat = 3
 	// MaxIdleSpan is the longest span of timestamps in which the writer of an idle ledger stores nothing.
 	MaxIdleSpan = time.Minute
 )
@@ -160,8 +162,8 @@ func ReadManifest(store tiles.Store) (Manifest, error) {
 	if !DecodeHashedJSON(content, &decoded) {
 		return Manifest{}, fmt.Errorf("file %s of backup %q %w: its first line is not the SHA-256 hash of a manifest", objectstore.ManifestPath, store, ErrDamaged)
 	}
-	if decoded.Format < 1 || decoded.Format > CurrentFormat {
-		return Manifest{}, fmt.Errorf("backup %q has format=%d, but this binary supports 1 to %d", store, decoded.Format, CurrentFormat)
+	if decoded.Format < 1 || decoded.Format > partialFormat {
+		return Manifest{}, fmt.Errorf("backup %q has format=%d, but this binary supports 1 to %d", store, decoded.Format, partialFormat)
 	}
 	if err := decoded.checkReleaseLimit(); err != nil {
 		return Manifest{}, fmt.Errorf("file %s of backup %q %w: %w", objectstore.ManifestPath, store, ErrDamaged, err)
@@ -176,6 +178,13 @@ func (m *Manifest) checkReleaseLimit() error {
 		return fmt.Errorf("release_limit=%d is more than %s after timestamp=%d", m.ReleaseLimit, MaxIdleSpan, m.Timestamp)
 	}
 	return nil
+}
+
+// UpdateFormat must follow each change of Base.
+func (m *Manifest) UpdateFormat() {
+	if m.Format = CurrentFormat; m.Base.Timestamp != 0 {
+		m.Format = partialFormat
+	}
 }
 
 // WriteToStore raises the revision, and replaces the stored manifest.

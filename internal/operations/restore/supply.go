@@ -22,8 +22,9 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
-// visitSealed yields the verified records of export from minTimestamp on, and the earlier ones of their first bundle.
-func visitSealed(ctx context.Context, export *tiles.Snapshot, minTimestamp uint64, visit func(leaves [][]byte) error) error {
+// visitSealed yields the verified records of export from minTimestamp on, and the earlier ones of their first bundle. It reads no bundle
+// below minBundle.
+func visitSealed(ctx context.Context, export *tiles.Snapshot, minBundle int, minTimestamp uint64, visit func(leaves [][]byte) error) error {
 	source, treeSize := logreader.NewExport(export), export.Checkpoint.TreeSize
 	visitBundles := func(startBundle, endBundle int, visit func(leaves [][]byte) error) error {
 		reader, err := source.NewReader(min(uint64(startBundle)*evidence.BundleSize, treeSize))
@@ -34,9 +35,9 @@ func visitSealed(ctx context.Context, export *tiles.Snapshot, minTimestamp uint6
 		return reader.VisitLeaves(ctx, min(uint64(endBundle)*evidence.BundleSize, treeSize), visit)
 	}
 	bundleCount := int(tiles.CountBundles(treeSize))
-	firstBundle := sort.Search(bundleCount, func(index int) bool {
+	firstBundle := minBundle + sort.Search(bundleCount-minBundle, func(index int) bool {
 		var commitTimestamp uint64
-		err := visitBundles(index, index+1, func(leaves [][]byte) (err error) {
+		err := visitBundles(minBundle+index, minBundle+index+1, func(leaves [][]byte) (err error) {
 			commitTimestamp, _, err = evidence.CutLeaf(leaves[len(leaves)-1])
 			return err
 		})
@@ -117,7 +118,10 @@ func (s *Supply) GetState() *recovery.BackupState {
 // VisitOutcomes yields the records, refusals and cancellations from minTimestamp on, and some earlier ones. It reads no older file.
 func (s *Supply) VisitOutcomes(ctx context.Context, minTimestamp uint64, visit func(leaves [][]byte, requests []*kaldenv1.UncommittedRequest) error) (err error) {
 	store, current := s.store, s.manifest
-	err = visitSealed(ctx, s.export, minTimestamp, func(leaves [][]byte) error { return visit(leaves, nil) })
+	if base := current.Base; base.Timestamp != 0 && minTimestamp <= base.Timestamp {
+		return fmt.Errorf("backup %q is partial: it lacks the outcomes up to timestamp=%d, but the recovery needs those from %d", store, base.Timestamp, minTimestamp)
+	}
+	err = visitSealed(ctx, s.export, int(current.Base.TreeSize/evidence.BundleSize), minTimestamp, func(leaves [][]byte) error { return visit(leaves, nil) })
 	if err == nil {
 		_, err = current.VisitUnsealed(ctx, store, visit)
 	}

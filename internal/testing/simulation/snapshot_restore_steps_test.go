@@ -46,6 +46,7 @@ func TestRestoreFromASnapshotSurvivesAKillOfAllProcessesAtEachStep(t *testing.T)
 	c.replaceCluster(nil)
 	c.checkAnswers()
 	require.Greater(t, c.unavailableCount, len(c.oldRequests)/2)
+	c.checkPartialSupply()
 
 	killCounts := map[string]int{}
 	c.attachHistory(c.newHistoryOptions(original, func(request proto.Message) (proto.Message, error) {
@@ -233,6 +234,21 @@ func (c *restoreStepTest) checkAnswers() {
 		require.Equal(c.t, kaldenv1.Outcome_COMMITTED, result.Outcome, "%v", result)
 		c.drainedAmount++
 	}
+}
+
+// checkPartialSupply requires that a range recovery can read the later outcomes of the partial backup, and only those.
+func (c *restoreStepTest) checkPartialSupply() {
+	options, stored := c.newVerifyOptions(c.backup.primary), c.backup.getStatus()
+	supply, err := restore.OpenSupply(c.t.Context(), options.Store, options.RootKey, false)
+	require.NoError(c.t, err)
+	leafCount := 0
+	countLeaves := func(leaves [][]byte, _ []*kaldenv1.UncommittedRequest) error {
+		leafCount += len(leaves)
+		return nil
+	}
+	require.ErrorContains(c.t, supply.VisitOutcomes(c.t.Context(), stored.Base.Timestamp, countLeaves), "is partial")
+	require.NoError(c.t, supply.VisitOutcomes(c.t.Context(), stored.Base.Timestamp+1, countLeaves))
+	require.GreaterOrEqual(c.t, uint64(leafCount), stored.TreeSize-stored.Base.TreeSize)
 }
 
 // completeBackupUnderKills kills one writer after its first change of a file, the next after its second, and so on.
