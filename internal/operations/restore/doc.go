@@ -11,4 +11,8 @@
 //  4. Origin. A copy of a backup may be old, so it needs Options.IsMoved (original.go).
 //  5. Time. The new cluster issues timestamps only above those of the old one (start_timestamp.go).
 //  6. Authenticity. The outcomes that the signed log lacks match their attestation (attestation_check.go).
+//  7. Request keys. After a restore from a snapshot, the key index has every request of the backup before any node starts
+//     (snapshot_keys.go).
+//  8. History. Only the records that the snapshot's tree has, and as many refusals and cancellations as it counts, are attached to
+//     that cluster, and only after their whole interval is verified (history.go).
 package restore

@@ -154,6 +154,31 @@ func TestRecoveryOfColdRangeReplaysEntryOfOldLock(t *testing.T) {
 	require.Equal(t, []int64{1, 11, 111}, c.listPayeeBalances())
 }
 
+func TestRecoveryOfColdRangeSkipsTheRecordsThatItHasArchived(t *testing.T) {
+	settings := frequentPasses
+	settings.PeriodDuration = time.Second
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: settings}, 1)
+	c.separateRanges(keyspace.GetArchiveStartKey())
+	const archivedCount = evidence.BundleSize + 10 // The replay starts at a bundle.
+	for index := range archivedCount {
+		c.postTransfer(fmt.Sprint("archived-", index), 1)
+	}
+	c.World.RunFor(3 * time.Second)
+	c.postTransfer("later", 10) // The pages of its period have a watermark after the earlier transfers.
+	c.World.RunFor(3 * time.Second)
+	c.killNode(c.survivor, true)
+	c.World.RunFor(time.Second)
+	c.postTransfer("lagged", 100)
+	c.World.RunFor(3 * time.Second)
+	c.loseDisks()
+	report, err := c.runCommand()
+	require.NoError(t, err)
+	require.Less(t, report.OutcomeCount, uint64(archivedCount/2))
+	require.True(t, c.postTransfer("lagged", 100).Replayed)
+	newest := callGateway[*kaldenv1.ListEntriesResponse](t, c.run, &kaldenv1.ListEntriesRequest{Id: "payee", Descending: true, PageSize: 3}).Entries
+	require.Equal(t, []int64{archivedCount + 110, archivedCount + 10, archivedCount}, []int64{newest[0].Balance, newest[1].Balance, newest[2].Balance})
+}
+
 func TestRecoveryOfTailAndArchiveNeedsNoBackupOfPurgedBound(t *testing.T) {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: frequentPasses}, 1)
 	c.separateRanges(keyspace.GetArchiveStartKey(), keyspace.TableEvidence.GetStartKey())

@@ -51,13 +51,8 @@ func (c *snapshotRestoreTest) publishStateRoot() error {
 	})
 }
 
-// readOnlyLocation is a store outside the simulated time.
-type readOnlyLocation struct{ *command }
-
-func (l readOnlyLocation) ReadFile(path string) ([]byte, error) { return l.location.ReadFile(path) }
-
 func (c *snapshotRestoreTest) newVerifyOptions(target *location) restore.VerifyOptions {
-	return restore.VerifyOptions{Store: readOnlyLocation{&command{location: target}}, RootKey: evidence.GetPublicKey(c.RootKey), ReportProgress: func(string, int64, int64) {}}
+	return restore.VerifyOptions{Store: storedLocation{&command{location: target}, target}, RootKey: evidence.GetPublicKey(c.RootKey), ReportProgress: func(string, int64, int64) {}}
 }
 
 // writeSnapshots does what a writer does beside its rounds.
