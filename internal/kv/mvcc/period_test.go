@@ -201,3 +201,14 @@ func TestColdRangeRejectsAPageThatWouldHideALostPeriod(t *testing.T) {
 		require.Equal(t, expectedID, coveredID)
 	}
 }
+
+func TestPeriodWatermarkStaysBelowALockThatOutlivesAPurge(t *testing.T) {
+	f := newFixture(t)
+	f.openAccount(accountKey, 0)
+	f.prewriteAdd(mvcc.StatusOK, 50, 1)
+	require.Zero(t, f.GetMachine(accountKey).MeasurePeriodWatermark())
+	f.purgeAccounts(accountKey, 2000)
+	require.EqualValues(t, 49, f.GetMachine(accountKey).MeasurePeriodWatermark())
+	f.resolveLock(accountKey, 50, 0)
+	require.EqualValues(t, 2000, f.GetMachine(accountKey).MeasurePeriodWatermark())
+}
