@@ -57,6 +57,8 @@ type State struct {
 	Unsealed  Unsealed  `json:"unsealed,omitzero"`
 	// BaseTimestamp is zero unless the backup is partial. Segments then lacks those that started by it.
 	BaseTimestamp uint64 `json:"base_timestamp,string,omitempty"`
+	// BaseCatalogDigest then vouches for the snapshots up to BaseTimestamp, whose own signing key the cluster may have revoked.
+	BaseCatalogDigest string `json:"base_catalog_digest,omitempty"`
 	// Head is the newest known one up to Timestamp, and LaterHead one that a later State can take for that. Both may be zero.
 	Head      Head `json:"head,omitzero"`
 	LaterHead Head `json:"later_head,omitzero"`

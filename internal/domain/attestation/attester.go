@@ -28,6 +28,8 @@ type Attester struct {
 	TailChanges                           []keyspace.TailChange
 	// SnapshotTimestamp is the cutoff of the snapshot from which the cluster was restored, or zero. A partial backup starts after it.
 	SnapshotTimestamp uint64
+	// CatalogDigest becomes its State.BaseCatalogDigest.
+	CatalogDigest string
 }
 
 func (a *Attester) openState(signed []byte) (state State, isValid bool) {
@@ -64,7 +66,7 @@ func (a *Attester) AttestRequests(scan *kaldenv1.ScanUncommittedRequestsRequest,
 	if len(scan.Attestation) > 0 {
 		state, isValid = a.openState(scan.Attestation)
 	} else if scan.MinTimestamp == a.SnapshotTimestamp+1 {
-		state.Timestamp, state.BaseTimestamp = a.SnapshotTimestamp, a.SnapshotTimestamp
+		state.Timestamp, state.BaseTimestamp, state.BaseCatalogDigest = a.SnapshotTimestamp, a.SnapshotTimestamp, a.CatalogDigest
 	}
 	if !isValid || state.Scan.Reread != "" || scan.MinTimestamp != state.Timestamp+1 ||
 		state.Scan.NextPage != identifyPage(scanRequests, scan.MinTimestamp, scan.MaxTimestamp, scan.PageToken) {

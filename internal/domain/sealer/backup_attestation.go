@@ -16,7 +16,7 @@ func (s *Sealer) newAttester() *attestation.Attester {
 	return &attestation.Attester{
 		Signer: s.options.CheckpointSigner, ClusterID: s.options.ClusterID, TailChanges: s.options.Transactions.GetTailSchedule().Changes,
 		RevokedKeys: s.head.RevokedKeys, SealedTimestamp: s.head.Timestamp, MinUnsealedTimestamp: max(s.head.RescanTimestamp, 1),
-		SnapshotTimestamp: s.head.Snapshot.Timestamp,
+		SnapshotTimestamp: s.head.Snapshot.Timestamp, CatalogDigest: s.head.Snapshot.CatalogDigest,
 	}
 }
 

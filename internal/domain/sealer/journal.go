@@ -67,6 +67,8 @@ type Head struct {
 type SnapshotPosition struct {
 	Timestamp uint64 `json:"timestamp"`
 	TreeSize  uint64 `json:"tree_size"`
+	// CatalogDigest, in a Head, identifies that snapshot and the earlier ones that the restore has accepted.
+	CatalogDigest string `json:"catalog_digest,omitempty"`
 }
 
 func (h *Head) hasActiveKey(signer *evidence.Signer) bool {

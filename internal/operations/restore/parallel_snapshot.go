@@ -23,7 +23,8 @@ const prefixesStream = "prefixes"
 // plannedSnapshot is zero in the plan of a whole log.
 type plannedSnapshot struct {
 	statesnapshot.Entry
-	History *sealer.History
+	Position sealer.SnapshotPosition
+	History  *sealer.History
 	// Report has the counts of all records, and of the refusals and cancellations up to the cutoff.
 	Report  Report
 	Callers []string
@@ -42,7 +43,7 @@ func planSnapshot(ctx context.Context, backup *source, options *Options) (planne
 	if err := backup.checkTreeEdge(ctx); err != nil {
 		return planned, err
 	}
-	planned = plannedSnapshot{Entry: backup.snapshot.GetEntry(), Report: backup.report, Callers: backup.snapshot.Callers}
+	planned = plannedSnapshot{Entry: backup.snapshot.GetEntry(), Position: backup.getSnapshotPosition(), Report: backup.report, Callers: backup.snapshot.Callers}
 	planned.History, err = backup.describeHistory(options)
 	return planned, err
 }

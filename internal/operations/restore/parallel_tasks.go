@@ -119,7 +119,7 @@ func (w *nodeWorker) verifyShard(ctx context.Context, shard int, keyChanges []ve
 	if w.snapshot == nil {
 		summary.Slice, err = w.verifySlice(ctx, replay, &items, callers)
 	} else {
-		replay.snapshot = getPosition(w.snapshot)
+		replay.snapshot = plan.Snapshot.Position
 		err = w.shuffleVerifiedRecords(ctx, replay, &items, callers)
 	}
 	if err = cmp.Or(err, items.writeBlocks()); err != nil {

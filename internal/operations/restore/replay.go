@@ -85,7 +85,7 @@ func (s *source) replayLog(ctx context.Context, target *logapply.Staging, tailCo
 	replay, treeSize := logReplay{export: s.export, tailCount: tailCount, isFork: isFork}, s.export.Checkpoint.TreeSize
 	if s.snapshot != nil {
 		s.ReportProgress("loading the snapshot", 0, 1)
-		replay.snapshot = getPosition(s.snapshot)
+		replay.snapshot = s.getSnapshotPosition()
 		if replay.keyChanges, err = s.snapshot.ReadControlLeaves(ctx); err == nil {
 			err = newSeeder(s.snapshot, target, tailCount).seedCluster(ctx, s.export, replay.keyChanges)
 		}

@@ -7,7 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/statesnapshot"
@@ -74,6 +77,22 @@ func (s *source) selectSnapshot(ctx context.Context) error {
 		s.callers[caller] = true
 	}
 	return nil
+}
+
+// getSnapshotPosition returns what the head of the restored log has of s.snapshot.
+func (s *source) getSnapshotPosition() sealer.SnapshotPosition {
+	position := getPosition(s.snapshot)
+	position.CatalogDigest = backupformat.ComputeHash(protocol.EncodeJSON(s.catalog.Entries))
+	return position
+}
+
+// getCatalogKeyID returns the key whose revocation invalidates s.catalog, or zero. No writer signs the base of a partial
+// backup again after the new cluster has revoked the old one's keys, so the attestation takes over.
+func (s *source) getCatalogKeyID() evidence.KeyID {
+	if s.manifest.Base.Timestamp != 0 && (s.AllowsUnattested || s.attested.BaseCatalogDigest == s.getSnapshotPosition().CatalogDigest) {
+		return 0
+	}
+	return s.catalog.KeyID
 }
 
 // selectEntry returns -1 if there is none.

@@ -47,6 +47,7 @@ func TestRestoreFromASnapshotSurvivesAKillOfAllProcessesAtEachStep(t *testing.T)
 	c.checkAnswers()
 	require.Greater(t, c.unavailableCount, len(c.oldRequests)/2)
 	c.checkPartialSupply()
+	c.checkRevocationOfCatalogKey(original)
 
 	killCounts := map[string]int{}
 	c.attachHistory(c.newHistoryOptions(original, func(request proto.Message) (proto.Message, error) {
@@ -249,6 +250,25 @@ func (c *restoreStepTest) checkPartialSupply() {
 	require.ErrorContains(c.t, supply.VisitOutcomes(c.t.Context(), stored.Base.Timestamp, countLeaves), "is partial")
 	require.NoError(c.t, supply.VisitOutcomes(c.t.Context(), stored.Base.Timestamp+1, countLeaves))
 	require.GreaterOrEqual(c.t, uint64(leafCount), stored.TreeSize-stored.Base.TreeSize)
+}
+
+// checkRevocationOfCatalogKey requires that the partial backup stays valid with its own base, and with no other of the revoked key.
+func (c *restoreStepTest) checkRevocationOfCatalogKey(original *location) {
+	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
+		_, err := g.Sealer.RevokeKey(admin.Task, evidence.RevokeKey(c.RootKey, c.newCatalogSigner().GetCertificate()), "admin", admin.Deadline)
+		return err
+	}))
+	callGateway[*kaldenv1.SignedCheckpoint](c.t, c.run, &kaldenv1.GetCheckpointRequest{Wait: true})
+	verifyWithBase := func(base *location) error {
+		options := c.newVerifyOptions(c.backup.primary)
+		options.BaseStore = c.newVerifyOptions(base).Store
+		_, err := restore.Verify(c.t.Context(), options, c.t.TempDir())
+		return err
+	}
+	require.NoError(c.t, verifyWithBase(original))
+	forged := c.newLocation(maps.Clone(original.files))
+	c.writeSnapshots(forged, 1)
+	require.ErrorContains(c.t, verifyWithBase(forged), "which the log revokes")
 }
 
 // completeBackupUnderKills kills one writer after its first change of a file, the next after its second, and so on.

@@ -55,8 +55,12 @@ func (c *snapshotRestoreTest) newVerifyOptions(target *location) restore.VerifyO
 	return restore.VerifyOptions{Store: storedLocation{&command{location: target}, target}, RootKey: evidence.GetPublicKey(c.RootKey), ReportProgress: func(string, int64, int64) {}}
 }
 
-// writeSnapshots does what a writer does beside its rounds.
-func (c *snapshotRestoreTest) writeSnapshots(target *location) {
+func (c *snapshotRestoreTest) newCatalogSigner() *evidence.Signer {
+	return evidence.CertifyKey(c.RootKey, evidence.DeriveKey("old checkpoints"), evidence.PurposeCheckpoints, "checkpoints")
+}
+
+// writeSnapshots does what a writer does beside its rounds. The catalog omits the first omittedCount snapshots.
+func (c *snapshotRestoreTest) writeSnapshots(target *location, omittedCount int) {
 	manifest, err := backupformat.ReadManifest(target)
 	require.NoError(c.t, err)
 	snapshots := statesnapshot.Backup{Store: target, RootKey: evidence.GetPublicKey(c.RootKey), WorkerCount: 1, TemporaryDirectory: c.t.TempDir()}
@@ -69,8 +73,9 @@ func (c *snapshotRestoreTest) writeSnapshots(target *location) {
 		}
 	}
 	require.NoError(c.t, err)
+	catalog.Entries = catalog.Entries[omittedCount:]
 	hash, err := snapshots.WriteCatalog(catalog)
-	manifest.Snapshots, manifest.SnapshotTimestamp = c.checkpointSigner.SignSnapshotCatalog(hash), catalog.GetNewestTimestamp()
+	manifest.Snapshots, manifest.SnapshotTimestamp = c.newCatalogSigner().SignSnapshotCatalog(hash), catalog.GetNewestTimestamp()
 	require.NoError(c.t, errors.Join(err, manifest.WriteToStore(target)))
 }
 
@@ -90,7 +95,7 @@ func (c *snapshotRestoreTest) replaceCluster(base *location) {
 		GetWallTime: c.World.GetTrueTime, RangeBytes: faults.DrawElement(c.random, 0, 16<<10),
 	}
 	if options.FromSnapshot = true; base == nil {
-		c.writeSnapshots(c.backup.primary)
+		c.writeSnapshots(c.backup.primary, 0)
 	} else {
 		_, err := restore.Verify(c.t.Context(), options.VerifyOptions, c.t.TempDir())
 		require.ErrorContains(c.t, err, "--base-backup")
