@@ -40,7 +40,7 @@ func TestRestoreFromASnapshotSurvivesAKillOfAllProcessesAtEachStep(t *testing.T)
 	r := startTestRun(t, simworld.New(1), Scenario{Latency: 300 * time.Microsecond, PreserveOrder: true, GatewayCount: 1, Cluster: ClusterOptions{
 		NodeCount: 3, MemoryBytes: 1 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1},
 	}})
-	c := &restoreStepTest{snapshotRestoreTest: snapshotRestoreTest{client{r}, t}}
+	c := &restoreStepTest{snapshotRestoreTest: snapshotRestoreTest{client{r}, t, r.checkpointSigner}}
 	c.startGatewaysAndBackup()
 	original := c.writeLedger()
 	c.replaceCluster(nil)
@@ -255,7 +255,7 @@ func (c *restoreStepTest) checkPartialSupply() {
 // checkRevocationOfCatalogKey requires that the partial backup stays valid with its own base, and with no other of the revoked key.
 func (c *restoreStepTest) checkRevocationOfCatalogKey(original *location) {
 	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
-		_, err := g.Sealer.RevokeKey(admin.Task, evidence.RevokeKey(c.RootKey, c.newCatalogSigner().GetCertificate()), "admin", admin.Deadline)
+		_, err := g.Sealer.RevokeKey(admin.Task, evidence.RevokeKey(c.RootKey, c.catalogSigner.GetCertificate()), "admin", admin.Deadline)
 		return err
 	}))
 	callGateway[*kaldenv1.SignedCheckpoint](c.t, c.run, &kaldenv1.GetCheckpointRequest{Wait: true})

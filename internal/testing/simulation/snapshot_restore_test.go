@@ -33,6 +33,8 @@ import (
 type snapshotRestoreTest struct {
 	client
 	t *testing.T
+	// catalogSigner is the checkpoint key of the first cluster.
+	catalogSigner *evidence.Signer
 }
 
 func (c *snapshotRestoreTest) startGatewaysAndBackup() {
@@ -55,10 +57,6 @@ func (c *snapshotRestoreTest) newVerifyOptions(target *location) restore.VerifyO
 	return restore.VerifyOptions{Store: storedLocation{&command{location: target}, target}, RootKey: evidence.GetPublicKey(c.RootKey), ReportProgress: func(string, int64, int64) {}}
 }
 
-func (c *snapshotRestoreTest) newCatalogSigner() *evidence.Signer {
-	return evidence.CertifyKey(c.RootKey, evidence.DeriveKey("old checkpoints"), evidence.PurposeCheckpoints, "checkpoints")
-}
-
 // writeSnapshots does what a writer does beside its rounds. The catalog omits the first omittedCount snapshots.
 func (c *snapshotRestoreTest) writeSnapshots(target *location, omittedCount int) {
 	manifest, err := backupformat.ReadManifest(target)
@@ -75,7 +73,7 @@ func (c *snapshotRestoreTest) writeSnapshots(target *location, omittedCount int)
 	require.NoError(c.t, err)
 	catalog.Entries = catalog.Entries[omittedCount:]
 	hash, err := snapshots.WriteCatalog(catalog)
-	manifest.Snapshots, manifest.SnapshotTimestamp = c.newCatalogSigner().SignSnapshotCatalog(hash), catalog.GetNewestTimestamp()
+	manifest.Snapshots, manifest.SnapshotTimestamp = c.catalogSigner.SignSnapshotCatalog(hash), catalog.GetNewestTimestamp()
 	require.NoError(c.t, errors.Join(err, manifest.WriteToStore(target)))
 }
 
@@ -119,7 +117,7 @@ func (c *snapshotRestoreTest) replaceCluster(base *location) {
 			done(err)
 		})
 	}))
-	c.Cluster = restored
+	c.Cluster, restored.checkpointSigner = restored, evidence.CertifyKey(c.RootKey, evidence.DeriveKey(c.backup.primary.name), evidence.PurposeCheckpoints, "checkpoints")
 	c.OnNodeFailure, c.injector, c.fences = c.handleNodeFailure, c.newInjector(), newFenceTracker(c.World)
 	c.startGatewaysAndBackup()
 }
