@@ -136,6 +136,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [`backup run --once` stored nothing beside a lost request range](single-backup-waits-for-sealer.md)
 - [With a large `timeout_scale`, a backup never got its attestation](slow-sealer-leaves-backup-unattested.md)
 - [State snapshots in the backup](state-snapshots.md)
+- [A restore from a snapshot posts before it has its history](restore-from-snapshot.md)
 - [A changed manifest started a restored ledger three years ahead](unattested-release-limit.md)
 - [A manifest with the timestamp 0 needed no attestation](zeroed-manifest-skips-attestation.md)
 

@@ -43,7 +43,7 @@ func (s *Sealer) AttachHistory(task *eventloop.Task, request *kaldenv1.AttachHis
 	if err != nil {
 		return nil, err
 	}
-	nextKey, isLacking, err := s.options.Transactions.GetBackgroundClient().AttachHistory(task, page, deadline)
+	nextKey, isLacking, err := s.options.Transactions.AttachHistory(task, page, deadline)
 	return &kaldenv1.AttachHistoryResponse{NextKey: nextKey, IsLacking: isLacking}, err
 }
 

@@ -45,11 +45,12 @@ type HistoryPage struct {
 
 // AttachHistory stores a prefix of page, and returns the key from which to continue. The ranges have the interval from
 // page.StartKey up to that key, which can exceed page.EndKey. isLacking means that its range needs rows that page cannot
-// give it; after the loss of an earlier page, that key is below page.StartKey.
+// give it; after the loss of an earlier page, that key is below page.StartKey. Only the writes are background work: a survey
+// is small, and would wait as long as a page.
 func (c *Client) AttachHistory(task *eventloop.Task, page HistoryPage, deadline time.Duration) (nextKey []byte, isLacking bool, _ error) {
-	execute := func(kind protocol.Kind, key, operation []byte) ([]byte, error) {
+	execute := func(sender *Client, kind protocol.Kind, key, operation []byte) ([]byte, error) {
 		return eventloop.Await(task, func(done func([]byte, error)) {
-			c.sendOperation(kind, deadline, key, operation, func(answer reply) { done(bytes.Clone(answer.payload), answer.err) })
+			sender.sendOperation(kind, deadline, key, operation, func(answer reply) { done(bytes.Clone(answer.payload), answer.err) })
 		})
 	}
 	countRowsBelow := func(key []byte) int {
@@ -59,7 +60,7 @@ func (c *Client) AttachHistory(task *eventloop.Task, page HistoryPage, deadline 
 	nextKey = page.StartKey
 	for count := 0; count < maxAttachedRangeCount && bytes.Compare(nextKey, page.EndKey) < 0; count++ {
 		var survey mvcc.Survey
-		payload, err := execute(protocol.KindRead, nextKey, mvcc.AppendSurvey(nil, nextKey, nil))
+		payload, err := execute(c, protocol.KindRead, nextKey, mvcc.AppendSurvey(nil, nextKey, nil))
 		if err == nil {
 			err = json.Unmarshal(payload, &survey)
 		}
@@ -77,7 +78,7 @@ func (c *Client) AttachHistory(task *eventloop.Task, page HistoryPage, deadline 
 			endKey := slices.MinFunc([][]byte{page.EndKey, survey.EndKey}, bytes.Compare)
 			write = mvcc.AppendAttachHistory(nil, nextKey, endKey, page.HistoryInterval, page.Rows[countRowsBelow(nextKey):countRowsBelow(endKey)])
 		})
-		if nextKey, err = execute(protocol.KindWrite, nextKey, write); err != nil {
+		if nextKey, err = execute(c.GetBackgroundClient(), protocol.KindWrite, nextKey, write); err != nil {
 			return nil, false, err
 		}
 	}

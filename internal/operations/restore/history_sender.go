@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// historyPageBytes is small, because a page shares the Raft log of its nodes with transfers.
-	historyPageBytes = 128 << 10
+	// historyPageBytes sets the rate of an interval under load, where each page waits for the pacers. A page shares the Raft
+	// log of its nodes with transfers.
+	historyPageBytes = 512 << 10
 	minRetryDelay    = 50 * time.Millisecond
 	maxRetryDelay    = 2 * time.Second
 )

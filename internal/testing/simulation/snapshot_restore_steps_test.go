@@ -35,13 +35,18 @@ type restoreStepTest struct {
 	unavailableCount      int
 }
 
-func TestRestoreFromASnapshotSurvivesAKillOfAllProcessesAtEachStep(t *testing.T) {
-	t.Parallel()
+func startRestoreStepTest(t *testing.T) *restoreStepTest {
 	r := startTestRun(t, simworld.New(1), Scenario{Latency: 300 * time.Microsecond, PreserveOrder: true, GatewayCount: 1, Cluster: ClusterOptions{
 		NodeCount: 3, MemoryBytes: 1 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1},
 	}})
 	c := &restoreStepTest{snapshotRestoreTest: snapshotRestoreTest{client{r}, t, r.checkpointSigner}}
 	c.startGatewaysAndBackup()
+	return c
+}
+
+func TestRestoreFromASnapshotSurvivesAKillOfAllProcessesAtEachStep(t *testing.T) {
+	t.Parallel()
+	c := startRestoreStepTest(t)
 	original := c.writeLedger()
 	c.replaceCluster(nil)
 	c.checkAnswers()
@@ -81,7 +86,7 @@ func TestRestoreFromASnapshotSurvivesAKillOfAllProcessesAtEachStep(t *testing.T)
 	c.unavailableCount = 0
 	c.checkAnswers()
 	require.Zero(t, c.unavailableCount)
-	require.Equal(t, []int64{c.drainedAmount}, callGateway[*kaldenv1.Transfer](t, r, &kaldenv1.GetTransferRequest{TransferId: c.drainedID}).ReversedAmounts)
+	require.Equal(t, []int64{c.drainedAmount}, callGateway[*kaldenv1.Transfer](t, c.run, &kaldenv1.GetTransferRequest{TransferId: c.drainedID}).ReversedAmounts)
 	c.completeBackupUnderKills(original)
 	require.NoError(t, c.publishStateRoot())
 	require.NoError(t, c.failure)
