@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,9 +58,12 @@ func checkRestoreFromSnapshot(t *testing.T, location ...string) {
 		require.False(t, result.IsFinal, "%v", result)
 	}
 	require.Regexp(t, `History +0 of the`, runKalden(t, "status"))
+	require.Contains(t, runKalden(t, "evidence", "actions"), "PublishState")
 
 	progress := runKaldenJSON(t, append([]string{"restore-history", "--temporary-directory", t.TempDir()}, location...)...)
 	require.Equal(t, progress["record_count"], progress["attached_record_count"])
+	waitUntil(t, "the attachment is recorded", func() bool { return strings.Contains(runKalden(t, "evidence", "actions"), "ConfirmHistory") })
+	require.Equal(t, 1, strings.Count(runKalden(t, "evidence", "actions"), "AttachHistory"))
 	for index, actual := range ledger.readState(checkpoint.Timestamp) {
 		require.True(t, proto.Equal(expectedState[index], actual), "expected %v, actual %v", expectedState[index], actual)
 	}

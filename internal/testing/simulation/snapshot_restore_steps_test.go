@@ -60,7 +60,7 @@ func TestRestoreFromASnapshotSurvivesAKillOfAllProcessesAtEachStep(t *testing.T)
 		if _, isConfirmation := request.(*kaldenv1.ConfirmHistoryRequest); !isConfirmation && len(page.GetRows()) == 0 {
 			return c.callHistoryService(request, c.World.RunFor)
 		}
-		step := fmt.Sprint(page.GetLowTimestamp(), page.GetStartKey())
+		step := fmt.Sprintf("%d %x", page.GetLowTimestamp(), page.GetStartKey())
 		if page == nil {
 			step = fmt.Sprint(request)
 		} else {

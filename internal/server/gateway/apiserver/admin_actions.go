@@ -67,8 +67,12 @@ func isAdminAction(method string, request proto.Message) bool {
 	return err != nil || !strings.HasPrefix(route, http.MethodGet)
 }
 
-// isContinuation reports whether a command sends request repeatedly, to poll for the result of an earlier call.
+// isContinuation reports whether a command sends request repeatedly, to poll for the result of an earlier call or to send pages.
 func isContinuation(request proto.Message) bool {
+	switch request.(type) {
+	case *kaldenv1.AttachHistoryRequest, *kaldenv1.ConfirmHistoryRequest:
+		return true
+	}
 	publication, isPublication := request.(*kaldenv1.PublishStateRequest)
 	return isPublication && publication.MinCutoffTimestamp != 0
 }
