@@ -32,3 +32,4 @@ A run on 32 idle cores took 3.8 to 4.0 s per `--once` at 0.3 million records. It
 
 - The bytes of a build were expected to be equal within 5% at ten times the history. They rose by 30% in a log of 20 bundles, presumably through the further steps of the binary search.
 - The first test on SeaweedFS never attached. The suspected cause is that its bucket was the fifth on a server of 32 volumes. It passed alone with 64.
+- The catalog of a revoked key was signed again beside the rounds. A writer that stopped after the round with the revocation left a backup that `backup verify` refused. That round now has it signed itself, or omits it.

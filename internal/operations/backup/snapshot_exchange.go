@@ -70,12 +70,14 @@ func (e *snapshotExchange) setCatalog(catalog signedCatalog) {
 	e.catalog = &catalog
 }
 
-func (e *snapshotExchange) copyCatalogTo(next *backupformat.Manifest) {
+// copyCatalogTo returns false, and changes nothing, until the snapshotWriter has taken over a catalog.
+func (e *snapshotExchange) copyCatalogTo(next *backupformat.Manifest) (isTakenOver bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.catalog != nil {
 		next.Snapshots, next.SnapshotTimestamp = e.catalog.signature, e.catalog.newestTimestamp
 	}
+	return e.catalog != nil
 }
 
 func (e *snapshotExchange) isCommittedBy(stored *backupformat.Manifest) bool {

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/statesnapshot"
@@ -72,6 +73,28 @@ func (w *Writer) WriteSnapshots(ctx context.Context) error {
 		step.searchedTimestamp = view.rootTimestamp
 	}
 	return err
+}
+
+// updateCatalog is the part of a round that sets the catalog of next. A revocation invalidates the key's catalog, so the round
+// that stores the one must replace or omit the other.
+func (w *Writer) updateCatalog(ctx context.Context, next *backupformat.Manifest, revokedKeyIDs []uint64) {
+	isTakenOver := w.snapshotExchange.copyCatalogTo(next)
+	if len(revokedKeyIDs) == 0 {
+		return
+	}
+	hash, keyID, err := evidence.OpenSnapshotCatalog(next.Snapshots, w.RootKey)
+	if err != nil || !slices.Contains(revokedKeyIDs, uint64(keyID)) {
+		return
+	}
+	if err = errors.New("a thief of the key may have written it"); isTakenOver {
+		var response *kaldenv1.SignSnapshotCatalogResponse
+		if response, err = w.Service.SignSnapshotCatalog(ctx, &kaldenv1.SignSnapshotCatalogRequest{CatalogHash: hash}); err == nil {
+			next.Snapshots = response.Signature
+			return
+		}
+	}
+	w.Logger.Error("the manifest omits the state snapshots, because the key of their catalog is revoked", "key_id", keyID, "error", err)
+	next.Snapshots, next.SnapshotTimestamp = nil, 0
 }
 
 func (s *snapshotStep) loadCatalog(revokedKeyIDs []uint64) error {

@@ -112,6 +112,10 @@ func TestRevocationOfTheCatalogKeyRebuildsOnlyAfterARestart(t *testing.T) {
 			writer = cluster.NewWriter(store)
 		}
 		earlierCount := len(writtenPaths)
+		// The writer may stop after the round that stores the revocation.
+		_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
+		require.NoError(t, err)
+		require.Equal(t, restarts, verifySnapshots(t, cluster, store) != expected)
 		runSnapshotRounds(t, writer)
 		require.Equal(t, expected, verifySnapshots(t, cluster, store))
 		require.Equal(t, restarts, len(writtenPaths) > earlierCount+1)

@@ -120,7 +120,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	w.attachment.observeResponse(prepared)
 	w.shared.canAttest.Store(prepared.CanAttest)
 	w.snapshotExchange.observeResponse(prepared)
-	w.snapshotExchange.copyCatalogTo(&next)
+	w.updateCatalog(ctx, &next, prepared.RevokedKeyIds)
 	w.shared.lacksHistory.Store(len(prepared.Base) > 0)
 	if err := w.updateAttachment(&next, locationID); err != nil {
 		return backupformat.Status{}, err
