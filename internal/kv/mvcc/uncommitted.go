@@ -64,6 +64,9 @@ func DecodeAttemptRow(key, row []byte) (AttemptRow, error) {
 	}
 }
 
+// recordUncommitted needs neither a lock nor an open range. Its sender has the final request row of this attempt, which therefore can
+// never commit. By the invariant, the key then has the lock or already this copy, so a late write changes no row of a closed interval
+// without locks, or of a final range. Only a restore adds a copy without a lock, before it closes the range.
 func (t *evidenceTable) recordUncommitted(key []byte, reader *codec.Reader) Status {
 	start, row := GetEvidenceTimestamp(key), reader.ReadRest()
 	if request, err := DecodeUncommitted(key, row); err != nil || request.State <= RequestCommitted || request.StartTimestamp != start {
