@@ -32,7 +32,7 @@ func startClockFixture(t *testing.T, nodeCount int) *clockFixture {
 		Latency: 300 * time.Microsecond, PreserveOrder: true,
 	}, nil)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	closeAfterTest(t, r)
 	r.AddGateway()
 	require.NoError(t, r.WaitUntilReady(time.Minute))
 	f := &clockFixture{run: r, t: t}

@@ -83,7 +83,7 @@ func newFixtureRun(t *testing.T, seed uint64) *run {
 		Latency: 300 * time.Microsecond, PreserveOrder: true,
 	}, nil)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	closeAfterTest(t, r)
 	return r
 }
 

@@ -34,7 +34,7 @@ func startHistoryTest(t *testing.T, seed uint64) *historyTest {
 		Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}, Placement: placement.Settings{ReplaceAfter: historyReplaceAfter},
 	}}, nil)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	closeAfterTest(t, r)
 	c := &historyTest{oldCopyTest: oldCopyTest{run: r, t: t}}
 	r.AddGateway()
 	require.NoError(t, r.WaitUntilReady(stageTimeout))

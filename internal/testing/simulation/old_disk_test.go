@@ -20,7 +20,7 @@ func startSparseCluster(t *testing.T) *run {
 		GatewayCount: 1, AccountCount: 12, BurstSize: 2, Latency: 300 * time.Microsecond, PreserveOrder: true,
 	}, nil)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	closeAfterTest(t, r)
 	require.NoError(t, r.prepareTraffic())
 	r.network.isHealed = false
 	return r

@@ -44,7 +44,7 @@ func startSeededIdleLossTest(t *testing.T, seed uint64, options ClusterOptions, 
 	options.MemoryBytes, options.Placement.HotVoterCount = 2<<20, cmp.Or(options.Placement.HotVoterCount, 3)
 	r, err := newRun(simworld.New(seed), Scenario{Cluster: options, Latency: 300 * time.Microsecond, PreserveOrder: true}, nil)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	closeAfterTest(t, r)
 	c := &rangeLossTest{run: r, t: t, isIdle: true, command: recovery.Command{IsWithoutBackup: true}}
 	for range gatewayCount {
 		r.AddGateway()

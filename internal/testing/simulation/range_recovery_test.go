@@ -76,8 +76,17 @@ func startTestRun(t *testing.T, world *simworld.World, scenario Scenario) *run {
 	}
 	r, err := newRun(world, scenario, logOutput)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	closeAfterTest(t, r)
 	return r
+}
+
+// closeAfterTest also releases r, which takes about 100 MB. A parent test keeps the cleanup functions of all its finished subtests.
+func closeAfterTest(t *testing.T, r *run) {
+	t.Cleanup(func() {
+		err := r.Close()
+		r = nil
+		require.NoError(t, err)
+	})
 }
 
 func (c *rangeLossTest) chooseVictims(key []byte, keepsLeader bool) {
