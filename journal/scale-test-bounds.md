@@ -17,3 +17,14 @@ The test allows 15 nodes 1.5 times the frames of nine. [Cohorts](cohorts.md) low
 | Now | 3.26 | 5.10 | 1.56 |
 
 Raising the ratio was rejected. The test keeps it without cohorts, and requires fewer frames and entries with them, so the limit on 15 nodes is lower than before.
+
+## A second reading restored four tests
+
+A model compared four tests with their versions in the previous release.
+
+| Test | What had become weaker | Now |
+|---|---|---|
+| `TestFramesAndSyncsPerTransferStayLevel` | With cohorts, which are the default, 15 nodes could use 7.08 gateway frames instead of 5.10 unnoticed. | The third copyset may add at most half of what nine nodes use without cohorts, as before, which allows 6.01. The ratio of 1.5 cannot hold with cohorts: it is 1.56 for gateway frames and 1.55 for entries. |
+| `TestIdleClusterDoesNotScanForExpiriesEverySecond` | The limit had risen from 95 to 105 frames/s. Ten seeds have 92.4 to 95.9. | One of ten seeds must stay below 95, as the single seed had to, and their mean below 96. |
+| `TestHotNodeThatStaysDegradedIsReplaced` | It ran only with six voters. | It runs with three voters too, and counts the nodes before the fault. |
+| `TestEncodingKeepsEveryChangedOrMissingByte` | It accepted the loss of any operation that the product's own parser called unknown. | Only a changed code, or a changed byte of the tagged block, may make an operation unknown. |

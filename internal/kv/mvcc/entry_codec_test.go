@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -92,18 +93,27 @@ func TestEncodedTransferIsLittleMoreThanItsRandomBytes(t *testing.T) {
 
 // A wrong proof, key hash or transfer ID must not be replaced by the one that the decoder would compute.
 func TestEncodingKeepsEveryChangedOrMissingByte(t *testing.T) {
-	for _, operations := range append(slices.Collect(maps.Values(listTransferOperations(5, 0))), listTransferOperations(5, 3)[keyspace.TableAccount]) {
+	const detailsSize, unknownCodeMask = 3, 0x80
+	for _, operations := range append(slices.Collect(maps.Values(listTransferOperations(5, 0))), listTransferOperations(5, detailsSize)[keyspace.TableAccount]) {
 		for index, operation := range operations {
+			// The block of the details is the marker, the tag, the length, the details and a zero byte.
+			blockStart := bytes.Index(operation, []byte{0x80, 0, 1, detailsSize})
+			require.False(t, mvcc.IsUnknownWrite(operation))
 			requireRoundTrip(t, slices.Delete(slices.Clone(operations), index, index+1))
 			requireRoundTrip(t, slices.Insert(slices.Clone(operations), index, operation))
 			for offset := range operation {
 				changed := slices.Clone(operations)
-				for _, mask := range []byte{1, 0x80} {
+				for _, mask := range []byte{1, unknownCodeMask} {
 					changed[index] = slices.Clone(operation)
 					changed[index][offset] ^= mask
+					// requireRoundTrip lets the encoder drop an unknown operation, which only a changed code or block may yield.
+					if isInBlock := blockStart >= 0 && offset >= blockStart+2 && offset <= blockStart+4+detailsSize; !isInBlock {
+						require.Equal(t, offset == 0 && mask == unknownCodeMask, mvcc.IsUnknownWrite(changed[index]), "operation=%x offset=%d mask=%#x", operation, offset, mask)
+					}
 					requireRoundTrip(t, changed)
 				}
 				changed[index] = operation[:offset]
+				require.False(t, mvcc.IsUnknownWrite(changed[index]), "operation=%x size=%d", operation, offset)
 				requireRoundTrip(t, changed)
 			}
 		}

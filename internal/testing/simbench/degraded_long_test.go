@@ -3,6 +3,7 @@
 package simbench
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
@@ -226,7 +228,15 @@ func TestRecoveredNodeLeadsAgainOnlyAfterProbation(t *testing.T) {
 
 func TestHotNodeThatStaysDegradedIsReplaced(t *testing.T) {
 	t.Parallel()
-	bench := startStableBench(t, 18)
+	for voterCount, hashedNodeCount := range map[int]int{3: 9, 6: 12} {
+		t.Run(fmt.Sprint(voterCount, "_voters"), func(t *testing.T) { testDegradedNodeReplacement(t, voterCount, hashedNodeCount) })
+	}
+}
+
+func testDegradedNodeReplacement(t *testing.T, voterCount, hashedNodeCount int) {
+	t.Parallel()
+	bench := startStableBenchWithPlacement(t, 18, placement.Settings{HotVoterCount: voterCount})
+	require.Equal(t, hashedNodeCount, bench.countHashedNodes())
 	target := bench.findLeader(keyspace.TableAccount)
 	isAccountRange := func(status protocol.RangeStatus) bool {
 		return keyspace.GetTable(status.Descriptor.StartKey) == keyspace.TableAccount
@@ -236,5 +246,5 @@ func TestHotNodeThatStaysDegradedIsReplaced(t *testing.T) {
 	require.Positive(t, countRanges(target, isAccountRange))
 	runLoad(t, bench, workload.Load{Rate: 50, Duration: 20 * time.Second})
 	require.Zero(t, countRanges(target, isAccountRange))
-	require.Equal(t, 12, bench.countHashedNodes())
+	require.Equal(t, hashedNodeCount, bench.countHashedNodes())
 }

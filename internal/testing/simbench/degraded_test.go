@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/simulation"
 	"github.com/kalden/kalden/internal/testing/workload"
@@ -50,7 +51,13 @@ func (b *Bench) impairLink(source, destination string, impairment Impairment) {
 }
 
 func startStableBench(t *testing.T, nodeCount int) *Bench {
-	bench := startBench(t, Options{Hardware: loadOptions.Hardware, Seed: loadOptions.Seed, NodeCount: nodeCount, GatewayCount: 3, AccountCount: loadOptions.AccountCount})
+	return startStableBenchWithPlacement(t, nodeCount, placement.Settings{})
+}
+
+func startStableBenchWithPlacement(t *testing.T, nodeCount int, settings placement.Settings) *Bench {
+	bench := startBench(t, Options{
+		Hardware: loadOptions.Hardware, Seed: loadOptions.Seed, NodeCount: nodeCount, GatewayCount: 3, AccountCount: loadOptions.AccountCount, Placement: settings,
+	})
 	bench.World.RunFor(6 * time.Second)
 	return bench
 }

@@ -11,8 +11,10 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
-func startBankBench(t *testing.T) *Bench {
-	bench := startBench(t, Options{Hardware: VirtualMachines, NodeCount: 3, GatewayCount: 2, AccountCount: 100})
+func startBankBench(t *testing.T) *Bench { return startSeededBankBench(t, 0) }
+
+func startSeededBankBench(t *testing.T, seed uint64) *Bench {
+	bench := startBench(t, Options{Hardware: VirtualMachines, Seed: seed, NodeCount: 3, GatewayCount: 2, AccountCount: 100})
 	for _, id := range []string{"bank", "merchant"} {
 		_, _, err := bench.MeasureCall(&kaldenv1.OpenAccountRequest{Id: id, Currency: "EUR", AllowNegative: id == "bank"})
 		require.NoError(t, err)
@@ -54,14 +56,23 @@ func TestUpdatesOfABusyAccountAreNotStarved(t *testing.T) {
 	require.Less(t, getQuantile(transfers, 1), 6*getQuantile(transfers, 0.5))
 }
 
-// A scan of each shard every second adds 37 frames a second to these 93 to 95.
+// A scan of each shard every second adds 37 frames a second to these 92 to 96, which depend on the seed.
 func TestIdleClusterDoesNotScanForExpiriesEverySecond(t *testing.T) {
 	t.Parallel()
-	bench := startBankBench(t)
-	bench.World.RunFor(20 * time.Second)
-	frameCount := bench.network.gatewayFrameCount
-	bench.World.RunFor(time.Minute)
-	require.Less(t, (bench.network.gatewayFrameCount-frameCount)/60, uint64(105))
+	const seedCount = 10
+	var frameRates []float64
+	meanFrameRate := 0.0
+	for seed := range uint64(seedCount) {
+		bench := startSeededBankBench(t, seed)
+		bench.World.RunFor(20 * time.Second)
+		frameCount := bench.network.gatewayFrameCount
+		bench.World.RunFor(time.Minute)
+		frameRate := float64(bench.network.gatewayFrameCount-frameCount) / 60
+		frameRates, meanFrameRate = append(frameRates, frameRate), meanFrameRate+frameRate/seedCount
+	}
+	require.Less(t, slices.Min(frameRates), 95.0, "frameRates=%v", frameRates)
+	require.Less(t, meanFrameRate, 96.0, "frameRates=%v", frameRates)
+	require.Less(t, slices.Max(frameRates), 105.0, "frameRates=%v", frameRates)
 }
 
 // The holds are due faster than a million in a minute, all on the account that the transfers use.

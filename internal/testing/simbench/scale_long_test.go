@@ -49,11 +49,15 @@ func testFramesAndSyncs(t *testing.T, voterCount int) {
 	require.LessOrEqual(t, base.RaftFrames, 1.5*smallest.RaftFrames)
 	require.LessOrEqual(t, base.Entries, 1.5*smallest.Entries)
 	// Cohorts save frames in both, but more in the smallest, so those ratios do not hold with them.
-	baseWithoutCohorts := base
+	// They must not raise the cost of the third copyset, which keeps its limit per transfer.
+	smallestWithoutCohorts, baseWithoutCohorts := smallest, base
 	smallest, base = measureCluster(3*voterCount, false), measureCluster(5*voterCount, false)
 	require.Less(t, base.GatewayFrames, baseWithoutCohorts.GatewayFrames)
 	require.Less(t, base.RaftFrames, baseWithoutCohorts.RaftFrames)
 	require.Less(t, base.Entries, baseWithoutCohorts.Entries)
+	require.LessOrEqual(t, base.GatewayFrames-smallest.GatewayFrames, 0.5*smallestWithoutCohorts.GatewayFrames)
+	require.LessOrEqual(t, base.RaftFrames-smallest.RaftFrames, 0.5*smallestWithoutCohorts.RaftFrames)
+	require.LessOrEqual(t, base.Entries-smallest.Entries, 0.5*smallestWithoutCohorts.Entries)
 	for _, nodeCount := range map[int][]int{3: {75, 600}, 6: {75}}[voterCount] {
 		report := measureCluster(nodeCount, false)
 		require.LessOrEqual(t, report.GatewayFrames, 1.15*base.GatewayFrames)
