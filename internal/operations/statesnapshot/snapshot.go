@@ -9,6 +9,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/logreader"
 	"github.com/kalden/kalden/evidence/statetree"
+	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/operations/backupformat"
@@ -142,13 +143,8 @@ func (s *Snapshot) VisitKeyPrefixes(ctx context.Context, run KeyRun, startPrefix
 	if err != nil || len(chunks) == 0 || startPrefix >= endPrefix {
 		return err
 	}
-	return visitChunks(ctx, s.backup, chunks[findChunk(chunks, startPrefix):findChunk(chunks, endPrefix-1)+1], func(rows []row) ([]uint64, error) {
-		prefixes := make([]uint64, 0, len(rows))
-		for _, stored := range rows {
-			if startPrefix <= stored.key && stored.key < endPrefix {
-				prefixes = append(prefixes, stored.key)
-			}
-		}
-		return prefixes, nil
+	firstChunk, lastChunk := uint64(findChunk(chunks, startPrefix)), uint64(findChunk(chunks, endPrefix-1))
+	return tiles.RunPipeline(ctx, firstChunk, lastChunk+1, s.backup.getWorkerCount(), func(index uint64) func() ([]uint64, error) {
+		return func() ([]uint64, error) { return s.backup.readKeys(chunks[index], startPrefix, endPrefix) }
 	}, visit)
 }

@@ -100,15 +100,35 @@ func (b *Backup) readRows(stored chunk) (rows []row, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	err = decodeRows(content, func(decoded row) { rows = append(rows, decoded) })
+	return rows, wrapDecodingError(stored.hash, err)
+}
+
+// readKeys returns those in [startKey, endKey). It allocates no rows, which took most of the time of a restore's key index.
+func (b *Backup) readKeys(stored chunk, startKey, endKey uint64) ([]uint64, error) {
+	content, err := b.readFile(stored.hash)
+	if err != nil {
+		return nil, err
+	}
+	keys := make([]uint64, 0, len(content)/estimatedKeyBytes)
+	err = decodeRows(content, func(decoded row) {
+		if startKey <= decoded.key && decoded.key < endKey {
+			keys = append(keys, decoded.key)
+		}
+	})
+	return keys, wrapDecodingError(stored.hash, err)
+}
+
+func decodeRows(content []byte, visit func(row)) error {
 	reader := codec.NewReader(content)
 	reader.ReadUint64()
-	for decoded := (row{}); reader.Len() > 0; rows = append(rows, decoded) {
+	for decoded := (row{}); reader.Len() > 0; visit(decoded) {
 		header := reader.ReadUvarint()
 		if decoded = (row{key: decoded.key + header>>1}); header&1 == 1 {
 			decoded.value = reader.ReadBytes()
 		}
 	}
-	return rows, wrapDecodingError(stored.hash, reader.Err())
+	return reader.Err()
 }
 
 // visitChunks calls decode concurrently for the rows of each chunk, and visit for the results in order.
