@@ -103,6 +103,17 @@ async function lookUp(page, kind, value, identity) {
 }
 
 /**
+ * @param {Page} page
+ * @param {string} kind
+ * @param {string} value
+ * @param {string} expected A regular expression.
+ */
+async function checkLookup(page, kind, value, expected) {
+  await lookUp(page, kind, value, kind === "Request key" ? "admin" : undefined);
+  await waitForText(page, "#lookup-result", new RegExp(expected));
+}
+
+/**
  * Saves the page at two widths, and checks that at neither any element reaches beyond the screen or its panel.
  * @param {Page} page
  * @param {string} name
@@ -272,33 +283,52 @@ test("a hold, a refusal and a reversal are explained", async (context) => {
   runKalden("account", "update", "card", "--status", "debits_frozen", "--request-key", "freeze");
   const page = await openConsole(context);
   await signIn(page, cluster.token);
-  /** @type {(kind: string, value: string, expected: string) => Promise<void>} */
-  const checkLookup = async (kind, value, expected) => {
-    await lookUp(page, kind, value, kind === "Request key" ? "admin" : undefined);
-    await waitForText(page, "#lookup-result", new RegExp(expected));
-  };
 
-  await checkLookup("Request key", "dinner", "REFUSED.*ReasonINSUFFICIENT_FUNDS");
-  await checkLookup("Account", "card", `StatusDEBITS_FROZEN.*Balance0 EUR.*Held700 EUR.*Available300 EUR.*${reversalID}reversal.*${captureID}reversed capture`);
+  await checkLookup(page, "Request key", "dinner", "REFUSED.*ReasonINSUFFICIENT_FUNDS");
+  await checkLookup(page, "Account", "card", `StatusDEBITS_FROZEN.*Balance0 EUR.*Held700 EUR.*Available300 EUR.*${reversalID}reversal.*${captureID}reversed capture`);
   await saveScreenshot(page, "frozen-account");
-  await checkLookup("Request key", "booking", "COMMITTED.*HoldPENDING.*Captured200 EURStill held700 EUR.*cardhotel900 EUR");
+  await checkLookup(page, "Request key", "booking", "COMMITTED.*HoldPENDING.*Captured200 EURStill held700 EUR.*cardhotel900 EUR");
   await saveScreenshot(page, "hold");
-  await checkLookup("Request key", "first-night", `COMMITTED.*StateREVERSED.*Reversed by${reversalID}.*Capture of hold${holdID}`);
+  await checkLookup(page, "Request key", "first-night", `COMMITTED.*StateREVERSED.*Newest reversal${reversalID}.*Capture of hold${holdID}`);
   await saveScreenshot(page, "reversed-capture");
   await page.getByRole("button", { name: reversalID }).click();
   await waitForText(page, "#lookup-result", new RegExp(`^Transfer ID${reversalID}Reversal of${captureID}`));
-  await checkLookup("Request key", "freeze", "updated an account, so it moved no money");
+  await checkLookup(page, "Request key", "freeze", "updated an account, so it moved no money");
   const { transfer_id: depositID } = runKalden("transfer", "hotel", "card", "100", "EUR", "--force");
   runKalden("transfer", "reverse", depositID, "--amounts", "30", "--force");
   runKalden("account", "update", "card", "--blocked-amount", "50");
-  await checkLookup("Transfer or hold ID", depositID, "StatePARTLY REVERSED.*30 of 100 EUR");
-  await checkLookup("Account", "card", `Blocked50 EUR.*Available320 EUR.*${depositID}partly reversed transfer`);
+  await checkLookup(page, "Transfer or hold ID", depositID, "StatePARTLY REVERSED.*hotelcard100 EUR30 EUR70 EUR");
+  await checkLookup(page, "Account", "card", `Blocked50 EUR.*Available320 EUR.*${depositID}partly reversed transfer`);
   runKalden("hold", "void", holdID);
-  await checkLookup("Transfer or hold ID", holdID, "^HoldVOIDED.*Captured200 EURStill held0 EUR");
+  await checkLookup(page, "Transfer or hold ID", holdID, "^HoldVOIDED.*Captured200 EURStill held0 EUR");
 
   await page.route("**/v1/transfers/*", (route) => route.fulfill({ status: 503 }));
-  await checkLookup("Request key", "first-night", "COMMITTED.*It is unknown whether this was later reversed");
-  await checkLookup("Transfer or hold ID", captureID, "^The cluster did not answer");
+  await checkLookup(page, "Request key", "first-night", "COMMITTED.*It is unknown whether this was later reversed");
+  await checkLookup(page, "Transfer or hold ID", captureID, "^The cluster did not answer");
+});
+
+test("a partial reversal, an updated hold and a blocked amount are shown as they are now", async (context) => {
+  runKalden("account", "open", "buyer", "--currency", "EUR", "--allow-negative");
+  for (const id of ["seller", "fees"]) runKalden("account", "open", id, "--currency", "EUR");
+  const { transfer_id: saleID } = runKalden("transfer", "buyer", "seller", "100", "EUR", "--posting", "seller,fees,5,EUR", "--external-id", "sale-1");
+  // This cancels the net amount of the seller's entry, but not the transfer.
+  const { transfer_id: firstID } = runKalden("transfer", "reverse", saleID, "--amounts", "95,0");
+  const { transfer_id: holdID } = runKalden("hold", "create", "buyer", "seller", "400", "EUR", "--expires-in", "1h", "--external-id", "fuel-1");
+  runKalden("hold", "update", holdID, "--amount", "650");
+  runKalden("account", "update", "buyer", "--blocked-amount", "70");
+  runKalden("account", "update", "fees", "--blocked-amount", "80");
+  const page = await openConsole(context);
+  await signIn(page, cluster.token);
+
+  await checkLookup(page, "Account", "seller", `${saleID}partly reversed transfer`);
+  await checkLookup(page, "Transfer or hold ID", saleID, "^StatePARTLY REVERSED.*External IDsale-1.*buyerseller100 EUR95 EUR5 EURsellerfees5 EUR0 EUR5 EUR");
+  await saveScreenshot(page, "partial-reversal");
+  await checkLookup(page, "Transfer or hold ID", holdID, "^HoldPENDING.*Amount650 EUR.*Still held650 EUR.*External IDfuel-1");
+  await checkLookup(page, "Account", "buyer", "Held650 EUR.*Blocked70 EUR, which has no effect.*Availableno limit");
+  await checkLookup(page, "Account", "fees", "Blocked80 EUR, which credits fill.*Available-75 EUR");
+  const { transfer_id: secondID } = runKalden("transfer", "reverse", saleID, "--force");
+  await checkLookup(page, "Transfer or hold ID", saleID, `^StateREVERSED.*Newest reversal${secondID}.*buyerseller100 EUR100 EUR0 EUR`);
+  await checkLookup(page, "Transfer or hold ID", secondID, `Previous reversal${firstID}`);
 });
 
 test("signing out needs no gateway, and leaves neither the token nor data", async (context) => {
@@ -372,7 +402,8 @@ test("1,000 nodes are usable, and markup stays text", async (context) => {
   await page.getByLabel("Filter nodes").fill("degraded (slow disk)");
   assert.deepEqual(await getListedNames(), ["node-500"]);
   assert.equal(await page.locator(".rack .node.degraded").getAttribute("data-name"), "node-500");
-  await waitForText(page, "#tiles", "10 down, 1 degraded");
+  await waitForText(page, "#tiles", /10 down, 1 degraded.*Leading rackapreferred: a, b, c/);
+  await waitForText(page, "#gateways", /GatewayRackState.*gateway-7 \(this page\)aready.*gateway-8–not ready/);
   await page.emulateMedia({ colorScheme: "dark" });
   await saveScreenshot(page, "1000-nodes-dark");
 });

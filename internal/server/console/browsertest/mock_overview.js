@@ -55,8 +55,8 @@ export function createOverview(step) {
       sealed_record_count: String(7_000_000_000 + 600_000 * step), sealed_timestamp: String(time - 41_600_000_000n), sealing_lag_ms: 41_600,
     },
     gateways: [
-      { name: "gateway-7", url: "", is_live: true, problem: "", committed_rate: 100_000, retry_rate: 3000 },
-      { name: "gateway-8", url: "javascript:document.title=1", is_live: true, problem: MARKUP, committed_rate: 0, retry_rate: 0 },
+      { name: "gateway-7", rack: "a", url: "", is_live: true, problem: "", committed_rate: 100_000, retry_rate: 3000 },
+      { name: "gateway-8", rack: "", url: "javascript:document.title=1", is_live: true, problem: MARKUP, committed_rate: 0, retry_rate: 0 },
     ],
     identities: [MARKUP],
     busiest_ranges: [{ range_id: "99012", table: "evidence", leader: MARKUP, operations_per_second: 600_000 }],

@@ -3,7 +3,7 @@
 /**
  * @typedef {{kind: string, severity: "NOTICE" | "WARNING" | "CRITICAL", description: string, action: string}} Problem
  * @typedef {{money_state: "MOVING" | "PARTLY_MOVING" | "STOPPED" | "UNKNOWN", summary: string, problems: Problem[]}} Diagnosis
- * @typedef {{name: string, url: string, is_live: boolean, problem: string, committed_rate: number, retry_rate: number}} GatewayInfo
+ * @typedef {{name: string, rack: string, url: string, is_live: boolean, problem: string, committed_rate: number, retry_rate: number}} GatewayInfo
  * @typedef {{range_id: string, leader: string}} RangeLeader
  * @typedef {{
  *   oracle: RangeLeader, placement: RangeLeader, evidence_tail: RangeLeader, node_count: number, live_node_count: number,
@@ -33,10 +33,11 @@
  * @typedef {{debit_account_id: string, credit_account_id: string, amount: string, currency: string}} Posting
  * @typedef {{
  *   transfer_id: string, postings: Posting[], reference: string, value_date: string, commit_timestamp: string, identity: string,
- *   reverses: string, reversed_by: string, reversed_amounts: string[], previous_reversal_id: string, hold_id: string, force: boolean,
+ *   reverses: string, reversed_by: string, reversed_amounts: string[], previous_reversal_id: string, hold_id: string, force: boolean, external_id: string,
  * }} Transfer
  * @typedef {Posting & {
  *   hold_id: string, state: "PENDING" | "CAPTURED" | "VOIDED" | "EXPIRED", reference: string, captured_amount: string, expire_time: string,
+ *   external_id: string,
  * }} Hold
  * @typedef {{
  *   id: string, currency: string, allow_negative: boolean, overdraft_limit: string, blocked_amount: string, balance: string, timestamp: string,

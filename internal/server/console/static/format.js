@@ -47,3 +47,11 @@ export function formatTimestamp(timestamp) {
 export function formatAmount(amount) {
   return countFormat.format(BigInt(amount));
 }
+
+/**
+ * @param {string | bigint} amount In minor units.
+ * @param {string} currency
+ */
+export function formatMoney(amount, currency) {
+  return `${formatAmount(amount)} ${currency}`;
+}

@@ -57,15 +57,17 @@ export function renderTiles(status) {
 
 /** @param {Overview} overview */
 function createGatewayList(overview) {
+  const hasRacks = overview.gateways.some((gateway) => gateway.rack);
   const rows = overview.gateways.map((gateway) => {
     const isOwn = gateway.name === overview.gateway;
-    const name = isOwn ? `${gateway.name} (this page)` : createGatewayLink(gateway);
-    if (overview.status.is_partial && !isOwn) return [name, createElement("span", "warning", "unknown: placement does not answer"), "–", "–"];
-    if (!gateway.is_live) return [name, createElement("span", "critical", "down"), "–", "–"];
+    const names = [isOwn ? `${gateway.name} (this page)` : createGatewayLink(gateway), ...(hasRacks ? [gateway.rack || "–"] : [])];
+    if (overview.status.is_partial && !isOwn) return [...names, createElement("span", "warning", "unknown: placement does not answer"), "–", "–"];
+    if (!gateway.is_live) return [...names, createElement("span", "critical", "down"), "–", "–"];
     const state = gateway.problem ? createElement("span", "warning", `not ready: ${gateway.problem}`) : "ready";
-    return [name, state, formatCount(gateway.committed_rate), formatCount(gateway.retry_rate)];
+    return [...names, state, formatCount(gateway.committed_rate), formatCount(gateway.retry_rate)];
   });
-  return createTable(["Gateway", "State", "Committed/s", "Told to retry/s"], 2, rows);
+  const textHeadings = ["Gateway", ...(hasRacks ? ["Rack"] : []), "State"];
+  return createTable([...textHeadings, "Committed/s", "Told to retry/s"], textHeadings.length, rows);
 }
 
 /**

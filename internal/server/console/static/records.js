@@ -2,9 +2,9 @@
 
 import { CallError, getAccount, getHold, getTransfer, listNewestEntries, lookUpRequest } from "./api.js";
 import { createElement, createFieldList, createNote, createTable } from "./elements.js";
-import { formatAmount, formatCount, formatTime, formatTimestamp } from "./format.js";
+import { formatAmount, formatCount, formatMoney, formatTime, formatTimestamp } from "./format.js";
 
-/** @import { Entry, Hold, Posting, Transfer } from "./api.js" */
+/** @import { Account, Entry, Hold, Posting, Transfer } from "./api.js" */
 /** @typedef {[className: string, meaning: string]} StateStyle */
 
 const ENTRY_COUNT = 10;
@@ -16,6 +16,11 @@ const OUTCOME_STYLES = {
   COMMITTED: ["healthy", "The request has taken effect."],
   REFUSED: ["critical", "No money has moved, and none will."],
   CANCELLED: ["critical", "No money has moved, and none will."],
+};
+/** @type {Record<"REVERSED" | "PARTLY REVERSED", StateStyle>} */
+const REVERSAL_STYLES = {
+  "REVERSED": ["critical", "All of the money has been moved back."],
+  "PARTLY REVERSED": ["warning", "Some of the money has been moved back. The postings below show how much."],
 };
 /** @type {Record<Hold["state"], StateStyle>} */
 const HOLD_STYLES = {
@@ -51,28 +56,33 @@ function createState(state, [className, meaning]) {
   return createElement("span", "", createElement("b", className, state), " ", meaning);
 }
 
-/** @param {Posting[]} postings */
-function createPostingTable(postings) {
-  return createTable(["Debit", "Credit", "Minor units"], 2, postings.map((posting) => [
-    createLookupButton("account", posting.debit_account_id), createLookupButton("account", posting.credit_account_id), `${formatAmount(posting.amount)} ${posting.currency}`,
-  ]));
+/**
+ * @param {Posting[]} postings
+ * @param {string[]} reversedAmounts One for each posting, or none.
+ */
+function createPostingTable(postings, reversedAmounts) {
+  const hasReversal = reversedAmounts.length > 0;
+  return createTable(["Debit", "Credit", "Minor units", ...(hasReversal ? ["Reversed", "Not reversed"] : [])], 2, postings.map((posting, index) => {
+    const amounts = [posting.amount, ...(hasReversal ? [reversedAmounts[index], BigInt(posting.amount) - BigInt(reversedAmounts[index])] : [])];
+    return [
+      createLookupButton("account", posting.debit_account_id), createLookupButton("account", posting.credit_account_id),
+      ...amounts.map((amount) => formatMoney(amount, posting.currency)),
+    ];
+  }));
 }
 
 /** @param {Transfer} transfer A transfer that has a reversal. */
-function createReversalState({ postings, reversed_amounts }) {
-  if (postings.every((posting, index) => posting.amount === reversed_amounts[index])) {
-    return createState("REVERSED", ["critical", "A later transfer has moved the money back."]);
-  }
-  const parts = postings.map((posting, index) => `${formatAmount(reversed_amounts[index])} of ${formatAmount(posting.amount)} ${posting.currency}`);
-  return createState("PARTLY REVERSED", ["warning", `Later transfers have moved back ${parts.join("; ")}.`]);
+function getReversalState({ postings, reversed_amounts }) {
+  return postings.every((posting, index) => posting.amount === reversed_amounts[index]) ? "REVERSED" : "PARTLY REVERSED";
 }
 
 /** @param {Transfer} transfer */
 function describeTransfer(transfer) {
+  const reversalState = transfer.reversed_by !== NO_ID && getReversalState(transfer);
   return [
     createFieldList({
-      ...(transfer.reversed_by !== NO_ID && {
-        "State": createReversalState(transfer), "Reversed by": createLookupButton("record", transfer.reversed_by),
+      ...(reversalState && {
+        "State": createState(reversalState, REVERSAL_STYLES[reversalState]), "Newest reversal": createLookupButton("record", transfer.reversed_by),
       }),
       "Transfer ID": createElement("code", "", transfer.transfer_id),
       ...(transfer.reverses !== NO_ID && { "Reversal of": createLookupButton("record", transfer.reverses) }),
@@ -81,8 +91,9 @@ function describeTransfer(transfer) {
       ...(transfer.force && { Forced: "yes, without the check of funds" }),
       "Committed at": formatTimestamp(transfer.commit_timestamp), "Posted by": transfer.identity,
       "Value date": transfer.value_date || "none", "Reference": createElement("bdi", "", transfer.reference || "none"),
+      ...(transfer.external_id && { "External ID": createElement("bdi", "", transfer.external_id) }),
     }),
-    createPostingTable(transfer.postings),
+    createPostingTable(transfer.postings, transfer.reversed_amounts),
   ];
 }
 
@@ -92,10 +103,12 @@ function describeHold(hold) {
   return [
     createFieldList({
       "Hold": createState(hold.state, HOLD_STYLES[hold.state]), "Hold ID": createElement("code", "", hold.hold_id),
-      "Captured": `${formatAmount(hold.captured_amount)} ${hold.currency}`, "Still held": `${formatAmount(remainder)} ${hold.currency}`,
+      "Amount": `${formatMoney(hold.amount, hold.currency)}, after any update`,
+      "Captured": formatMoney(hold.captured_amount, hold.currency), "Still held": formatMoney(remainder, hold.currency),
       "Capture deadline": formatTime(Date.parse(hold.expire_time)), "Reference": createElement("bdi", "", hold.reference || "none"),
+      ...(hold.external_id && { "External ID": createElement("bdi", "", hold.external_id) }),
     }),
-    createPostingTable([hold]),
+    createPostingTable([hold], []),
   ];
 }
 
@@ -149,16 +162,22 @@ export async function describeRequest(token, identity, requestKey) {
 }
 
 /**
+ * An entry nets the postings of its account, so only the transfer shows whether all of it was reversed.
+ * @param {string} token
  * @param {Entry} entry
- * @param {Entry[]} newestEntries Includes all that are newer than entry, and therefore any reversal of it.
+ * @param {Entry[]} newestEntries Includes all that are newer than entry, and therefore any reversal that has changed this account.
  */
-function getEntryKind(entry, newestEntries) {
-  if (entry.reverses !== NO_ID) return "reversal";
-  const kind = entry.hold_id === NO_ID ? "transfer" : "capture";
-  const reversals = newestEntries.filter(({ reverses }) => reverses === entry.transfer_id);
-  if (reversals.length === 0) return kind;
-  const netAmount = reversals.reduce((sum, { amount }) => sum + BigInt(amount), BigInt(entry.amount));
-  return netAmount === 0n ? createElement("span", "critical", `reversed ${kind}`) : createElement("span", "warning", `partly reversed ${kind}`);
+async function describeEntryKind(token, entry, newestEntries) {
+  const kind = entry.reverses !== NO_ID ? "reversal" : entry.hold_id === NO_ID ? "transfer" : "capture";
+  if (!newestEntries.some(({ reverses }) => reverses === entry.transfer_id)) return kind;
+  const state = getReversalState(await getTransfer(token, entry.transfer_id));
+  return createElement("span", REVERSAL_STYLES[state][0], `${state.toLowerCase()} ${kind}`);
+}
+
+/** @param {Account} account */
+function describeBlockedAmount({ allow_negative, blocked_amount, currency }) {
+  const effect = allow_negative ? "which has no effect while the account may be negative without a limit" : "which credits fill before they can be spent";
+  return `${formatMoney(blocked_amount, currency)}, ${effect}`;
 }
 
 /**
@@ -174,18 +193,19 @@ export async function describeAccount(token, id) {
   const isBlocked = account.blocked_amount !== "0";
   const fields = createFieldList({
     "Account": createElement("code", "", account.id), "Status": createState(account.status, ACCOUNT_STYLES[account.status]),
-    "Balance": `${formatAmount(account.balance)} ${account.currency}, in minor units`,
-    "Held": `${formatAmount(account.held)} ${account.currency}, by pending holds`,
-    ...(isBlocked && { Blocked: `${formatAmount(account.blocked_amount)} ${account.currency}, which credits fill first` }),
+    "Balance": `${formatMoney(account.balance, account.currency)}, in minor units`,
+    "Held": `${formatMoney(account.held, account.currency)}, by pending holds`,
+    ...(isBlocked && { Blocked: describeBlockedAmount(account) }),
     "May be negative": account.allow_negative ? "yes" : overdraft,
-    "Available": account.allow_negative ? "no limit" : `${formatAmount(account.available)} ${account.currency}: balance − held${isBlocked ? " − blocked" : ""} + overdraft limit`,
+    "Available": account.allow_negative ? "no limit" : `${formatMoney(account.available, account.currency)}: balance − held${isBlocked ? " − blocked" : ""} + overdraft limit`,
     "As of": formatTimestamp(account.timestamp),
   });
   if (entries.length === 0) return [fields, createNote("The account has no entries.")];
+  const kinds = await Promise.all(entries.map((entry) => describeEntryKind(token, entry, entries)));
   return [
     fields, createNote(`The newest ${entries.length} of ${formatCount(entries[0].sequence_number)} entries.`),
-    createTable(["Committed at", "Transfer ID", "Type", "Amount", "Balance"], 3, entries.map((entry) => [
-      formatTimestamp(entry.commit_timestamp), createLookupButton("record", entry.transfer_id), getEntryKind(entry, entries), formatAmount(entry.amount), formatAmount(entry.balance),
+    createTable(["Committed at", "Transfer ID", "Type", "Amount", "Balance"], 3, entries.map((entry, index) => [
+      formatTimestamp(entry.commit_timestamp), createLookupButton("record", entry.transfer_id), kinds[index], formatAmount(entry.amount), formatAmount(entry.balance),
     ])),
   ];
 }
