@@ -24,10 +24,8 @@ print_elapsed_time first_transfer
 
 print_latency alone
 start_time=$EPOCHREALTIME
-"$kalden" restore-history "$backup" --temporary-directory "$work_directory" >"$work_directory/history.log" 2>&1 &
-for _ in 1 2 3; do
-	print_latency attaching
-	"$kalden" status | grep '^History' | tr -s ' '
-	print_elapsed_time after
-	kill -0 $! 2>/dev/null || break
-done
+{
+	"$kalden" restore-history "$backup" --temporary-directory "$work_directory" 2>&1 | tail -n 1
+	print_elapsed_time restore_history
+} &
+while kill -0 $! 2>/dev/null; do print_latency attaching; done
