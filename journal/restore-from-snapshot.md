@@ -15,7 +15,7 @@ A restore replayed the log from its first record: by the measured rates, over tw
 
 ## Measurements
 
-On 32 cores, three alternating runs each, with 100,000 accounts:
+The first version, with pages of 128 KiB, on 32 cores. These are three alternating runs each, with 100,000 accounts:
 
 | Measure | 2.1 million records | 20.1 million |
 |---|---|---|
@@ -24,14 +24,24 @@ On 32 cores, three alternating runs each, with 100,000 accounts:
 | The same in the first 9 s of `restore-history` | 61.3, 17.9, 17.4 ms | 20.4, 19.0, 20.8 ms |
 | In its third 9 s | 15.4, 12.9, 11.4 ms | 12.6, 13.4, 12.1 ms |
 
-The ratio of the medians of the first transfer is 1.59, which misses the target of 1.5. The p99 misses its target of 1.25 times while the command replays on the cluster's machine, and meets it while it only sends.
-The target of one hour in the bank's tenth year is not shown: 0.28 µs per record of history is 86 hours on one machine that writes three replicas, and the rate of `--parallel` was not measured.
+The ratio of the medians of the first transfer was 1.59, above the target of 1.5. A profile showed that the growth was the decoding of key runs into rows of 32 bytes, not their merge.
+They are now decoded into keys. On four shared cores, with 1,000 accounts and three alternating runs each:
+
+| `restore --from-snapshot` | 0.4 million records | 4 million |
+|---|---|---|
+| Into rows | 0.58, 0.65, 0.74 s | 2.23, 2.54, 2.88 s |
+| Into keys | 0.46, 0.47, 0.55 s | 0.86, 0.92, 1.12 s |
+
+With 100,000 accounts, the first transfer then took 3.42, 3.47 and 3.48 s at 1.1 million records, and 3.98, 3.90 and 4.14 s at 10.1 million: a ratio of 1.15. The run with 20 million was not repeated.
+
+The p99 misses its target of 1.25 times while the command shares the cluster's machine: about 1.6 times on 32 cores, and about twice on four. It was not measured with the command on another machine.
+The target of one hour in the bank's tenth year is not shown. The slope of 0.06 µs per record is 18 hours on four cores that write three replicas, and `--parallel` was not measured.
 
 ## Failures and wrong guesses
 
-- Pages of 128 KiB were chosen to protect the p99. Under load the rate was then set by the pacers' queues, in which a page waited twice: once for the survey of its range, and once for its write.
-  Only 200,000 records were attached in 28 s on 32 cores. With pages of 512 KiB, and the survey outside the pacer, four shared cores at 8,000 transfers/s attached 800,000 in 28 s instead of 400,000.
-  Their p99 was 77 to 94 ms instead of 50 to 104. That is one run each, and the two changes were not measured apart.
+- The progress stood at 200,000 records for 20 s on 32 cores, which was taken for a slow attachment. That was a wrong guess: it counts whole intervals, and the second one had 1.9 million records.
+- The change that this prompted helped all the same. A page had 128 KiB, and waited in the pacers twice: for the survey of its range, and for its write. With pages of 512 KiB, and the survey outside the pacer,
+  four shared cores at 8,000 transfers/s completed eight intervals of 100,000 records in 28 s instead of four. Their p99 was 77 to 94 ms instead of 50 to 104. That is one run each, and the two changes were not measured apart.
 - `backup verify --from-snapshot` passed with a damaged bundle at the right edge of the snapshot's tree, which the restore reads for the hashes of later receipts. A test now damages each file, and compares both verdicts.
 - The restore procedure revokes the old checkpoint key, which had signed the catalog of the base. That made the partial backup unrestorable. Its attestation now has a digest of the snapshots that the restore accepted.
 - The binary search of a range recovery in a partial backup hit a missing bundle. It now starts at the base.

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// historyPageBytes sets the rate of an interval under load, where each page waits for the pacers. A page shares the Raft
+	// historyPageBytes bounds the rate of an interval under load, where each page waits for the pacers. A page shares the Raft
 	// log of its nodes with transfers.
 	historyPageBytes = 512 << 10
 	minRetryDelay    = 50 * time.Millisecond
