@@ -39,12 +39,13 @@ const (
 
 // Client calls the gateways of one cluster. It implements grpc.ClientConnInterface.
 type Client struct {
-	// Ledger, Evidence, Feed, Import, Proofs and Admin have a blocking method for every API call, with failover and
+	// Ledger, Evidence, Feed, Import, Proofs, Search and Admin have a blocking method for every API call, with failover and
 	// retries. Their errors are gRPC status errors. They ignore call options.
 	Ledger   kaldenv1.LedgerClient
 	Evidence kaldenv1.EvidenceClient
 	Feed     kaldenv1.FeedClient
 	Proofs   kaldenv1.ProofsClient
+	Search   kaldenv1.SearchClient
 	Import   kaldenv1.ImportClient
 	Admin    kaldenv1.AdminClient
 
@@ -101,6 +102,7 @@ func New(options Options) (*Client, error) {
 	}
 	c.Ledger, c.Evidence, c.Admin = kaldenv1.NewLedgerClient(c), kaldenv1.NewEvidenceClient(c), kaldenv1.NewAdminClient(c)
 	c.Feed, c.Import, c.Proofs = kaldenv1.NewFeedClient(c), kaldenv1.NewImportClient(c), kaldenv1.NewProofsClient(c)
+	c.Search = kaldenv1.NewSearchClient(c)
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.transfers = startDispatcher(c.ctx, c, transferProtocol{}, transferSilenceTimeout)
 	c.reads = startDispatcher(c.ctx, c, readProtocol{}, readSilenceTimeout)

@@ -423,6 +423,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A proof without an end lacked history that was imported after its root](proof-omits-history-imported-after-cutoff.md)
 - [A revoked credential received later records](revoked-feed-stream.md)
 - [Hashes of a lost state secret were used again](rows-of-a-lost-state-secret.md)
+- [Searches and totals from the released log](search-index.md)
 - [The state root just after an upgrade kept the old secret](state-root-after-upgrade-keeps-old-secret.md)
 - [A state root included a transfer that a recovery had lost](state-root-includes-lost-transfer.md)
 - [The details of a statement's entries](statement-details.md)

@@ -123,6 +123,9 @@ func TestEveryKindOfOperationAndRead(t *testing.T) {
 		require.Len(t, feed.GetRecords(), 1, err)
 		clusterStatus, err := kaldenv1.NewAdminClient(connection).GetStatus(ctx, &kaldenv1.GetStatusRequest{})
 		require.EqualValues(t, 3, clusterStatus.GetNodeCount(), err)
+		holds, err := kaldenv1.NewSearchClient(connection).ListHolds(ctx, &kaldenv1.ListHoldsRequest{Id: bankID})
+		require.Greater(t, holds.GetTimestamp(), reversal.CommitTimestamp, err)
+		require.Empty(t, holds.Holds)
 
 		var batch kaldenv1.BatchPostTransfersRequest
 		for range 1500 {

@@ -61,12 +61,7 @@ func newAccountUpdateCommand() *cobra.Command {
 		return nil
 	})
 	request.OverdraftLimit = command.Flags().Int64("overdraft-limit", 0, "how far the balance may fall below zero, in minor units")
-	command.Flags().Func("status", "`STATUS`: open, debits_frozen, frozen, or closed, which is final", func(value string) error {
-		if request.Status = kaldenv1.Account_Status(kaldenv1.Account_Status_value[strings.ToUpper(strings.ReplaceAll(value, "-", "_"))]); request.Status == 0 {
-			return errors.New("expected open, debits_frozen, frozen or closed")
-		}
-		return nil
-	})
+	addStatusFlag(command, &request.Status, "`STATUS`: open, debits_frozen, frozen, or closed, which is final")
 	command.Flags().Func("blocked-amount", "the total `AMOUNT` in minor units that debits must leave, which may exceed the balance; 0 ends the block", func(value string) error {
 		amount, err := parseAmount("blocked_amount", value)
 		request.BlockedAmount = &amount
@@ -139,4 +134,13 @@ func newAccountEntriesCommand() *cobra.Command {
 	addTimestampFlag(command, &request.MinTimestamp, "since", "earliest commit")
 	addTimestampFlag(command, &request.MaxTimestamp, "until", "latest commit")
 	return command
+}
+
+func addStatusFlag(command *cobra.Command, status *kaldenv1.Account_Status, usage string) {
+	command.Flags().Func("status", usage, func(value string) error {
+		if *status = kaldenv1.Account_Status(kaldenv1.Account_Status_value[strings.ToUpper(strings.ReplaceAll(value, "-", "_"))]); *status == 0 {
+			return errors.New("expected open, debits_frozen, frozen or closed")
+		}
+		return nil
+	})
 }

@@ -70,7 +70,7 @@ func addAuditFlags(command *cobra.Command, runAudit auditFunction) func(*client.
 		var progress stageProgress
 		var doneCount int64
 		report, err := runAudit(command.Context(), audit.Options{
-			Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
+			Client: cluster.Evidence, Search: cluster.Search, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
 			Concurrency: *concurrency, ReportProgress: func(rowCount int) {
 				doneCount += int64(rowCount)
 				progress.showProgress("auditing rows", doneCount, -1)
@@ -93,6 +93,11 @@ func addAuditFlags(command *cobra.Command, runAudit auditFunction) func(*client.
 func printAuditReport(output io.Writer, report *audit.Report) {
 	fmt.Fprintf(output, "Snapshot\t%s\nRecords\t%d\nAccounts\t%d\nEntries\t%d\nRequest outcomes\t%d\n",
 		formatTimestamp(report.Timestamp), report.RecordCount, report.AccountCount, report.EntryCount, report.RequestCount)
+	if report.IndexError != "" {
+		fmt.Fprintf(output, "Search index\tNOT CHECKED: %s\n", report.IndexError)
+	} else if report.IndexRowCount > 0 {
+		fmt.Fprintf(output, "Search index rows\t%d\n", report.IndexRowCount)
+	}
 	for _, currency := range slices.Sorted(maps.Keys(report.Totals)) {
 		fmt.Fprintf(output, "Total in %s\t%s\n", currency, report.Totals[currency])
 	}

@@ -72,6 +72,9 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 		printLedgerClock(output, status.Clock)
 		fmt.Fprintf(output, "Locks\t%d, the oldest %d ms\n", status.LockCount, status.OldestLockAgeMs)
 		fmt.Fprintf(output, "Sealed log\t%d records, %d ms behind\n", status.SealedRecordCount, status.SealingLagMs)
+		if status.IndexLagMs > 0 {
+			fmt.Fprintf(output, "Search index\t%d ms behind\n", status.IndexLagMs)
+		}
 		fmt.Fprintf(output, "Archive\tpurged bound %d s old", status.PurgedBoundAgeMs/1000)
 		if status.ArchivePassAgeMs > 0 {
 			fmt.Fprintf(output, ", a pass running for %d s", status.ArchivePassAgeMs/1000)

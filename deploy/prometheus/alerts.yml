@@ -48,6 +48,13 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The backup is {{ $value | humanizeDuration }} behind, and receipts wait for it."}
 
+      - alert: KaldenIndexLagHigh
+        # An isolated gateway overstates the lag.
+        expr: min by (cluster) (kalden_cluster_index_lag_seconds) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The search index is {{ $value | humanizeDuration }} behind, and searches wait for it."}
+
       - alert: KaldenCosigningLagHigh
         expr: max by (cluster) (kalden_cluster_cosigning_lag_seconds) > 30
         for: 1m

@@ -288,6 +288,8 @@ type ClusterStatus struct {
 	SealedTimestamp   uint64 `protobuf:"varint,14,opt,name=sealed_timestamp,json=sealedTimestamp,proto3" json:"sealed_timestamp,omitempty"`
 	// The age of sealed_timestamp, or zero with it.
 	SealingLagMs uint32 `protobuf:"varint,15,opt,name=sealing_lag_ms,json=sealingLagMs,proto3" json:"sealing_lag_ms,omitempty"`
+	// The age of the snapshot that a search with allow_stale gets. Zero if the gateway has seen no search index.
+	IndexLagMs uint32 `protobuf:"varint,220,opt,name=index_lag_ms,json=indexLagMs,proto3" json:"index_lag_ms,omitempty"`
 	// Absent if that, or the backup's lag, is unknown.
 	IsBackupAttached *bool `protobuf:"varint,60,opt,name=is_backup_attached,json=isBackupAttached,proto3,oneof" json:"is_backup_attached,omitempty"`
 	// The recovery point up to which the last complete scan checked the attached backup's files, or zero.
@@ -509,6 +511,13 @@ func (x *ClusterStatus) GetSealedTimestamp() uint64 {
 func (x *ClusterStatus) GetSealingLagMs() uint32 {
 	if x != nil {
 		return x.SealingLagMs
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetIndexLagMs() uint32 {
+	if x != nil {
+		return x.IndexLagMs
 	}
 	return 0
 }
@@ -2903,7 +2912,7 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\">\n" +
 	"\x13PreferRacksResponse\x12'\n" +
 	"\x0fpreferred_racks\x18\x01 \x03(\tR\x0epreferredRacks\"\x12\n" +
-	"\x10GetStatusRequest\"\xff\x0e\n" +
+	"\x10GetStatusRequest\"\xa2\x0f\n" +
 	"\rClusterStatus\x123\n" +
 	"\tdiagnosis\x18\x96\x01 \x01(\v2\x14.kalden.v1.DiagnosisR\tdiagnosis\x12.\n" +
 	"\x06oracle\x18\x01 \x01(\v2\x16.kalden.v1.RangeLeaderR\x06oracle\x124\n" +
@@ -2932,7 +2941,9 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"is_partial\x18\f \x01(\bR\tisPartial\x12.\n" +
 	"\x13sealed_record_count\x18\r \x01(\x04R\x11sealedRecordCount\x12)\n" +
 	"\x10sealed_timestamp\x18\x0e \x01(\x04R\x0fsealedTimestamp\x12$\n" +
-	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\x121\n" +
+	"\x0esealing_lag_ms\x18\x0f \x01(\rR\fsealingLagMs\x12!\n" +
+	"\findex_lag_ms\x18\xdc\x01 \x01(\rR\n" +
+	"indexLagMs\x121\n" +
 	"\x12is_backup_attached\x18< \x01(\bH\x00R\x10isBackupAttached\x88\x01\x01\x122\n" +
 	"\x15backup_scan_timestamp\x18= \x01(\x04R\x13backupScanTimestamp\x12:\n" +
 	"\x19backup_snapshot_timestamp\x18> \x01(\x04R\x17backupSnapshotTimestamp\x12\"\n" +

@@ -16,6 +16,7 @@ import {
   BatchPostTransfersRequest, type BatchPostTransfersResponse, type DeepPartial, LedgerDefinition, ReadItem, TransferItem, type TransferResult,
 } from "./generated/kalden/v1/ledger.js";
 import { ProofsDefinition } from "./generated/kalden/v1/proofs.js";
+import { SearchDefinition } from "./generated/kalden/v1/search.js";
 import { getLimits, loadOptions, type Options, requirePositive } from "./options.js";
 import { convertFailure, createTransferProtocol, READ_PROTOCOL } from "./protocol.js";
 
@@ -77,6 +78,7 @@ export class Client {
   readonly evidence: Service<EvidenceDefinition>;
   readonly feed: Service<FeedDefinition>;
   readonly proofs: Service<ProofsDefinition>;
+  readonly search: Service<SearchDefinition>;
   readonly import: Service<ImportDefinition>;
   readonly backup: Service<BackupDefinition>;
   readonly cosigning: Service<CosigningDefinition>;
@@ -104,6 +106,7 @@ export class Client {
     this.evidence = this.#bindService(EvidenceDefinition);
     this.feed = this.#bindService(FeedDefinition);
     this.proofs = this.#bindService(ProofsDefinition);
+    this.search = this.#bindService(SearchDefinition);
     this.import = this.#bindService(ImportDefinition);
     this.backup = this.#bindService(BackupDefinition);
     this.cosigning = this.#bindService(CosigningDefinition);

@@ -247,12 +247,16 @@ func NewGetHoldCall(request *kaldenv1.GetHoldRequest) Call[*kaldenv1.Hold] {
 			if hold == nil {
 				return nil, status.Errorf(codes.NotFound, "hold_id=%d does not identify a committed hold", holdID)
 			}
-			body := hold.body
-			return &kaldenv1.Hold{
-				HoldId: holdID, DebitAccountId: body.DebitAccountID, CreditAccountId: body.CreditAccountID, Amount: cmp.Or(hold.UpdatedAmount, body.Amount), Currency: body.Currency,
-				TimeoutSeconds: body.TimeoutSeconds, Reference: body.Reference, ExternalId: body.ExternalID,
-				CapturedAmount: hold.Captured, ExpireTime: FormatTimestamp(hold.id.DueTimestamp), State: hold.State,
-			}, nil
+			return convertHold(hold), nil
 		},
+	}
+}
+
+func convertHold(hold *storedHold) *kaldenv1.Hold {
+	body := hold.body
+	return &kaldenv1.Hold{
+		HoldId: hold.id.RecordID, DebitAccountId: body.DebitAccountID, CreditAccountId: body.CreditAccountID, Amount: cmp.Or(hold.UpdatedAmount, body.Amount), Currency: body.Currency,
+		TimeoutSeconds: body.TimeoutSeconds, Reference: body.Reference, ExternalId: body.ExternalID,
+		CapturedAmount: hold.Captured, ExpireTime: FormatTimestamp(hold.id.DueTimestamp), State: hold.State,
 	}
 }

@@ -154,17 +154,21 @@ func NewGetTransferCall(request *kaldenv1.GetTransferRequest) Call[*kaldenv1.Tra
 			case stored.record.Type != evidence.TypeTransfer:
 				return nil, status.Errorf(codes.NotFound, "transfer_id=%d identifies a record of type %s, not a transfer", transferID, stored.record.Type)
 			}
-			body := &stored.record.Transfer
-			transfer := &kaldenv1.Transfer{
-				TransferId: transferID, Postings: convertPostings(body.Postings), Reference: body.Reference, ValueDate: body.ValueDate,
-				CommitTimestamp: stored.commitTimestamp, CommitTime: FormatTimestamp(stored.commitTimestamp), Identity: stored.record.Caller,
-				Reverses: body.Reverses, ReversedBy: stored.reversals.lastID, Force: body.Force, OriginalTime: body.OriginalTime,
-				ExternalId: body.ExternalID, PreviousReversalId: body.GetReversal().PreviousID, ReversedAmounts: stored.listReversedAmounts(),
-			}
-			if body.Capture != nil {
-				transfer.HoldId = body.Capture.HoldID
-			}
-			return transfer, nil
+			return convertTransfer(&stored), nil
 		},
 	}
+}
+
+func convertTransfer(stored *storedTransfer) *kaldenv1.Transfer {
+	body := &stored.record.Transfer
+	transfer := &kaldenv1.Transfer{
+		TransferId: stored.record.TransferID, Postings: convertPostings(body.Postings), Reference: body.Reference, ValueDate: body.ValueDate,
+		CommitTimestamp: stored.commitTimestamp, CommitTime: FormatTimestamp(stored.commitTimestamp), Identity: stored.record.Caller,
+		Reverses: body.Reverses, ReversedBy: stored.reversals.lastID, Force: body.Force, OriginalTime: body.OriginalTime,
+		ExternalId: body.ExternalID, PreviousReversalId: body.GetReversal().PreviousID, ReversedAmounts: stored.listReversedAmounts(),
+	}
+	if body.Capture != nil {
+		transfer.HoldId = body.Capture.HoldID
+	}
+	return transfer
 }

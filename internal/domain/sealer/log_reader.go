@@ -94,6 +94,22 @@ func (r *logReader) loadBundles(bundleIndexes ...uint64) error {
 	return nil
 }
 
+// listTransferIDs returns those of the leaves in [startIndex, endIndex).
+func (r *logReader) listTransferIDs(startIndex, endIndex uint64) ([]uint64, error) {
+	var bundleIndexes []uint64
+	for index := startIndex / evidence.BundleSize; index*evidence.BundleSize < endIndex; index++ {
+		bundleIndexes = append(bundleIndexes, index)
+	}
+	if err := r.loadBundles(bundleIndexes...); err != nil {
+		return nil, err
+	}
+	transferIDs := make([]uint64, 0, endIndex-startIndex)
+	for index := startIndex; index < endIndex; index++ {
+		transferIDs = append(transferIDs, r.bundles[index/evidence.BundleSize].transferIDs[index%evidence.BundleSize])
+	}
+	return transferIDs, nil
+}
+
 func (r *logReader) readLeaves(transferIDs []uint64) ([][]byte, error) {
 	rows, err := eventloop.Await(r.task, func(done func([]txn.Evidence, error)) {
 		r.transactions.ReadEvidenceBatch(transferIDs, r.deadline, done)

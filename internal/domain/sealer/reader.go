@@ -71,17 +71,9 @@ func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, 
 	}
 	var page [][]byte
 	pageBytes := 0
-	endIndex := min(startIndex+uint64(count), treeSize)
-	var bundleIndexes []uint64
-	for index := startIndex / evidence.BundleSize; index*evidence.BundleSize < endIndex; index++ {
-		bundleIndexes = append(bundleIndexes, index)
-	}
-	if err := reader.loadBundles(bundleIndexes...); err != nil {
+	transferIDs, err := reader.listTransferIDs(startIndex, min(startIndex+uint64(count), treeSize))
+	if err != nil {
 		return LeafPage{}, err
-	}
-	transferIDs := make([]uint64, 0, endIndex-startIndex)
-	for index := startIndex; index < endIndex; index++ {
-		transferIDs = append(transferIDs, reader.bundles[index/evidence.BundleSize].transferIDs[index%evidence.BundleSize])
 	}
 	for len(page) < len(transferIDs) {
 		// A bundle of the largest records fills a page, so only small records are read in larger batches.

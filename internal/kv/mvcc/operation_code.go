@@ -56,6 +56,8 @@ const (
 	codeCommitGroup
 	codeReadCoverage
 	codeAttachHistory
+	codeWriteIndex
+	codeScanIndex
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -164,6 +166,8 @@ var operationDescriptions = [256]operationDescription{
 	codeCommitGroup:          {"commit_group", classWrite, inEvidence, 0},
 	codeReadCoverage:         {"read_coverage", classRead, inJournals, 0},
 	codeAttachHistory:        {"attach_history", classWrite, inEvidence | inJournals, 0},
+	codeWriteIndex:           {"write_index", classWrite, inJournals, 0},
+	codeScanIndex:            {"scan_index", classRead, inJournals, 0},
 }
 
 func (c code) String() string { return operationDescriptions[c].name }

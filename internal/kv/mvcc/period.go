@@ -79,6 +79,9 @@ func (m *Machine) appendArchiveState(state []byte) []byte {
 	if cold, isCold := m.table.(*archiveTable); isCold {
 		return cold.coverage.appendTo(state)
 	}
+	if index, isIndex := m.table.(*indexTable); isIndex {
+		return index.position.appendTo(state)
+	}
 	if p := &m.periods; p.Active > 0 {
 		for _, field := range []uint64{p.Active, p.PurgedCount, p.PurgedBound, p.ActiveBytes} {
 			state = codec.AppendUvarint(state, field)
@@ -92,6 +95,8 @@ func (m *Machine) restoreArchiveState(state, watermarks []byte) {
 	reader := codec.NewReader(state)
 	if cold, isCold := m.table.(*archiveTable); isCold {
 		cold.coverage, cold.watermarks = readCoverage(&reader, m.span), readCoverage(new(codec.NewReader(watermarks)), m.span)
+	} else if index, isIndex := m.table.(*indexTable); isIndex && len(state) > 0 {
+		index.position = readIndexPosition(&reader)
 	} else if len(state) > 0 {
 		m.periods = Periods{
 			Active: reader.ReadUvarint(), PurgedCount: reader.ReadUvarint(), PurgedBound: reader.ReadUvarint(),

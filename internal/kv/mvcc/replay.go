@@ -100,6 +100,8 @@ func (m *Machine) applyStep(kind byte, key []byte, commit uint64, value []byte, 
 	case *journalTable:
 		t.advanceJournals()
 		return StatusOK
+	case *indexTable:
+		return StatusOK // Its position tells the indexer which writes to repeat.
 	default:
 		return StatusMalformed
 	}

@@ -43,6 +43,9 @@ func newTable(m *Machine) table {
 		if keyspace.IsArchiveKey(m.span.StartKey) {
 			return &archiveTable{baseTable: base}
 		}
+		if keyspace.IsIndexKey(m.span.StartKey) {
+			return &indexTable{baseTable: base}
+		}
 		return &journalTable{base}
 	default:
 		return base

@@ -1,6 +1,6 @@
 // Package audit checks a running cluster through its API: that balances sum to zero at one
-// snapshot, that accounts, entries, holds, reversals and request outcomes are exactly those that the evidence
-// implies, and that the replicas of each range are identical. RunIncremental spreads these checks over many runs.
+// snapshot, that accounts, entries, holds, reversals, request outcomes and the search index are exactly those that the
+// evidence implies, and that the replicas of each range are identical. RunIncremental spreads these checks over many runs.
 package audit
 
 import (
@@ -30,6 +30,8 @@ var errSealedRecordLost = errors.New("the evidence table lacks a sealed record")
 // Options configures Run.
 type Options struct {
 	Client kaldenv1.EvidenceClient
+	// Search, unless it is nil, reads the search index.
+	Search kaldenv1.SearchClient
 	// RootKey is the bank's public key.
 	RootKey ed25519.PublicKey
 	// SignedCheckpoint selects the snapshot.
@@ -54,6 +56,10 @@ type Report struct {
 	RequestCount uint64 `json:"request_count"`
 	// CellCount counts the holds and reversed transfers that were compared. It omits holds that have changed since the snapshot.
 	CellCount uint64 `json:"cell_count"`
+	// IndexRowCount counts the rows of the search index that were read. It is zero if the index was not checked.
+	IndexRowCount uint64 `json:"index_row_count"`
+	// IndexError is why the index could not be read, as while it is being built.
+	IndexError string `json:"index_error,omitempty"`
 	// Totals holds the sum of the balances in each currency, in decimal.
 	Totals       map[string]string `json:"totals"`
 	RangeCount   int               `json:"range_count"`
@@ -90,10 +96,11 @@ type auditor struct {
 	Options
 	checkpoint evidence.Checkpoint
 	limiter    *rate.Limiter
-	// terms, details and cells belong to the current call of visitFacts.
+	// terms, details, cells and index belong to the current call of visitFacts.
 	terms   termsTable
 	details detailsTable
 	cells   scratchTable
+	index   indexTable
 	// observeFact, if not nil, receives each fact of compareWithLog once, concurrently.
 	observeFact func(fact, int)
 	// visitMutex is held while a page is visited.

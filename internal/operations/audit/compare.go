@@ -36,10 +36,13 @@ const (
 	factCellContent
 	// factRequest follows from the log or from a copy in the evidence table, and must be stored in the request table.
 	factRequest
-	// The last three occur only in factSums. The weights of two are an account's entry count and its balance.
+	// The next three occur only in factSums. The weights of two are an account's entry count and its balance.
 	factEntryCount
 	factEntrySum
 	factTerms
+	// factIndexRow follows from the log, and must be in the search index. The weight of a factIndexTotal is an amount.
+	factIndexRow
+	factIndexTotal
 )
 
 // fact is a statement that two independent sources must both make, exactly once.
@@ -55,6 +58,8 @@ type fact struct {
 	transferID    uint64
 	cell          cellFact
 	details       detailsFact
+	// indexRow describes a factIndexRow or a factIndexTotal.
+	indexRow string
 	// position is a commit timestamp, or the entry count of a factBalance.
 	position uint64
 	amount   int64
@@ -70,6 +75,9 @@ func (f fact) describeMismatch(weight int) string {
 	isExpected := weight > 0
 	if f.kind == factCellVersion || f.kind == factCellContent {
 		return f.describeCell() + map[bool]string{true: " is in the log but not in its row", false: " is in its row but not in the log"}[isExpected]
+	}
+	if f.kind == factIndexRow || f.kind == factIndexTotal {
+		return f.describeIndexMismatch(weight)
 	}
 	if f.kind == factHeld {
 		return fmt.Sprintf("account %q: the log's held amount differs from the account's by %+d", f.accountID, weight)
@@ -119,7 +127,7 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	expectedFactsPerBucket := 1 + (max(report.RecordCount, report.RequestCount)+2*report.EntryCount+2*report.AccountCount+4*report.CellCount)/bucketCount
+	expectedFactsPerBucket := 1 + (max(report.RecordCount, report.RequestCount)+2*report.EntryCount+2*report.AccountCount+4*report.CellCount+report.IndexRowCount)/bucketCount
 	listedBucketCount := uint64(0)
 	for index := range sums {
 		if sums[index] == 0 {

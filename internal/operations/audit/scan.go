@@ -18,10 +18,10 @@ import (
 	"github.com/kalden/kalden/evidence/logreader"
 )
 
-// visitFacts reads the cells, the entries, the log, the accounts and the requests of the snapshot. It adds counts, and the
+// visitFacts reads the cells, the entries, the search index, the log, the accounts and the requests of the snapshot. It adds counts, and the
 // problems that one source shows by itself, to report. It calls visit concurrently.
 func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fact, int)) (err error) {
-	for _, table := range []*scratchTable{&a.terms.scratchTable, &a.details.scratchTable, &a.cells} {
+	for _, table := range []*scratchTable{&a.terms.scratchTable, &a.details.scratchTable, &a.cells, &a.index.scratchTable} {
 		if *table, err = openScratchTable(a.checkpoint.TreeSize); err != nil {
 			return err
 		}
@@ -36,10 +36,15 @@ func (a *auditor) visitFacts(ctx context.Context, report *Report, visit func(fac
 	if err != nil {
 		return fmt.Errorf("read entries: %w", err)
 	}
+	if err := a.scanIndex(ctx, report, visit); err != nil {
+		return fmt.Errorf("read the search index: %w", err)
+	}
 	if err := a.scanLog(ctx, report, visit); err != nil {
 		return err
 	}
-	if err := a.scanAccounts(ctx, a.listWholeScans(), report, visit, a.terms.addAccount); err != nil {
+	if err := a.scanAccounts(ctx, a.listWholeScans(), report, visit, func(account *kaldenv1.AuditAccount) error {
+		return cmp.Or(a.terms.addAccount(account), a.index.expectStatus(account, visit))
+	}); err != nil {
 		return fmt.Errorf("read accounts: %w", err)
 	}
 	if err := a.terms.reportDifferences(report); err != nil {
@@ -68,8 +73,10 @@ type scratchContext struct {
 func (a *auditor) scanLog(ctx context.Context, report *Report, visit func(fact, int)) error {
 	tables := &scratchContext{a, &a.details, &a.terms}
 	return a.readLog(ctx, 0, a.checkpoint.TreeSize, report, func(_ context.Context, page logreader.Page, report *Report) error {
+		indexed := a.index.beginPage(page, visit)
+		defer indexed.expectTotals()
 		return visitRecords(page, report, func(leaf *evidence.Leaf, effects []evidence.Effect) error {
-			return visitLeaf(tables, leaf, effects, visit)
+			return cmp.Or(visitLeaf(tables, leaf, effects, visit), indexed.expectRecord(leaf))
 		})
 	})
 }

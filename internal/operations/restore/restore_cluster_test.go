@@ -12,6 +12,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/wait"
 	"github.com/kalden/kalden/internal/operations/audit"
 	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 	"github.com/kalden/kalden/internal/operations/devcluster"
@@ -91,11 +92,16 @@ func testRestoredCluster(t *testing.T, isParallel, fromSnapshot bool) {
 	}
 	checkpoint, err := cluster.Evidence.GetCheckpoint(t.Context(), &kaldenv1.GetCheckpointRequest{Wait: true})
 	require.NoError(t, err)
+	require.NoError(t, wait.PollUntilSuccess(t.Context(), time.Millisecond, time.Minute, func() error {
+		_, err := cluster.Search.GetTrialBalance(t.Context(), &kaldenv1.GetTrialBalanceRequest{Timestamp: checkpoint.Timestamp})
+		return err
+	}))
 	report, err := audit.Run(t.Context(), audit.Options{
-		Client: cluster.Evidence, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 1_000_000, Concurrency: 7,
+		Client: cluster.Evidence, Search: cluster.Search, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 1_000_000, Concurrency: 7,
 	})
 	require.NoError(t, err)
 	require.Empty(t, report.Problems)
+	require.Greater(t, report.IndexRowCount, uint64(1), report.IndexError)
 	require.EqualValues(t, 7202, report.EntryCount)
 	if fromSnapshot {
 		return // The ranges of the history split only at the size that placement has.

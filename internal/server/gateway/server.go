@@ -81,6 +81,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	outcomes := newOutcomeFile(settings, clusterID)
 	outcomes.loadOutcomes(logic.Transactions)
 	loop.Post(logic.Proofs.StartPolling)
+	loop.Post(logic.Search.StartIndexing)
 	server := apiserver.New(apiserver.Options{
 		Settings: settings, Credentials: clientCredentials, Loop: loop, Core: logic,
 		Registry: monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS, "api": apiTLS}),

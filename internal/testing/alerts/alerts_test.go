@@ -38,11 +38,11 @@ var causes = []cause{
 		f.startBackup()
 		f.startTransfers()
 	}},
-	{name: "stopped_backup", start: (*fixture).stopBackup, expected: []string{"KaldenBackupLagHigh"}},
+	{name: "stopped_backup", start: (*fixture).stopBackup, expected: []string{"KaldenBackupLagHigh", "KaldenIndexLagHigh"}},
 	{name: "stopped_backup_and_isolated_gateway", start: func(f *fixture) {
 		f.startBackup()()
 		f.isolateGateway(f.Gateways[1])
-	}, expected: []string{"KaldenBackupLagHigh", `KaldenProcessNotReady instance="gateway-2"`}},
+	}, expected: []string{"KaldenBackupLagHigh", "KaldenIndexLagHigh", `KaldenProcessNotReady instance="gateway-2"`}},
 	{name: "silent_witness", start: (*fixture).startSilentWitness, expected: []string{"KaldenCosigningLagHigh", `KaldenWitnessLagHigh witness="silent"`}},
 	{name: "killed_gateway", start: func(f *fixture) { f.Gateways[0].Kill() }, expected: []string{`KaldenProcessDown instance="gateway-1"`}},
 	{name: "killed_node", start: func(f *fixture) { f.Nodes[0].Kill() }, expected: []string{
@@ -52,13 +52,13 @@ var causes = []cause{
 		devcluster.KillProcesses(f.Nodes[:2])
 		f.startTransfers()
 	}, expected: []string{
-		"KaldenOracleDown", "KaldenPlacementDown", "KaldenTransfersFailing", "KaldenSealingLagHigh",
+		"KaldenOracleDown", "KaldenPlacementDown", "KaldenTransfersFailing", "KaldenSealingLagHigh", "KaldenIndexLagHigh",
 		`KaldenProcessDown instance="node-1"`, `KaldenProcessDown instance="node-2"`,
 		`KaldenProcessNotReady instance="gateway-1"`, `KaldenProcessNotReady instance="gateway-2"`,
 	}},
 	// A restarted gateway is not ready if the request rows of its keys are in an unavailable range.
 	{name: "orphan_locks", nodeCount: 9, start: (*fixture).killRequestRange, ignored: "KaldenProcess(Down|NotReady)", expected: []string{
-		"KaldenRangesUnavailable", "KaldenLockStuck", "KaldenSealingLagHigh", "KaldenTransfersFailing", "KaldenNodesDown", "KaldenRangesUnderReplicated",
+		"KaldenRangesUnavailable", "KaldenLockStuck", "KaldenSealingLagHigh", "KaldenIndexLagHigh", "KaldenTransfersFailing", "KaldenNodesDown", "KaldenRangesUnderReplicated",
 	}},
 	{name: "delayed_purge", start: (*fixture).delayPurges, expected: []string{"KaldenArchiveStalled"}},
 	{name: "pausing_nodes", start: (*fixture).pauseNodesInTurn, expected: []string{
@@ -74,7 +74,7 @@ var causes = []cause{
 			f.restartWithFaults(node, nodeFaults{ClockOffset: time.Duration(index) * time.Hour})
 		}
 	}, expected: []string{
-		"KaldenClockNotSet", "KaldenSealingLagHigh", `KaldenProcessNotReady instance="gateway-1"`, `KaldenProcessNotReady instance="gateway-2"`,
+		"KaldenClockNotSet", "KaldenSealingLagHigh", "KaldenIndexLagHigh", `KaldenProcessNotReady instance="gateway-1"`, `KaldenProcessNotReady instance="gateway-2"`,
 	}},
 	{name: "disk_space", start: func(f *fixture) {
 		f.restartWithFaults(f.Nodes[0], nodeFaults{UsedDiskBytes: 0.91 * diskBytes})

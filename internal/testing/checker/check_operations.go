@@ -98,6 +98,7 @@ func (c *checker) planBody(key uint32, body Body, timestamp uint64) plan {
 		p.changes = []change{{account: operation.Account, update: new(operation)}}
 	default:
 		p.record.Transfer.Force, p.record.Transfer.OriginalTime = operation.IsForced, operation.formatOriginalTime()
+		p.record.Transfer.ExternalID = c.formatExternalID(key)
 		p.changes = netPostings(p.postings, operation)
 	}
 	return p

@@ -31,6 +31,7 @@ type History struct {
 	Callers          []string
 	RootKey          ed25519.PublicKey
 	HasHiddenRetries bool
+	HasSearchFields  bool
 	// ClockOrigin is the true time at which the clock of the recorder read zero, in nanoseconds since the Unix epoch.
 	ClockOrigin int64
 	// Progress is the period in which every call that starts must get a definite answer. It is

@@ -80,7 +80,21 @@ func (h *History) buildRequest(key uint32, body Body) *kaldenv1.TransferRequest 
 		Postings:   formatPostings(h.listPostings(body)),
 		ValueDate:  styles[body.Style].valueDate,
 		Reference:  strconv.Itoa(int(key)) + " " + styles[body.Style].suffix,
+		ExternalId: h.formatExternalID(key),
 	}
+}
+
+// SubjectCount is the number of owner IDs, and of external IDs, in a traffic with Options.HasSearchFields.
+const SubjectCount = 12
+
+// FormatSubject returns an owner ID or an external ID. Some are prefixes of others.
+func FormatSubject(index uint32) string { return "s" + strconv.Itoa(int(index%SubjectCount)) }
+
+func (h *History) formatExternalID(key uint32) string {
+	if !h.HasSearchFields || key%5 == 0 {
+		return ""
+	}
+	return FormatSubject(key)
 }
 
 func formatPostings(postings []Posting) (formatted []*kaldenv1.Posting) {

@@ -125,6 +125,9 @@ func findWrongField(response *kaldenv1.TransferResult, identity, requestKey stri
 
 func (r *recorder) openAccount(callerIndex int, account uint32, settings Account, done func(OpeningCall)) {
 	request := &kaldenv1.OpenAccountRequest{Id: formatAccountID(account), Currency: currencies[settings.Currency], AllowNegative: settings.AllowNegative}
+	if r.history.HasSearchFields {
+		request.OwnerId = FormatSubject(account)
+	}
 	sendRequest(r, callerIndex, request, func(call Call, response *kaldenv1.Account) {
 		if response != nil && (response.Id != request.Id || parseSettings(response.Currency, response.AllowNegative) != settings || response.Balance != 0) {
 			r.addMalformed("opening {%v} returned {%v}", request, response)

@@ -31,6 +31,8 @@ type Options struct {
 	// HasHiddenRetries means that Environment.Send can repeat a request, so that a call can be told
 	// that its own outcome is a replay.
 	HasHiddenRetries bool
+	// HasSearchFields gives each account an owner ID, and most transfers an external ID.
+	HasSearchFields bool
 	// SampleSize bounds the request keys and records that the read-out reads a second time, and the
 	// signatures that are checked. Zero selects all. The log and all statements are always read.
 	SampleSize int
@@ -85,7 +87,7 @@ func NewTraffic(environment Environment, options Options) *Traffic {
 	t.environment = environment
 	t.history = &History{
 		Version: historyVersion, Callers: options.Callers, RootKey: options.RootKey,
-		HasHiddenRetries: options.HasHiddenRetries, SampledLeaves: map[int][]byte{},
+		HasHiddenRetries: options.HasHiddenRetries, HasSearchFields: options.HasSearchFields, SampledLeaves: map[int][]byte{},
 		ClockOrigin: environment.GetWallTime().Add(-environment.Now()).UnixNano(),
 	}
 	for currency := range currencies {

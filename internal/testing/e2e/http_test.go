@@ -73,7 +73,7 @@ func (f *fixture) testHTTPCalls(t *testing.T) {
 	h.requireResponse("/v1/requests/http%252F1", "", http.StatusBadRequest, nil)
 	h.requireResponse("/v1/accounts/http-bank/entries?to=2020-01-01T00:00:00+01:00", "", http.StatusOK, object{"entries": []any{}})
 	h.requireResponse("/v1/nothing", "", http.StatusNotFound, nil)
-	h.requireResponse("/v1/transfers", "", http.StatusMethodNotAllowed, nil)
+	h.requireResponse("/v1/holds", "", http.StatusMethodNotAllowed, nil)
 	h.requireResponse("/v1/status", "", http.StatusOK, object{"live_node_count": 3.0})
 }
 

@@ -122,7 +122,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 		publication = h.requireResponse("/v1/evidence:publish-state", body, http.StatusOK, nil)
 	}
 	parameterValues := object{
-		"id": "openapi-alice", "selector.account_id": "openapi-alice", "request_key": "openapi-1", "identity": "admin",
+		"id": "openapi-alice", "selector.account_id": "openapi-alice", "request_key": "openapi-1", "identity": "admin", "owner_id": "customer", "external_id": "invoice",
 		"transfer_id": transferID, "hold_id": holdID, "key_id": record["key_id"], "timestamp": record["commit_timestamp"], "old_tree_size": 1, "new_tree_size": 1,
 	}
 	paths := getOpenAPI(t).Paths.Map()

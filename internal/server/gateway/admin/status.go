@@ -57,9 +57,12 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 	damagedCount := max(summary.UnderReplicatedRangeCount-summary.RackDependentRangeCount, unavailableCount)
 	underReplicatedCount := max(summary.UnderReplicatedRangeCount, damagedCount)
 	head := s.core.Sealer.GetLastHead()
-	var sealingLag, backupLag time.Duration
+	var sealingLag, indexLag, backupLag time.Duration
 	if head.Timestamp > 0 {
 		sealingLag = clock.GetAge(head.Timestamp)
+	}
+	if indexedTimestamp := s.core.Search.GetIndexedTimestamp(); indexedTimestamp > 0 {
+		indexLag = clock.GetAge(indexedTimestamp)
 	}
 	var isBackupAttached *bool
 	if probed.attachment.BackupID != 0 {
@@ -98,6 +101,7 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 		SealedRecordCount:         head.Tree.Size,
 		SealedTimestamp:           head.Timestamp,
 		SealingLagMs:              convertToMilliseconds(sealingLag),
+		IndexLagMs:                convertToMilliseconds(indexLag),
 		BackupLagMs:               convertToMilliseconds(backupLag),
 		IsBackupAttached:          isBackupAttached,
 		BackupScanTimestamp:       probed.attachment.ScanTimestamp,

@@ -66,6 +66,9 @@ func (c StatusCollector) Collect(output chan<- prometheus.Metric) {
 		addMetric(prometheus.CounterValue, "kalden_cluster_sealed_records_total", "Records in the sealed log.", float64(status.SealedRecordCount))
 		addGauge("kalden_cluster_sealing_lag_seconds", "Age of the newest checkpoint that this gateway has seen.", float64(status.SealingLagMs)/1000)
 	}
+	if status.IndexLagMs > 0 {
+		addGauge("kalden_cluster_index_lag_seconds", "Age of the newest snapshot of the search index that this gateway has seen.", float64(status.IndexLagMs)/1000)
+	}
 	if status.IsBackupAttached != nil {
 		addGauge("kalden_cluster_backup_lag_seconds", "Age of the newest checkpoint in the attached backup, or 0 if none is attached.", float64(status.BackupLagMs)/1000)
 	}

@@ -53,7 +53,9 @@ func estimateCallBytes(request any) (byteCount int) {
 	}
 }
 
-func getPageSize(request *kaldenv1.ListEntriesRequest) int {
+type pageRequest interface{ GetPageSize() int32 }
+
+func getPageSize(request pageRequest) int {
 	return min(max(cmp.Or(int(request.GetPageSize()), ledger.DefaultPageSize), 0), ledger.MaxPageSize)
 }
 
@@ -70,6 +72,10 @@ func estimateResultBytes(request any) int {
 		return (entryBytes + entryDetailBytes) * pageSize
 	case *kaldenv1.GetEvidenceRequest, *kaldenv1.GetTransferRequest, *kaldenv1.GetReceiptRequest:
 		return evidenceBytes
+	case *kaldenv1.ListAccountsRequest, *kaldenv1.ListHoldsRequest, *kaldenv1.ListTransfersRequest:
+		return entryDetailBytes * getPageSize(request.(pageRequest))
+	case *kaldenv1.GetTrialBalanceRequest:
+		return reportBytes // It replays part of the log.
 	case *kaldenv1.ProveStatementRequest, *kaldenv1.ListAdminActionsRequest:
 		return scanPageBytes
 	default:

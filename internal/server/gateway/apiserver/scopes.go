@@ -53,8 +53,10 @@ func checkScope(credential *config.Credential, role config.Role, request any) er
 		return checkElements(credential, "accounts", request.Accounts, checkOpening)
 	case *kaldenv1.UpdateAccountRequest:
 		return checkAccount(credential.CanDebit, "id", request.GetId(), "debit_prefixes")
-	case *kaldenv1.GetAccountRequest, *kaldenv1.ListEntriesRequest, *kaldenv1.ProveStatementRequest:
+	case *kaldenv1.GetAccountRequest, *kaldenv1.ListEntriesRequest, *kaldenv1.ListHoldsRequest, *kaldenv1.ProveStatementRequest:
 		return checkAccount(credential.CanRead, "id", request.(interface{ GetId() string }).GetId(), "read_prefixes")
+	case *kaldenv1.ListAccountsRequest, *kaldenv1.ListTransfersRequest, *kaldenv1.GetTrialBalanceRequest:
+		return checkWholeLedgerRead(credential)
 	case *kaldenv1.ReadBalancesRequest:
 		for index, accountID := range request.GetAccountIds() {
 			if !credential.CanRead(accountID) {

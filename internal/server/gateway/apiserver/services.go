@@ -23,6 +23,7 @@ func (s *Server) listServices() []service {
 		s.newFeedService(),
 		newService(&kaldenv1.Proofs_ServiceDesc, &proofsService{Server: s}, proofsRoles, kaldenv1.NewProofsClient, kaldenv1.RegisterProofsHandlerClient),
 		newService(&kaldenv1.Import_ServiceDesc, &importService{Server: s}, importRoles, kaldenv1.NewImportClient, kaldenv1.RegisterImportHandlerClient),
+		newService(&kaldenv1.Search_ServiceDesc, &searchService{Server: s}, searchRoles, kaldenv1.NewSearchClient, kaldenv1.RegisterSearchHandlerClient),
 		s.newCosigningService(),
 		s.newHistoryService(),
 		newService(&kaldenv1.Backup_ServiceDesc, &backupService{Server: s}, backupRoles, kaldenv1.NewBackupClient, kaldenv1.RegisterBackupHandlerClient),

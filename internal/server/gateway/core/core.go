@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/domain/search"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/router"
@@ -87,6 +88,7 @@ type Core struct {
 	Ledger       *ledger.Ledger
 	Coordinators Coordinators
 	Proofs       *proofs.Service
+	Search       *search.Service
 	Recovery     *RecoveryClient
 	Health       *health.GatewayMonitor
 	// HasPredecessor is that of Options.
@@ -144,6 +146,7 @@ func New(options Options) *Core {
 		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, Ledger: core.Ledger,
 		Transactions: core.Transactions, PacedTransactions: core.RandomReads,
 	})
+	core.Search = search.New(search.Options{Loop: loop, Logger: options.Logger, Timing: timing, Sender: core.Router, Transactions: core.Transactions, Sealer: core.Sealer})
 	core.Health = health.StartGatewayMonitor(health.GatewayOptions{
 		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger, GetSite: func() string { return options.Rack }},
 		Router:      core.Router, CPUCount: cmp.Or(options.CPUCount, defaultCPUCount), CanServe: func() bool { return core.checkService() == nil },

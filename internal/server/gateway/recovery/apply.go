@@ -39,7 +39,7 @@ func (a *planApplier) markReplayed(ranges []*incompleteRange) (err error) {
 	return err
 }
 
-// discardStateRows keeps the records of an accepted loss out of later state roots. Those under a known checkpoint are not lost.
+// discardStateRows keeps the records of an accepted loss out of the search index and later state roots. Those under a known checkpoint are not lost.
 func (a *planApplier) discardStateRows() error {
 	if !a.hasLoss {
 		return nil
@@ -49,6 +49,9 @@ func (a *planApplier) discardStateRows() error {
 		safeTimestamp = 0 // Other ranges can have the rows of roots that this survivor has missed.
 	}
 	return a.completeCall(func(deadline time.Duration) error {
+		if err := a.gateway.Search.RebuildIndex(a.task, a.transactions, deadline); err != nil {
+			return err
+		}
 		return a.gateway.Proofs.PrepareForLoss(a.task, a.transactions, safeTimestamp, deadline)
 	})
 }

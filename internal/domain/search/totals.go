@@ -1,0 +1,76 @@
+package search
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+	"strings"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+)
+
+// MaxTotalCount is the largest number of rows in a trial balance.
+const MaxTotalCount = 1024
+
+// Total holds the sums of the postings of one class in one currency.
+type Total struct {
+	Class    string   `json:"class"`
+	Currency string   `json:"currency"`
+	Debits   *big.Int `json:"debits"`
+	Credits  *big.Int `json:"credits"`
+}
+
+// Totals is the trial balance of a prefix of the log.
+type Totals struct {
+	// Rows is sorted by class and currency. It is empty if ExceedsLimit is set, which is permanent.
+	Rows         []Total `json:"rows"`
+	ExceedsLimit bool    `json:"exceeds_limit,omitempty"`
+	amount       big.Int
+}
+
+// Clone returns totals that can be extended independently.
+func (t *Totals) Clone() *Totals {
+	cloned := &Totals{ExceedsLimit: t.ExceedsLimit}
+	for _, row := range t.Rows {
+		cloned.Rows = append(cloned.Rows, Total{row.Class, row.Currency, new(big.Int).Set(row.Debits), new(big.Int).Set(row.Credits)})
+	}
+	return cloned
+}
+
+// AddRecord adds the postings of record.
+func (t *Totals) AddRecord(record *evidence.Record) {
+	if t.ExceedsLimit {
+		return
+	}
+	for _, posting := range record.Transfer.Postings {
+		debits, credits := t.findRow(posting.DebitAccountID, posting.Currency).Debits, t.findRow(posting.CreditAccountID, posting.Currency).Credits
+		debits.Add(debits, t.amount.SetInt64(posting.Amount))
+		credits.Add(credits, &t.amount)
+	}
+	if len(t.Rows) > MaxTotalCount {
+		*t = Totals{ExceedsLimit: true}
+	}
+}
+
+// findRow inserts the row if it is absent.
+func (t *Totals) findRow(accountID, currency string) Total {
+	class := accountID[:max(strings.IndexByte(accountID, ':'), 0)]
+	index, isPresent := slices.BinarySearchFunc(t.Rows, class, func(row Total, class string) int {
+		return cmp.Or(strings.Compare(row.Class, class), strings.Compare(row.Currency, currency))
+	})
+	if !isPresent {
+		t.Rows = slices.Insert(t.Rows, index, Total{strings.Clone(class), strings.Clone(currency), new(big.Int), new(big.Int)})
+	}
+	return t.Rows[index]
+}
+
+// ConvertRows returns the rows of the API.
+func (t *Totals) ConvertRows() (rows []*kaldenv1.TrialBalanceRow) {
+	for _, row := range t.Rows {
+		rows = append(rows, &kaldenv1.TrialBalanceRow{
+			Class: row.Class, Currency: row.Currency, Balance: new(big.Int).Sub(row.Credits, row.Debits).String(), Debits: row.Debits.String(), Credits: row.Credits.String(),
+		})
+	}
+	return rows
+}
