@@ -60,6 +60,7 @@ func checkRestoreFromSnapshot(t *testing.T, location ...string) {
 	require.Regexp(t, `History +0 of the`, runKalden(t, "status"))
 	require.Contains(t, runKalden(t, "evidence", "actions"), "PublishState")
 
+	requireKaldenFailure(t, "restore-history", "trial-balance", "--allow-stale", "--timeout=1s")
 	progress := runKaldenJSON(t, append([]string{"restore-history", "--temporary-directory", t.TempDir()}, location...)...)
 	require.Equal(t, progress["record_count"], progress["attached_record_count"])
 	waitUntil(t, "the attachment is recorded", func() bool { return strings.Contains(runKalden(t, "evidence", "actions"), "ConfirmHistory") })
@@ -67,5 +68,6 @@ func checkRestoreFromSnapshot(t *testing.T, location ...string) {
 	for index, actual := range ledger.readState(checkpoint.Timestamp) {
 		require.True(t, proto.Equal(expectedState[index], actual), "expected %v, actual %v", expectedState[index], actual)
 	}
+	require.NotEmpty(t, runKaldenJSON(t, "trial-balance", "--timeout=1m")["rows"])
 	require.Subset(t, runKaldenJSON(t, "audit"), map[string]any{"consistent": true, "entry_count": 2 * 603.0})
 }
