@@ -19,6 +19,21 @@ Unless a row has figures, its rejected option was judged by reasoning, and neith
 | How does the audit check it? | It reads all rows, and adds them to its sums of hashes. It compares totals by interval, as weights modulo 2^64, so that it can read the log in any order. | Calling each search would not find a row that should not exist. |
 | What is the lag in the metric? | The age of the index's timestamp, so the alert also fires when sealing or the backup stops searches | The distance to the released log is zero during those outages. |
 
+## Measurements against the goals
+
+[The guide](../docs/guides/search.md#measurements) has the figures. The host of the 32-vCPU machine was busy: in the run that measured the lag, its vCPUs waited 725 s for the host in 175 s.
+
+| Goal | Result |
+|---|---|
+| A p99 of 50 ms with 5 million accounts and 20 million records, and at most 1.5 times that of a tenth | Not measured: the run reached its limit of 270 s while loading. A tenth had 4 to 30 ms. On three vCPUs, going from 6,000 to 60,000 accounts multiplied the p99 by 0.7 to 1.5, and by 2.2 for an external ID (1.7 to 3.8 ms). |
+| A lag of 1 s at 100,000 transfers/s | **Missed:** a median of 5.7 to 9.6 s, and a p99 of 7.0 to 10.5 s. The likely cause is the pacer, whose lowest rate is twice that of the online writes. That was not confirmed. |
+| 5% more CPU time without new fields | Not resolved by the runs. At 25,000/s the medians differ by 6% and the means by 2%, while the runs without the index vary by 19%. At 100,000/s they are equal, but the index was behind. A profile had 2.3%. |
+| 20% more with an external ID | 9, 21 and 16% in three pairs; the medians differ by 12%. |
+
+**Reading without the pacer** while the index is under 10 s behind was tried on three saturated vCPUs, at 28,000 transfers/s with a backup, in two runs each.
+The p99 of transfers was 785 and 825 ms, against 339 and 553 ms with the pacer, and 306 and 448 ms without an index. The index was no fresher, because it waited for the backup. Transfers come first, so the reads stay paced.
+They share the pacer's class with the backup, whose lag at the end of those runs was 6.0 and 9.3 s without an index, and 10.2 and 10.5 s with it.
+
 ## What went wrong
 
 - `range recover` sends a reset step to every range of the journal table, and a range of the index answered that it was malformed. Every recovery that included one would have failed. Reading the recovery found it, and `TestLostIndexRangeRecovers` covers it.
