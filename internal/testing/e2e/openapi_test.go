@@ -104,7 +104,7 @@ func buildExample(schema *openapi3.Schema) any {
 	return example
 }
 
-// testOpenAPI sends each operation of the document with all its parameters and fields. Each GET must
+// testOpenAPI sends each operation of the document with all its parameters and fields. Each GET that needs no restored cluster must
 // succeed, so a new one may need an entry in parameterValues. A POST gets zero values, and may be refused for them.
 func (f *fixture) testOpenAPI(t *testing.T) {
 	h := newHTTPClient(t, f.admin)
@@ -141,7 +141,10 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 					query.Set(name, fmt.Sprint(value))
 				}
 			}
-			if method == http.MethodGet {
+			if method == http.MethodGet && template == "/v1/history" {
+				require.Contains(t, h.requireResponse(path+"?"+query.Encode(), "", http.StatusBadRequest, nil)["message"], "not restored from a snapshot")
+				continue
+			} else if method == http.MethodGet {
 				h.requireResponse(path+"?"+query.Encode(), "", http.StatusOK, nil)
 				continue
 			}
