@@ -473,6 +473,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Run-time checks](invariants.md)
 - [Load generator](load-generator.md)
 - [One machine with default statement pages](one-machine-with-default-pages.md)
+- [Long runs on one machine](long-runs-on-one-machine.md)
 - [`TestLostRangesRecover` assumed that its backup was current](lost-ranges-test-had-a-stale-backup.md)
 - [The orphan-lock benchmark read wrong balances](orphan-benchmark-dropped-queue-positions.md)
 - [The test of short pauses counted a move for load balance](pause-test-counts-balancing.md)

@@ -30,7 +30,7 @@ present version, which for a new hold searches the retained column and every per
 
 `peak` at 150,000/s, in three alternating runs of 15 s, took 109.2, 109.6 and 110.1 µs of CPU time before holds (`97e7137`), and 109.1, 107.9 and 105.7 µs with them
 and other changes (`ca4bf61`). The limit was 3% more. In runs of 20 s, `cards` had a p99 of 38 ms at 60,000/s and 72 ms at 80,000/s;
-[the rate between them](../docs/reference/performance.md#holds-updates-and-reversals) held for a minute.
+[the rate between them](../docs/reference/performance.md#sustained-rates) held for a minute.
 
 ## Verifying
 

@@ -17,5 +17,5 @@ The host delayed the machine's CPUs during the first pair of runs. The CPU time 
 
 **A lead.** One run of `9867983` had a page p99 of 19 ms, and the five other runs had over 350 ms. The cause is unknown.
 
-**The first figures of `app`** are in [the manual](../docs/reference/performance.md#default-statement-pages). The cluster saturates at 5,000 to 7,000 pages a second, which is
+**The first figures of `app`** are in [the manual](../docs/reference/performance.md#sustained-rates). The cluster saturates at 5,000 to 7,000 pages a second, which is
 125,000 to 170,000 reads of evidence records. The target of 60,000 pages would need 1.5 million, so pages must not read records at all.
