@@ -59,10 +59,14 @@ func (s *Service) StartIndexing() {
 
 // runStep returns the delay before the next step.
 func (i *indexer) runStep(rows *store) (time.Duration, error) {
-	if !i.options.Sealer.IsReady() || errors.Is(rows.transactions.RequireVersion(versions.Extensions), versions.ErrInactive) {
+	if errors.Is(rows.transactions.RequireVersion(versions.Extensions), versions.ErrInactive) {
 		return pollInterval, nil
 	}
+	// A gateway that is not ready reads the head too, because it reports the lag.
 	head, err := rows.readHead()
+	if !i.options.Sealer.IsReady() {
+		return pollInterval, nil
+	}
 	now := i.options.Loop.Now()
 	if head.version != i.observedVersion {
 		i.observedVersion, i.observedTime = head.version, now
