@@ -25,3 +25,9 @@ had purged past its watermark. It now derives that state too.
 **Tests.** `TestRecoveryDecidesUnansweredCommitByPurgedState`, `TestRecoveryDecidesUnansweredVoidByPurgedCell`, `TestRecoveryGivesUpNoLockedAttemptThatAccountsHavePurged`.
 
 **Cost.** Up to two further scans of the whole evidence table. A recovery with such a gap already replays all of it. They were not timed.
+
+**A wrong answer that this introduced.** An independent test froze an account, lost the commit's answer, read the status and reopened the account. The purged state is the same
+without the freeze, so the recovery rolled it back. It reported no loss either, because a gateway counted only its reads of incomplete ranges as having shown a commit.
+With an incomplete archive it now counts the reads of every range, so the operator must accept that loss (`TestRecoveryReportsLossOfPurgedUpdateThatWasRead`).
+
+**Limit.** Finding which of many unanswered commits on one account yield its state is a subset sum. The search gives up after 2^28 steps, and the recovery is refused.

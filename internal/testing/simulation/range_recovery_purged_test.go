@@ -104,3 +104,16 @@ func TestRecoveryDecidesUnansweredVoidByPurgedCell(t *testing.T) {
 		})
 	}
 }
+
+// A later update overwrites the status, so the purged state is the same with and without the unanswered one.
+func TestRecoveryReportsLossOfPurgedUpdateThatWasRead(t *testing.T) {
+	c, loseDisks := startPurgedLossTest(t, func(*rangeLossTest) {})
+	c.World.RunFor(3 * time.Second)
+	freeze := &kaldenv1.UpdateAccountRequest{RequestKey: "freeze", Id: "payee", Status: kaldenv1.Account_FROZEN}
+	c.sendUnansweredRequest(c.Gateways[1], freeze.RequestKey, freeze, true)
+	require.Equal(t, kaldenv1.Account_FROZEN, c.readPayee().Status)
+	reopening := callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.UpdateAccountRequest{RequestKey: "reopen", Id: "payee", Status: kaldenv1.Account_OPEN})
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, reopening.Outcome)
+	loseDisks()
+	require.Len(t, c.requireRecovery(true).UndecidedAttempts, 1)
+}

@@ -53,9 +53,13 @@ func (s *outcomeSupplier) describeUnanswered(state *gatewayState, unanswered []m
 	return nil
 }
 
+func (s *outcomeSupplier) hasIncompleteArchive() bool {
+	return slices.ContainsFunc(s.ranges, func(target *incompleteRange) bool { return keyspace.IsArchiveKey(target.StartKey) })
+}
+
 // restrictLookupCoverage omits the lookups of rows that a complete request range has, or has moved to a complete archive.
 func (s *outcomeSupplier) restrictLookupCoverage(coverage *txn.LockCoverage) {
-	if slices.ContainsFunc(s.ranges, func(target *incompleteRange) bool { return keyspace.IsArchiveKey(target.StartKey) }) {
+	if s.hasIncompleteArchive() {
 		return
 	}
 	var descriptors []*protocol.Descriptor
@@ -74,7 +78,7 @@ func (s *outcomeSupplier) addObservations(state *gatewayState, row mvcc.Evidence
 	}
 }
 
-// mayHaveShown omits the complete ranges, which show such a commit themselves.
+// mayHaveShown omits the complete ranges, which show such a commit themselves, unless they may have purged it into an incomplete archive.
 func (s *outcomeSupplier) mayHaveShown(row mvcc.Evidence) (mayHaveRead bool) {
 	_, record, err := evidence.ParseStored(row.Value)
 	mayHaveRead = err != nil || s.gateway.Transactions.MayHaveScanned(row.CommitTimestamp) || s.gateway.Transactions.MayHaveEvictedLookup(record.RequestDigest, row.CommitTimestamp) ||
@@ -84,7 +88,7 @@ func (s *outcomeSupplier) mayHaveShown(row mvcc.Evidence) (mayHaveRead bool) {
 	}
 	writes, err := ledger.PlanRecord(&record)
 	writes.VisitPrewrites(&mvcc.Attempt{StartTimestamp: row.StartTimestamp}, func(key, _ []byte) {
-		mayHaveRead = mayHaveRead || s.ranges.findRange(key) != nil && s.gateway.Transactions.MayHaveRead(key, row.CommitTimestamp)
+		mayHaveRead = mayHaveRead || (s.ranges.findRange(key) != nil || s.hasIncompleteArchive()) && s.gateway.Transactions.MayHaveRead(key, row.CommitTimestamp)
 	})
 	return mayHaveRead || err != nil
 }
