@@ -26,6 +26,11 @@ None of these builds has the search indexer.
 
 The manual's figure for `app` at 60,000/s is from `20b3cd89`. Its comparison of releases is of `9867983` and `c2ebf574`.
 
+## With the search index
+
+`1709dbb5` and `0cbb2bba` ran `app` at 60,000/s and `peak` at 200,000/s alternately for 8 s. The first was meant to be the build before the index, but **both have it**; `a4ed861c` would have been right.
+The runs therefore give the manual's figures with the index, and no measure of its cost. `app` took 331 to 344 µs per transfer, against 340 in the long run without the index.
+
 ## What limits the rates
 
 - **Short runs mislead.** `mixed` at 170,000/s held for 45 s, and failed in the long run on a busier host. We guessed the first long rates from short runs, and five of six were too high.
