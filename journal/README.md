@@ -246,6 +246,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Cancelled admin reads ran until their deadline](abandoned-admin-reads.md)
 - [Testing alerts on their causes](alert-tests.md)
 - [The console linked a committed hold's ID, and then denied it](console-denies-committed-hold.md)
+- [Searches and partial reversals in the console](console-searches.md)
 - [The console rejected valid request keys](console-request-keys.md)
 - [The test of the overview waited for a lock by chance](console-test-lock.md)
 - [The console's test paused nodes that had left the oracle](console-test-paused-former-voters.md)

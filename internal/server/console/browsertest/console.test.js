@@ -331,6 +331,91 @@ test("a partial reversal, an updated hold and a blocked amount are shown as they
   await checkLookup(page, "Transfer or hold ID", secondID, `Previous reversal${firstID}`);
 });
 
+test("support staff search by owner, status and external ID, and list pending holds", async (context) => {
+  runKalden("account", "open", "vault:usd", "--currency", "USD", "--allow-negative");
+  const accountIDs = Array.from({ length: 21 }, (_, index) => `wallet:${index + 10}`);
+  for (const id of accountIDs) runKalden("account", "open", id, "--currency", "USD", "--owner-id", "family:7");
+  const externalID = " <img src=x> &+#ü";
+  const [firstID, secondID] = ["900", "9007199254740993"].map((amount) => runKalden("transfer", "vault:usd", "wallet:10", amount, "USD", "--external-id", externalID).transfer_id);
+  runKalden("transfer", "reverse", firstID, "--amounts", "400");
+  const [voidedID, holdID] = ["50", "300"].map((amount) => runKalden("hold", "create", "wallet:10", "wallet:11", amount, "USD", "--expires-in", "1h").transfer_id);
+  runKalden("hold", "void", voidedID);
+  runKalden("hold", "capture", holdID, "--amount", "100", "--final-capture=false");
+  runKalden("hold", "update", holdID, "--amount", "350");
+  runKalden("account", "update", "wallet:11", "--status", "frozen", "--blocked-amount", "30");
+  const page = await openConsole(context);
+  await signIn(page, cluster.token);
+
+  await checkLookup(page, "Accounts of an owner", "family:7", "^As of.*wallet:10OPEN.*wallet:29OPEN[^:]*Showing the first 20");
+  await saveScreenshot(page, "owner");
+  await page.route("**/v1/accounts?*", (route) => route.fulfill({ status: 503 }), { times: 1 });
+  await page.getByRole("button", { name: "Show more" }).click();
+  await waitForText(page, "#lookup-result", /Showing the first 20.*says nothing about the remaining rows/);
+  await page.getByRole("button", { name: "Show more" }).click();
+  await waitForText(page, "#lookup-result", /21 in total\.$/);
+  assert.deepEqual(await page.locator("#lookup-result td:first-child").allTextContents(), accountIDs);
+
+  await page.getByLabel("Kind").selectOption({ label: "Accounts by status" });
+  await page.getByRole("button", { name: "Look up" }).click();
+  await waitForText(page, "#lookup-result", /Availablewallet:11FROZEN100 USD0 USD30 USD70 USD1 in total/);
+
+  await checkLookup(page, "External ID", externalID, `${firstID}partly reversed transfervault:usd → wallet:10: 900 USD.*${secondID}transfer.*9,007,199,254,740,993 USD2 in total`);
+  await saveScreenshot(page, "external-id");
+  await checkLookup(page, "External ID", externalID.trim(), "No transfer or capture has the external ID “<img src=x>");
+  await checkLookup(page, "External ID", "x".repeat(36), "not a valid external ID: expected 1 to 35 characters");
+
+  await checkLookup(page, "Account", "wallet:10", "Held250 USD");
+  await page.getByRole("button", { name: "pending holds" }).click();
+  await waitForText(page, "#lookup-result", new RegExp(`reserve 250 USD.*Still held${holdID}wallet:11.*350 USD250 USD1 in total`));
+  await saveScreenshot(page, "pending-holds");
+  await checkLookup(page, "Pending holds of an account", "nobody", "^No account has the ID “nobody”");
+});
+
+test("the trial balance sums each currency, at present and at the end of a day", async (context) => {
+  runKalden("account", "open", "reserve", "--currency", "JPY", "--allow-negative");
+  runKalden("account", "open", "loan:1", "--currency", "JPY");
+  const maxAmount = String(2n ** 63n - 1n);
+  for (const [debit, credit, amount] of [["reserve", "loan:1", maxAmount], ["loan:1", "reserve", maxAmount], ["reserve", "loan:1", "7"]]) runKalden("transfer", debit, credit, amount, "JPY");
+  const page = await openConsole(context);
+  await signIn(page, cluster.token);
+  /** @type {(date: string, expected: string | RegExp) => Promise<void>} */
+  const checkDate = async (date, expected) => {
+    await page.getByLabel("end of this day").fill(date);
+    await page.getByRole("button", { name: "Sum postings" }).click();
+    await waitForText(page, "#trial-balance-result", expected);
+  };
+
+  await checkDate("", /^As of/);
+  const [larger, smaller, sum] = ["9,223,372,036,854,775,814", "9,223,372,036,854,775,807", "18,446,744,073,709,551,621"];
+  assert.deepEqual(await page.locator("#trial-balance-result tr").filter({ hasText: "JPY" }).locator("td").allTextContents(),
+    ["JPY", "(no class)", larger, smaller, "-7", "JPY", "loan", smaller, larger, "7", "JPY", "All classes", sum, sum, "0"]);
+  await saveScreenshot(page, "trial-balance");
+  await checkDate("2020-02-29", "As of 2020-02-29 23:59:59.999 UTC.No posting had committed by then.");
+  await checkDate("2200-01-01", "The day 2200-01-01 has not ended in UTC.");
+  await page.route("**/v1/trial-balance?*", (route) => route.fulfill({ status: 400, json: { message: MARKUP } }));
+  await checkDate("", `The gateway has rejected the call: ${MARKUP}`);
+});
+
+test("an index that is behind or silent never reads as an empty result", async (context) => {
+  const page = await openConsole(context);
+  await signIn(page, cluster.token);
+  await checkLookup(page, "Accounts of an owner", "nobody", "No account was opened with the owner ID “nobody”");
+  await page.route(/allow_stale=false/, (route) => route.fulfill({ status: 503 }));
+  await checkLookup(page, "Accounts of an owner", "nobody", "^The search index is behind. This is the state of .*Nothing matched at that time");
+  await checkLookup(page, "Pending holds of an account", "nobody", "^The search index is behind, and does not know the account");
+  await page.getByRole("button", { name: "Sum postings" }).click();
+  await waitForText(page, "#trial-balance-result", /^The search index is behind/);
+  await page.route(/allow_stale=true/, (route) => route.fulfill({ status: 503, json: { message: "it is being built" } }));
+  await checkLookup(page, "External ID", "sale-1", "^The cluster did not answer, which says nothing about this external ID.*it is being built");
+
+  // The API may return an empty page before the last.
+  await page.route("**/v1/accounts?*", (route) => {
+    const isFirstPage = route.request().url().includes("page_token=&");
+    return route.fulfill(isFirstPage ? { json: { accounts: [], next_page_token: "next", timestamp: "1" } } : { status: 429 });
+  });
+  await checkLookup(page, "Accounts of an owner", "nobody", "^The gateway is overloaded");
+});
+
 test("signing out needs no gateway, and leaves neither the token nor data", async (context) => {
   const page = await openConsole(context);
   const getDashboardText = () => page.locator("#dashboard").textContent();
@@ -339,6 +424,7 @@ test("signing out needs no gateway, and leaves neither the token nor data", asyn
   await lookUp(page, "Account", "bank");
   await waitForText(page, "#lookup-result", "Balance");
   await page.route("**/*", () => {}); // No request gets a response.
+  await page.getByRole("button", { name: "Sum postings" }).click();
   await lookUp(page, "Account", "bank");
   await page.getByRole("button", { name: "Sign out" }).click();
   await page.getByLabel("Token").waitFor();

@@ -44,18 +44,28 @@
  *   status: "OPEN" | "DEBITS_FROZEN" | "FROZEN" | "CLOSED", held: string, available: string,
  * }} Account
  * @typedef {{sequence_number: string, transfer_id: string, commit_timestamp: string, amount: string, balance: string, reverses: string, hold_id: string}} Entry
+ * @typedef {{page_size: string, page_token: string, allow_stale: string}} PageOptions
+ * @typedef {{next_page_token: string, timestamp: string}} Page
+ * @typedef {{class: string, currency: string, balance: string, debits: string, credits: string}} TrialBalanceRow
  */
 
-/** The gateway ends a call after 5 s, and /healthz after 1 s. */
-const CALL_TIMEOUT_MS = 6000;
-const HEALTH_TIMEOUT_MS = 2000;
+/** The gateway enforces these timeouts, that of /healthz by itself. The page waits RESPONSE_MARGIN_MS longer for its error. */
+const CALL_TIMEOUT_MS = 5000;
+const HEALTH_TIMEOUT_MS = 1000;
+const RESPONSE_MARGIN_MS = 1000;
+/** On an idle ledger, a search waits for the index for up to 2 s times timeout_scale. */
+const SEARCH_TIMEOUT_MS = 10_000;
 
 /** The gateway has answered with an error. */
 export class CallError extends Error {
-  /** @param {Response} response */
-  constructor(response) {
+  /**
+   * @param {Response} response
+   * @param {string} detail The message in its body.
+   */
+  constructor(response, detail = "") {
     super(`${response.url} answered with HTTP status ${response.status}`);
     this.httpStatus = response.status;
+    this.detail = detail;
   }
 }
 
@@ -69,20 +79,21 @@ export function abortCalls() {
 
 /** @param {number} timeoutMs */
 function createCallSignal(timeoutMs) {
-  return AbortSignal.any([callController.signal, AbortSignal.timeout(timeoutMs)]);
+  return AbortSignal.any([callController.signal, AbortSignal.timeout(timeoutMs + RESPONSE_MARGIN_MS)]);
 }
 
 /**
  * @param {string} token Empty for a client certificate.
  * @param {string} path
  */
-async function fetchJSON(token, path) {
+async function fetchJSON(token, path, timeoutMs = CALL_TIMEOUT_MS) {
   const response = await fetch(`../v1/${path}`, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: createCallSignal(CALL_TIMEOUT_MS),
+    headers: { "Grpc-Timeout": `${timeoutMs}m`, ...(token && { Authorization: `Bearer ${token}` }) },
+    signal: createCallSignal(timeoutMs),
   });
-  if (!response.ok) throw new CallError(response);
-  return response.json();
+  if (response.ok) return response.json();
+  // The body of a proxy's error need not be JSON.
+  throw new CallError(response, await response.json().then((body) => body.message).catch(() => ""));
 }
 
 /** Fails unless the gateway's event loop responds. */
@@ -155,4 +166,44 @@ export function getAccount(token, id) {
 export function listNewestEntries(token, id, maxTimestamp, entryCount) {
   const query = new URLSearchParams({ descending: "true", max_timestamp: maxTimestamp, page_size: String(entryCount) });
   return fetchJSON(token, `accounts/${encodeURIComponent(id)}/entries?${query}`);
+}
+
+/**
+ * @param {string} token
+ * @param {{owner_id: string} | {status: string}} filter
+ * @param {PageOptions} options
+ * @returns {Promise<Page & {accounts: Account[]}>}
+ */
+export function listAccounts(token, filter, options) {
+  return fetchJSON(token, `accounts?${new URLSearchParams({ ...filter, ...options })}`, SEARCH_TIMEOUT_MS);
+}
+
+/**
+ * @param {string} token
+ * @param {string} externalID
+ * @param {PageOptions} options
+ * @returns {Promise<Page & {transfers: Transfer[]}>}
+ */
+export function listTransfers(token, externalID, options) {
+  return fetchJSON(token, `transfers?${new URLSearchParams({ external_id: externalID, ...options })}`, SEARCH_TIMEOUT_MS);
+}
+
+/**
+ * @param {string} token
+ * @param {string} accountID
+ * @param {PageOptions} options
+ * @returns {Promise<Page & {holds: Hold[], held: string}>}
+ */
+export function listHolds(token, accountID, options) {
+  return fetchJSON(token, `accounts/${encodeURIComponent(accountID)}/holds?${new URLSearchParams(options)}`, SEARCH_TIMEOUT_MS);
+}
+
+/**
+ * @param {string} token
+ * @param {string} timestamp "0" selects the present.
+ * @param {boolean} allowsStale
+ * @returns {Promise<{rows: TrialBalanceRow[], timestamp: string}>}
+ */
+export function getTrialBalance(token, timestamp, allowsStale) {
+  return fetchJSON(token, `trial-balance?${new URLSearchParams({ timestamp, allow_stale: String(allowsStale) })}`, SEARCH_TIMEOUT_MS);
 }

@@ -1,15 +1,19 @@
 // The lookup form.
 
 import { CallError } from "./api.js";
-import { createElement, createNote, getElement, getInput, setChildren } from "./elements.js";
+import { createElement, getElement, getInput, setChildren } from "./elements.js";
 import { describeAccount, describeRecord, describeRequest } from "./records.js";
+import { createWarning, explainError, showResult } from "./results.js";
+import { describeAccounts, describePendingHolds, describeTransfers } from "./searches.js";
 
-/** @typedef {"request" | "record" | "account"} Kind */
+/** @typedef {"request" | "record" | "external" | "account" | "holds" | "owner" | "status"} Kind */
 
 const MAX_RECORD_ID = 2n ** 64n - 1n;
 
 /** @type {(pattern: RegExp) => (value: string) => boolean} */
 const createNameCheck = (pattern) => (value) => pattern.test(value) && value !== "." && value !== "..";
+
+const ACCOUNT_ID_SYNTAX = { format: "1 to 64 letters, digits and . _ : -", isValid: createNameCheck(/^[\w.:-]{1,64}$/) };
 
 /**
  * @type {Record<Kind, {
@@ -24,62 +28,67 @@ const KINDS = {
   },
   record: {
     label: "transfer or hold ID", format: "a number of 19 digits", isValid: (value) => /^[1-9]\d*$/.test(value) && BigInt(value) <= MAX_RECORD_ID,
-    describe: async (token, value) => (await describeRecord(token, value)) ?? createMessage(
+    describe: async (token, value) => (await describeRecord(token, value)) ?? [createWarning(
       `No transfer or hold has the ID ${value}, under any identity. Voids, expiries and account updates are not shown here. A spreadsheet may have rounded its last digits. ` +
-      "A refused or unfinished transfer has no ID: look up its request key."),
+      "A refused or unfinished transfer has no ID: look up its request key.")],
+  },
+  external: {
+    label: "external ID", format: "1 to 35 characters", isValid: (value) => /^\P{Cc}{1,35}$/u.test(value), describe: describeTransfers,
   },
   account: {
-    label: "account ID", format: "1 to 64 letters, digits and . _ : -", isValid: createNameCheck(/^[\w.:-]{1,64}$/),
-    describe: async (token, value) => (await describeAccount(token, value)) ?? createMessage(`No account has the ID “${value}”. IDs are case-sensitive.`),
+    label: "account ID", ...ACCOUNT_ID_SYNTAX,
+    describe: async (token, value) => (await describeAccount(token, value)) ?? describeMissingAccount(value),
+  },
+  holds: {
+    label: "account ID", ...ACCOUNT_ID_SYNTAX,
+    describe: async (token, value) => (await describePendingHolds(token, value)) ?? describeMissingAccount(value),
+  },
+  owner: {
+    label: "owner ID", ...ACCOUNT_ID_SYNTAX,
+    describe: (token, value) => describeAccounts(token, { owner_id: value }, `No account was opened with the owner ID “${value}”. IDs are case-sensitive.`),
+  },
+  status: {
+    label: "status", format: "one from the list", isValid: (value) => value !== "",
+    describe: (token, value) => describeAccounts(token, { status: value }, `No account has the status ${value}.`),
   },
 };
 
-let lookupCount = 0;
-
-/** @param {string} text */
-function createMessage(text) {
-  return [createElement("p", "warning", text)];
-}
-
-/**
- * @param {unknown} error
- * @param {Kind} kind
- * @param {string} value
- */
-function explainError(error, kind, value) {
-  switch (error instanceof CallError ? error.httpStatus : 0) {
-    case 400: return kind === "request" ? "That is not a valid client identity. Choose one from the list." : `“${value}” is not a valid ${KINDS[kind].label}.`;
-    case 401: return "Your credential is no longer accepted. Sign in again.";
-    case 403: return "Your credential cannot read transfers, holds and accounts. Ask for one with the roles monitor and read.";
-    case 429: return "The gateway is overloaded. Try again in a moment.";
-    default: return `The cluster did not answer, which says nothing about this ${KINDS[kind].label}. See the problems above, and try again.`;
-  }
+/** @param {string} id */
+function describeMissingAccount(id) {
+  return [createWarning(`No account has the ID “${id}”. IDs are case-sensitive.`)];
 }
 
 function getKind() {
   return /** @type {Kind} */ (getInput("lookup-kind").value);
 }
 
-function updateIdentityField() {
-  getElement("identity-label").hidden = getInput("identity").disabled = getKind() !== "request";
+/** Hides the fields that the selected kind does not use. */
+function updateFields() {
+  const kind = getKind();
+  for (const [id, isUsed] of Object.entries({ "identity": kind === "request", "lookup-value": kind !== "status", "lookup-status": kind === "status" })) {
+    getElement(`${id}-label`).hidden = getInput(id).disabled = !isUsed;
+  }
+}
+
+/**
+ * @param {string} token
+ * @param {Kind} kind
+ */
+async function describeLookup(token, kind) {
+  const { label, format, isValid, describe } = KINDS[kind];
+  const typedValue = getInput(kind === "status" ? "lookup-status" : "lookup-value").value;
+  // Spaces can be part of an external ID.
+  const value = kind === "external" ? typedValue : typedValue.trim();
+  if (!isValid(value)) return [createWarning(`“${value}” is not a valid ${label}: expected ${format}`)];
+  return describe(token, value).catch((error) => {
+    const isIdentityInvalid = kind === "request" && error instanceof CallError && error.httpStatus === 400;
+    return [createWarning(isIdentityInvalid ? "That is not a valid client identity. Choose one from the list." : explainError(error, `this ${label}`))];
+  });
 }
 
 /** @param {string} token */
-async function runLookup(token) {
-  const [kind, value, lookupNumber] = [getKind(), getInput("lookup-value").value.trim(), ++lookupCount];
-  const { label, format, isValid, describe } = KINDS[kind];
-  setChildren("lookup-result", createNote("Looking up…"));
-  const content = isValid(value)
-    ? await describe(token, value).catch((error) => createMessage(explainError(error, kind, value)))
-    : createMessage(`“${value}” is not a valid ${label}: expected ${format}`);
-  if (lookupNumber === lookupCount) setChildren("lookup-result", ...content);
-}
-
-/** Empties the form and its result, and discards the result of a lookup in progress. */
-export function clearLookup() {
-  lookupCount++;
-  getInput("identity").value = getInput("lookup-value").value = "";
-  setChildren("lookup-result");
+function runLookup(token) {
+  return showResult("lookup-result", describeLookup(token, getKind()));
 }
 
 /** @param {string[]} identities */
@@ -89,8 +98,8 @@ export function setIdentities(identities) {
 
 /** @param {() => string} getToken */
 export function startLookupForm(getToken) {
-  updateIdentityField();
-  getElement("lookup-kind").addEventListener("change", updateIdentityField);
+  updateFields();
+  getElement("lookup-kind").addEventListener("change", updateFields);
   getElement("lookup").addEventListener("submit", (event) => {
     event.preventDefault();
     void runLookup(getToken());
@@ -99,7 +108,7 @@ export function startLookupForm(getToken) {
     const { kind, value } = /** @type {HTMLElement} */ (event.target).closest("button")?.dataset ?? {};
     if (!kind || !value) return;
     [getInput("lookup-kind").value, getInput("lookup-value").value] = [kind, value];
-    updateIdentityField();
+    updateFields();
     void runLookup(getToken());
   });
 }

@@ -5,9 +5,11 @@ import { renderChart } from "./chart.js";
 import { renderDiagnosis, renderSilentGateway } from "./diagnosis.js";
 import { getElement, getInput } from "./elements.js";
 import { convertToMilliseconds, formatTimeOfDay } from "./format.js";
-import { clearLookup, setIdentities, startLookupForm } from "./lookup.js";
+import { setIdentities, startLookupForm } from "./lookup.js";
 import { renderPanels, renderTiles } from "./panels.js";
+import { discardResults } from "./results.js";
 import { computeSample } from "./samples.js";
+import { startTrialBalanceForm } from "./trial_balance.js";
 
 /** @import { ClusterStatus, Overview } from "./api.js" */
 /** @import { Sample } from "./samples.js" */
@@ -69,7 +71,8 @@ function showView(signInError) {
 function signOut(signInError) {
   session = undefined;
   abortCalls();
-  clearLookup();
+  discardResults();
+  for (const id of ["identity", "lookup-value", "trial-balance-date"]) getInput(id).value = "";
   for (const element of document.querySelectorAll("[data-output]")) element.replaceChildren();
   showView(signInError);
 }
@@ -153,4 +156,6 @@ getElement("racks").addEventListener("click", (event) => {
 getElement("node-filter").addEventListener("input", renderOverview);
 getElement("all-nodes").addEventListener("change", renderOverview);
 window.addEventListener("resize", renderOverview);
-startLookupForm(() => session?.token ?? "");
+const getToken = () => session?.token ?? "";
+startLookupForm(getToken);
+startTrialBalanceForm(getToken);

@@ -3,6 +3,7 @@
 import { CallError, getAccount, getHold, getTransfer, listNewestEntries, lookUpRequest } from "./api.js";
 import { createElement, createFieldList, createNote, createTable } from "./elements.js";
 import { formatAmount, formatCount, formatMoney, formatTime, formatTimestamp } from "./format.js";
+import { createLookupButton, createWarning } from "./results.js";
 
 /** @import { Account, Entry, Hold, Posting, Transfer } from "./api.js" */
 /** @typedef {[className: string, meaning: string]} StateStyle */
@@ -36,17 +37,6 @@ const ACCOUNT_STYLES = {
   FROZEN: ["critical", "All debits and credits are refused."],
   CLOSED: ["critical", "All debits and credits are refused, permanently."],
 };
-
-/**
- * Returns a button that looks up value.
- * @param {"record" | "account"} kind
- * @param {string} value
- */
-function createLookupButton(kind, value) {
-  const button = createElement("button", "link", createElement("code", "", value));
-  Object.assign(button.dataset, { kind, value });
-  return button;
-}
 
 /**
  * @param {string} state
@@ -97,14 +87,21 @@ function describeTransfer(transfer) {
   ];
 }
 
+/**
+ * Returns the amount that hold still reserves.
+ * @param {Hold} hold
+ */
+export function getRemainder(hold) {
+  return hold.state === "PENDING" ? BigInt(hold.amount) - BigInt(hold.captured_amount) : 0n;
+}
+
 /** @param {Hold} hold */
 function describeHold(hold) {
-  const remainder = hold.state === "PENDING" ? BigInt(hold.amount) - BigInt(hold.captured_amount) : 0n;
   return [
     createFieldList({
       "Hold": createState(hold.state, HOLD_STYLES[hold.state]), "Hold ID": createElement("code", "", hold.hold_id),
       "Amount": `${formatMoney(hold.amount, hold.currency)}, after any update`,
-      "Captured": formatMoney(hold.captured_amount, hold.currency), "Still held": formatMoney(remainder, hold.currency),
+      "Captured": formatMoney(hold.captured_amount, hold.currency), "Still held": formatMoney(getRemainder(hold), hold.currency),
       "Capture deadline": formatTime(Date.parse(hold.expire_time)), "Reference": createElement("bdi", "", hold.reference || "none"),
       ...(hold.external_id && { "External ID": createElement("bdi", "", hold.external_id) }),
     }),
@@ -117,7 +114,7 @@ function describeHold(hold) {
  * @template T
  * @param {Promise<T>} call
  */
-function allowNotFound(call) {
+export function allowNotFound(call) {
   return call.catch((error) => {
     if (error instanceof CallError && error.httpStatus === 404) return undefined;
     throw error;
@@ -156,9 +153,21 @@ export async function describeRequest(token, identity, requestKey) {
   if (!isCommitted) return [fields];
   const record = await describeRecord(token, result.transfer_id).catch((error) => {
     const cause = error instanceof CallError && error.httpStatus === 403 ? "your credential lacks the role read" : "its record could not be read. Try again";
-    return [createElement("p", "warning", `It is unknown whether this was later reversed or released, because ${cause}.`)];
+    return [createWarning(`It is unknown whether this was later reversed or released, because ${cause}.`)];
   });
   return [fields, createElement("h3", "", "Current state"), ...(record ?? [createNote("The request voided or updated a hold, or updated an account, so it moved no money.")])];
+}
+
+/** @param {Entry | Transfer} record */
+function getKind(record) {
+  return record.reverses !== NO_ID ? "reversal" : record.hold_id === NO_ID ? "transfer" : "capture";
+}
+
+/** @param {Transfer} transfer */
+export function createTransferKind(transfer) {
+  if (transfer.reversed_by === NO_ID) return getKind(transfer);
+  const state = getReversalState(transfer);
+  return createElement("span", REVERSAL_STYLES[state][0], `${state.toLowerCase()} ${getKind(transfer)}`);
 }
 
 /**
@@ -168,10 +177,13 @@ export async function describeRequest(token, identity, requestKey) {
  * @param {Entry[]} newestEntries Includes all that are newer than entry, and therefore any reversal that has changed this account.
  */
 async function describeEntryKind(token, entry, newestEntries) {
-  const kind = entry.reverses !== NO_ID ? "reversal" : entry.hold_id === NO_ID ? "transfer" : "capture";
-  if (!newestEntries.some(({ reverses }) => reverses === entry.transfer_id)) return kind;
-  const state = getReversalState(await getTransfer(token, entry.transfer_id));
-  return createElement("span", REVERSAL_STYLES[state][0], `${state.toLowerCase()} ${kind}`);
+  const isReversed = newestEntries.some(({ reverses }) => reverses === entry.transfer_id);
+  return isReversed ? createTransferKind(await getTransfer(token, entry.transfer_id)) : getKind(entry);
+}
+
+/** @param {Account} account */
+export function createAccountStatus({ status }) {
+  return createElement("span", ACCOUNT_STYLES[status][0], status);
 }
 
 /** @param {Account} account */
@@ -194,7 +206,7 @@ export async function describeAccount(token, id) {
   const fields = createFieldList({
     "Account": createElement("code", "", account.id), "Status": createState(account.status, ACCOUNT_STYLES[account.status]),
     "Balance": `${formatMoney(account.balance, account.currency)}, in minor units`,
-    "Held": `${formatMoney(account.held, account.currency)}, by pending holds`,
+    "Held": createElement("span", "", `${formatMoney(account.held, account.currency)}, by `, account.held === "0" ? "pending holds" : createLookupButton("holds", id, "pending holds")),
     ...(isBlocked && { Blocked: describeBlockedAmount(account) }),
     "May be negative": account.allow_negative ? "yes" : overdraft,
     "Available": account.allow_negative ? "no limit" : `${formatMoney(account.available, account.currency)}: balance − held${isBlocked ? " − blocked" : ""} + overdraft limit`,
