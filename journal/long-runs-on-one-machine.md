@@ -44,3 +44,16 @@ The runs therefore give the manual's figures with the index, and no measure of i
 - **Pacing merges.** A store runs one small merge per tier at a time, so a slow merge of the archive would delay those of hot accounts. It needs its own design and several long runs.
 - **Small changes for `cards` and `mixed`.** The nodes' profiles, at 8,000 and 15,000/s on three vCPUs, are flat. System calls take 20 to 24%, and no other function over 4% by itself.
   The lookup of a cell's version takes 4% with its callees, and it is the check that prevents a second capture.
+
+## With the search index
+
+Three alternating runs compared `ded2d38d`, which has neither the index nor the present [pacing of connections](reads-beside-transfers.md#work-outside-admission-control-on-a-saturated-gateway), with `532f3ad3`.
+No call failed. The host withheld much CPU time during the first run of `ded2d38d`. No difference exceeds the variation.
+
+| Load | p99 before, ms | p99 after, ms | CPU before, µs | CPU after, µs |
+|---|---|---|---|---|
+| `app`, 60,000/s for 15 s | 363, 42, 26 | 41, 35, 28 | 300, 339, 322 | 329, 338, 332 |
+| `peak`, 200,000/s for 10 s | 38, 33, 26 | 41, 31, 28 | 74, 75, 71 | 76, 73, 66 |
+| `BenchmarkJSONTraffic` | 42, 33, 33 | 38, 35, 28 | | |
+
+The oracle's loss, orphan locks and a split of the tail stalled `9867983` for at most 10, 9 and 15 ms, and this release for 13, 14 and 15 ms, in six alternating trials each.
