@@ -65,6 +65,7 @@ func (l *runList) iterateFamilies(yield func(familyID, *family) bool) {
 }
 
 // findRuns returns the runs that can hold key, and the key at which that result ends, or nil if it does not.
+// A result ends with its region at the latest: a mask that storage format 3 has written can start or end beyond that.
 func (l *runList) findRuns(column Column, key []byte) (runs []run, endKey []byte) {
 	region, endKey := findRegion(column, key)
 	if region == noRegion {
@@ -77,9 +78,9 @@ func (l *runList) findRuns(column Column, key []byte) (runs []run, endKey []byte
 	}
 	found := &f.masks[index]
 	if bytes.Compare(key, found.start) < 0 {
-		return f.runs, found.start
+		return f.runs, limitKey(endKey, found.start)
 	}
-	return f.runs[:sort.Search(len(f.runs), func(index int) bool { return f.runs[index].sequence <= found.sequence })], found.end
+	return f.runs[:sort.Search(len(f.runs), func(index int) bool { return f.runs[index].sequence <= found.sequence })], limitKey(endKey, found.end)
 }
 
 // segment is a key interval in which the same runs are visible.
