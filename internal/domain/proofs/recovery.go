@@ -15,9 +15,7 @@ func GetHeadKey() []byte { return keyspace.AppendJournalKey(nil, headJournalID) 
 // the newest one may be lost. If a root's cutoff exceeds safeTimestamp, it drops the pending one and makes that a rebuild.
 // transactions may reach an incomplete range.
 func (s *Service) PrepareForLoss(task *eventloop.Task, transactions *txn.Client, safeTimestamp uint64, deadline time.Duration) error {
-	other := New(s.options)
-	other.options.Transactions = transactions
-	rows := other.newStore(task, deadline)
+	other, rows := s.newRecoveryService(task, transactions, deadline)
 	head, err := other.readHead(rows)
 	if err != nil || head.version == 0 {
 		return err
@@ -29,4 +27,28 @@ func (s *Service) PrepareForLoss(task *eventloop.Task, transactions *txn.Client,
 		head.Pending, head.RebuildTimestamp = Root{}, head.RequestedTimestamp
 	}
 	return other.writeHead(rows, &head)
+}
+
+// RequestLostRoot follows the replay of a range recovery whose survivor may have missed the newest root, or all of them.
+// It requests a root unless the log has never had one. transactions may reach an incomplete range.
+func (s *Service) RequestLostRoot(task *eventloop.Task, transactions *txn.Client, deadline time.Duration) error {
+	other, rows := s.newRecoveryService(task, transactions, deadline)
+	if hasSecret, err := rows.hasSecret(); !hasSecret {
+		return err
+	}
+	head, err := other.readHead(rows)
+	if err == nil {
+		head.RequestedTimestamp, err = rows.getTimestamp()
+	}
+	if err != nil {
+		return err
+	}
+	return other.writeHead(rows, &head)
+}
+
+// newRecoveryService returns a Service without cached state, and its store.
+func (s *Service) newRecoveryService(task *eventloop.Task, transactions *txn.Client, deadline time.Duration) (*Service, *store) {
+	other := New(s.options)
+	other.options.Transactions = transactions
+	return other, other.newStore(task, deadline)
 }

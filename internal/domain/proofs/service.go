@@ -106,6 +106,7 @@ func (s *Service) triggerPoll() {
 }
 
 func (s *Service) readHead(rows *store) (Head, error) {
+	knownVersion := s.head.version
 	stored, err := eventloop.Await(rows.task, func(done func(txn.JournalHead, error)) {
 		s.options.Transactions.ReadJournalHead(headJournalID, rows.getDeadline(), done)
 	})
@@ -113,7 +114,7 @@ func (s *Service) readHead(rows *store) (Head, error) {
 	if err == nil && stored.Version > 0 {
 		err = json.Unmarshal(stored.Value, &head)
 	}
-	if err == nil && head.version >= s.head.version {
+	if err == nil && !txn.IsOvertakenRead(head.version, knownVersion, s.head.version) {
 		s.head = head
 	}
 	return head, err

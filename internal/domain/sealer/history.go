@@ -76,16 +76,16 @@ func (h *History) NewAppend() txn.JournalAppend {
 	return txn.JournalAppend{JournalID: historyJournalID, ExpectedVersion: h.version, HeadValue: protocol.EncodeJSON(h)}
 }
 
-// ReadHistory returns the zero value for a cluster that was not restored from a snapshot. Once the gateway
-// has a head of the log, it reads only while history is missing.
+// ReadHistory returns the zero value for a cluster that was not restored from a snapshot. In any other
+// it reads the journal each time, because a range recovery can set the progress back.
 func (s *Sealer) ReadHistory(task *eventloop.Task, deadline time.Duration) (History, error) {
 	if s.head.version == 0 {
 		if _, err := s.WaitForHead(task, 0, deadline); err != nil {
 			return History{}, err
 		}
 	}
-	if s.head.Snapshot.Timestamp == s.attachedHistory.Timestamp {
-		return s.attachedHistory, nil
+	if s.head.Snapshot.Timestamp == 0 {
+		return History{}, nil
 	}
 	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
 		s.options.Transactions.ReadJournalHead(historyJournalID, deadline, done)
@@ -96,9 +96,6 @@ func (s *Sealer) ReadHistory(task *eventloop.Task, deadline time.Duration) (Hist
 	}
 	if err != nil {
 		return History{}, fmt.Errorf("read the progress of the history: %w", err)
-	}
-	if current.isAttached() {
-		s.attachedHistory = current
 	}
 	return current, nil
 }

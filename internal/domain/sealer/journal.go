@@ -2,9 +2,11 @@ package sealer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"math/bits"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -61,6 +63,14 @@ type Head struct {
 
 	// version is that of the journal. It is zero, like every field, before the first append.
 	version uint64
+	// itemCount and encoded are those of the stored head.
+	itemCount uint64
+	encoded   []byte
+}
+
+// isNewerThan orders by the bound first, because a journal that was set back can reach a version again with other content.
+func (h *Head) isNewerThan(other *Head) bool {
+	return cmp.Or(cmp.Compare(h.Timestamp, other.Timestamp), cmp.Compare(h.version, other.version)) > 0
 }
 
 // SnapshotPosition is the cutoff of a state snapshot, and the number of records that committed by it.
@@ -93,7 +103,7 @@ func (h *Head) applyKeyChange(change *evidence.KeyChange) {
 }
 
 func decodeHead(stored txn.JournalHead) (*Head, error) {
-	head := &Head{version: stored.Version}
+	head := &Head{version: stored.Version, itemCount: stored.ItemCount, encoded: bytes.Clone(stored.Value)}
 	if err := json.Unmarshal(stored.Value, head); err != nil {
 		return nil, fmt.Errorf("decode head of the sealed log: %w", err)
 	}
@@ -123,6 +133,14 @@ func (b *bundle) encodeBundle() []byte {
 		encoded, previousID = binary.AppendVarint(encoded, int64(transferID-previousID)), transferID
 	}
 	return encoded
+}
+
+// checkIndex fails unless b has as many hashes as subtrees end with the bundle at bundleIndex.
+func (b *bundle) checkIndex(bundleIndex uint64) error {
+	if expectedCount := bits.TrailingZeros64(bundleIndex+1) + 1; len(b.hashes) != expectedCount {
+		return fmt.Errorf("%w: bundle %d has hash_count=%d, expected %d", errDamagedLog, bundleIndex, len(b.hashes), expectedCount)
+	}
+	return nil
 }
 
 func decodeBundle(encoded []byte) (bundle, error) {

@@ -17,6 +17,7 @@ var errBundleNotLoaded = errors.New("the bundle is not loaded")
 
 // logReader reads the tree of one head, for one call. It implements tlog.HashReader.
 type logReader struct {
+	sealer       *Sealer
 	transactions *txn.Client
 	// task is nil in a reader that only searches the loaded bundles.
 	task     *eventloop.Task
@@ -36,7 +37,7 @@ func (s *Sealer) newLogReader(task *eventloop.Task, minimumSize uint64, deadline
 		}
 	}
 	return &logReader{
-		transactions: s.options.Transactions, task: task, deadline: deadline, head: s.head, leafHashes: map[uint64][]tlog.Hash{},
+		sealer: s, transactions: s.options.Transactions, task: task, deadline: deadline, head: s.head, leafHashes: map[uint64][]tlog.Hash{},
 		bundles: map[uint64]bundle{s.head.Tree.Size / evidence.BundleSize: {transferIDs: s.head.PartialBundle}},
 	}, nil
 }
@@ -79,19 +80,31 @@ func (r *logReader) loadBundles(bundleIndexes ...uint64) error {
 	if r.task == nil {
 		return errBundleNotLoaded
 	}
-	items, err := eventloop.Await(r.task, func(done func([][]byte, error)) {
-		r.transactions.ReadJournalItems(journalID, missing, r.deadline, done)
-	})
-	for position := 0; err == nil && position < len(items); position++ {
-		var decoded bundle
-		if decoded, err = decodeBundle(items[position]); err == nil {
-			r.bundles[missing[position]] = decoded
+	var loaded []bundle
+	itemIndexes, err := r.findItemIndexes(missing)
+	if err == nil {
+		loaded, err = r.readItems(itemIndexes)
+	}
+	for position := 0; err == nil && position < len(loaded); position++ {
+		if err = loaded[position].checkIndex(missing[position]); err == nil {
+			r.bundles[missing[position]] = loaded[position]
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("read bundles %d: %w", missing, err)
 	}
 	return nil
+}
+
+func (r *logReader) readItems(itemIndexes []uint64) ([]bundle, error) {
+	items, err := eventloop.Await(r.task, func(done func([][]byte, error)) {
+		r.transactions.ReadJournalItems(journalID, itemIndexes, r.deadline, done)
+	})
+	decoded := make([]bundle, len(items))
+	for position := 0; err == nil && position < len(items); position++ {
+		decoded[position], err = decodeBundle(items[position])
+	}
+	return decoded, err
 }
 
 // listTransferIDs returns those of the leaves in [startIndex, endIndex).

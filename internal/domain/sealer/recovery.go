@@ -80,13 +80,14 @@ func (s *Sealer) ListRecentlySealed() []uint64 {
 func (s *Sealer) VisitSealedSuffix(
 	task *eventloop.Task, transactions *txn.Client, head *Head, timestamp uint64, visit func(transferIDs []uint64),
 ) (prefix evidence.Tree, lastCommitTimestamp uint64, err error) {
-	reader := &logReader{transactions: transactions, task: task, head: head, bundles: map[uint64]bundle{}}
+	reader := &logReader{sealer: s, transactions: transactions, task: task, head: head, bundles: map[uint64]bundle{}}
 	visit(head.PartialBundle)
 	bundleCount := head.Tree.Size / evidence.BundleSize
 	for ; bundleCount > 0; bundleCount-- {
 		if _, isLoaded := reader.bundles[bundleCount-1]; !isLoaded {
 			var indexes []uint64
-			for offset := range min(bundleCount, suffixBundleCount) {
+			// Of the bundles before the snapshot of a restore, only the last may be attached.
+			for offset := range min(bundleCount-min(bundleCount-1, head.Snapshot.TreeSize/evidence.BundleSize), suffixBundleCount) {
 				indexes = append(indexes, bundleCount-1-offset)
 			}
 			clear(reader.bundles)

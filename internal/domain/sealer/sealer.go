@@ -94,8 +94,8 @@ type Sealer struct {
 	cosignedReadNumber, cosigningReadCount uint64
 	// lastAttachment is the newest that any caller has read.
 	lastAttachment Attachment
-	// attachedHistory is zero until a read has found all history attached.
-	attachedHistory History
+	// duplicates is nil unless the journal has more items than the log has bundles.
+	duplicates *duplicateScan
 	// proofReader has the bundles and hashes that recent receipts needed. It may be nil.
 	proofReader *logReader
 	// samples is ordered by time, and holds at most one sample that is older than boundAge.
@@ -232,7 +232,7 @@ func (s *Sealer) runStep(task *eventloop.Task, jitter time.Duration) (isBehind b
 	if s.runningAppend != nil {
 		return s.sealOverlappingRound(task, s.runningAppend, bound)
 	}
-	head, err := s.ReadHead(task, s.getDeadline())
+	head, err := s.readHeadToExtend(task)
 	if err != nil {
 		return false, err
 	}
@@ -271,6 +271,24 @@ func (s *Sealer) getTimestamp(task *eventloop.Task, deadline time.Duration) (uin
 
 // ReadHead returns a head that is at least as new as every head returned by any gateway before.
 func (s *Sealer) ReadHead(task *eventloop.Task, deadline time.Duration) (*Head, error) {
+	if _, err := s.readStoredHead(task, deadline); err != nil {
+		return nil, err
+	}
+	return s.head, nil
+}
+
+// readHeadToExtend is ReadHead that fails if the journal has lost a head. An append from that head would store its items at other indexes.
+func (s *Sealer) readHeadToExtend(task *eventloop.Task) (*Head, error) {
+	known := s.head
+	stored, err := s.readStoredHead(task, s.getDeadline())
+	if err == nil && known.isNewerThan(stored) {
+		err = fmt.Errorf("the journal was set back without a range recovery: its head has timestamp=%d, but this gateway has seen timestamp=%d", stored.Timestamp, known.Timestamp)
+	}
+	return s.head, err
+}
+
+// readStoredHead returns the head that the journal has, which replaces the gateway's if it is newer.
+func (s *Sealer) readStoredHead(task *eventloop.Task, deadline time.Duration) (*Head, error) {
 	s.headReadTime = s.options.Loop.Now()
 	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
 		s.options.Transactions.ReadJournalHead(journalID, deadline, done)
@@ -278,18 +296,22 @@ func (s *Sealer) ReadHead(task *eventloop.Task, deadline time.Duration) (*Head, 
 	if err != nil {
 		return nil, fmt.Errorf("read head of the sealed log: %w", err)
 	}
-	if stored.Version > s.head.version {
-		head, err := decodeHead(stored)
-		if err != nil {
-			return nil, err
-		}
+	switch {
+	case stored.Version == 0:
+		return &Head{}, nil
+	case stored.Version == s.head.version && bytes.Equal(stored.Value, s.head.encoded):
+		return s.head, nil
+	}
+	head, err := decodeHead(stored)
+	if err == nil && head.isNewerThan(s.head) {
+		s.carriedVersion = 0
 		s.observeHead(head)
 	}
-	return s.head, nil
+	return head, err
 }
 
 func (s *Sealer) observeHead(head *Head) {
-	if head.version > s.head.version {
+	if head.isNewerThan(s.head) {
 		s.excessLag = 0
 		if newest, _ := s.GetNewestSample(); s.head.Timestamp > 0 && !head.IsIdle && newest > head.Timestamp {
 			s.excessLag = min(max(time.Duration(newest-head.Timestamp)-s.options.Timing.Apply(normalLag), 0), s.options.Timing.Apply(maxExcessLag))
@@ -303,12 +325,13 @@ func (s *Sealer) observeHead(head *Head) {
 
 func (s *Sealer) appendHead(task *eventloop.Task, expectedVersion uint64, head *Head, items [][]byte) error {
 	change := txn.JournalAppend{JournalID: journalID, ExpectedVersion: expectedVersion, HeadValue: protocol.EncodeJSON(head), Items: items}
-	if _, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
+	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
 		s.options.Transactions.AppendJournal(change, s.getDeadline(), done)
-	}); err != nil {
+	})
+	if err != nil {
 		return fmt.Errorf("append checkpoint of size %d: %w", head.Tree.Size, err)
 	}
-	head.version = expectedVersion + 1
+	head.version, head.itemCount, head.encoded = stored.Version, stored.ItemCount, change.HeadValue
 	s.observeHead(head)
 	return nil
 }

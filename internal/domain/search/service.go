@@ -12,6 +12,7 @@
 package search
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -43,6 +44,8 @@ type Options struct {
 type Service struct {
 	options  Options
 	lastHead Head
+	// lastValue is the stored encoding of lastHead.
+	lastValue []byte
 	// headReadTime is the loop time at which the newest read of the head started.
 	headReadTime time.Duration
 }
@@ -92,11 +95,18 @@ func (s *store) getTimestamp() (uint64, error) {
 
 func (s *store) readHead() (Head, error) {
 	s.headReadTime = s.options.Loop.Now()
+	knownVersion := s.lastHead.version
 	stored, err := callClient(s, (*txn.Client).ReadJournalHead, headJournalID)
-	if head := (Head{version: stored.Version}); err == nil && head.version > s.lastHead.version {
-		if err = json.Unmarshal(stored.Value, &head); err == nil {
-			s.lastHead = head
-		}
+	isUnchanged := stored.Version == s.lastHead.version && bytes.Equal(stored.Value, s.lastValue)
+	if err != nil || isUnchanged || txn.IsOvertakenRead(stored.Version, knownVersion, s.lastHead.version) {
+		return s.lastHead, err
+	}
+	head := Head{Totals: &Totals{}, version: stored.Version}
+	if stored.Version > 0 {
+		err = json.Unmarshal(stored.Value, &head)
+	}
+	if err == nil {
+		s.lastHead, s.lastValue = head, bytes.Clone(stored.Value)
 	}
 	return s.lastHead, err
 }

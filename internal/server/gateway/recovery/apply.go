@@ -110,8 +110,17 @@ func (a *planApplier) restoreJournal() error {
 	}); err != nil {
 		return err
 	}
-	for _, target := range ranges {
-		target.steps = mvcc.AppendResetStep(nil, target.StartKey)
+	if a.ranges.findRange(proofs.GetHeadKey()) != nil {
+		if err := a.completeCall(func(deadline time.Duration) error {
+			return a.gateway.Proofs.RequestLostRoot(a.task, a.transactions, deadline)
+		}); err != nil {
+			return err
+		}
 	}
-	return a.flushSteps(0, ranges...)
+	for _, target := range ranges {
+		if err := a.raiseJournalVersions(target); err != nil {
+			return err
+		}
+	}
+	return nil
 }

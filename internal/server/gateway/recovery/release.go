@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
 )
@@ -58,6 +57,5 @@ func (c *rangeClient) completeJournal(target *incompleteRange) error {
 		}
 	}
 	// The survivor may have had no head before.
-	target.steps = mvcc.AppendResetStep(nil, target.StartKey)
-	return c.flushSteps(0, target)
+	return c.raiseJournalVersions(target)
 }
