@@ -58,7 +58,7 @@ func listOperationCalls(b *testing.B, goClient *client.Client, sealed *kaldenv1.
 			return newCall(kaldenv1.Ledger_VoidHold_FullMethodName, request, fmt.Sprintf("holds/%d:void", request.HoldId), "hold", "void", fmt.Sprint(request.HoldId))
 		}},
 		{"reversal", func() apiCall {
-			request := &kaldenv1.ReverseTransferRequest{RequestKey: rand.Text(), TransferId: commitOperation(newTransfers(1, "shop")[0])}
+			request := &kaldenv1.ReverseTransferRequest{RequestKey: rand.Text(), TransferId: commitOperation(newTransfers(1, "shop")[0]), AllRemaining: true}
 			return newCall(kaldenv1.Ledger_ReverseTransfer_FullMethodName, request, fmt.Sprintf("transfers/%d:reverse", request.TransferId),
 				"transfer", "reverse", fmt.Sprint(request.TransferId))
 		}},

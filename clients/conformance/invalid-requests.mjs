@@ -22,6 +22,23 @@ for (const [method, fields, expected] of [
   assert.match(result.message, expected);
   assert.equal(result.outcome, Outcome.INVALID);
 }
+const createInstance = (name, value) => new (class { requestKey = "key"; get [name]() { return value; } })();
+for (const [request, expected] of [
+  [createInstance("amount", null), /amount=null/],
+  [createInstance("amount", 2 ** 53), /amount=9007199254740992/],
+  [createInstance("amount", 1.5), /amount=1.5/],
+  [createInstance("finalCapture", "false"), /finalCapture='false'/],
+  [createInstance("ammount", 1n), /ammount=1n is an unknown field/],
+  [Object.create({ ammount: 1n }), /ammount=1n is an unknown field/],
+  [Object.defineProperty({}, "ammount", { value: 1n }), /ammount=1n is an unknown field/],
+  [new Proxy({}, { get: (_, name) => (name === "amount" ? null : undefined) }), /amount=null/],
+]) {
+  const result = await client.ledger.captureHold(request);
+  assert.match(result.message, expected);
+  assert.equal(result.outcome, Outcome.INVALID);
+}
+await assert.rejects(client.ledger.readBalances({ accountIds: new Array(1) }), { code: 3, message: /accountIds\[0\]=undefined/ });
+await assert.rejects(client.ledger.batchPostTransfers(createInstance("transfer", [])), { code: 3, message: /is an unknown field/ });
 for (const method of ["getAccount", "openAccount", "batchPostTransfers"]) {
   await assert.rejects(client.ledger[method]({ misspelled: 1 }), { code: 3, message: /misspelled=1/ });
 }

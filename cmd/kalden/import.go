@@ -32,7 +32,7 @@ func newImportCommand() *cobra.Command {
 			return fmt.Errorf("date-order=%q must be dmy or mdy", order)
 		}
 		var progress stageProgress
-		options.Ledger, options.Import, options.OnProgress = cluster.Ledger, cluster.Import, progress.showProgress
+		options.Ledger, options.Import, options.Admin, options.OnProgress = cluster.Ledger, cluster.Import, cluster.Admin, progress.showProgress
 		report, err := importer.Run(command.Context(), args[0], options)
 		if progress.finishStage(); err != nil {
 			return err

@@ -107,6 +107,7 @@ func newTransferReverseCommand() *cobra.Command {
 	request := &kaldenv1.ReverseTransferRequest{}
 	command := newOperationCommand(&cobra.Command{Use: "reverse TRANSFER_ID", Short: "Reverse a transfer or capture, or a part of it; fails unless it commits", Args: cobra.ExactArgs(1)},
 		"reversal", request, &request.RequestKey, func(_ *cobra.Command, args []string) (err error) {
+			request.AllRemaining = len(request.Amounts) == 0 // --amounts refuses an empty value.
 			request.TransferId, err = parseRecordID("transfer_id", args[0])
 			return err
 		})

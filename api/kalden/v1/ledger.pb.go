@@ -137,7 +137,7 @@ const (
 	Reason_HOLD_EXPIRED Reason = 16
 	// With REFUSED.
 	Reason_TRANSFER_NOT_FOUND Reason = 17
-	// With REFUSED: the request has no amounts, and nothing remains to reverse.
+	// With REFUSED: the request has all_remaining, and nothing remains to reverse.
 	Reason_ALREADY_REVERSED Reason = 18
 	// With REFUSED: the record is a reversal, or has moved no money.
 	Reason_NOT_REVERSIBLE Reason = 19
@@ -1574,10 +1574,13 @@ type ReverseTransferRequest struct {
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// As in TransferRequest.
 	Reference string `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
-	// One per posting of the transfer, in its order; 0 skips a posting. By default, all that earlier reversals have left.
+	// One per posting of the transfer, in its order; 0 skips a posting. Either this or all_remaining is required.
 	Amounts []int64 `protobuf:"varint,5,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
 	// As YYYY-MM-DD; by default that of the transfer.
-	ValueDate     string `protobuf:"bytes,6,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
+	ValueDate string `protobuf:"bytes,6,opt,name=value_date,json=valueDate,proto3" json:"value_date,omitempty"`
+	// In place of amounts: reverses all that earlier reversals have left. It is the default only in a JSON body
+	// that omits both fields, because protobuf cannot tell an empty list from an absent one.
+	AllRemaining  bool `protobuf:"varint,7,opt,name=all_remaining,json=allRemaining,proto3" json:"all_remaining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1652,6 +1655,13 @@ func (x *ReverseTransferRequest) GetValueDate() string {
 		return x.ValueDate
 	}
 	return ""
+}
+
+func (x *ReverseTransferRequest) GetAllRemaining() bool {
+	if x != nil {
+		return x.AllRemaining
+	}
+	return false
 }
 
 type CreateHoldRequest struct {
@@ -3718,7 +3728,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x05force\x18\x05 \x01(\bR\x05force\x12#\n" +
 	"\roriginal_time\x18\x06 \x01(\tR\foriginalTime\x12\x1f\n" +
 	"\vexternal_id\x18\a \x01(\tR\n" +
-	"externalId\"\xc7\x01\n" +
+	"externalId\"\xec\x01\n" +
 	"\x16ReverseTransferRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12\x1f\n" +
@@ -3728,7 +3738,8 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\treference\x18\x04 \x01(\tR\treference\x12\x18\n" +
 	"\aamounts\x18\x05 \x03(\x03R\aamounts\x12\x1d\n" +
 	"\n" +
-	"value_date\x18\x06 \x01(\tR\tvalueDate\"\xa6\x02\n" +
+	"value_date\x18\x06 \x01(\tR\tvalueDate\x12#\n" +
+	"\rall_remaining\x18\a \x01(\bR\fallRemaining\"\xa6\x02\n" +
 	"\x11CreateHoldRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12(\n" +

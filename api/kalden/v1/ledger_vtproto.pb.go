@@ -1081,6 +1081,16 @@ func (m *ReverseTransferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllRemaining {
+		i--
+		if m.AllRemaining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.ValueDate) > 0 {
 		i -= len(m.ValueDate)
 		copy(dAtA[i:], m.ValueDate)
@@ -3440,6 +3450,9 @@ func (m *ReverseTransferRequest) SizeVT() (n int) {
 	l = len(m.ValueDate)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AllRemaining {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7248,6 +7261,26 @@ func (m *ReverseTransferRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ValueDate = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllRemaining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllRemaining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,11 +25,11 @@ const (
 type ProveStatementRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The start of the period: a date as YYYY-MM-DD, or an RFC 3339 time. Empty for the opening of the account.
+	// The start of the period: a date as YYYY-MM-DD, or an RFC 3339 time. By default the opening of the account.
 	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	// Its end, inclusively. If that is empty or in the future, the period ends at the newest state root.
+	// Its end, inclusively. If that is omitted or in the future, the period ends at the newest state root.
 	To string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	// The IANA time zone of the dates. Empty for UTC.
+	// The IANA time zone of the dates. UTC by default.
 	TimeZone  string `protobuf:"bytes,4,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// As in GetReceiptRequest, for the receipt of the state root.

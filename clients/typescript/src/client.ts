@@ -2,7 +2,7 @@ import { status } from "@grpc/grpc-js";
 
 import type { Request } from "./call.js";
 import { Dispatcher } from "./dispatcher.js";
-import { type Codec, encodeRequest } from "./encoding.js";
+import { type Codec, encodeItem, encodeRequest } from "./encoding.js";
 import { type Failure, KaldenError } from "./error.js";
 import { Gateway } from "./gateway.js";
 import { AdminDefinition } from "./generated/kalden/v1/admin.js";
@@ -59,7 +59,7 @@ function throwError({ code, message }: Failure): never {
 function submitMessage(dispatcher: Dispatcher, codec: Codec, message: object, timeoutMs: number, unaryMethod?: Request["unaryMethod"]): Promise<unknown> {
   let body: Uint8Array;
   try {
-    body = encodeRequest(codec, message);
+    body = unaryMethod ? encodeRequest(codec, message) : encodeItem(codec, message);
     if (!unaryMethod && body.length > MAX_ITEM_BYTES) {
       throw new RangeError(`the request has ${body.length} bytes, expected at most ${MAX_ITEM_BYTES}`);
     }
@@ -147,14 +147,14 @@ export class Client {
   async #postBatch(batch: DeepPartial<BatchPostTransfersRequest>, timeoutMs: number): Promise<BatchPostTransfersResponse> {
     try {
       // Each transfer is a call by itself, and is validated as one.
-      encodeRequest(BatchPostTransfersRequest, Array.isArray(batch.transfers) ? { ...batch, transfers: [] } : batch);
+      encodeRequest(BatchPostTransfersRequest, Array.isArray(batch.transfers) ? Object.create(batch, { transfers: { value: [] } }) : batch);
     } catch (error) {
       throw new KaldenError(status.INVALID_ARGUMENT, (error as Error).message);
     }
     const { transfers = [] } = batch;
     const postingCount = transfers.reduce((count, transfer) => count + (transfer?.postings?.length ?? 0), 0);
     const dispatcher = postingCount > MAX_ONLINE_POSTING_COUNT ? this.#bulkTransfers : this.#transfers;
-    return { results: await Promise.all(transfers.map((transfer) => postOperation(dispatcher, "transfer", transfer, timeoutMs))) };
+    return { results: await Promise.all(Array.from(transfers, (transfer) => postOperation(dispatcher, "transfer", transfer, timeoutMs))) };
   }
 }
 

@@ -23,6 +23,18 @@ export function encodeRequest(codec: Codec, message: object): Uint8Array {
   return body;
 }
 
+/**
+ * Is encodeRequest for an item of a stream. Unlike protobuf, an object can tell an absent list from an empty one,
+ * so a reversal that has neither property reverses all that remains, as over HTTP.
+ */
+export function encodeItem(codec: Codec, item: { reverseTransfer?: object }): Uint8Array {
+  const body = encodeRequest(codec, item);
+  if (!item.reverseTransfer || "amounts" in item.reverseTransfer || "allRemaining" in item.reverseTransfer) {
+    return body;
+  }
+  return codec.encode(codec.fromPartial({ reverseTransfer: { ...(codec.decode(body) as typeof item).reverseTransfer, allRemaining: true } })).finish();
+}
+
 /** The errors of the codecs name no field, so after one, each child of value is encoded alone. */
 function encodeField(path: string, value: unknown, encodeValue: (value: unknown) => Uint8Array): Uint8Array {
   try {
@@ -31,7 +43,7 @@ function encodeField(path: string, value: unknown, encodeValue: (value: unknown)
     if (Array.isArray(value) && canEncode([], encodeValue)) {
       value.forEach((element, index) => encodeField(`${path}[${index}]`, element, (child) => encodeValue([child])));
     } else if (isRecord(value) && canEncode({}, encodeValue)) {
-      Object.keys(value).forEach((name) => encodeField(`${path}.${name}`, value[name], (child) => encodeValue({ [name]: child })));
+      listPropertyNames(value).forEach((name) => encodeField(`${path}.${name}`, value[name], (child) => encodeValue({ [name]: child })));
     }
     throw createFieldError(path, value, `cannot be encoded: ${(error as Error).message}`);
   }
@@ -46,14 +58,29 @@ function canEncode(value: unknown, encodeValue: (value: unknown) => Uint8Array):
   }
 }
 
+/** Returns the names of the own and inherited properties of value, with those of getters, and without those of methods. */
+function listPropertyNames(value: object): string[] {
+  const names = Object.getOwnPropertyNames(value);
+  // The root of the chain is the Object.prototype of any realm, unless it is an object without a prototype.
+  for (let parent = Object.getPrototypeOf(value); parent && !Object.hasOwn(parent, "isPrototypeOf"); parent = Object.getPrototypeOf(parent)) {
+    names.push(...Object.entries(Object.getOwnPropertyDescriptors(parent)).filter(([, property]) => typeof property.value !== "function").map(([name]) => name));
+  }
+  return names;
+}
+
 function requireUnchanged(path: string, value: unknown, decoded: unknown): void {
   if (Array.isArray(value) && Array.isArray(decoded)) {
-    value.forEach((element, index) => requireUnchanged(`${path}[${index}]`, element, decoded[index]));
+    // Unlike forEach, entries visits the holes of a sparse array.
+    for (const [index, element] of value.entries()) {
+      requireUnchanged(`${path}[${index}]`, element, decoded[index]);
+    }
   } else if (isRecord(value) && isRecord(decoded)) {
-    for (const name of Object.keys(value)) {
-      if (!Object.hasOwn(decoded, name)) {
-        throw createFieldError(`${path}.${name}`, value[name], "is an unknown field");
-      }
+    const unknownName = listPropertyNames(value).find((name) => !Object.hasOwn(decoded, name));
+    if (unknownName !== undefined) {
+      throw createFieldError(`${path}.${unknownName}`, value[unknownName], "is an unknown field");
+    }
+    // The encoder reads each field by its name, whichever way value provides it.
+    for (const name of Object.keys(decoded)) {
       if (value[name] !== undefined) {
         requireUnchanged(`${path}.${name}`, value[name], decoded[name]);
       }

@@ -53,9 +53,10 @@ func (t *storedTransfer) listReversedAmounts() (amounts []int64) {
 }
 
 // NewReverseTransferCall prepares a reversal by the client identity caller, who must be allowed request.Force.
+// Without amounts it reverses all that remains, so the API applies RestrictToReplay unless request.AllRemaining is set.
 func NewReverseTransferCall(caller string, request *kaldenv1.ReverseTransferRequest) Call[*kaldenv1.TransferResult] {
 	err := cmp.Or(validateRequestKey(request.GetRequestKey()), validateRecordID("transfer_id", request.GetTransferId()), validateReference(request.GetReference()),
-		validateReversalAmounts(request.GetAmounts()), validateValueDate(request.GetValueDate()), ValidateValueYear(request.GetValueDate()))
+		validateReversalAmounts(request.GetAmounts(), request.GetAllRemaining()), validateValueDate(request.GetValueDate()), ValidateValueYear(request.GetValueDate()))
 	if err != nil {
 		return newInvalidCall(caller, request.GetRequestKey(), err)
 	}
@@ -74,7 +75,10 @@ func NewReverseTransferCall(caller string, request *kaldenv1.ReverseTransferRequ
 	})
 }
 
-func validateReversalAmounts(amounts evidence.Amounts) error {
+func validateReversalAmounts(amounts evidence.Amounts, isAllRemaining bool) error {
+	if isAllRemaining && len(amounts) > 0 {
+		return newFieldError("all_remaining=true excludes amounts, which has %d items", len(amounts))
+	}
 	if len(amounts) > MaxPostingCount {
 		return newFieldError("amounts has %d items, expected one per posting and at most %d", len(amounts), MaxPostingCount)
 	}
@@ -82,7 +86,7 @@ func validateReversalAmounts(amounts evidence.Amounts) error {
 		return newFieldError("amounts[%d]=%d must not be negative", index, amounts[index])
 	}
 	if len(amounts) > 0 && amounts.IsZero() {
-		return newFieldError("amounts=%v must have a positive item, or be omitted for all that remains", amounts)
+		return newFieldError("amounts=%v must have a positive item; to reverse all that remains, set all_remaining instead", amounts)
 	}
 	return nil
 }

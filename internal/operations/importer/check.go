@@ -125,6 +125,9 @@ func (i *importer) addTransfer(next record) error {
 		i.firstTransfer, i.report.ImportID = next, cmp.Or(i.ImportID, computeImportID(next.transfer))
 	}
 	i.lastTransferLine = next.line
+	if next.transfer.ExternalId != "" {
+		i.externalIDLine = cmp.Or(i.externalIDLine, next.line)
+	}
 	i.hasInvalidValueYear = i.hasInvalidValueYear || ledger.ValidateValueYear(body.ValueDate) != nil
 	entries, err := body.ComputeEntries(make([]evidence.Entry, 0, 2))
 	if err != nil {

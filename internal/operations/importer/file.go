@@ -157,7 +157,9 @@ func (f *Format) convertRow(current *row) (converted record) {
 	values[columnCurrency] = strings.ToUpper(values[columnCurrency])
 	convert, foreignColumns, kind := f.convertOpening, []column{columnDebitAccountID, columnCreditAccountID, columnAmount, columnValueDate, columnReference, columnExternalID}, "an account"
 	switch rowType := strings.ToLower(values[columnType]); {
-	case rowType == "transfer", rowType == "" && values[columnDebitAccountID]+values[columnCreditAccountID]+values[columnAmount] != "":
+	case rowType == "account" && current.isPosting:
+		return record{line: current.line, fault: errors.New("postings must be absent for an account")}
+	case rowType == "transfer", rowType == "" && (current.isPosting || values[columnDebitAccountID]+values[columnCreditAccountID]+values[columnAmount] != ""):
 		convert, foreignColumns, kind = f.convertPosting, []column{columnAllowNegative, columnOverdraftLimit, columnAccountID, columnOwnerID}, "a transfer"
 	case rowType != "account" && rowType != "":
 		return record{line: current.line, fault: fmt.Errorf("type=%.40q must be account or transfer", values[columnType])}

@@ -148,6 +148,8 @@ func TestFaultNamesItsLineAndCause(t *testing.T) {
 		`line 2: amount occurs twice`:                                  "\n" + `{"amount": 1, "amount": 2}`,
 		`line 1: amount="12.5" must be whole minor units`:              `{"amount": 12.5}`,
 		`line 1: an amount beside several postings`:                    `{"amount": 1250, "postings": [{"id": 1}, {"id": 2}]}`,
+		`line 1: amount="" must be`:                                    `{"id": "t1", "currency": "EUR", "postings": [{"amount": null}]}`,
+		`line 1: postings must be absent for an account`:               `{"type": "account", "id": "t1", "currency": "EUR", "postings": [{}]}`,
 		`line 1: postings[0] is not a posting`:                         `{"postings": [1]}`,
 		`line 1: it has more than 1048576 bytes; expected one JSON ob`: "{" + strings.Repeat("x", maxLineBytes),
 	} {

@@ -27,6 +27,8 @@ type Options struct {
 	Format
 	Ledger kaldenv1.LedgerClient
 	Import kaldenv1.ImportClient
+	// Admin is needed only for a file with external IDs.
+	Admin kaldenv1.AdminClient
 	// ImportID names the import. If it is empty, the file's first transfer determines it.
 	ImportID string
 	// IsDryRun ends the run before its first write.
@@ -62,6 +64,8 @@ type importer struct {
 	lastTransferLine int
 	// hasInvalidValueYear spares other files the pass of checkValueYears.
 	hasInvalidValueYear bool
+	// externalIDLine is that of the first transfer with an external ID, or 0.
+	externalIDLine int
 	// mutex guards faults and laterEntries.
 	mutex  sync.Mutex
 	faults []*LineError
@@ -117,7 +121,7 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 func runChecks(ctx context.Context, input *source, options Options) (*importer, error) {
 	i := &importer{Options: options, source: input, accounts: map[string]*account{}, laterEntries: map[entryHash][]uint64{}}
 	i.report.ImportID = options.ImportID
-	for _, check := range []func(context.Context) error{i.checkFile, i.checkIdentity, i.checkLedger, i.checkValueYears, i.checkEnd, i.checkOtherFormats} {
+	for _, check := range []func(context.Context) error{i.checkFile, i.checkIdentity, i.checkClusterVersion, i.checkLedger, i.checkValueYears, i.checkEnd, i.checkOtherFormats} {
 		if err := cmp.Or(check(ctx), ctx.Err()); err != nil || len(i.faults) > 0 {
 			return i, errors.Join(i.joinFaults(), err)
 		}

@@ -59,7 +59,7 @@ func parseJSONLine(rows []row, text string, line int, table columnTable) ([]row,
 			return nil, errors.New("an amount beside several postings could be their sum, or that of each; give each posting its amount, or remove the list")
 		}
 		rows = append(rows, shared)
-		rows[index].continuesTransfer = index > 0
+		rows[index].continuesTransfer, rows[index].isPosting = index > 0, true
 		if nested, err := rows[index].setFields(posting, table); err != nil || nested.Exists() || !posting.IsObject() {
 			return nil, errors.Join(fmt.Errorf("postings[%d] is not a posting", index), err)
 		}

@@ -45,6 +45,8 @@ type row struct {
 	values   [columnCount + 1]string
 	// continuesTransfer marks a posting after the first in a JSON object.
 	continuesTransfer bool
+	// isPosting marks an element of the postings of a JSON object.
+	isPosting bool
 }
 
 // LineError is a fault of one line of the file.

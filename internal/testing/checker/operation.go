@@ -129,7 +129,7 @@ func (h *History) buildOperationRequest(key uint32, body Body) proto.Message {
 	case KindReversal:
 		return &kaldenv1.ReverseTransferRequest{
 			RequestKey: requestKey, TransferId: operation.TargetID, Force: operation.IsForced, Reference: transfer.Reference,
-			Amounts: operation.listAmounts(), ValueDate: operation.getValueDate(),
+			Amounts: operation.listAmounts(), AllRemaining: len(operation.listAmounts()) == 0, ValueDate: operation.getValueDate(),
 		}
 	case KindUpdate:
 		update := operation.buildUpdate(transfer.Reference)

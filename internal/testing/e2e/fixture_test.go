@@ -71,6 +71,7 @@ func TestAPI(t *testing.T) {
 	t.Run("HTTP holds", f.testHTTPHolds)
 	t.Run("HTTP account updates", f.testHTTPAccountUpdates)
 	t.Run("HTTP reversals", f.testHTTPReversals)
+	t.Run("empty fields", f.testEmptyFieldsWidenNoCall)
 	t.Run("HTTP invalid operations", f.testHTTPInvalidOperations)
 	t.Run("OpenAPI", f.testOpenAPI)
 	t.Run("HTTP versions", f.testHTTPVersions)

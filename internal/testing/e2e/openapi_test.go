@@ -124,6 +124,7 @@ func (f *fixture) testOpenAPI(t *testing.T) {
 	parameterValues := object{
 		"id": "openapi-alice", "selector.account_id": "openapi-alice", "request_key": "openapi-1", "identity": "admin", "owner_id": "customer", "external_id": "invoice",
 		"transfer_id": transferID, "hold_id": holdID, "key_id": record["key_id"], "timestamp": record["commit_timestamp"], "old_tree_size": 1, "new_tree_size": 1,
+		"from": "2020-01-01", "to": "2200-01-01", "time_zone": "UTC",
 	}
 	paths := getOpenAPI(t).Paths.Map()
 	for _, template := range slices.Sorted(maps.Keys(paths)) {

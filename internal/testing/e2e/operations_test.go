@@ -186,7 +186,7 @@ func testOperationCalls(ctx context.Context, t *testing.T, prefix string, ledger
 	require.NoError(t, err)
 	require.Equal(t, []int64{-30, 50, 20}, []int64{account.Balance, account.Held, account.Available})
 	requireCommit(ledger.VoidHold(ctx, &kaldenv1.VoidHoldRequest{RequestKey: prefix + "-void", HoldId: holdID}))
-	reversalID := requireCommit(ledger.ReverseTransfer(ctx, &kaldenv1.ReverseTransferRequest{RequestKey: prefix + "-reversal", TransferId: captureID}))
+	reversalID := requireCommit(ledger.ReverseTransfer(ctx, &kaldenv1.ReverseTransferRequest{RequestKey: prefix + "-reversal", TransferId: captureID, AllRemaining: true}))
 	hold, err := ledger.GetHold(ctx, &kaldenv1.GetHoldRequest{HoldId: holdID})
 	require.NoError(t, err)
 	require.Equal(t, []any{kaldenv1.Hold_VOIDED, int64(30)}, []any{hold.State, hold.CapturedAmount})

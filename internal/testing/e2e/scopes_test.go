@@ -187,7 +187,7 @@ func (s *scopeFixture) testOwnAccounts(t *testing.T) {
 	h := newHTTPClient(t, s.options)
 	h.requireCommit(fmt.Sprintf("/v1/holds/%d:capture", capturedID), `{"request_key": "own-4"}`)
 	voidID := commitOperation(t, s.limited, &kaldenv1.VoidHoldRequest{RequestKey: "own-5", HoldId: voidedID})
-	commitOperation(t, s.limited, &kaldenv1.ReverseTransferRequest{RequestKey: "own-6", TransferId: depositID})
+	commitOperation(t, s.limited, &kaldenv1.ReverseTransferRequest{RequestKey: "own-6", TransferId: depositID, AllRemaining: true})
 	updateID := commitOperation(t, s.limited, &kaldenv1.UpdateAccountRequest{RequestKey: "own-7", Id: "own-alice", OverdraftLimit: new(int64(1))})
 	feeID := commitOperation(t, s.limited, &kaldenv1.TransferRequest{RequestKey: "own-8", Postings: []*kaldenv1.Posting{
 		{DebitAccountId: "own-alice", CreditAccountId: "fees-alice", Amount: 2, Currency: "EUR"},

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -188,8 +189,11 @@ func moveFields(target, source proto.Message) {
 	fields.SetUnknown(source.ProtoReflect().GetUnknown())
 }
 
+// emptyableParameters may be empty in a query: a position starts empty, and a call needs exactly one of its alternative selectors.
+var emptyableParameters = []protoreflect.Name{"page_token", "cursor", "owner_id", "account_id", "table"}
+
 // checkQuery refuses the query parameters that grpc-gateway ignores: unknown ones, those that the
-// path sets, and all those of a call with a body.
+// path sets, and all those of a call with a body. It also refuses an empty value, which would remove a bound or a filter.
 func checkQuery(ctx context.Context, message proto.Message) error {
 	request := ctx.Value(httpRequestKey{}).(*http.Request)
 	query, err := url.ParseQuery(request.URL.RawQuery)
@@ -206,6 +210,9 @@ func checkQuery(ctx context.Context, message proto.Message) error {
 		if err := checkIntegerText(field, query.Get(name)); err != nil {
 			return err
 		}
+		if query.Get(name) == "" && !slices.Contains(emptyableParameters, field.Name()) {
+			return status.Errorf(codes.InvalidArgument, `%s="" is empty: give a value, or omit the parameter for its default`, field.TextName())
+		}
 	}
 	return checkPathIntegers(request.URL.Path, pattern, fields)
 }
@@ -213,10 +220,7 @@ func checkQuery(ctx context.Context, message proto.Message) error {
 // findQueryField returns the field that a query parameter such as selector.range_id names, or nil.
 func findQueryField(fields protoreflect.FieldDescriptors, path string) protoreflect.FieldDescriptor {
 	name, nestedPath, isNested := strings.Cut(path, ".")
-	field := fields.ByTextName(name)
-	if field == nil {
-		field = fields.ByJSONName(name)
-	}
+	field := findField(fields, name)
 	if field == nil || !isNested {
 		return field
 	}

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -58,12 +59,20 @@ func (h *httpAPI) admitRequest(next runtime.HandlerFunc) runtime.HandlerFunc {
 		pattern, _ := runtime.HTTPPattern(request.Context())
 		method := h.methodsByRoute[request.Method+" "+strings.ReplaceAll(pattern.String(), "=*}", "}")]
 		h.serveBody(writer, request, method, func(body []byte, reservation *admission.Reservation) {
-			call := &unaryCall{Server: h.Server, reservation: reservation, isJSON: true, receiveErr: checkPathConflict(body, parameters)}
+			call := &unaryCall{Server: h.Server, reservation: reservation, isJSON: true, receiveErr: cmp.Or(checkUnreadBody(request, body), checkPathConflict(body, parameters))}
 			request = request.WithContext(context.WithValue(request.Context(), unaryCallKey{}, call))
 			request.Body = io.NopCloser(bytes.NewReader(body))
 			next(writer, request, parameters)
 		})
 	}
+}
+
+// checkUnreadBody refuses the body of a GET, which grpc-gateway would ignore.
+func checkUnreadBody(request *http.Request, body []byte) error {
+	if body = trimBody(body); request.Method == http.MethodGet && len(body) > 0 && string(body) != "{}" {
+		return status.Errorf(codes.InvalidArgument, "a GET takes its fields in the query, but has body=%.80q", body)
+	}
+	return nil
 }
 
 // serveBody authorizes a call of method before it keeps any of the body, and holds the memory of the

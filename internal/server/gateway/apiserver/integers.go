@@ -25,42 +25,12 @@ func isDecimalInteger(text string) bool {
 // checkJSONIntegers returns an error that starts with the path of the first integer field of object
 // that is not spelled as an integer. protojson reads 25.00 and "2.5e1" as 25, but whoever writes an amount
 // that way means major units. Every other fault of object is left to protojson.
-func checkJSONIntegers(object gjson.Result, descriptor protoreflect.MessageDescriptor) (err error) {
-	if !object.IsObject() {
-		return nil
-	}
-	fields := descriptor.Fields()
-	object.ForEach(func(name, value gjson.Result) bool {
-		field := fields.ByTextName(name.Str)
-		if field == nil {
-			field = fields.ByJSONName(name.Str)
-		}
-		switch {
-		case field == nil:
-		case field.IsList() && value.IsArray():
-			value.ForEach(func(index, item gjson.Result) bool {
-				if err = checkJSONValue(item, field); err != nil {
-					err = fmt.Errorf("%s[%d]%w", name.Str, index.Int(), err)
-				}
-				return err == nil
-			})
-		default:
-			if err = checkJSONValue(value, field); err != nil {
-				err = fmt.Errorf("%s%w", name.Str, err)
-			}
-		}
-		return err == nil
-	})
-	return err
+func checkJSONIntegers(object gjson.Result, descriptor protoreflect.MessageDescriptor) error {
+	return checkJSONFields(object, descriptor, checkJSONValue)
 }
 
 // checkJSONValue returns an error whose text continues the path of field.
 func checkJSONValue(value gjson.Result, field protoreflect.FieldDescriptor) error {
-	if field.Message() != nil {
-		if err := checkJSONIntegers(value, field.Message()); err != nil {
-			return fmt.Errorf(".%w", err)
-		}
-	}
 	if !isIntegerField(field) || value.Type == gjson.Null || isDecimalInteger(strings.Trim(value.Raw, `"`)) {
 		return nil
 	}

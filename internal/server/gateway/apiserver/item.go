@@ -89,7 +89,7 @@ func (i *item) setTransfer(identity string, transfer *kaldenv1.TransferRequest) 
 	if transfer == nil {
 		i.err = status.Error(codes.InvalidArgument, "transfer is required")
 	} else if i.err = checkTransferFields(transfer); i.err == nil {
-		i.call = ledger.NewPrivilegedTransferCall(identity, transfer)
+		i.call = restrictAmbiguousCall(identity, transfer, ledger.NewPrivilegedTransferCall(identity, transfer))
 	}
 }
 

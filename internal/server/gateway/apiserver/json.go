@@ -3,7 +3,6 @@ package apiserver
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -55,13 +54,20 @@ func decodeMessage(content []byte, message proto.Message) {
 	if decodeTransfers(content, message) {
 		return
 	}
-	err := checkJSONIntegers(gjson.ParseBytes(content), message.ProtoReflect().Descriptor())
+	object, descriptor := gjson.ParseBytes(content), message.ProtoReflect().Descriptor()
+	err := checkJSONIntegers(object, descriptor)
 	if err == nil {
 		err = protojson.Unmarshal(content, message)
 	}
-	// An empty list would be decoded as an absent one, which reverses everything.
-	if reversal, isReversal := message.(*kaldenv1.ReverseTransferRequest); err == nil && isReversal && len(reversal.Amounts) == 0 && gjson.GetBytes(content, "amounts").IsArray() {
-		err = errors.New("amounts=[] is empty: give one amount per posting, or omit the field to reverse all that remains")
+	if err == nil {
+		err = checkJSONNulls(object, descriptor)
+		if _, isOperation := message.(kaldenv1.Operation); isOperation && err != nil {
+			setErrorField(message, nullErrorField, fmt.Errorf("invalid JSON: %w", err))
+			return
+		}
+	}
+	if reversal, isReversal := message.(*kaldenv1.ReverseTransferRequest); err == nil && isReversal && !hasMember(object, descriptor, "amounts", "all_remaining") {
+		reversal.AllRemaining = true
 	}
 	if err == nil {
 		return
@@ -106,6 +112,8 @@ func decodeItems[Item any, Pointer interface {
 		}
 		if err := decoder.Decode(&encodedItems); err != nil {
 			return nil, fmt.Errorf("field %q must be a list", field)
+		} else if encodedItems == nil {
+			return nil, fmt.Errorf("%s=null must be a list", field)
 		}
 	}
 	items := make([]Pointer, len(encodedItems))

@@ -24,7 +24,7 @@ func FuzzDecodeMessage(f *testing.F) {
 			_, err := proto.Marshal(message)
 			require.NoError(t, err)
 		}
-		require.Equal(t, protojson.Unmarshal(content, &kaldenv1.TransferRequest{}) != nil, len(transfer.ProtoReflect().GetUnknown()) > 0)
+		require.Equal(t, protojson.Unmarshal(content, &kaldenv1.TransferRequest{}) != nil, checkFields(transfer) != nil)
 		if len(batch.Transfers) <= ledger.MaxBatchSize {
 			require.NotContains(t, batch.Transfers, (*kaldenv1.TransferRequest)(nil))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -23,6 +24,9 @@ func decodeTransfers(content []byte, message proto.Message) (isDecoded bool) {
 		isDecoded = json.Unmarshal(content, message, transferOptions) == nil && !hasNullElement(message)
 	case *kaldenv1.BatchPostTransfersRequest:
 		isDecoded = json.Unmarshal(content, message, transferOptions) == nil && !slices.ContainsFunc(message.Transfers, hasNullElement)
+	}
+	if isDecoded && bytes.Contains(content, []byte("null")) {
+		isDecoded = checkJSONNulls(gjson.ParseBytes(content), message.ProtoReflect().Descriptor()) == nil
 	}
 	if isDecoded = isDecoded && content[0] == '{'; !isDecoded {
 		proto.Reset(message)

@@ -21,7 +21,7 @@ func TestUsualTransfersNeedNoProtojson(t *testing.T) {
 // FuzzDecodeTransfers requires that decodeTransfers accepts only what the general decoder accepts, with its result.
 func FuzzDecodeTransfers(f *testing.F) {
 	transfers := []string{
-		usualTransfer, `null`, `{} {}`, `{"postings": [null]}`, `{"postings": null}`, `{"Request_Key": "k"}`, `{"requestKey": "k"}`,
+		usualTransfer, `null`, `{} {}`, `{"postings": [null]}`, `{"postings": null}`, `{"force": null}`, `{"Request_Key": "k"}`, `{"requestKey": "k"}`,
 		`{"request_key": "a", "request_key": "b"}`, `{"reference": "\ud800"}`, "{\"reference\": \"\xff\"}", `{"request_key": 1}`,
 	}
 	for _, amount := range []string{`25.00`, `"25.00"`, `2.5e1`, `"025"`, `"+25"`, `" 25"`, `"2_5"`, `"\u0032"`, `""`, `-0`, `null`, `[1]`, `9223372036854775808`} {
@@ -36,6 +36,7 @@ func FuzzDecodeTransfers(f *testing.F) {
 			expected := proto.Clone(actual)
 			if decodeTransfers(content, actual) {
 				require.NoError(t, checkJSONIntegers(gjson.ParseBytes(content), expected.ProtoReflect().Descriptor()))
+				require.NoError(t, checkJSONNulls(gjson.ParseBytes(content), expected.ProtoReflect().Descriptor()))
 				require.NoError(t, protojson.Unmarshal(content, expected))
 			}
 			require.True(t, proto.Equal(expected, actual), "content=%q", content)

@@ -121,7 +121,7 @@ func (s *Server) checkReadItem(credential *config.Credential, received *kaldenv1
 	default:
 		return nil, status.Error(codes.InvalidArgument, "request is required")
 	}
-	return request, cmp.Or(s.authorizeMethod(credential, method), checkFields(received), checkFields(request), authorizeScope(credential, config.RoleRead, request))
+	return request, cmp.Or(s.authorizeMethod(credential, method), checkOwnFields(received), checkFields(request), authorizeScope(credential, config.RoleRead, request))
 }
 
 func setReadResponse(result *kaldenv1.ReadItemResult, finished *item) error {

@@ -64,7 +64,7 @@ func (i *item) setStreamOperation(credential *config.Credential, received *kalde
 	}
 	if operationCount != 1 {
 		i.err = status.Errorf(codes.InvalidArgument, "the item has %d of transfer, create_hold, capture_hold, update_hold, void_hold, reverse_transfer and update_account; one is required", operationCount)
-	} else if i.err = cmp.Or(authorizeContent(credential, operation), checkFields(received), authorizeScope(credential, config.RolePost, operation), refusal); i.err == nil {
+	} else if i.err = cmp.Or(authorizeContent(credential, operation), checkOwnFields(received), authorizeScope(credential, config.RolePost, operation), refusal); i.err == nil {
 		i.setOperation(credential.Identity, operation)
 		i.applyScope(credential, operation)
 		i.reservedBytes = estimateCallBytes(operation)
@@ -79,20 +79,22 @@ func (i *item) setOperation(identity string, operation kaldenv1.Operation) {
 	if i.requestKey, i.cost, i.err = operation.GetRequestKey(), 1, checkFields(operation); i.err != nil {
 		return
 	}
+	var call ledger.Call[*kaldenv1.TransferResult]
 	switch request := operation.(type) {
 	case *kaldenv1.CreateHoldRequest:
-		i.call = ledger.NewCreateHoldCall(identity, request)
+		call = ledger.NewCreateHoldCall(identity, request)
 	case *kaldenv1.CaptureHoldRequest:
-		i.call = ledger.NewCaptureHoldCall(identity, request)
+		call = ledger.NewCaptureHoldCall(identity, request)
 	case *kaldenv1.UpdateHoldRequest:
-		i.call = ledger.NewUpdateHoldCall(identity, request)
+		call = ledger.NewUpdateHoldCall(identity, request)
 	case *kaldenv1.VoidHoldRequest:
-		i.call = ledger.NewVoidHoldCall(identity, request)
+		call = ledger.NewVoidHoldCall(identity, request)
 	case *kaldenv1.ReverseTransferRequest:
-		i.call = ledger.NewReverseTransferCall(identity, request)
+		call = ledger.NewReverseTransferCall(identity, request)
 	case *kaldenv1.UpdateAccountRequest:
-		i.call = ledger.NewUpdateAccountCall(identity, request)
+		call = ledger.NewUpdateAccountCall(identity, request)
 	}
+	i.call = restrictAmbiguousCall(identity, operation, call)
 }
 
 func (l *ledgerService) executeOperation(ctx context.Context, operation kaldenv1.Operation) (*kaldenv1.TransferResult, error) {
