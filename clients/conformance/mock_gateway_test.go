@@ -41,21 +41,37 @@ type mockGateway struct {
 	isUnready               bool
 	itemCount, messageCount atomic.Int64
 	hasBulkMessage          atomic.Bool
+	// resultDelay stands for the round trip of an item.
+	resultDelay        time.Duration
+	isUnreadyAfterItem bool
+	// While isDown, a stream ends at once. While isHung, a connection gets no handshake.
+	isDown, isHung atomic.Bool
+	streamCount    atomic.Int64
 }
 
 func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServer) error {
+	if g.streamCount.Add(1); g.isDown.Load() {
+		return status.Error(codes.Unavailable, "injected outage")
+	}
 	items := make(chan *kaldenv1.TransferItem, 10*maxPendingCalls)
 	go func() {
 		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
 			g.messageCount.Add(1)
 			g.hasBulkMessage.Store(message.IsBulk)
-			for _, item := range message.Items {
-				items <- item
+			queueItems := func() {
+				for _, item := range message.Items {
+					items <- item
+				}
+			}
+			if g.resultDelay > 0 {
+				time.AfterFunc(g.resultDelay, queueItems)
+			} else {
+				queueItems()
 			}
 		}
 	}()
 	for {
-		response := &kaldenv1.StreamTransfersResponse{IsGatewayUnready: g.isUnready, GatewayRank: g.rank}
+		response := &kaldenv1.StreamTransfersResponse{IsGatewayUnready: g.isUnready || g.isUnreadyAfterItem && g.itemCount.Load() > 0, GatewayRank: g.rank}
 		select {
 		case <-time.After(50 * time.Millisecond):
 		case item := <-items:
@@ -79,7 +95,7 @@ func startMockGateways(t *testing.T, gateways ...*mockGateway) *config.Cluster {
 		kaldenv1.RegisterLedgerServer(handler, gateway)
 		grpc_health_v1.RegisterHealthServer(handler, health.NewServer())
 		server := httptest.NewUnstartedServer(handler)
-		server.EnableHTTP2 = true
+		server.EnableHTTP2, server.Listener = true, &hangingListener{Listener: server.Listener, isHung: &gateway.isHung}
 		server.StartTLS()
 		t.Cleanup(server.Close)
 		require.NoError(t, os.WriteFile(cluster.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))

@@ -7,11 +7,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/server/config"
@@ -75,12 +77,18 @@ func TestTransientItemErrorsOfAnAccountBatchAreRetried(t *testing.T) {
 	}
 }
 
-// StreamReads sends only heartbeats, without which a client makes no unary call.
+// StreamReads sends only heartbeats, without which a client makes no unary call, and denies any read.
 func (*mockGateway) StreamReads(stream kaldenv1.Ledger_StreamReadsServer) error {
-	for {
+	var hasRead atomic.Bool
+	go func() {
+		_, err := stream.Recv()
+		hasRead.Store(err == nil)
+	}()
+	for !hasRead.Load() {
 		if err := stream.Send(new(kaldenv1.StreamReadsResponse)); err != nil {
 			return err
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
+	return status.Error(codes.PermissionDenied, "injected")
 }

@@ -20,6 +20,8 @@ export interface Call {
   readonly resolve: (response: unknown) => void;
   readonly reject: (failure: Failure) => void;
   attemptCount: number;
+  /** When the latest attempt started, on the same clock. */
+  sendTime: number;
   /** Whether any attempt may have committed. */
   isAmbiguous: boolean;
   lastStream?: Stream;

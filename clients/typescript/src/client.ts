@@ -1,3 +1,5 @@
+import { inspect } from "node:util";
+
 import { status } from "@grpc/grpc-js";
 
 import type { Request } from "./call.js";
@@ -17,7 +19,7 @@ import {
 } from "./generated/kalden/v1/ledger.js";
 import { ProofsDefinition } from "./generated/kalden/v1/proofs.js";
 import { SearchDefinition } from "./generated/kalden/v1/search.js";
-import { getLimits, loadOptions, type Options, requirePositive } from "./options.js";
+import { getLimits, loadOptions, type Options } from "./options.js";
 import { convertFailure, createTransferProtocol, READ_PROTOCOL } from "./protocol.js";
 
 const MAX_ONLINE_POSTING_COUNT = 128;
@@ -25,7 +27,7 @@ const MAX_ONLINE_POSTING_COUNT = 128;
 const MAX_ITEM_BYTES = 1 << 20;
 
 export interface CallOptions {
-  /** Replaces the client's timeoutMs. */
+  /** Replaces the client's timeoutMs. With 0 or less, the call ends without an attempt. */
   timeoutMs?: number;
 }
 
@@ -59,6 +61,9 @@ function throwError({ code, message }: Failure): never {
 function submitMessage(dispatcher: Dispatcher, codec: Codec, message: object, timeoutMs: number, unaryMethod?: Request["unaryMethod"]): Promise<unknown> {
   let body: Uint8Array;
   try {
+    if (typeof timeoutMs !== "number" || Number.isNaN(timeoutMs)) {
+      throw new TypeError(`timeoutMs=${inspect(timeoutMs)} must be a number`);
+    }
     body = unaryMethod ? encodeRequest(codec, message) : encodeItem(codec, message);
     if (!unaryMethod && body.length > MAX_ITEM_BYTES) {
       throw new RangeError(`the request has ${body.length} bytes, expected at most ${MAX_ITEM_BYTES}`);
@@ -122,7 +127,7 @@ export class Client {
   #bindService<Definition extends ServiceDefinition>(service: Definition): Service<Definition> {
     const entries = Object.entries(service.methods).filter(([, method]) => !method.responseStream).map(([name, method]) => {
       const invoke = (service.fullName === LedgerDefinition.fullName && this.#findStreamInvoker(name)) || this.#createUnaryInvoker(service, method);
-      return [name, (request: object, options?: CallOptions) => invoke(request, requirePositive("timeoutMs", options?.timeoutMs ?? this.#timeoutMs))];
+      return [name, (request: object, options?: CallOptions) => invoke(request, options?.timeoutMs ?? this.#timeoutMs)];
     });
     return Object.fromEntries(entries) as Service<Definition>;
   }

@@ -9,6 +9,7 @@ import type { Limits } from "./options.js";
 import type { Protocol } from "./protocol.js";
 import { Stream, TICK_MS } from "./stream.js";
 
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 const MIN_RETRY_DELAY_MS = 10;
 const MAX_RETRY_DELAY_MS = 320;
 /** An answered call earns one token, and a retry after an overload refusal costs RETRY_TOKEN_COUNT. */
@@ -34,6 +35,9 @@ export class Dispatcher {
     if (this.#isClosed) {
       return Promise.reject(CLOSED);
     }
+    if (timeoutMs <= 0) {
+      return Promise.reject({ code: status.DEADLINE_EXCEEDED, message: `timeoutMs=${timeoutMs} has passed`, isAmbiguous: false });
+    }
     if (this.#pendingCalls.size >= this.limits.maxPendingCalls) {
       return Promise.reject({ code: status.RESOURCE_EXHAUSTED, message: `the client has maxPendingCalls=${this.limits.maxPendingCalls} unfinished calls`, isAmbiguous: false });
     }
@@ -42,7 +46,7 @@ export class Dispatcher {
       this.#ticker = setInterval(() => this.#handleTick(), TICK_MS);
     }
     return new Promise((resolve, reject) => {
-      const call: Call = { request, deadline: performance.now() + timeoutMs, resolve, reject, attemptCount: 0, isAmbiguous: false };
+      const call: Call = { request, deadline: performance.now() + Math.min(timeoutMs, MAX_TIMEOUT_MS), resolve, reject, attemptCount: 0, sendTime: 0, isAmbiguous: false };
       this.#pendingCalls.add(call);
       this.#queueCall(call);
     });
@@ -73,7 +77,7 @@ export class Dispatcher {
     this.#queuedCalls = [];
     // Equally loaded gateways take turns.
     this.#streams = [...this.#streams.filter((stream) => stream !== best), best];
-    const isRepeatedAtBest = (call: Call): boolean => second !== undefined && call.lastStream === best;
+    const isRepeatedAtBest = (call: Call): boolean => second !== undefined && (second.isReady || !best.isReady) && call.lastStream === best;
     const repeatedCalls = calls.filter(isRepeatedAtBest);
     best.sendCalls(calls.filter((call) => !isRepeatedAtBest(call)), now);
     second?.sendCalls(repeatedCalls, now);
@@ -119,7 +123,8 @@ export class Dispatcher {
   #handleTick(): void {
     const now = performance.now();
     // The streams come first, because they mark their expired operations as ambiguous.
-    this.#streams.forEach((stream) => stream.handleTick(now));
+    const hasReadyStream = this.#streams.some((stream) => stream.isReady);
+    this.#streams.forEach((stream) => stream.handleTick(now, hasReadyStream));
     const isRejected = this.#streams.every((stream) => stream.failure?.code === status.UNAUTHENTICATED);
     const failure = this.#streams.find((stream) => stream.failure)?.failure ?? { code: status.DEADLINE_EXCEEDED, message: "no gateway has answered", isAmbiguous: false };
     for (const call of this.#pendingCalls) {

@@ -1,17 +1,31 @@
+import { setMaxListeners } from "node:events";
 import { readFileSync } from "node:fs";
 import { isIP } from "node:net";
 import { checkServerIdentity } from "node:tls";
 
-import { Client, type ClientDuplexStream, type ClientUnaryCall, credentials, Metadata, type requestCallback } from "@grpc/grpc-js";
+import { Client, type ClientDuplexStream, type ClientUnaryCall, connectivityState, credentials, Metadata, type requestCallback } from "@grpc/grpc-js";
 
 import type { Options } from "./options.js";
+import { type AbortableAddress, ADDRESS_OPTION, SCHEME } from "./resolver.js";
+
+/** A connection that is not ready at this age is replaced, because grpc-js has no timeout for a handshake. */
+const CONNECT_TIMEOUT_MS = 10_000;
+
+interface Connection {
+  client: Client;
+  /** On the clock of performance.now. */
+  startTime: number;
+  /** It destroys the sockets of client. */
+  controller: AbortController;
+}
 
 const convertBytes = (bytes: Uint8Array): Buffer => Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length);
 const readOptionalFile = (path?: string): Buffer | null => (path ? readFileSync(path) : null);
 
 /** The authenticated connection to one gateway. It sends requests that are already encoded. */
 export class Gateway {
-  readonly #connection: Client;
+  readonly #connect: () => Connection;
+  #connection: Connection;
   readonly #metadata = new Metadata();
 
   constructor(readonly url: string, options: Options) {
@@ -23,7 +37,9 @@ export class Gateway {
     const tls = credentials.createSsl(readOptionalFile(options.caFile), readOptionalFile(options.keyFile), readOptionalFile(options.certificateFile), {
       checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
     });
-    this.#connection = new Client(`${hostname}:${port || 443}`, tls, {
+    const channelOptions = {
+      // grpc-js would also apply http_proxy, which is meant for plain HTTP.
+      "grpc.enable_http_proxy": Number(Boolean(process.env.grpc_proxy || process.env.https_proxy)),
       "grpc.use_local_subchannel_pool": 1,
       "grpc.initial_reconnect_backoff_ms": 100,
       "grpc.max_reconnect_backoff_ms": 1000,
@@ -33,21 +49,35 @@ export class Gateway {
       "grpc-node.flow_control_window": 4 << 20,
       // TLS does not permit an IP address as the server name. The certificate is still checked against host.
       ...(isIP(host) && { "grpc.ssl_target_name_override": "gateway.invalid" }),
-    });
+    };
+    this.#connect = () => {
+      const controller = new AbortController();
+      const address: AbortableAddress = { host, port: Number(port || 443), signal: controller.signal };
+      setMaxListeners(0, controller.signal); // Each attempt to connect adds one.
+      const client = new Client(`${SCHEME}:${hostname}:${address.port}`, tls, { ...channelOptions, [ADDRESS_OPTION]: address });
+      return { client, startTime: performance.now(), controller };
+    };
+    this.#connection = this.#connect();
     if (options.token) {
       this.#metadata.set("authorization", `Bearer ${options.token}`);
     }
   }
 
   openStream<Response>(path: string, decode: (bytes: Buffer) => Response): ClientDuplexStream<Uint8Array, Response> {
-    return this.#connection.makeBidiStreamRequest(path, convertBytes, decode, this.#metadata);
+    const { client, startTime } = this.#connection;
+    if (client.getChannel().getConnectivityState(false) !== connectivityState.READY && performance.now() - startTime > CONNECT_TIMEOUT_MS) {
+      this.close();
+      this.#connection = this.#connect();
+    }
+    return this.#connection.client.makeBidiStreamRequest(path, convertBytes, decode, this.#metadata);
   }
 
   callUnary(path: string, request: Uint8Array, decode: (bytes: Buffer) => unknown, timeoutMs: number, done: requestCallback<unknown>): ClientUnaryCall {
-    return this.#connection.makeUnaryRequest(path, convertBytes, decode, request, this.#metadata, { deadline: Date.now() + timeoutMs }, done);
+    return this.#connection.client.makeUnaryRequest(path, convertBytes, decode, request, this.#metadata, { deadline: Date.now() + timeoutMs }, done);
   }
 
   close(): void {
-    this.#connection.close();
+    this.#connection.client.close();
+    this.#connection.controller.abort();
   }
 }

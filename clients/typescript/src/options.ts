@@ -47,9 +47,9 @@ export function loadOptions(path: string): Options {
   };
 }
 
-export function requirePositive(name: string, value: number): number {
-  if (!(value > 0 && value < 2 ** 31)) {
-    throw new RangeError(`${name}=${value} must be positive and below 2^31`);
+function requirePositive(name: string, value: number): number {
+  if (!(typeof value === "number" && value > 0 && value < 2 ** 31)) {
+    throw new RangeError(`${name}=${value} must be a positive number below 2^31`);
   }
   return value;
 }

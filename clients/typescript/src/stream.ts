@@ -14,6 +14,11 @@ const MAX_MESSAGE_BYTES = 1 << 20;
 /** A gateway ends a stream with these codes only after it has answered every item that it started. */
 const DRAINED_CODES = [status.ABORTED, status.UNAUTHENTICATED, status.PERMISSION_DENIED];
 
+/** With these codes a gateway rejects only the stream. It still answers the unary calls, which may need other roles. */
+const REJECTED_CODES = [status.UNAUTHENTICATED, status.PERMISSION_DENIED];
+/** These calls repair outages, so they stay at a gateway that is not ready. */
+const ADMIN_PATH_PREFIX = "/kalden.v1.Admin/";
+
 // The field numbers are the same in both streams.
 const ITEMS_FIELD = 1, ITEM_ID_FIELD = 1, TIMEOUT_FIELD = 2;
 
@@ -34,6 +39,10 @@ export class Stream {
   #unansweredItemId = 0;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   #silenceMs = 0;
+  /** How long the gateway may still take for any result, once an item without one has expired. It counts ticks too. */
+  #stallTimeoutMs = Infinity;
+  /** How long the gateway has been unready with calls in flight, without finishing one. */
+  #stuckMs = 0;
 
   constructor(
     private readonly gateway: Gateway,
@@ -42,6 +51,10 @@ export class Stream {
     private readonly onAttempt: (call: Call, attempt: Attempt) => void,
   ) {
     this.#open();
+  }
+
+  get isReady(): boolean {
+    return this.lastResponse?.isGatewayUnready === false;
   }
 
   #open(): void {
@@ -60,15 +73,21 @@ export class Stream {
   end(code: status, details: string): void {
     const rpc = this.#rpc;
     const isDrained = DRAINED_CODES.includes(code);
-    const failure = { code: isDrained && code !== status.ABORTED ? code : status.UNAVAILABLE, message: `gateway ${this.gateway.url}: ${details}`, isAmbiguous: false };
+    const isRejected = REJECTED_CODES.includes(code);
+    const failure = { code: isRejected ? code : status.UNAVAILABLE, message: `gateway ${this.gateway.url}: ${details}`, isAmbiguous: false };
     this.#rpc = this.lastResponse = undefined;
-    this.#silenceMs = 0;
+    this.#silenceMs = this.#stuckMs = 0;
+    this.#stallTimeoutMs = Infinity;
     this.failure = failure;
-    for (const itemId of this.callsByItemId.keys()) {
-      this.#endAttempt(itemId, { ...failure, isAmbiguous: this.protocol.isWriting && !isDrained });
+    for (const [itemId, call] of this.callsByItemId) {
+      if (!isRejected || !call.request.unaryMethod) {
+        this.#endAttempt(itemId, { ...failure, isAmbiguous: this.protocol.isWriting && !isDrained });
+      }
     }
     rpc?.cancel();
-    this.#unaryCalls.forEach((unaryCall) => unaryCall.cancel());
+    if (!isRejected) {
+      this.#unaryCalls.forEach((unaryCall) => unaryCall.cancel());
+    }
   }
 
   #endAttempt(itemId: number, attempt: Attempt): void {
@@ -86,6 +105,8 @@ export class Stream {
     for (const result of response.results) {
       const itemId = Number(result.itemId);
       this.#unansweredItemId = this.#nextItemId;
+      this.#stallTimeoutMs = Infinity;
+      this.#stuckMs = 0;
       this.#endAttempt(itemId, this.protocol.classifyResult(result, this.callsByItemId.get(itemId)?.isAmbiguous ?? false));
     }
   }
@@ -104,6 +125,7 @@ export class Stream {
       const timeoutMs = Math.ceil(Math.max((call.deadline - now) * 0.9, call.deadline - now - 100));
       call.attemptCount++;
       call.lastStream = this;
+      call.sendTime = now;
       this.callsByItemId.set(itemId, call);
       if (unaryMethod) {
         const unaryCall = this.gateway.callUnary(unaryMethod.path, body, unaryMethod.decode, timeoutMs, (error, response) => {
@@ -125,21 +147,32 @@ export class Stream {
     }
   }
 
-  handleTick(now: number): void {
-    let isStalled = false;
+  /** hasReadyStream says whether the calls of an unready gateway have a better one to move to. */
+  handleTick(now: number, hasReadyStream: boolean): void {
+    const openTimeoutMs = Math.max(this.silenceTimeoutMs, MIN_OPEN_TIMEOUT_MS);
+    let hasMovableCall = false;
+    this.#stallTimeoutMs -= TICK_MS;
     for (const [itemId, call] of this.callsByItemId) {
-      if (call.deadline <= now) {
-        isStalled ||= !call.request.unaryMethod && itemId >= this.#unansweredItemId;
-        this.#endAttempt(itemId, { code: status.DEADLINE_EXCEEDED, message: `gateway ${this.gateway.url} has not answered`, isAmbiguous: this.protocol.isWriting });
+      if (call.deadline > now) {
+        hasMovableCall ||= !call.request.unaryMethod?.path.startsWith(ADMIN_PATH_PREFIX);
+        continue;
       }
+      if (!call.request.unaryMethod && itemId >= this.#unansweredItemId) {
+        // An item can expire within a round trip of being sent. Its result shows a stall only if it takes longer than an opening may.
+        this.#stallTimeoutMs = Math.min(this.#stallTimeoutMs, Math.max(this.silenceTimeoutMs, call.sendTime + openTimeoutMs - now));
+      }
+      this.#endAttempt(itemId, { code: status.DEADLINE_EXCEEDED, message: `gateway ${this.gateway.url} has not answered`, isAmbiguous: this.protocol.isWriting });
     }
     this.#silenceMs += TICK_MS;
+    this.#stuckMs = hasMovableCall && this.lastResponse?.isGatewayUnready ? this.#stuckMs + TICK_MS : 0;
     if (!this.#rpc) {
       if (this.#silenceMs >= REOPEN_DELAY_MS) {
         this.#open();
       }
-    } else if (isStalled || this.#silenceMs > Math.max(this.silenceTimeoutMs, this.lastResponse ? 0 : MIN_OPEN_TIMEOUT_MS)) {
+    } else if (this.#stallTimeoutMs < 0 || this.#silenceMs > (this.lastResponse ? this.silenceTimeoutMs : openTimeoutMs)) {
       this.end(status.UNAVAILABLE, "no response");
+    } else if (hasReadyStream && this.#stuckMs > this.silenceTimeoutMs) {
+      this.end(status.UNAVAILABLE, "not ready, and has finished no call");
     }
   }
 }

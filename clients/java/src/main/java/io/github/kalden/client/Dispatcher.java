@@ -63,6 +63,8 @@ final class Dispatcher {
     Status refusal = overloaded;
     if (isClosed) {
       refusal = CLOSED;
+    } else if (call.getRemainingNanos(System.nanoTime()) <= 0) {
+      refusal = Status.DEADLINE_EXCEEDED.withDescription("the timeout has passed");
     } else if (call.unaryMethod == null && call.request.getSerializedSize() > MAX_ITEM_BYTES) {
       refusal = Status.INVALID_ARGUMENT.withDescription("the request has " + call.request.getSerializedSize() + " bytes, expected at most " + MAX_ITEM_BYTES);
     } else if (callLimit.tryAcquire()) {
@@ -109,7 +111,8 @@ final class Dispatcher {
     // Equally loaded gateways take turns.
     streams.remove(best);
     streams.add(best);
-    queuedCalls.stream().collect(Collectors.groupingBy(call -> call.lastStream == best && openStreams.size() > 1 ? 1 : 0))
+    boolean hasAlternative = openStreams.size() > 1 && (openStreams.get(1).isReady() || !best.isReady());
+    queuedCalls.stream().collect(Collectors.groupingBy(call -> call.lastStream == best && hasAlternative ? 1 : 0))
         .forEach((streamIndex, calls) -> openStreams.get(streamIndex).sendCalls(calls, nowNanos));
     queuedCalls.clear();
   }
@@ -153,7 +156,8 @@ final class Dispatcher {
   private void handleTick() {
     long nowNanos = System.nanoTime();
     // The streams come first, because they mark their expired operations as ambiguous.
-    streams.forEach(stream -> stream.handleTick(nowNanos));
+    boolean hasReadyStream = streams.stream().anyMatch(Stream::isReady);
+    streams.forEach(stream -> stream.handleTick(nowNanos, hasReadyStream));
     Status failure = streams.stream().map(Stream::getFailure).filter(status -> !status.isOk()).findFirst()
         .orElse(Status.DEADLINE_EXCEEDED.withDescription("no gateway has answered"));
     for (Call call : pendingCalls.stream().filter(call -> call.getRemainingNanos(nowNanos) <= 0).toList()) {

@@ -66,14 +66,14 @@ public final class KaldenClient implements AutoCloseable {
     return call(method, request, defaultTimeout);
   }
 
-  /** Calls method with a timeout that replaces the client's. */
+  /** Calls method with a timeout that replaces the client's. With zero or less, the call ends without an attempt. */
   @SuppressWarnings("unchecked")
   public <RequestT extends Message, ResponseT> CompletableFuture<ResponseT> call(
       MethodDescriptor<RequestT, ResponseT> method, RequestT request, Duration timeout) {
     if (method.getType() != MethodDescriptor.MethodType.UNARY) {
       throw new IllegalArgumentException("method=" + method.getFullMethodName() + " is not unary");
     }
-    return (CompletableFuture<ResponseT>) routeCall((MethodDescriptor<Message, Message>) method, request, Options.checkTimeout("timeout", timeout));
+    return (CompletableFuture<ResponseT>) routeCall((MethodDescriptor<Message, Message>) method, request, timeout);
   }
 
   /** Ends the unfinished calls, and closes the connections. Operations in flight end with UNKNOWN. */

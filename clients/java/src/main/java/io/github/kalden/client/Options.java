@@ -97,7 +97,7 @@ public final class Options {
     return this;
   }
 
-  static Duration checkTimeout(String name, Duration value) {
+  private static Duration checkTimeout(String name, Duration value) {
     if (value.toMillis() <= 0 || value.toMillis() > Integer.MAX_VALUE) {
       throw new IllegalArgumentException(name + "=" + value + " must be from 1 ms to 24 days");
     }

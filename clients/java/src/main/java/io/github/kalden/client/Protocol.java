@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 
 /** What differs between the two streams of the service Ledger. */
 interface Protocol<RequestT, ResponseT> {
+  int UNREADY_RANK = Integer.MAX_VALUE;
+
   record Item(long id, int timeoutMs, Message request) {}
 
   MethodDescriptor<RequestT, ResponseT> getMethod();

@@ -42,13 +42,13 @@ final class ReadProtocol implements Protocol<StreamReadsRequest, StreamReadsResp
   @Override
   public void deliverResults(StreamReadsResponse response, Stream<?, ?> stream) {
     for (ReadItemResult result : response.getResultsList()) {
-      stream.endAttempt(result.getItemId(), call -> classifyResult(result));
+      stream.handleResult(result.getItemId(), call -> classifyResult(result));
     }
   }
 
   @Override
   public int getRank(StreamReadsResponse response) {
-    return response.getIsGatewayUnready() ? Integer.MAX_VALUE : response.getGatewayRank();
+    return response.getIsGatewayUnready() ? UNREADY_RANK : response.getGatewayRank();
   }
 
   private static Attempt classifyResult(ReadItemResult result) {

@@ -1,6 +1,7 @@
 package io.github.kalden.client;
 
 import com.google.protobuf.Message;
+import io.github.kalden.v1.AdminGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** One stream to one gateway, which is reopened whenever it ends, and the calls in flight that depend on it. It runs on the client's thread. */
@@ -26,6 +28,7 @@ final class Stream<RequestT, ResponseT> {
   private static final int MIN_OPEN_TIMEOUT_MS = 2000;
   private static final int MAX_MESSAGE_ITEM_COUNT = 1000;
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  private static final long NO_TIMEOUT = Long.MAX_VALUE;
   private static final Pattern RESET_PATTERN = Pattern.compile("RST_STREAM closed stream|Received Rst Stream");
 
   private final Gateway gateway;
@@ -43,6 +46,10 @@ final class Stream<RequestT, ResponseT> {
   private long unansweredItemId;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   private long silenceMs = REOPEN_DELAY_MS;
+  /** How long the gateway may still take for any result, once an item without one has expired. It counts ticks too. */
+  private long stallTimeoutMs = NO_TIMEOUT;
+  /** How long the gateway has been unready with calls in flight, without finishing one. */
+  private long stuckMs;
 
   Stream(Gateway gateway, Protocol<RequestT, ResponseT> protocol, long silenceTimeoutMs, BiConsumer<Call, Attempt> onAttempt) {
     this.gateway = gateway;
@@ -53,6 +60,10 @@ final class Stream<RequestT, ResponseT> {
 
   boolean isOpen() {
     return lastResponse != null;
+  }
+
+  boolean isReady() {
+    return isOpen() && getRank() != Protocol.UNREADY_RANK;
   }
 
   int getRank() {
@@ -96,11 +107,15 @@ final class Stream<RequestT, ResponseT> {
     lastResponse = response;
     failure = Status.OK;
     silenceMs = 0;
-    int callCount = countCalls();
     protocol.deliverResults(response, this);
-    if (countCalls() < callCount) {
-      unansweredItemId = nextItemId;
-    }
+  }
+
+  /** Ends the attempt of an item. The result of one that has expired still shows that the gateway receives items. */
+  void handleResult(long itemId, Function<Call, Attempt> getAttempt) {
+    unansweredItemId = nextItemId;
+    stallTimeoutMs = NO_TIMEOUT;
+    stuckMs = 0;
+    endAttempt(itemId, getAttempt);
   }
 
   void close() {
@@ -113,22 +128,31 @@ final class Stream<RequestT, ResponseT> {
     if (rpc != null) {
       rpc.cancel("the stream has ended", null);
     }
-    unaryCalls.forEach(unaryCall -> unaryCall.cancel("the stream has ended", null));
     rpc = null;
     lastResponse = null;
     silenceMs = 0;
+    stuckMs = 0;
+    stallTimeoutMs = NO_TIMEOUT;
+    // With these codes a gateway rejects only the stream. It still answers the unary calls, which may need other roles.
     boolean isRejected = status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
+    if (!isRejected) {
+      unaryCalls.forEach(unaryCall -> unaryCall.cancel("the stream has ended", null));
+    }
     String cause = status.getCause() == null ? "" : ": " + status.getCause();
     failure = (isRejected ? status : Status.UNAVAILABLE).withDescription("gateway " + gateway.url() + ": " + status.getDescription() + cause);
     // A gateway ends a stream with these codes only after it has answered every item that it started.
     boolean isDrained = isRejected || status.getCode() == Status.Code.ABORTED;
-    for (long itemId : List.copyOf(callsByItemId.keySet())) {
+    for (long itemId : listItemIds(call -> !isRejected || call.unaryMethod == null)) {
       endAttempt(itemId, call -> Attempt.createFailure(failure, protocol.isWriting() && !isDrained));
     }
   }
 
+  private List<Long> listItemIds(Predicate<Call> isSelected) {
+    return callsByItemId.entrySet().stream().filter(entry -> isSelected.test(entry.getValue())).map(Map.Entry::getKey).toList();
+  }
+
   /** Does nothing if the attempt has already ended. */
-  void endAttempt(long itemId, Function<Call, Attempt> getAttempt) {
+  private void endAttempt(long itemId, Function<Call, Attempt> getAttempt) {
     Call call = callsByItemId.remove(itemId);
     if (call != null) {
       onAttempt.accept(call, getAttempt.apply(call));
@@ -144,6 +168,7 @@ final class Stream<RequestT, ResponseT> {
       var item = new Protocol.Item(nextItemId++, (int) Math.max(1, remainingMs - Math.min(remainingMs / 10, 100)), call.request);
       call.attemptCount++;
       call.lastStream = this;
+      call.sendNanos = nowNanos;
       callsByItemId.put(item.id(), call);
       if (call.unaryMethod != null) {
         sendUnary(call, item);
@@ -190,20 +215,34 @@ final class Stream<RequestT, ResponseT> {
     return isTransportFailure ? Status.UNAVAILABLE.withDescription(status.getDescription()) : status;
   }
 
-  void handleTick(long nowNanos) {
-    boolean isStalled = false;
-    for (long itemId : callsByItemId.entrySet().stream().filter(entry -> entry.getValue().getRemainingNanos(nowNanos) <= 0).map(Map.Entry::getKey).toList()) {
-      isStalled |= callsByItemId.get(itemId).unaryMethod == null && itemId >= unansweredItemId;
+  /** Admin calls repair outages, so they stay at a gateway that is not ready. */
+  private static boolean isMovable(Call call) {
+    return call.unaryMethod == null || !AdminGrpc.SERVICE_NAME.equals(call.unaryMethod.getServiceName());
+  }
+
+  /** With hasReadyStream, the calls of an unready gateway have a better one to move to. */
+  void handleTick(long nowNanos, boolean hasReadyStream) {
+    long openTimeoutMs = Math.max(silenceTimeoutMs, MIN_OPEN_TIMEOUT_MS);
+    stallTimeoutMs -= TICK_MS;
+    for (long itemId : listItemIds(call -> call.getRemainingNanos(nowNanos) <= 0)) {
+      Call expired = callsByItemId.get(itemId);
+      if (expired.unaryMethod == null && itemId >= unansweredItemId) {
+        // An item can expire within a round trip of being sent. Its result shows a stall only if it takes longer than an opening may.
+        stallTimeoutMs = Math.min(stallTimeoutMs, Math.max(silenceTimeoutMs, openTimeoutMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - expired.sendNanos)));
+      }
       Status status = Status.DEADLINE_EXCEEDED.withDescription("gateway " + gateway.url() + " has not answered");
       endAttempt(itemId, call -> Attempt.createFailure(status, protocol.isWriting()));
     }
     silenceMs += TICK_MS;
+    stuckMs = isOpen() && !isReady() && callsByItemId.values().stream().anyMatch(Stream::isMovable) ? stuckMs + TICK_MS : 0;
     if (rpc == null) {
       if (silenceMs >= REOPEN_DELAY_MS) {
         open();
       }
-    } else if (isStalled || silenceMs > Math.max(silenceTimeoutMs, isOpen() ? 0 : MIN_OPEN_TIMEOUT_MS)) {
+    } else if (stallTimeoutMs < 0 || silenceMs > (isOpen() ? silenceTimeoutMs : openTimeoutMs)) {
       end(Status.UNAVAILABLE.withDescription("no response"));
+    } else if (hasReadyStream && stuckMs > silenceTimeoutMs) {
+      end(Status.UNAVAILABLE.withDescription("not ready, and has finished no call"));
     }
   }
 }

@@ -48,13 +48,13 @@ record TransferProtocol(boolean isBulk) implements Protocol<StreamTransfersReque
   @Override
   public void deliverResults(StreamTransfersResponse response, Stream<?, ?> stream) {
     for (TransferItemResult item : response.getResultsList()) {
-      stream.endAttempt(item.getItemId(), call -> classifyResult(item.getResult(), call.isAmbiguous));
+      stream.handleResult(item.getItemId(), call -> classifyResult(item.getResult(), call.isAmbiguous));
     }
   }
 
   @Override
   public int getRank(StreamTransfersResponse response) {
-    return response.getIsGatewayUnready() ? Integer.MAX_VALUE : response.getGatewayRank();
+    return response.getIsGatewayUnready() ? UNREADY_RANK : response.getGatewayRank();
   }
 
   private static Attempt classifyResult(TransferResult result, boolean isAmbiguous) {
