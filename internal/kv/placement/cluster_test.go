@@ -139,14 +139,19 @@ func TestLostRackIsRestoredLateAndMovedBack(t *testing.T) {
 	c.postTransfers(20)
 	before, rack := c.listDescriptors(), []*testNode{c.nodes[0], c.nodes[3]}
 	c.stopNodes(rack...)
-	c.world.RunFor(5 * time.Second)
+	c.world.RunFor(12 * time.Second)
 	require.Equal(t, before, c.listDescriptors())
 	c.postTransfers(20)
+	for _, node := range rack {
+		c.setNodeState(node, placement.StateDecommissioning)
+	}
 	c.waitUntilHealthy(4)
 	c.requireConsistentData()
 
-	c.startNode(rack[0])
-	c.startNode(rack[1])
+	for _, node := range rack {
+		c.startNode(node)
+		c.setNodeState(node, placement.StateActive)
+	}
 	c.waitUntil("every range is in three racks", c.isSpreadOverRacks)
 	c.waitUntilHealthy(6)
 	c.requireConsistentData()

@@ -375,6 +375,7 @@ func TestHotSetLeavesLostRackAndReturns(t *testing.T) {
 		for _, node := range m.nodes {
 			node.isDown = rackCount == 2 && node.Rack == "b"
 		}
+		m.setRackState("b", map[int]NodeState{2: StateDecommissioning, 3: StateActive}[rackCount])
 		m.copyCount = 0
 		m.runFor(m.machine.settings.ReplaceRackAfter)
 		m.runUntilIdle()

@@ -114,7 +114,8 @@ type scheduler struct {
 	*clusterState
 	schedule
 	// racks holds, for each rack, the stores that can receive replicas.
-	racks [][]*storeState
+	racks        [][]*storeState
+	clusterRacks rackTable
 	// remainingCount counts the stores that need no replacement, and remainingRackSizes does so per rack.
 	remainingCount     int
 	remainingRackSizes quorum.RackSizes
@@ -130,6 +131,7 @@ func planMoves(state *clusterState) schedule {
 		return schedule{}
 	}
 	s := &scheduler{clusterState: state, isMoving: make(map[protocol.RangeID]bool), remainingRackSizes: make(quorum.RackSizes)}
+	s.clusterRacks = buildRackTable(state.stores)
 	s.classifyStores()
 	s.computeLeaderWeights()
 	for _, running := range state.runningMoves {
@@ -193,11 +195,13 @@ func (s *scheduler) classifyStores() {
 		}
 		replaceAfter := s.settings.ReplaceAfter
 		// The nodes of a rack return one by one, so the others get ReplaceAfter from the first.
-		if memberCounts[store.Rack] > 1 && store.outage.RackUptime < replaceAfter {
+		isRackDown := store.outage.RackUptime < replaceAfter
+		if memberCounts[store.Rack] > 1 && isRackDown {
 			replaceAfter = s.settings.ReplaceRackAfter
 			store.keepsHistory = len(s.preferredRacks) > 0 && !store.IsSuperseded && store.State != StateDecommissioning
 		}
-		store.needsReplacement = store.IsSuperseded || store.State == StateDecommissioning || !store.isLive && store.outage.Downtime >= replaceAfter
+		isOverdue := !store.isLive && store.outage.Downtime >= replaceAfter && (!isRackDown || !s.clusterRacks.isIrreplaceable(store.Rack))
+		store.needsReplacement = store.IsSuperseded || store.State == StateDecommissioning || isOverdue
 		if store.needsReplacement {
 			continue
 		}
@@ -299,9 +303,9 @@ func (s *scheduler) hasCapacity(source *copysetState, voters []*storeState) bool
 }
 
 // moveRange plans to give voters to one range of source for which isEligible, if not nil, returns
-// true. It returns false if there is none or a per-store limit has been reached.
+// true. It returns false if there is none, a per-store limit has been reached, or one rack would gain the majority.
 func (s *scheduler) moveRange(reason moveReason, source *copysetState, voters []*storeState, isEligible func(*protocol.Descriptor) bool) bool {
-	if source.rangeCount <= 0 || !s.hasCapacity(source, voters) {
+	if source.rangeCount <= 0 || !s.hasCapacity(source, voters) || s.createsMajorityRack(source, voters, len(voters)) {
 		return false
 	}
 	for _, descriptor := range s.directory.listRanges(source.id, 2*s.settings.MovesPerNode+hotRangeCount) {

@@ -148,6 +148,9 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 			}
 		}
 	}
+	if s.createsMajorityRack(set, voters, len(voters)) {
+		return set.listVoters()
+	}
 	return voters
 }
 
@@ -167,7 +170,7 @@ func removeSurplusVoters(set *copysetState, voters []*storeState, voterCount int
 func (s *scheduler) addCandidates(set *copysetState, voters []*storeState, voterCount int, excluded ...*storeState) []*storeState {
 	for len(voters) < voterCount {
 		candidate := s.findCandidate(set.class, voters, set.stores, voterCount, excluded...)
-		if candidate == nil {
+		if candidate == nil || s.createsMajorityRack(set, append(slices.Clip(voters), candidate), voterCount) {
 			break
 		}
 		voters = append(voters, candidate)

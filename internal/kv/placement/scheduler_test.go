@@ -104,10 +104,12 @@ func TestLostRackIsRestoredInOtherRacksAndMovedBack(t *testing.T) {
 		}
 	}
 	setRackDown(true)
-	m.runFor(29 * time.Minute)
+	m.runFor(2 * m.machine.settings.ReplaceRackAfter)
 	require.Empty(t, m.moveCounts)
+	m.setRackState("b", StateDecommissioning)
 	m.runUntilIdle()
 	m.requireHealthy(2)
+	m.setRackState("b", StateActive)
 	setRackDown(false)
 	m.runUntilIdle()
 	m.requireHealthy(3)
@@ -145,6 +147,9 @@ func TestOracleKeepsFiveVotersWhileARangeMayNeedAFence(t *testing.T) {
 	}
 	members := m.machine.directory.findRange(keyspace.TableRequest.GetStartKey()).Replicas
 	rebooted, dead := m.nodes[members[0].Store-1], m.nodes[members[1].Store-1]
+	if dead.Rack == "c" { // The only node of the third rack stays a voter.
+		rebooted, dead = dead, rebooted
+	}
 	rebooted.isDown, dead.isDown = true, true
 	m.runFor(2 * m.machine.settings.ReplaceAfter)
 	require.Len(t, listHosts(), quorum.MaxSystemVoterCount)

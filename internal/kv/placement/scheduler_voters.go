@@ -123,6 +123,9 @@ func (s *scheduler) planShrinks() (isRepairing bool) {
 		if s.remainingCount < quorum.MinVoterCount || slices.ContainsFunc(remaining, func(store *storeState) bool { return !store.isStable }) {
 			continue
 		}
+		if voters := s.chooseFewerVoters(set, remaining); s.createsMajorityRack(set, voters, len(voters)) {
+			continue // planRepairs first gives the range a voter in a third rack, if one can take it.
+		}
 		reason := reasonVoterCount
 		if len(remaining) < len(set.stores) {
 			reason, isRepairing = reasonRepair, true

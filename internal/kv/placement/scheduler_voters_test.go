@@ -126,17 +126,18 @@ func TestNoRangeShrinksDuringAShortRackOutage(t *testing.T) {
 		m.setRackDown("c", true)
 		m.runSteps(10)
 		m.rotateTail(m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey()))
-		m.runFor(m.machine.settings.ReplaceRackAfter - 2*time.Minute)
+		m.runFor(m.machine.settings.ReplaceRackAfter + 2*time.Minute)
 		for _, set := range m.machine.leader.getClusterState().copysets {
 			require.Len(t, set.stores, 6, "class=%d", set.class)
 			require.Equal(t, 2, countRack(set.stores, "c"))
 		}
 
-		m.runFor(4 * time.Minute)
+		m.setRackState("c", StateDecommissioning)
 		m.runUntilIdle()
 		m.requireHealthy(2)
 		require.False(t, slices.ContainsFunc(m.machine.leader.getClusterState().copysets, (*copysetState).hasSixVoters))
 
+		m.setRackState("c", StateActive)
 		m.setRackDown("c", false)
 		m.runUntilIdle()
 		m.requireVoterCounts(6, hotCopysetCounts[nodeCount][6])

@@ -20,7 +20,7 @@ type Settings struct {
 	// ReplaceAfter is how long a node may be down before its replicas are rebuilt. Default: 5 minutes.
 	ReplaceAfter time.Duration
 	// ReplaceRackAfter replaces ReplaceAfter, if it is longer, while all nodes of a rack with
-	// several nodes are down. Default: 30 minutes.
+	// several nodes are down. A rack is replaced only if three others are live. Default: 30 minutes.
 	ReplaceRackAfter time.Duration
 	// MaxRangeBytes is the size at which a range splits. Default: 2 GiB, and twice that for accounts and
 	// requests, whose size archiving keeps below that.

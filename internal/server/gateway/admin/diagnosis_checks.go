@@ -167,6 +167,8 @@ func (d *diagnosis) describeRackRecovery() string {
 	if len(d.status.PreferredRacks) > 0 {
 		action += " To keep the leaders from returning with it, put it last with `kalden rack prefer`." +
 			" If it will not return, only `kalden node decommission` of its nodes copies its history."
+	} else {
+		action += " If it will not return, add nodes in another rack and run `kalden node decommission` for its nodes."
 	}
 	return action
 }
