@@ -3,7 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -65,12 +67,30 @@ func requireDecimalFlags(command *cobra.Command) {
 	}
 }
 
-// refuseEmptyCheckFlags keeps an unset shell variable from silently disabling the check that its flag asks for.
-func refuseEmptyCheckFlags(command *cobra.Command, _ []string) error {
-	for _, name := range []string{"checkpoint", "witness-policy"} {
-		if flag := command.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
-			return fmt.Errorf(`--%s="" must name a file`, name)
+// checkArguments refuses an ambiguous command line, and sets no flag. An empty value, as from an unset
+// shell variable, would select the default. A repeated flag would lose all its values but the last.
+func checkArguments(command *cobra.Command, arguments []string) error {
+	flags, values := pflag.NewFlagSet(command.Name(), pflag.ContinueOnError), make(map[string]string)
+	flags.SetOutput(io.Discard)
+	flags.AddFlagSet(command.Flags())
+	err := flags.ParseAll(arguments, func(flag *pflag.Flag, value string) error {
+		if value == "" {
+			return fmt.Errorf(`--%s="" must have a value; omit the flag for its default`, flag.Name)
 		}
+		if previous, isRepeated := values[flag.Name]; isRepeated && previous != value && !isRepeatable(flag) {
+			return fmt.Errorf("--%s takes one value, but has %q and %q", flag.Name, previous, value)
+		}
+		values[flag.Name] = value
+		return nil
+	})
+	if err == nil && slices.Contains(flags.Args(), "") {
+		return fmt.Errorf("an argument of `%s` is empty", command.CommandPath())
 	}
-	return nil
+	return err
+}
+
+// isRepeatable reports whether each occurrence of flag adds to a list.
+func isRepeatable(flag *pflag.Flag) bool {
+	_, isSlice := flag.Value.(pflag.SliceValue)
+	return isSlice || strings.HasSuffix(flag.Usage, "(repeatable)")
 }

@@ -32,7 +32,7 @@ func main() {
 	escapeOutput(rootCommand)
 	acceptLeadingJSONFlag(rootCommand)
 	requireDecimalFlags(rootCommand)
-	rootCommand.PersistentPreRunE = refuseEmptyCheckFlags
+	rootCommand.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return checkArguments(command, os.Args[1:]) }
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
 		exitWithError(err)
 	}

@@ -43,7 +43,10 @@ func (c *Cluster) addRelay(members []provision.Member) {
 	if !c.isRelayed || len(members) == 0 {
 		return
 	}
-	command := []string{c.options.Binary, "relay", "--round-trip", c.options.RoundTrip.String(), "--faults-file", c.GetFaultsFile()}
+	command := []string{c.options.Binary, "relay", "--round-trip", c.options.RoundTrip.String()}
+	if faultsFile := c.GetFaultsFile(); faultsFile != "" {
+		command = append(command, "--faults-file", faultsFile)
+	}
 	if c.options.RackRoundTrip > 0 {
 		command = append(command, "--rack-round-trip", c.options.RackRoundTrip.String(), "--directory", string(c.layout))
 	}
