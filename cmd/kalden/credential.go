@@ -33,9 +33,13 @@ func newCredentialCreateCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, args []string) error {
 		grant.Name = args[0]
 		grant.Roles = getRoles()
-		applyPrefixFlags(&grant.Scope)
-		return issueCredential(command, *layout, func(knownIdentities []string) (_ config.Grant, err error) {
-			grant.Identity, err = selectIdentity(grant, knownIdentities, *isNewIdentity)
+		if err := applyPrefixFlags(&grant); err != nil {
+			return err
+		}
+		return issueCredential(command, *layout, func(file *config.CredentialsFile) (_ config.Grant, err error) {
+			if grant.Identity, err = selectIdentity(grant, file, *isNewIdentity); err == nil && !hasPrefixFlag(command) {
+				err = refuseDroppedPrefixes(file, grant.Identity)
+			}
 			return grant, err
 		})
 	}
@@ -57,8 +61,30 @@ func addRolesFlag(command *cobra.Command) func() []config.Role {
 func newCredentialGrantCommand() *cobra.Command {
 	command := &cobra.Command{Use: "grant NAME", Short: "Add roles to a credential, which keeps its token or certificate", Args: cobra.ExactArgs(1)}
 	layout, getRoles := addDirectoryFlag(command), addRolesFlag(command)
+	identity := command.Flags().String("identity", "", "the credential's client identity; required if that gains the role post")
+	isNewIdentity := command.Flags().Bool("new-identity", false, "accept an identity that gains the role post even if it resembles another")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		if err := layout.Update(func(directory *provision.Directory) error { return directory.GrantRoles(args[0], getRoles()) }); err != nil {
+		err := layout.Update(func(directory *provision.Directory) error {
+			file, err := directory.ReadCredentials()
+			if err != nil {
+				return err
+			}
+			grant, err := directory.ReadGrant(args[0])
+			if err != nil {
+				return err
+			}
+			if *identity != "" && *identity != grant.Identity {
+				return fmt.Errorf("credential name=%q has identity=%q, not %q: run `kalden credential create` with that --identity", grant.Name, grant.Identity, *identity)
+			}
+			if slices.Contains(getRoles(), config.RolePost) {
+				err = checkPostingIdentity(grant, file, *identity != "", *isNewIdentity)
+			}
+			if err := cmp.Or(err, refuseUnlimitedRoles(&grant, getRoles())); err != nil {
+				return err
+			}
+			return directory.GrantRoles(args[0], getRoles())
+		})
+		if err != nil {
 			return err
 		}
 		grant, err := layout.ReadGrant(args[0])
@@ -89,25 +115,39 @@ func isPossibleMisspelling(identity, known string) bool {
 
 // selectIdentity returns the identity for grant, whose Identity may be empty. A client that gets a new
 // identity by accident loses its request keys, and its retries then move money again.
-func selectIdentity(grant config.Grant, knownIdentities []string, isNewIdentity bool) (string, error) {
-	identity := cmp.Or(grant.Identity, grant.Name)
-	if isKnown := slices.Contains(knownIdentities, identity); isKnown && isNewIdentity {
-		return "", fmt.Errorf("--new-identity was given, but identity=%q exists", identity)
-	} else if isKnown || isNewIdentity {
-		return identity, nil
+func selectIdentity(grant config.Grant, file *config.CredentialsFile, isNewIdentity bool) (string, error) {
+	isNamed := grant.Identity != ""
+	grant.Identity = cmp.Or(grant.Identity, grant.Name)
+	if isNewIdentity && slices.Contains(file.ListIdentities(), grant.Identity) {
+		return "", fmt.Errorf("--new-identity was given, but identity=%q exists", grant.Identity)
 	}
-	if grant.Identity == "" && slices.Contains(grant.Roles, config.RolePost) {
-		return "", fmt.Errorf("credential name=%q has the role post, so it needs --identity: request keys belong to an identity, "+
-			"and a retry under another one moves money again. To replace a credential, run `kalden credential rotate OLD_NAME %[1]s`; "+
-			"for a new client, add --identity=%[1]s. The existing identities are %q", grant.Name, knownIdentities)
+	if !slices.Contains(grant.Roles, config.RolePost) {
+		return grant.Identity, nil
+	}
+	return grant.Identity, checkPostingIdentity(grant, file, isNamed, isNewIdentity)
+}
+
+// checkPostingIdentity fails if the identity of grant may gain the role post by accident. isNamed is set if --identity has named it.
+func checkPostingIdentity(grant config.Grant, file *config.CredentialsFile, isNamed, isNewIdentity bool) error {
+	canPost := func(credential config.Credential) bool {
+		return credential.Identity == grant.Identity && credential.HasRole(config.RolePost)
+	}
+	if isNewIdentity || slices.ContainsFunc(file.Credentials, canPost) || slices.Contains(file.RetiredIdentities, grant.Identity) {
+		return nil
+	}
+	knownIdentities := slices.DeleteFunc(file.ListIdentities(), func(known string) bool { return known == grant.Identity })
+	if !isNamed {
+		return fmt.Errorf("credential name=%q has the role post, so it needs --identity: request keys belong to an identity, "+
+			"and a retry under another one moves money again. To replace a credential, run `kalden credential rotate OLD_NAME NEW_NAME`; "+
+			"for a new client, add --identity=%s. The existing identities are %q", grant.Name, grant.Identity, knownIdentities)
 	}
 	for _, known := range knownIdentities {
-		if slices.Contains(grant.Roles, config.RolePost) && isPossibleMisspelling(identity, known) {
-			return "", fmt.Errorf("identity=%q is new, but resembles the existing identity %q, whose retries would move money again under it; "+
-				"if it is another client, add --new-identity", identity, known)
+		if isPossibleMisspelling(grant.Identity, known) {
+			return fmt.Errorf("identity=%q is new, but resembles the existing identity %q, whose retries would move money again under it; "+
+				"if it is another client, add --new-identity", grant.Identity, known)
 		}
 	}
-	return identity, nil
+	return nil
 }
 
 func newCredentialRotateCommand() *cobra.Command {
@@ -122,12 +162,15 @@ func newCredentialRotateCommand() *cobra.Command {
 	useCertificate := command.Flags().Bool("certificate", false, "issue a client certificate, or with =false a token (default: the kind of NAME)")
 	applyPrefixFlags := addPrefixFlags(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		return issueCredential(command, *layout, func([]string) (config.Grant, error) {
+		return issueCredential(command, *layout, func(*config.CredentialsFile) (config.Grant, error) {
 			grant, err := layout.ReadGrant(args[0])
+			if err != nil {
+				return grant, err
+			}
 			if grant.Name = args[1]; command.Flags().Changed("certificate") {
 				grant.UseCertificate = *useCertificate
 			}
-			applyPrefixFlags(&grant.Scope)
+			err = applyPrefixFlags(&grant)
 			return grant, err
 		})
 	}
@@ -135,7 +178,7 @@ func newCredentialRotateCommand() *cobra.Command {
 }
 
 // issueCredential issues and prints the grant of selectGrant, which runs while layout is locked.
-func issueCredential(command *cobra.Command, layout provision.Layout, selectGrant func(knownIdentities []string) (config.Grant, error)) error {
+func issueCredential(command *cobra.Command, layout provision.Layout, selectGrant func(*config.CredentialsFile) (config.Grant, error)) error {
 	var summary struct {
 		config.Grant
 		IsNewIdentity bool   `json:"is_new_identity"`
@@ -147,7 +190,7 @@ func issueCredential(command *cobra.Command, layout provision.Layout, selectGran
 			return err
 		}
 		knownIdentities := file.ListIdentities()
-		if summary.Grant, err = selectGrant(knownIdentities); err != nil {
+		if summary.Grant, err = selectGrant(file); err != nil {
 			return err
 		}
 		summary.IsNewIdentity, summary.ClusterFile = !slices.Contains(knownIdentities, summary.Identity), layout.GetClusterFile(summary.Name)

@@ -12,47 +12,94 @@ import (
 	"github.com/kalden/kalden/internal/server/config"
 )
 
-// prefixList is one list of a config.Scope, and the verb that it limits.
+// anyAccount is the value of a prefix flag that sets no limit.
+const anyAccount = "*"
+
+// prefixList is one list of a config.Scope, the verb that it limits, and the role that uses it.
 type prefixList struct {
 	verb     string
-	prefixes *[]string
+	role     config.Role
+	prefixes *config.Prefixes
 }
 
 func getPrefixLists(scope *config.Scope) []prefixList {
-	return []prefixList{{"debit", &scope.DebitPrefixes}, {"credit", &scope.CreditPrefixes}, {"read", &scope.ReadPrefixes}}
+	return []prefixList{{"debit", config.RolePost, &scope.DebitPrefixes}, {"credit", config.RolePost, &scope.CreditPrefixes}, {"read", config.RoleRead, &scope.ReadPrefixes}}
+}
+
+func (l prefixList) getFlagName() string { return l.verb + "-prefixes" }
+
+func hasPrefixFlag(command *cobra.Command) bool {
+	return slices.ContainsFunc(getPrefixLists(&config.Scope{}), func(list prefixList) bool { return command.Flags().Changed(list.getFlagName()) })
 }
 
 // addPrefixFlags adds a flag for each list of a scope, and returns the function that replaces the lists whose flags are given.
-func addPrefixFlags(command *cobra.Command) func(*config.Scope) {
+// If the grant had no list before, an omitted one becomes the debit prefixes. Without those, a role that uses the list needs its flag.
+func addPrefixFlags(command *cobra.Command) func(*config.Grant) error {
 	valuesByVerb := map[string]*[]string{}
 	for _, list := range getPrefixLists(&config.Scope{}) {
-		valuesByVerb[list.verb] = command.Flags().StringSlice(list.verb+"-prefixes", nil,
-			"comma-separated prefixes of the account IDs that the credential may "+list.verb+" (without any: every account)")
+		usage := "comma-separated prefixes of the account IDs that the credential may " + list.verb + ", or '" + anyAccount + "' for every account"
+		if list.verb != "debit" {
+			usage += " (default: the debit prefixes)"
+		}
+		valuesByVerb[list.verb] = command.Flags().StringSlice(list.getFlagName(), nil, usage)
 	}
-	return func(scope *config.Scope) {
-		for _, list := range getPrefixLists(scope) {
-			if command.Flags().Changed(list.verb + "-prefixes") {
-				*list.prefixes = []string{} // Validation refuses an empty value, which nil would turn into no limit.
-			}
-			for _, prefix := range *valuesByVerb[list.verb] {
-				*list.prefixes = append(*list.prefixes, strings.TrimSpace(prefix))
+	return func(grant *config.Grant) error {
+		fillsOmittedLists := !grant.IsLimited() && hasPrefixFlag(command)
+		for _, list := range getPrefixLists(&grant.Scope) {
+			switch values := *valuesByVerb[list.verb]; {
+			case slices.Equal(values, []string{anyAccount}):
+				*list.prefixes = nil
+			case command.Flags().Changed(list.getFlagName()):
+				*list.prefixes = config.Prefixes{} // Validation refuses an empty value, which nil would turn into no limit.
+				for _, prefix := range values {
+					*list.prefixes = append(*list.prefixes, strings.TrimSpace(prefix))
+				}
+			case !fillsOmittedLists:
+			case grant.DebitPrefixes != nil:
+				*list.prefixes = grant.DebitPrefixes
+			case slices.Contains(grant.Roles, list.role):
+				return fmt.Errorf("credential name=%q has prefixes and the role %s, so it needs --%s; '%s' permits every account", grant.Name, list.role, list.getFlagName(), anyAccount)
 			}
 		}
+		return nil
 	}
 }
 
-// formatScope returns a table cell such as "debit=cards: read=cards:,fees:".
+// refuseDroppedPrefixes fails if a credential of identity has prefixes, which a new one without any flag would lose.
+func refuseDroppedPrefixes(file *config.CredentialsFile, identity string) error {
+	for _, credential := range file.Credentials {
+		if credential.Identity == identity && credential.IsLimited() {
+			return fmt.Errorf("credential name=%q of identity=%q is limited to %s: pass the flags --debit-prefixes, --credit-prefixes and --read-prefixes; '%s' permits every account",
+				credential.Name, identity, formatScope(&credential.Scope), anyAccount)
+		}
+	}
+	return nil
+}
+
+// refuseUnlimitedRoles fails if grant has prefixes, but none in a list that one of the added roles would begin to use.
+func refuseUnlimitedRoles(grant *config.Grant, addedRoles []config.Role) error {
+	for _, list := range getPrefixLists(&grant.Scope) {
+		if grant.IsLimited() && *list.prefixes == nil && slices.Contains(addedRoles, list.role) && !slices.Contains(grant.Roles, list.role) {
+			return fmt.Errorf("credential name=%q has prefixes, but with the role %s it could %s every account: run `kalden credential create` with --identity=%s, all roles and --%s",
+				grant.Name, list.role, list.verb, grant.Identity, list.getFlagName())
+		}
+	}
+	return nil
+}
+
+// formatScope returns a table cell such as "debit=cards: credit=* read=cards:,fees:".
 func formatScope(scope *config.Scope) string {
+	if !scope.IsLimited() {
+		return "-"
+	}
 	var parts []string
 	for _, list := range getPrefixLists(scope) {
-		if *list.prefixes != nil {
-			parts = append(parts, list.verb+"="+strings.Join(*list.prefixes, ","))
-		}
+		parts = append(parts, list.verb+"="+cmp.Or(strings.Join(*list.prefixes, ","), anyAccount))
 	}
-	return cmp.Or(strings.Join(parts, " "), "-")
+	return strings.Join(parts, " ")
 }
 
-// printScope states what a limited credential may do, including what an omitted flag leaves unlimited.
+// printScope states what a limited credential may do, including what stays unlimited.
 func printScope(output io.Writer, grant *config.Grant) {
 	if !grant.IsLimited() {
 		return

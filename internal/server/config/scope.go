@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -18,9 +19,20 @@ var prefixPattern = regexp.MustCompile(`^[A-Za-z0-9._:-]{1,64}$`)
 
 // Scope limits a credential to the accounts whose IDs start with one of its prefixes. A nil list sets no limit.
 type Scope struct {
-	DebitPrefixes  []string `json:"debit_prefixes,omitzero"`
-	CreditPrefixes []string `json:"credit_prefixes,omitzero"`
-	ReadPrefixes   []string `json:"read_prefixes,omitzero"`
+	DebitPrefixes  Prefixes `json:"debit_prefixes,omitzero"`
+	CreditPrefixes Prefixes `json:"credit_prefixes,omitzero"`
+	ReadPrefixes   Prefixes `json:"read_prefixes,omitzero"`
+}
+
+// Prefixes is one list of a Scope.
+type Prefixes []string
+
+// UnmarshalJSON reads null as an empty list, which validation refuses. A nil list would set no limit.
+func (p *Prefixes) UnmarshalJSON(encoded []byte) error {
+	var prefixes []string
+	err := json.Unmarshal(encoded, &prefixes)
+	*p = append(Prefixes{}, prefixes...)
+	return err
 }
 
 // IsLimited reports whether the scope has any list.
@@ -113,7 +125,7 @@ func (s *Scope) validateScope() error {
 // validatePrefixes refuses an empty list and an empty prefix, which an unset shell variable produces.
 func validatePrefixes(field string, prefixes []string) error {
 	if prefixes != nil && (len(prefixes) == 0 || len(prefixes) > MaxPrefixCount) {
-		return fmt.Errorf("%s has %d prefixes, expected 1 to %d; omit it to permit every account", field, len(prefixes), MaxPrefixCount)
+		return fmt.Errorf("%s has %d prefixes, expected 1 to %d", field, len(prefixes), MaxPrefixCount)
 	}
 	for index, prefix := range prefixes {
 		if !prefixPattern.MatchString(prefix) {
