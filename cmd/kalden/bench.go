@@ -57,7 +57,8 @@ func newBenchCommand() *cobra.Command {
 			"acknowledged. Without --cluster, it starts a local cluster and removes it afterwards.",
 		Args: cobra.NoArgs,
 	}
-	addClusterFlag(command)
+	// Its postings are permanent, so the ledger of the environment is no default.
+	clusterPath := command.Flags().String("cluster", "", "cluster file of a ledger in which the benchmark's accounts and transfers stay forever; "+clusterVariable+" is ignored")
 	settings := benchSettings{options: workload.Options{ShouldLimitThreads: true}}
 	flags, coreCount := command.Flags(), runtime.GOMAXPROCS(0)
 	flags.StringVar(&settings.options.Workload, "workload", "mixed", "app, mixed, peak, cards, uniform or hot")
@@ -92,7 +93,7 @@ func newBenchCommand() *cobra.Command {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(benchGCPercent)
 		}
-		if path := command.Flag("cluster").Value.String(); path != "" {
+		if path := *clusterPath; path != "" {
 			if err := rejectLocalFlags(localFlags, path); err != nil {
 				return err
 			}

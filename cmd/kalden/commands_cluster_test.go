@@ -93,7 +93,7 @@ func TestClientCommands(t *testing.T) {
 
 	t.Run("bench", func(t *testing.T) {
 		for _, workload := range []string{"mixed", "peak", "uniform", "hot"} {
-			result := runKaldenJSON(t, "bench", "--workload", workload, "--entry-details=false", "--accounts", "200", "--rate", "500", "--duration", "500ms", "--warmup", "0", "--namespace", "reused")
+			result := runKaldenJSON(t, "bench", "--cluster", getSelectedCluster(t), "--workload", workload, "--entry-details=false", "--accounts", "200", "--rate", "500", "--duration", "500ms", "--warmup", "0", "--namespace", "reused")
 			require.Equal(t, true, result["verified"], workload)
 			require.Positive(t, result["verification"].(map[string]any)["evidence_count"])
 			for _, field := range []string{"transfers_per_second", "p50_ms", "p99_ms", "max_ms", "error_count"} {
@@ -105,7 +105,7 @@ func TestClientCommands(t *testing.T) {
 	t.Run("bench checks statement pages", func(t *testing.T) {
 		// The second run of app reuses the accounts and the entries of the first.
 		for _, flag := range []string{"--workload=mixed", "--workload=app", "--workload=app", "--entry-details=false"} {
-			result := runKaldenJSON(t, "bench", flag, "--accounts", "200", "--rate", "200", "--duration", "500ms", "--warmup", "0", "--namespace", "reused")
+			result := runKaldenJSON(t, "bench", "--cluster", getSelectedCluster(t), flag, "--accounts", "200", "--rate", "200", "--duration", "500ms", "--warmup", "0", "--namespace", "reused")
 			isAmountsOnly := flag == "--entry-details=false"
 			require.Equal(t, true, result["verified"], flag)
 			require.Equal(t, isAmountsOnly, result["amounts_only"] == true, flag)
@@ -118,7 +118,7 @@ func TestClientCommands(t *testing.T) {
 		for _, name := range []string{"first", "second"} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				result := runKaldenJSON(t, "bench", "--workload", "hot", "--accounts", "100", "--rate", "600", "--duration", "1s", "--shared-merchant", "shop")
+				result := runKaldenJSON(t, "bench", "--cluster", getSelectedCluster(t), "--workload", "hot", "--accounts", "100", "--rate", "600", "--duration", "1s", "--shared-merchant", "shop")
 				require.Equal(t, true, result["verified"])
 			})
 		}

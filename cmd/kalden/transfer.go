@@ -31,10 +31,11 @@ func parsePosting(fields []string) (*kaldenv1.Posting, error) {
 	return &kaldenv1.Posting{DebitAccountId: fields[0], CreditAccountId: fields[1], Amount: amount, Currency: fields[3]}, nil
 }
 
+// parseAmount refuses a leading zero, which is the sign of a thousands separator in a list such as 1,000.
 func parseAmount(field, text string) (int64, error) {
 	amount, err := strconv.ParseInt(text, 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf("%s=%q must be a 64-bit whole number of minor units, such as 1250 for 12.50", field, text)
+	if err != nil || !decimalPattern.MatchString(text) {
+		return 0, fmt.Errorf("%s=%q must be a 64-bit whole number of minor units, such as 1250 for 12.50, without a separator or a leading zero", field, text)
 	}
 	return amount, nil
 }
@@ -66,6 +67,10 @@ func newOperationCommand(command *cobra.Command, operationName string, operation
 		}
 		if !command.Flags().Changed("request-key") {
 			*requestKey = rand.Text()
+			// A command that is killed prints no result, although its operation may commit.
+			if _, err := fmt.Fprintf(standardError, "If this command is interrupted, repeat it with --request-key=%s\n", *requestKey); err != nil {
+				return fmt.Errorf("print the request key: %w", err)
+			}
 		}
 		result := cluster.PostOperation(command.Context(), operation)
 		return errors.Join(printTransferResult(command, result), checkCommitted(operationName, result))
@@ -115,6 +120,7 @@ func newTransferReverseCommand() *cobra.Command {
 	command.Flags().BoolVar(&request.Force, "force", false, forceUsage)
 	command.Flags().StringVar(&request.ValueDate, "value-date", "", "value date as YYYY-MM-DD (default: that of the transfer)")
 	command.Flags().Func("amounts", "comma-separated `AMOUNTS` in minor units, one per posting of the transfer; 0 skips a posting (default: all that remains)", func(value string) error {
+		request.Amounts = nil
 		for text := range strings.SplitSeq(value, ",") {
 			amount, err := parseAmount(fmt.Sprintf("amounts[%d]", len(request.Amounts)), strings.TrimSpace(text))
 			if err != nil {
@@ -209,26 +215,4 @@ func printTransferResult(command *cobra.Command, result *kaldenv1.TransferResult
 			fmt.Fprintln(output, "Replayed\tan earlier call stored this outcome")
 		}
 	})
-}
-
-func newRequestShowCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{Use: "show KEY", Aliases: []string{"get", "lookup"}, Short: "Look up the outcome of a request key", Args: cobra.ExactArgs(1)},
-		func(command *cobra.Command, args []string, cluster *client.Client) error {
-			result, err := cluster.Ledger.GetRequest(command.Context(), &kaldenv1.GetRequestRequest{RequestKey: args[0]})
-			if err != nil {
-				return err
-			}
-			return printTransferResult(command, result)
-		})
-}
-
-func newRequestCancelCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{Use: "cancel KEY", Short: "Make the outcome of a request key final: the existing one, else CANCELLED", Args: cobra.ExactArgs(1)},
-		func(command *cobra.Command, args []string, cluster *client.Client) error {
-			result, err := cluster.Ledger.CancelRequest(command.Context(), &kaldenv1.CancelRequestRequest{RequestKey: args[0]})
-			if err != nil {
-				return err
-			}
-			return printTransferResult(command, result)
-		})
 }

@@ -441,7 +441,7 @@ test("signing out needs no gateway, and leaves neither the token nor data", asyn
 
 test("every panel shows a cluster under load", async (context) => {
   const rate = process.env.TRANSFER_RATE ?? "500";
-  const benchProcess = spawn(binary, ["bench", "--entry-details=false", "--accounts", "2000", "--namespace", "shop", "--rate", rate, "--duration", "10m"], { env: environment, stdio: "ignore" });
+  const benchProcess = spawn(binary, ["bench", "--cluster", clusterFile, "--entry-details=false", "--accounts", "2000", "--namespace", "shop", "--rate", rate, "--duration", "10m"], { env: environment, stdio: "ignore" });
   context.after(() => stopProcess(benchProcess));
   const page = await openConsole(context);
   await signIn(page, await createToken("dashboard", "monitor"));
