@@ -21,7 +21,7 @@ const unreadableTimeout = 15 * time.Second
 //
 // A lock that expires cannot stop a write that a paused holder has begun. Such a write of a tile or a
 // segment is harmless, because its name determines its content. The two files that change are replaced
-// only if they are still as the writer read them.
+// only if they are still as the writer last read or wrote them.
 type lockedS3Store struct {
 	*s3Store
 	holderID string
@@ -31,6 +31,8 @@ type lockedS3Store struct {
 	mutex sync.Mutex
 	// readETags holds the ETags of the checkpoint and the manifest. That of an absent file is empty.
 	readETags map[string]string
+	// expectedETags holds those of the last read or write.
+	expectedETags map[string]string
 }
 
 func (s *s3Store) runAsOnlyWriter(write func(Store) error) error {
@@ -52,7 +54,7 @@ func (s *s3Store) runAsOnlyWriter(write func(Store) error) error {
 	return write(&lockedS3Store{
 		s3Store:  s.withWriteCheck(func() error { return lock.checkLock(lockTimeout) }),
 		remover:  s.withWriteCheck(func() error { return lock.checkLock(lockValidity) }),
-		holderID: lock.holderID, readETags: map[string]string{},
+		holderID: lock.holderID, readETags: map[string]string{}, expectedETags: map[string]string{},
 	})
 }
 
@@ -108,22 +110,21 @@ func (s *lockedS3Store) readRepairableFile(path string) ([]byte, error) {
 // recordETag fails with ErrLocked if a successor may have written the version etag. A detach changes the manifest before
 // the cluster, and a round reads it before it attaches, so a paused writer cannot undo a detach, whatever its clock shows.
 func (s *lockedS3Store) recordETag(path, etag string) error {
-	if etag == s.getReadETag(path) {
-		return nil
-	}
-	if current, err := readLock(s.s3Store); err != nil || current.holderID != s.holderID {
-		return cmp.Or(err, ErrLocked)
+	if readETag, _ := s.getETags(path); etag != readETag {
+		if current, err := readLock(s.s3Store); err != nil || current.holderID != s.holderID {
+			return cmp.Or(err, ErrLocked)
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.readETags[path] = etag
+	s.readETags[path], s.expectedETags[path] = etag, etag
 	return nil
 }
 
-func (s *lockedS3Store) getReadETag(path string) string {
+func (s *lockedS3Store) getETags(path string) (readETag, expectedETag string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.readETags[path]
+	return s.readETags[path], s.expectedETags[path]
 }
 
 // WriteFile cancels no write of the manifest or of the record of its delay. The server may still store a
@@ -134,7 +135,14 @@ func (s *lockedS3Store) WriteFile(path string, content []byte) error {
 	if !isReplacedFile(path) {
 		return store.WriteFile(path, content)
 	}
-	return store.replaceObject(path, content, s.getReadETag(path))
+	_, expectedETag := s.getETags(path)
+	etag, err := store.replaceVersion(path, content, expectedETag)
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.expectedETags[path] = etag
+	}
+	return err
 }
 
 func (s *lockedS3Store) RemoveAll(path string) error { return s.remover.RemoveAll(path) }

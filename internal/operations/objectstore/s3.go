@@ -156,30 +156,37 @@ func (s *s3Store) readObject(filePath string) (content []byte, info minio.Object
 }
 
 func (s *s3Store) WriteFile(filePath string, content []byte) error {
-	return s.writeObject(filePath, content, minio.PutObjectOptions{})
+	_, err := s.writeObject(filePath, content, minio.PutObjectOptions{})
+	return err
 }
 
 // replaceObject fails with errChanged unless filePath has expectedETag or, if that is empty, is absent.
 func (s *s3Store) replaceObject(filePath string, content []byte, expectedETag string) error {
+	_, err := s.replaceVersion(filePath, content, expectedETag)
+	return err
+}
+
+// replaceVersion is replaceObject that returns the ETag of content.
+func (s *s3Store) replaceVersion(filePath string, content []byte, expectedETag string) (etag string, _ error) {
 	var options minio.PutObjectOptions
 	if expectedETag == "" {
 		options.SetMatchETagExcept("*")
 	} else {
 		options.SetMatchETag(expectedETag)
 	}
-	err := s.writeObject(filePath, content, options)
+	etag, err := s.writeObject(filePath, content, options)
 	if errors.Is(err, fs.ErrNotExist) { // The answer of S3 to If-Match for a deleted file.
-		return fmt.Errorf("write %s/%s: %w", s, filePath, errChanged)
+		return "", fmt.Errorf("write %s/%s: %w", s, filePath, errChanged)
 	}
 	if !errors.Is(err, errChanged) {
-		return err
+		return etag, err
 	}
 	// A write whose response is lost is repeated, and the repetition conflicts with the original.
-	stored, readErr := s.ReadFile(filePath)
+	stored, info, readErr := s.readObject(filePath)
 	if errors.Is(readErr, fs.ErrNotExist) || readErr == nil && !bytes.Equal(stored, content) {
-		return err
+		return "", err
 	}
-	return readErr
+	return info.ETag, readErr
 }
 
 func (s *s3Store) CreateFile(filePath string, content []byte) error {
@@ -194,16 +201,18 @@ func (s *s3Store) GetLocationID() (string, error) {
 	return path.Join(s.client.EndpointURL().Host, s.bucket, s.prefix), nil
 }
 
-func (s *s3Store) writeObject(filePath string, content []byte, options minio.PutObjectOptions) error {
+func (s *s3Store) writeObject(filePath string, content []byte, options minio.PutObjectOptions) (etag string, err error) {
 	// A bucket with a default retention refuses a write without a checksum.
 	options.DisableMultipart, options.SendContentMd5 = true, true
 	if filePath == tiles.CheckpointPath { // The headers that tlog-tiles specifies. The default type is that of a tile.
 		options.ContentType, options.CacheControl = "text/plain; charset=utf-8", "no-cache"
 	}
-	return s.sendWithRetries(operationWrite, filePath, func(ctx context.Context, key string) error {
-		_, err := s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(content), int64(len(content)), options)
+	err = s.sendWithRetries(operationWrite, filePath, func(ctx context.Context, key string) error {
+		info, err := s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(content), int64(len(content)), options)
+		etag = info.ETag
 		return err
 	})
+	return etag, err
 }
 
 // RemoveAll makes one attempt, and keeps the files if that fails. No reader depends on a removal, so it must not delay a writer.
