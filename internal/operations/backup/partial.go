@@ -19,22 +19,25 @@ import (
 
 // beginPartialBackup does nothing once the backup has had a round. It stores Base before the first file of the
 // export, so no manifest takes that export for a whole one.
-func (w *Writer) beginPartialBackup(next *backupformat.Manifest, encodedBase []byte) error {
-	if len(encodedBase) == 0 || next.Timestamp != 0 {
+func (w *Writer) beginPartialBackup(next *backupformat.Manifest) error {
+	export := w.shared.baseExport.Load()
+	if !w.shared.lacksHistory.Load() || next.Timestamp != 0 {
 		return nil
-	}
-	export, err := backupformat.DecodeBaseExport(encodedBase)
-	if err != nil {
-		return err
 	}
 	next.Base = export.Base
 	next.UpdateFormat()
-	if err := w.manifests.writeManifest(next); err != nil {
-		return err
-	}
-	if _, err = w.Store.ReadFile(tiles.CheckpointPath); errors.Is(err, fs.ErrNotExist) {
+	return w.manifests.writeManifest(next)
+}
+
+// writeBaseExport begins the export of a partial backup, unless that has a checkpoint.
+func (w *Writer) writeBaseExport() error {
+	_, err := w.Store.ReadFile(tiles.CheckpointPath)
+	if export := w.shared.baseExport.Load(); errors.Is(err, fs.ErrNotExist) && export != nil {
 		w.Logger.Warn("the backup is partial until the cluster has its history: keep the backup from which the cluster was restored", "base_tree_size", export.TreeSize)
 		return export.WriteToStore(w.Store)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // The cluster has its history, so the export begins with the first record.
 	}
 	return err
 }
@@ -82,8 +85,8 @@ func (s *scan) completeBackup(ctx context.Context) (ScanStep, error) {
 var errForeignBundles = errors.New("the records that the cluster has for the history are not those of the checkpoint; run `kalden audit`")
 
 // checkCopiedBundles compares the top tiles of the first bundleCount bundles with the partial tiles, which the rounds verify.
-func (s *scan) checkCopiedBundles(bundleCount uint64) error {
-	export, err := tiles.OpenSnapshot(s.Store, s.RootKey)
+func (o *Options) checkCopiedBundles(bundleCount uint64) error {
+	export, err := tiles.OpenSnapshot(o.Store, o.RootKey)
 	var verified tiles.Builder
 	if err == nil {
 		err = verified.LoadBundles(export, export.Checkpoint.TreeSize, bundleCount)

@@ -116,9 +116,9 @@ func (s *stepReader) repairTile(ctx context.Context, tile tiles.Tile) ([]tlog.Ha
 		return nil, err
 	}
 	hashes := make([]tlog.Hash, tile.Width)
-	err = s.runForEach(ctx, 0, uint64(tile.Width), func(offset uint64) error {
+	err = s.runForEach(ctx, uint64(s.copyBaseHashes(hashes, tile)), uint64(tile.Width), func(offset uint64) error {
 		child := getChildTile(tile, offset)
-		// A partial backup lacks the children that end by its base.
+		// A partial backup lacks the children that end by its base. Without baseExport, they are checked once they are copied.
 		if (child.Index+1)<<(tile.Level*evidence.BundleHeight) <= s.baseTreeSize && len(stored) == tile.Width*tlog.HashSize {
 			hashes[offset] = tlog.Hash(stored[offset*tlog.HashSize:])
 			return nil
@@ -134,6 +134,47 @@ func (s *stepReader) repairTile(ctx context.Context, tile tiles.Tile) ([]tlog.Ha
 		return nil, err
 	}
 	return hashes, s.replaceIfDifferent(tile, stored, tiles.EncodeHashes(hashes))
+}
+
+// copyBaseHashes sets the first hashes of tile, which cover records before the base, and returns their count.
+func (s *stepReader) copyBaseHashes(hashes []tlog.Hash, tile tiles.Tile) (hashCount int) {
+	if s.baseExport == nil {
+		return 0
+	}
+	for index, baseTile := range tiles.ListPartialTiles(s.baseExport.TreeSize) {
+		if baseTile.Level == tile.Level && baseTile.Index == tile.Index {
+			for content := s.baseExport.PartialTiles[index]; len(content) >= tlog.HashSize && hashCount < len(hashes); hashCount++ {
+				hashes[hashCount], content = tlog.Hash(content), content[tlog.HashSize:]
+			}
+		}
+	}
+	return hashCount
+}
+
+// repairAdoptedBundles checks the bundles of an export of treeSize records that the first round of a manifest has found. That export may
+// be partial, and the records of its lost files may be gone with the previous manifest. After an error, the next call continues.
+func (w *Writer) repairAdoptedBundles(ctx context.Context, base backupformat.Base, treeSize uint64) error {
+	bundleCount := treeSize / evidence.BundleSize
+	if w.adoptedBundleCount = max(w.adoptedBundleCount, base.TreeSize/evidence.BundleSize); w.adoptedBundleCount >= bundleCount {
+		return nil
+	}
+	w.Logger.Warn("no manifest covers the records at this location, so they are checked before the first round ends", "tree_size", treeSize)
+	reader := &stepReader{Store: w.Store, options: &w.Options, markLost: func(string) {}, baseTreeSize: base.TreeSize, baseExport: w.shared.baseExport.Load()}
+	for w.adoptedBundleCount < bundleCount {
+		endBundle := getStepEndBundle(w.adoptedBundleCount, bundleCount)
+		if err := reader.repairBundles(ctx, w.adoptedBundleCount, endBundle); err != nil {
+			return fmt.Errorf("check the records that no manifest covers: %w", err)
+		}
+		w.adoptedBundleCount = endBundle
+	}
+	if base.TreeSize != 0 {
+		return nil
+	}
+	err := w.checkCopiedBundles(bundleCount)
+	if err != nil {
+		w.adoptedBundleCount = 0
+	}
+	return err
 }
 
 // repairCheckpoint returns the checkpoint of the export. It replaces a lost one by that of the manifest, unless that is empty.
@@ -163,7 +204,7 @@ func (w *Writer) repairPartialTiles(ctx context.Context, checkpoint evidence.Che
 		return false, nil
 	}
 	// The loss itself fails every round until it is repaired.
-	s := &stepReader{Store: w.Store, options: &w.Options, markLost: func(string) {}}
+	s := &stepReader{Store: w.Store, options: &w.Options, markLost: func(string) {}, baseExport: w.shared.baseExport.Load()}
 	for _, tile := range tiles.ListPartialTiles(checkpoint.TreeSize) {
 		if _, err := s.repairTile(ctx, tile); err != nil {
 			return false, err

@@ -55,6 +55,8 @@ type stepReader struct {
 	hasReadLostPath atomic.Bool
 	// baseTreeSize is that of backupformat.Base.
 	baseTreeSize uint64
+	// baseExport is that of sharedState.
+	baseExport *backupformat.BaseExport
 }
 
 func (s *stepReader) ReadFile(path string) ([]byte, error) {
@@ -106,7 +108,7 @@ func (s *scan) checkNextFiles(ctx context.Context, stored *backupformat.Manifest
 	if stored == nil || stored.GetRecoveryPoint() == 0 || previous.needsRound() {
 		return ScanStep{}, errScanWaits
 	}
-	reader := &stepReader{Store: s.Store, options: s.Options, lostPath: s.shared.getLostPath(), baseTreeSize: stored.Base.TreeSize}
+	reader := &stepReader{Store: s.Store, options: s.Options, lostPath: s.shared.getLostPath(), baseTreeSize: stored.Base.TreeSize, baseExport: s.shared.baseExport.Load()}
 	result := &scanResult{progress: previous.progress}
 	if err := s.storeScanPosition(stored.BackupID, previous.progress); err != nil {
 		return ScanStep{}, err

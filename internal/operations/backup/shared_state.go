@@ -38,6 +38,8 @@ type sharedState struct {
 	canAttest atomic.Bool
 	// lacksHistory reports that it has a Base.
 	lacksHistory atomic.Bool
+	// baseExport is the last Base that any response had, or nil.
+	baseExport atomic.Pointer[backupformat.BaseExport]
 	// manifestStepCount is the scan's StepCount in the last manifest that this writer has stored.
 	manifestStepCount atomic.Uint64
 
@@ -49,6 +51,18 @@ type sharedState struct {
 	lostPath string
 	// Nothing is confirmed before the scan has reached requiredStepCount.
 	requiredStepCount uint64
+}
+
+func (s *sharedState) observeBase(encodedBase []byte) error {
+	if len(encodedBase) > 0 {
+		export, err := backupformat.DecodeBaseExport(encodedBase)
+		if err != nil {
+			return err
+		}
+		s.baseExport.Store(&export)
+	}
+	s.lacksHistory.Store(len(encodedBase) > 0)
+	return nil
 }
 
 func (s *sharedState) setRequiredStepCount(stepCount uint64) {

@@ -59,6 +59,8 @@ type Writer struct {
 	firstTimestamp uint64
 	// changeTimestamp is that of the last round that had something to store, or of the first.
 	changeTimestamp uint64
+	// adoptedBundleCount is the position of repairAdoptedBundles.
+	adoptedBundleCount uint64
 }
 
 // NewWriter does no I/O.
@@ -121,16 +123,19 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	w.shared.canAttest.Store(prepared.CanAttest)
 	w.snapshotExchange.observeResponse(prepared)
 	w.updateCatalog(ctx, &next, prepared.RevokedKeyIds)
-	w.shared.lacksHistory.Store(len(prepared.Base) > 0)
+	if err := w.shared.observeBase(prepared.Base); err != nil {
+		return backupformat.Status{}, err
+	}
 	if err := w.updateAttachment(&next, locationID); err != nil {
 		return backupformat.Status{}, err
 	}
 	if err := w.checkNotStale(&next, prepared); err != nil {
 		return backupformat.Status{}, err
 	}
-	if err := w.beginPartialBackup(&next, prepared.Base); err != nil {
+	if err := w.beginPartialBackup(&next); err != nil {
 		return backupformat.Status{}, err
 	}
+	isFirstRound := next.Timestamp == 0
 	scanned := w.shared.getScanResult()
 	if err := w.copySegments(ctx, &next, prepared, scanned); err != nil {
 		return backupformat.Status{}, err
@@ -146,7 +151,11 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	next.UpdateFormat()
 	if next.Scan = scanned.progress; w.planWrite(&stored, &next, options) || !w.manifests.isManifestDurable {
 		next.Clock = clock
-		if err := w.exportLog(ctx, stored.SignedCheckpoint, next.SignedCheckpoint); err != nil {
+		adopted, err := w.exportLog(ctx, stored.SignedCheckpoint, &next)
+		if err == nil && isFirstRound {
+			err = w.repairAdoptedBundles(ctx, next.Base, adopted.PreviousTreeSize)
+		}
+		if err != nil {
 			return backupformat.Status{}, err
 		}
 		if err := w.checkOwner(&next, prepared, true); err != nil {
@@ -232,22 +241,24 @@ func (w *Writer) copySegments(ctx context.Context, next *backupformat.Manifest, 
 	return nil
 }
 
-// exportLog extends the export. previousCheckpoint is that of the stored manifest, or empty.
-func (w *Writer) exportLog(ctx context.Context, previousCheckpoint, signedCheckpoint string) error {
+// exportLog extends the export to the checkpoint of next. previousCheckpoint is that of the stored manifest, or empty.
+func (w *Writer) exportLog(ctx context.Context, previousCheckpoint string, next *backupformat.Manifest) (result tiles.ExportResult, _ error) {
 	previous, err := w.repairCheckpoint(previousCheckpoint)
-	if err != nil {
-		return err
+	if err == nil && previous.TreeSize == 0 && next.Base.Timestamp != 0 {
+		err = w.writeBaseExport()
 	}
-	options := tiles.ExportOptions{RootKey: w.RootKey, SignedCheckpoint: []byte(signedCheckpoint), FetchLeaves: w.fetchNewLeaves}
+	if err != nil {
+		return result, err
+	}
+	options := tiles.ExportOptions{RootKey: w.RootKey, SignedCheckpoint: []byte(next.SignedCheckpoint), FetchLeaves: w.fetchNewLeaves}
 	options.WorkerCount, options.FetchBundleCount = cmp.Or(w.ExportWorkerCount, w.WorkerCount), w.FetchBundleCount
-	if _, err = tiles.Export(ctx, w.Store, options); err == nil {
-		return nil
+	if result, err = tiles.Export(ctx, w.Store, options); err == nil {
+		return result, nil
 	}
 	if isRepaired, repairErr := w.repairPartialTiles(ctx, previous); !isRepaired {
-		return errors.Join(err, repairErr)
+		return result, errors.Join(err, repairErr)
 	}
-	_, err = tiles.Export(ctx, w.Store, options)
-	return err
+	return tiles.Export(ctx, w.Store, options)
 }
 
 func (w *Writer) fetchNewLeaves(ctx context.Context, startIndex uint64, count int) ([][]byte, error) {
