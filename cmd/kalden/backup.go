@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,9 +49,22 @@ func bindStoreFlags(command *cobra.Command, options *objectstore.S3Options) func
 	command.Flags().StringVar(&options.Region, "s3-region", "", "region of the bucket (default: that of an AWS endpoint, or us-east-1)")
 	command.Long += "\n\n" + backupLocationHelp
 	return func(location string) (objectstore.Store, error) {
+		if options.Endpoint+options.Region != "" && !hasS3Location(command, location) {
+			return nil, fmt.Errorf("location=%q is not s3://BUCKET/PREFIX, but --s3-endpoint=%q and --s3-region=%q apply only to such a location; omit them for a directory",
+				location, options.Endpoint, options.Region)
+		}
 		options.Logger = slog.New(slog.NewJSONHandler(standardError, nil))
 		return objectstore.Open(command.Context(), location, *options)
 	}
+}
+
+// hasS3Location also considers the command's other location, because only one of a partial backup and its base may be on S3.
+func hasS3Location(command *cobra.Command, location string) bool {
+	locations := append([]string{location}, command.Flags().Args()...)
+	if base := command.Flag("base-backup"); base != nil {
+		locations = append(locations, base.Value.String())
+	}
+	return slices.ContainsFunc(locations, func(candidate string) bool { return strings.HasPrefix(candidate, objectstore.S3Prefix) })
 }
 
 // runAsOnlyWriter calls write with the store at location, which it locks.

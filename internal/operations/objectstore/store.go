@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -57,16 +58,25 @@ type Clock interface {
 // Open returns the store at location, which is a directory or s3://BUCKET[/PREFIX]. It does no
 // I/O. The calls of an S3 store end when ctx does.
 func Open(ctx context.Context, location string, options S3Options) (Store, error) {
-	scheme, rest, hasScheme := strings.Cut(location, "://")
+	rest, isS3 := strings.CutPrefix(location, S3Prefix)
 	bucket, prefix, _ := strings.Cut(rest, "/")
 	switch {
-	case location != "" && !hasScheme:
+	case location != "" && !ResemblesURL(location):
 		return directoryStore{tiles.Directory(location)}, nil
-	case scheme != "s3" || bucket == "":
-		return nil, fmt.Errorf("location=%q is neither a directory nor s3://BUCKET/PREFIX", location)
+	case !isS3 || bucket == "":
+		return nil, fmt.Errorf("location=%q is neither a directory nor s3://BUCKET/PREFIX; a directory whose name resembles a URL needs the prefix ./", location)
 	}
 	return openS3Store(ctx, bucket, prefix, options)
 }
+
+// S3Prefix begins every location that is not a directory.
+const S3Prefix = "s3://"
+
+// urlPattern also matches a URL whose slashes a path function has merged or removed.
+var urlPattern = regexp.MustCompile(`(?i)^\s*(s3:|[a-z][a-z0-9+.-]*:/)|://`)
+
+// ResemblesURL reports whether the author of location is unlikely to mean a directory.
+func ResemblesURL(location string) bool { return urlPattern.MatchString(location) }
 
 // RunAsOnlyWriter locks store, a result of Open, and calls write with the store to use meanwhile.
 func RunAsOnlyWriter(store Store, write func(Store) error) error {
