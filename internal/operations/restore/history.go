@@ -78,12 +78,13 @@ type historyAttacher struct {
 	tailCount     int
 	sender        *historySender
 	workDirectory string
+	damage        historyDamage
 }
 
 // AttachHistory gives a running cluster the history that its restore from a snapshot has omitted. It replays each interval between two
 // snapshots by itself, newest first, and skips what the ranges have. It keeps no state, so any number of calls may run or be killed.
 func AttachHistory(ctx context.Context, options HistoryOptions) (_ *kaldenv1.HistoryStatus, err error) {
-	a := &historyAttacher{HistoryOptions: options, sender: newHistorySender(&options)}
+	a := &historyAttacher{HistoryOptions: options, sender: newHistorySender(&options), damage: historyDamage{lostBoundaries: map[int]bool{}}}
 	described, err := callWithRetries(ctx, a.sender, a.Service.GetHistory, &kaldenv1.GetHistoryRequest{})
 	if err == nil {
 		a.tailCount, err = int(described.TailCount), a.openBackup(described.Origin)
@@ -97,7 +98,7 @@ func AttachHistory(ctx context.Context, options HistoryOptions) (_ *kaldenv1.His
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(a.workDirectory), lock.Close()) }()
 	a.reportStatus(described.Status)
-	// A further pass finds the pages that a range has lost meanwhile.
+	// A further pass finds the pages that a range has lost meanwhile, and avoids the damaged files that the previous one has found.
 	for hasAttached := true; hasAttached; {
 		if hasAttached, err = a.runPass(ctx); err != nil {
 			return nil, err
@@ -136,16 +137,10 @@ func (a *historyAttacher) openBackup(encodedOrigin []byte) (err error) {
 	if err := cmp.Or(json.Unmarshal(encodedOrigin, &a.origin), a.backup.readManifest()); err != nil {
 		return err
 	}
-	var signedCatalog []byte
-	if a.snapshots, signedCatalog, err = a.backup.openSnapshots(); err != nil {
+	// The origin names the snapshots by their hashes, so no catalog is read. Those that this copy of the backup does not keep count as lost.
+	if a.snapshots, _, err = a.backup.openSnapshots(); err != nil {
 		return err
 	}
-	catalog, err := a.snapshots.OpenCatalog(signedCatalog)
-	if err != nil {
-		return err
-	}
-	// Another copy of the backup, or a later state of a rehearsal's, may keep fewer snapshots.
-	a.origin.Snapshots = slices.DeleteFunc(a.origin.Snapshots, func(entry statesnapshot.Entry) bool { return !slices.Contains(catalog.Entries, entry) })
 	if treeSize := a.backup.manifest.TreeSize; treeSize < a.origin.End.TreeSize || a.backup.manifest.Timestamp < a.origin.End.Timestamp {
 		return fmt.Errorf("backup %q ends after %d records, before the snapshot with tree_size=%d from which the cluster was restored", a.Store, treeSize, a.origin.End.TreeSize)
 	}
@@ -166,23 +161,24 @@ func (a *historyAttacher) getBoundary(number int) sealer.SnapshotPosition {
 }
 
 func (a *historyAttacher) runPass(ctx context.Context) (hasAttached bool, _ error) {
+	if err := a.rebuildHashTiles(ctx); err != nil {
+		return false, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(a.WorkerCount)
-	wasLacking := make([]bool, len(a.origin.Snapshots)+1)
-	for number := range slices.Backward(wasLacking) {
-		if number%a.ShardCount != a.ShardIndex {
-			continue
-		}
+	intervals := a.listIntervals()
+	wasLacking := make([]bool, len(intervals))
+	for index, numbers := range slices.Backward(intervals) {
 		group.Go(func() (err error) {
-			start, end := a.getBoundary(number), a.getBoundary(number+1)
+			start, end := a.getBoundary(numbers.startNumber), a.getBoundary(numbers.endNumber)
 			interval := mvcc.HistoryInterval{Low: start.Timestamp, High: end.Timestamp}
-			if wasLacking[number], err = a.sender.isLacking(ctx, interval); wasLacking[number] {
-				err = a.attachInterval(ctx, number, interval)
+			if wasLacking[index], err = a.sender.isLacking(ctx, interval); wasLacking[index] {
+				err = a.attachInterval(ctx, numbers, interval)
 			}
 			if err == nil {
 				err = a.confirmRecords(ctx, start.TreeSize, end.TreeSize)
 			}
-			if err != nil {
+			if err != nil && !errors.Is(err, errNextPass) {
 				return fmt.Errorf("records %d to %d: %w", start.TreeSize, end.TreeSize-1, err)
 			}
 			return nil
@@ -201,16 +197,16 @@ func (a *historyAttacher) confirmRecords(ctx context.Context, startIndex, endInd
 }
 
 // attachInterval sends no row before it has verified all.
-func (a *historyAttacher) attachInterval(ctx context.Context, number int, interval mvcc.HistoryInterval) (err error) {
-	directory := filepath.Join(a.workDirectory, fmt.Sprint("interval-", number))
+func (a *historyAttacher) attachInterval(ctx context.Context, numbers historyInterval, interval mvcc.HistoryInterval) (err error) {
+	directory := filepath.Join(a.workDirectory, fmt.Sprint("interval-", numbers.startNumber))
 	staged, err := logapply.OpenStaging(vfs.Default, directory, a.MemoryBytes/int64(a.WorkerCount), a.Fail)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, staged.CloseEngine(), os.RemoveAll(directory)) }()
-	start, end, err := a.openBoundaries(ctx, number)
+	start, end, err := a.openBoundaries(ctx, numbers)
 	if err == nil {
-		err = a.replayInterval(ctx, start, end, staged)
+		err = a.replayInterval(ctx, numbers.startNumber, start, end, staged)
 	}
 	if err == nil {
 		err = staged.ArchiveTables(ctx, end.Timestamp, selectHotTables)
@@ -224,33 +220,33 @@ func (a *historyAttacher) attachInterval(ctx context.Context, number int, interv
 	return a.sender.sendRows(ctx, interval, staged)
 }
 
-func (a *historyAttacher) openBoundaries(ctx context.Context, number int) (start *statesnapshot.Snapshot, end intervalEnd, err error) {
-	if start, end = a.snapshots.NewEmptySnapshot(), a.origin.End; number > 0 {
-		start, err = a.snapshots.OpenSnapshot(ctx, a.origin.Snapshots[number-1])
+func (a *historyAttacher) openBoundaries(ctx context.Context, numbers historyInterval) (start *statesnapshot.Snapshot, end intervalEnd, err error) {
+	if start, end = a.snapshots.NewEmptySnapshot(), a.origin.End; numbers.startNumber > 0 {
+		start, err = a.snapshots.OpenSnapshot(ctx, a.origin.Snapshots[numbers.startNumber-1])
 	}
-	if err != nil || number == len(a.origin.Snapshots) {
-		return start, end, err
+	if err != nil || numbers.endNumber > len(a.origin.Snapshots) {
+		return start, end, a.recordReadError(ctx, numbers.startNumber, err)
 	}
-	next, err := a.snapshots.OpenSnapshot(ctx, a.origin.Snapshots[number])
+	next, err := a.snapshots.OpenSnapshot(ctx, a.origin.Snapshots[numbers.endNumber-1])
 	if err != nil {
-		return nil, end, err
+		return nil, end, a.recordReadError(ctx, numbers.endNumber, err)
 	}
 	return start, newIntervalEnd(next), nil
 }
 
 // replayInterval checks no signature and no rule, because the signed snapshot at end has the hash of records that passed both.
-func (a *historyAttacher) replayInterval(ctx context.Context, start *statesnapshot.Snapshot, end intervalEnd, staged *logapply.Staging) error {
+func (a *historyAttacher) replayInterval(ctx context.Context, startNumber int, start *statesnapshot.Snapshot, end intervalEnd, staged *logapply.Staging) error {
 	reached := newIntervalEnd(start)
 	if reached.TreeSize > 0 {
 		if err := newSeeder(start, staged, a.tailCount).seedState(ctx); err != nil {
-			return err
+			return a.recordReadError(ctx, startNumber, err)
 		}
 	}
 	replay, startBundle := logReplay{export: a.backup.export, tailCount: a.tailCount, snapshot: reached.SnapshotPosition}, reached.TreeSize/evidence.BundleSize
 	staged.SetJournalOffset(startBundle)
 	tree, err := replay.replayRecords(ctx, startBundle, end.TreeSize, func(records *logapply.RecordBatch, _ uint64) error { return staged.ApplyBatch(&records.Writes) })
 	if err != nil {
-		return err
+		return a.recordReadError(ctx, startNumber, err)
 	}
 	requests := source{VerifyOptions: a.VerifyOptions, manifest: a.backup.manifest}
 	requests.manifest.Unsealed = backupformat.UnsealedOutcomes{}
