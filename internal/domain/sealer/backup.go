@@ -77,10 +77,14 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 
 // ReadBackupLeaves reads sealed records, released or not.
 func (s *Sealer) ReadBackupLeaves(task *eventloop.Task, request *kaldenv1.ReadBackupLeavesRequest, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
+	return s.readBackupLeaves(task, s.options.Transactions.GetBackgroundClient, request, deadline)
+}
+
+func (s *Sealer) readBackupLeaves(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ReadBackupLeavesRequest, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
 	if request.Count == 0 || request.Count > maxBackupLeafCount {
 		return nil, fmt.Errorf("%w: count=%d is not between 1 and %d", ErrInvalidArgument, request.Count, maxBackupLeafCount)
 	}
-	page, err := s.ReadLeaves(task, request.StartIndex, int(request.Count), deadline)
+	page, err := s.readLeafPage(task, getClient, request.StartIndex, int(request.Count), deadline)
 	return &kaldenv1.ReadBackupLeavesResponse{Leaves: page.Leaves}, err
 }
 
@@ -90,6 +94,12 @@ func (s *Sealer) ReadBackupLeaves(task *eventloop.Task, request *kaldenv1.ReadBa
 func (s *Sealer) ScanUncommittedRequests(
 	task *eventloop.Task, request *kaldenv1.ScanUncommittedRequestsRequest, deadline time.Duration,
 ) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
+	return s.scanUncommittedRequests(task, s.options.Transactions.GetBackgroundClient, request, deadline)
+}
+
+func (s *Sealer) scanUncommittedRequests(
+	task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUncommittedRequestsRequest, deadline time.Duration,
+) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
 	if request.MaxTimestamp < max(request.MinTimestamp, 1) {
 		return nil, fmt.Errorf("%w: max_timestamp=%d is zero or below min_timestamp=%d", ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp)
 	}
@@ -98,10 +108,10 @@ func (s *Sealer) ScanUncommittedRequests(
 	}
 	uncommittedFrom := cmp.Or(s.head.UncommittedFrom, math.MaxUint64)
 	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: max(request.MinTimestamp, 1), Timestamp: request.MaxTimestamp}
-	scanTable, response := s.options.Transactions.GetBackgroundClient().ScanUncommitted, &kaldenv1.ScanUncommittedRequestsResponse{}
+	scanTable, response := getClient().ScanUncommitted, &kaldenv1.ScanUncommittedRequestsResponse{}
 	isByDigest := scan.MinTimestamp < uncommittedFrom && (len(scan.StartKey) == 0 || keyspace.GetTable(scan.StartKey) == keyspace.TableRequest)
 	if isByDigest {
-		scanTable, scan.Timestamp = s.options.Transactions.GetBackgroundClient().ScanUncommittedByDigest, min(scan.Timestamp, uncommittedFrom-1)
+		scanTable, scan.Timestamp = getClient().ScanUncommittedByDigest, min(scan.Timestamp, uncommittedFrom-1)
 		response.NextPageToken = keyspace.TableEvidence.GetStartKey()
 	} else if err := validateEvidenceToken(scan); err != nil {
 		return nil, err
@@ -123,7 +133,11 @@ func (s *Sealer) ScanUncommittedRequests(
 
 // ScanUnsealed reads a page of the outcomes that the sealer may not have reached.
 func (s *Sealer) ScanUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
-	page, err := s.readAttempts(task, request, deadline)
+	return s.scanUnsealed(task, s.options.Transactions.GetBackgroundClient, request, deadline)
+}
+
+func (s *Sealer) scanUnsealed(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+	page, err := s.readAttempts(task, getClient, request, deadline)
 	response := &kaldenv1.ScanUnsealedResponse{ListsInferred: true}
 	if err == nil && len(request.UndecidedTimestamps) > 0 {
 		err = s.decideByAccounts(task, page.Items, response, deadline)
@@ -147,7 +161,7 @@ func (s *Sealer) ScanUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnseal
 	return response, err
 }
 
-func (s *Sealer) readAttempts(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (page txn.Page[mvcc.AttemptRow], err error) {
+func (s *Sealer) readAttempts(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (page txn.Page[mvcc.AttemptRow], err error) {
 	if request.DiscardsOutcomes {
 		return page, nil
 	}
@@ -171,7 +185,7 @@ func (s *Sealer) readAttempts(task *eventloop.Task, request *kaldenv1.ScanUnseal
 		return page, err
 	}
 	return eventloop.Await(task, func(done func(txn.Page[mvcc.AttemptRow], error)) {
-		s.options.Transactions.GetBackgroundClient().ScanAttempts(scan, deadline, done)
+		getClient().ScanAttempts(scan, deadline, done)
 	})
 }
 

@@ -60,11 +60,15 @@ type LeafPage struct {
 // ReadLeaves returns at most count consecutive leaves from startIndex on. The page is empty
 // only if startIndex is the size of the newest tree.
 func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, deadline time.Duration) (LeafPage, error) {
+	return s.readLeafPage(task, s.options.Transactions.GetBackgroundClient, startIndex, count, deadline)
+}
+
+func (s *Sealer) readLeafPage(task *eventloop.Task, getClient clientGetter, startIndex uint64, count int, deadline time.Duration) (LeafPage, error) {
 	reader, err := s.newLogReader(task, startIndex+uint64(count), deadline)
 	if err != nil {
 		return LeafPage{}, err
 	}
-	reader.transactions = reader.transactions.GetBackgroundClient()
+	reader.transactions = getClient()
 	treeSize := reader.head.Tree.Size
 	if startIndex > treeSize {
 		return LeafPage{}, fmt.Errorf("%w: start_index=%d exceeds tree_size=%d", ErrInvalidArgument, startIndex, treeSize)

@@ -10,9 +10,12 @@ import (
 	"log/slog"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 )
@@ -135,9 +138,13 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	if err := w.beginPartialBackup(&next); err != nil {
 		return backupformat.Status{}, err
 	}
-	isFirstRound := next.Timestamp == 0
+	// The first round copies the whole history, and yields to transfers. All later ones have to keep up with them.
+	isFirstRound, copyContext := next.Timestamp == 0, ctx
+	if !isFirstRound {
+		copyContext = metadata.AppendToOutgoingContext(ctx, sealer.UnpacedBackupHeader, "true")
+	}
 	scanned := w.shared.getScanResult()
-	if err := w.copySegments(ctx, &next, prepared, scanned); err != nil {
+	if err := w.copySegments(copyContext, &next, prepared, scanned); err != nil {
 		return backupformat.Status{}, err
 	}
 	if len(prepared.Identities) > 0 {
@@ -151,7 +158,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	next.UpdateFormat()
 	if next.Scan = scanned.progress; w.planWrite(&stored, &next, options) || !w.manifests.isManifestDurable {
 		next.Clock = clock
-		adopted, err := w.exportLog(ctx, stored.SignedCheckpoint, &next)
+		adopted, err := w.exportLog(copyContext, stored.SignedCheckpoint, &next)
 		if err == nil && isFirstRound {
 			err = w.repairAdoptedBundles(ctx, next.Base, adopted.PreviousTreeSize)
 		}

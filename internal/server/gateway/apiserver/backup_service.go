@@ -3,10 +3,14 @@ package apiserver
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -63,16 +67,23 @@ func (s *backupService) PrepareBackup(ctx context.Context, request *kaldenv1.Pre
 	return response, nil
 }
 
+func (s *backupService) selectReader(ctx context.Context) sealer.BackupReader {
+	if slices.Contains(metadata.ValueFromIncomingContext(ctx, sealer.UnpacedBackupHeader), "true") {
+		return sealer.UnpacedBackupReader{Sealer: s.core.Sealer}
+	}
+	return s.core.Sealer
+}
+
 func (s *backupService) ReadBackupLeaves(ctx context.Context, request *kaldenv1.ReadBackupLeavesRequest) (*kaldenv1.ReadBackupLeavesResponse, error) {
-	return readBackupPage(ctx, s, request, s.core.Sealer.ReadBackupLeaves)
+	return readBackupPage(ctx, s, request, s.selectReader(ctx).ReadBackupLeaves)
 }
 
 func (s *backupService) ScanUncommittedRequests(ctx context.Context, request *kaldenv1.ScanUncommittedRequestsRequest) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
-	return readBackupPage(ctx, s, request, s.core.Sealer.ScanUncommittedRequests)
+	return readBackupPage(ctx, s, request, s.selectReader(ctx).ScanUncommittedRequests)
 }
 
 func (s *backupService) ScanUnsealed(ctx context.Context, request *kaldenv1.ScanUnsealedRequest) (*kaldenv1.ScanUnsealedResponse, error) {
-	return readBackupPage(ctx, s, request, s.core.Sealer.ScanUnsealed)
+	return readBackupPage(ctx, s, request, s.selectReader(ctx).ScanUnsealed)
 }
 
 func (s *backupService) ConfirmBackup(ctx context.Context, request *kaldenv1.ConfirmBackupRequest) (*kaldenv1.ConfirmBackupResponse, error) {
