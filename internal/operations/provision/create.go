@@ -27,6 +27,9 @@ const AdminCredential = "admin"
 
 // Create writes the files of a new cluster. The directory must have no file of another one.
 func (l Layout) Create(topology Topology) error {
+	if err := checkNewGatewayHosts(topology.Gateways, nil); err != nil {
+		return err
+	}
 	return l.CreateWithContent(topology, Content{
 		RootKey: evidence.GenerateKey(),
 		WriteStore: func(dataDirectory string, manifest multiraft.Manifest) error {
@@ -51,7 +54,7 @@ type Content struct {
 	WriteStore func(dataDirectory string, manifest multiraft.Manifest) error
 }
 
-// Validate returns the error for which Create would refuse the topology.
+// Validate returns the error for which CreateWithContent would refuse the topology.
 func (t Topology) Validate() error {
 	_, err := PlanManifests(&t, nil, 0)
 	return err

@@ -29,6 +29,9 @@ type MemberChange struct {
 // ApplyChange returns the topology after change, or the reason why that is invalid. A replaced member keeps
 // its position, from which the forwarders are chosen.
 func (t Topology) ApplyChange(change MemberChange) (Topology, error) {
+	if err := checkNewGatewayHosts(change.Gateways, t.Gateways); err != nil {
+		return t, err
+	}
 	changeMembers := func(members, added []Member) (changed []Member) {
 		added = slices.Clone(added)
 		for _, member := range members {

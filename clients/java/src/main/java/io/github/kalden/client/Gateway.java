@@ -15,7 +15,7 @@ record Gateway(String url, ManagedChannel channel) {
   static Gateway connect(String url, Options options, Executor executor) throws IOException {
     URI uri = URI.create(url);
     if (!"https".equals(uri.getScheme()) || uri.getHost() == null || uri.getPath().length() > 1) {
-      throw new IllegalArgumentException("url=" + url + " must have the form https://host:port");
+      throw new IllegalArgumentException("url=" + url + " must have the form https://host:port, without an underscore in the host");
     }
     var tls = TlsChannelCredentials.newBuilder();
     if (options.caFile != null) {
