@@ -59,6 +59,7 @@ func newImportCommand() *cobra.Command {
 	flags.BoolVar(&options.AllowEqualRows, "allow-equal-rows", false, "post rows that equal earlier ones of the file or of another import once more (needs --import-id)")
 	flags.BoolVar(&options.JoinRows, "join-rows", false, "consecutive rows with the same id are the postings of one transfer")
 	flags.BoolVar(&options.AllowRepeatedIDs, "allow-repeated-ids", false, "accept separate transfers with the same id")
+	flags.BoolVar(&options.AllowRepeatedExternalIDs, "allow-repeated-external-ids", false, "accept a row with the external_id, accounts and amount of an earlier one, of the file or the ledger")
 	flags.StringVar(&options.ImportID, "import-id", "", "name under which the ledger remembers the rows (default: a hash of the first transfer)")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", time.Minute, "how long to repeat a call during an outage")
 	return command

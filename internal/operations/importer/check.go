@@ -173,6 +173,9 @@ func (i *importer) checkLedger(ctx context.Context) error {
 		if err == nil {
 			err = i.checkLaterTransfers(ctx)
 		}
+		if err == nil && len(i.faults) == 0 {
+			err = i.checkStoredExternalIDs(ctx)
+		}
 		if err != nil || len(i.faults) == 0 {
 			return err
 		}

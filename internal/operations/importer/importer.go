@@ -39,6 +39,8 @@ type Options struct {
 	AllowEqualRows bool
 	// AllowRepeatedIDs accepts separate transfers with the same id.
 	AllowRepeatedIDs bool
+	// AllowRepeatedExternalIDs accepts a posting with the external ID, accounts and amount of an earlier one, of the file or the ledger.
+	AllowRepeatedExternalIDs bool
 	// RetryTimeout is how long a call is repeated without progress.
 	RetryTimeout time.Duration
 	// OnProgress is called from any goroutine with the state of the current stage.
@@ -69,7 +71,8 @@ type importer struct {
 	// mutex guards faults and laterEntries.
 	mutex  sync.Mutex
 	faults []*LineError
-	// laterEntries has the transfer IDs of the entries that have the time of their account's first new row.
+	// laterEntries has the transfer IDs of the entries that a new row may repeat: those with the time of their
+	// account's first new row, and then those with an external ID of the file.
 	laterEntries map[entryHash][]uint64
 	// conflictingRequest is the write that needs new checks, because they may have missed an entry, or nil.
 	conflictingRequest *kaldenv1.ImportTransfersRequest

@@ -43,8 +43,11 @@ func hashEntries(transfer *kaldenv1.ImportedTransfer) map[string][]entryHash {
 	return hashes
 }
 
+// transferHasher returns the hashes of a transfer by account.
+type transferHasher func(*kaldenv1.ImportedTransfer) map[string][]entryHash
+
 // readEntryHashes adds the hashes that the transfers of entries have for accountID to transferIDs.
-func (i *importer) readEntryHashes(ctx context.Context, accountID string, entries []*kaldenv1.Entry, transferIDs map[entryHash][]uint64) error {
+func (i *importer) readEntryHashes(ctx context.Context, accountID string, entries []*kaldenv1.Entry, hashTransfer transferHasher, transferIDs map[entryHash][]uint64) error {
 	var mutex sync.Mutex
 	readers, ctx := errgroup.WithContext(ctx)
 	for _, entry := range entries {
@@ -53,8 +56,8 @@ func (i *importer) readEntryHashes(ctx context.Context, accountID string, entrie
 			if err != nil {
 				return err
 			}
-			hashes := hashEntries(&kaldenv1.ImportedTransfer{
-				Postings: transfer.Postings, Reference: transfer.Reference, ValueDate: transfer.ValueDate, OriginalTime: transfer.OriginalTime,
+			hashes := hashTransfer(&kaldenv1.ImportedTransfer{
+				Postings: transfer.Postings, Reference: transfer.Reference, ValueDate: transfer.ValueDate, OriginalTime: transfer.OriginalTime, ExternalId: transfer.ExternalId,
 			})
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -66,6 +69,14 @@ func (i *importer) readEntryHashes(ctx context.Context, accountID string, entrie
 		readers.Go(func() error { return i.retryCall(ctx, readHashes) })
 	}
 	return readers.Wait()
+}
+
+func (i *importer) readEntryPage(ctx context.Context, request *kaldenv1.ListEntriesRequest) (page *kaldenv1.ListEntriesResponse, err error) {
+	err = i.retryCall(ctx, func(ctx context.Context) (err error) {
+		page, err = i.Ledger.ListEntries(ctx, request)
+		return err
+	})
+	return page, err
 }
 
 // isSameSecond compares two results of ledger.FormatTime. An empty text is in no second.
@@ -90,11 +101,7 @@ func (i *importer) collectLaterEntries(ctx context.Context, checked *account, li
 	collected := map[entryHash][]uint64{}
 	firstTime, latestEntry := ledger.FormatTime(checked.firstTime), lastEntry
 	for hasMore := true; hasMore; {
-		var page *kaldenv1.ListEntriesResponse
-		err := i.retryCall(ctx, func(ctx context.Context) (err error) {
-			page, err = i.Ledger.ListEntries(ctx, request)
-			return err
-		})
+		page, err := i.readEntryPage(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -112,7 +119,7 @@ func (i *importer) collectLaterEntries(ctx context.Context, checked *account, li
 				sameTimeEntries = append(sameTimeEntries, entry)
 			}
 		}
-		if err := i.readEntryHashes(ctx, accountID, sameTimeEntries, collected); err != nil {
+		if err := i.readEntryHashes(ctx, accountID, sameTimeEntries, hashEntries, collected); err != nil {
 			return err
 		}
 	}
@@ -138,6 +145,13 @@ func (i *importer) checkLatestEntry(ctx context.Context, checked *account, lates
 
 // checkLaterTransfers refuses each new row that equals one of laterEntries for which no committed row of the file accounts.
 func (i *importer) checkLaterTransfers(ctx context.Context) error {
+	return i.checkEntryHashes(ctx, hashEntries, func(next record, transferID uint64) *LineError {
+		return newLineError(next.line, "another file has imported this row, as transfer_id=%d; if it is not a copy, set --allow-equal-rows", transferID)
+	})
+}
+
+// checkEntryHashes compares the file with laterEntries, which must have the results of hashTransfer, and clears them.
+func (i *importer) checkEntryHashes(ctx context.Context, hashTransfer transferHasher, newFault func(next record, transferID uint64) *LineError) error {
 	if len(i.laterEntries) == 0 {
 		return nil
 	}
@@ -148,13 +162,13 @@ func (i *importer) checkLaterTransfers(ctx context.Context) error {
 			return true
 		}
 		transferCount++
-		for _, hash := range slices.Concat(slices.Collect(maps.Values(hashEntries(next.transfer)))...) {
+		for _, hash := range slices.Concat(slices.Collect(maps.Values(hashTransfer(next.transfer)))...) {
 			switch transferIDs := i.laterEntries[hash]; {
 			case len(transferIDs) == 0:
 			case transferCount <= i.report.ExistingTransferCount:
 				i.laterEntries[hash] = transferIDs[:len(transferIDs)-1]
 			default:
-				return i.addFault(newLineError(next.line, "another file has imported this row, as transfer_id=%d; if it is not a copy, set --allow-equal-rows", transferIDs[0]))
+				return i.addFault(newFault(next, transferIDs[0]))
 			}
 		}
 		return true

@@ -19,6 +19,8 @@ const (
 	// keyContent covers one posting, because an export may start or end within a transfer.
 	keyContent
 	keyID
+	// keyExternalID covers one posting and the external ID of its transfer.
+	keyExternalID
 )
 
 func computeRowKey(kind keyKind, data []byte) rowKey {
@@ -50,10 +52,12 @@ func (r *record) encodeContent(posting *kaldenv1.Posting) []byte {
 	}).AppendBody(make([]byte, 0, 256))
 }
 
+func (r *record) hasUsableID() bool { return r.id != "" && !ambiguousIDPattern.MatchString(r.id) }
+
 // computeExportGroup returns a number that the transfers of one export share, unless only some of them have an id.
 // Those count as two exports, because JSON Lines, or CSV without its header, concatenate without a visible boundary.
 func (r *record) computeExportGroup() int {
-	if r.id == "" || ambiguousIDPattern.MatchString(r.id) {
+	if !r.hasUsableID() {
 		return 2 * r.partLine
 	}
 	return 2*r.partLine + 1
@@ -67,8 +71,8 @@ func (i *importer) indexTransfer(index *duplicateIndex, next record) error {
 			return err
 		}
 	}
-	if i.AllowEqualRows {
-		return nil
+	if err := i.indexExternalID(index, next); err != nil || i.AllowEqualRows {
+		return err
 	}
 	exportGroup := next.computeExportGroup()
 	for _, posting := range next.transfer.Postings {
@@ -131,6 +135,8 @@ func newDuplicateError(found duplicate, repeated record) *LineError {
 	case kind == keyID:
 		return newLineError(found.line, "line %d also has id=%.60q, in this or another spelling; set --join-rows if consecutive rows with an identical id are the postings of one transfer, "+
 			"or --allow-repeated-ids if separate transfers share an id", found.firstLine, repeated.id)
+	case kind == keyExternalID:
+		return newLineError(found.line, "line %d has a posting with the same accounts, amount and external_id=%.60q; "+externalIDRemedy, found.firstLine, repeated.transfer.ExternalId)
 	case kind == keyIDAndContent:
 		return newLineError(found.line, "%s repeats the transfer id=%.60q of line %d; remove it or, if it is not a copy, set --allow-repeated-ids and --allow-equal-rows",
 			subject, repeated.id, found.firstLine)
