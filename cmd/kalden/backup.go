@@ -228,6 +228,9 @@ func printBackupReport(output io.Writer, report *restore.Report) {
 	if !report.IsAttested {
 		fmt.Fprintln(output, "No signature covers its refusals, cancellations and unsealed records, so a removal of some would go unnoticed.")
 	}
+	if !report.IsManifestAttested {
+		fmt.Fprintln(output, "No signature covers its identities and gateways, so a restore needs the old cluster's directory, or --accept-identities and --assume-stopped.")
+	}
 	if !report.IsAttached {
 		fmt.Fprintln(output, "It is not attached to its cluster, which may have released later checkpoints.")
 	}

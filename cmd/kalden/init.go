@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -104,7 +105,10 @@ type memberSummary struct {
 }
 
 func summarizeMembers(layout provision.Layout, topology provision.Topology) memberSummary {
-	summary := memberSummary{ClusterFile: layout.GetClusterFile(provision.AdminCredential)}
+	var summary memberSummary
+	if _, err := layout.ReadGrant(provision.AdminCredential); err == nil {
+		summary.ClusterFile = layout.GetClusterFile(provision.AdminCredential)
+	}
 	for _, member := range topology.Nodes {
 		summary.Processes = append(summary.Processes, memberProcess{member.Name, "node", member.Address, layout.GetNodeDirectory(member.Name)})
 	}
@@ -119,7 +123,7 @@ func (s memberSummary) printText(output io.Writer) {
 	for _, process := range s.Processes {
 		fmt.Fprintf(output, "%s\t%s\t%s\tkalden %s --config config.json\n", process.Name, process.Address, process.Directory, process.Role)
 	}
-	fmt.Fprintf(output, "\nCluster file with every role: %s\nKeep the operator directory off the servers, and back it up.\n", s.ClusterFile)
+	fmt.Fprintf(output, "\nCluster file with every role: %s\nKeep the operator directory off the servers, and back it up.\n", cmp.Or(s.ClusterFile, "none"))
 }
 
 func printMembers(command *cobra.Command, layout provision.Layout, topology provision.Topology) error {

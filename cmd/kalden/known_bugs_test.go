@@ -10,9 +10,11 @@ import (
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
-func TestKnownBugUnreachableOldClusterPostsAfterARestore(t *testing.T) {
-	knownbug.ExpectFailure(t, "an old cluster that neither the restore nor a `backup run` reaches still acknowledges transfers", `Should be false`, func(t *testing.T) {
-		_, _, canCommit := restoreBesideOldCluster(t)
-		require.False(t, canCommit())
+func TestKnownBugOldClusterBehindARejectingFirewallPostsAfterARestore(t *testing.T) {
+	knownbug.ExpectFailure(t, "a restore takes an old cluster for stopped if a firewall rejects its connections", `restored beside a running cluster`, func(t *testing.T) {
+		link, arguments := writeBackupOverLink(t)
+		require.NoError(t, link.Close())
+		output, err := newKaldenCommand(t, arguments...).CombinedOutput()
+		require.Error(t, err, "restored beside a running cluster: %s", output)
 	})
 }

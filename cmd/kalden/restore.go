@@ -75,7 +75,8 @@ func newRestoreCommand() *cobra.Command {
 	layout, readTopology, rootKeyPath, getOptions := addDirectoryFlag(command), addTopologyFlags(command), addRootKeyFlag(command), addVerifyFlags(command, &progress)
 	allowsFork := command.Flags().Bool("allow-fork", false, "accept a backup that may be older than a released checkpoint, and do not mark it")
 	isMoved := command.Flags().Bool("moved", false, "accept a copy that has the backup's last round, and whose original will never be used again")
-	assumesStopped := command.Flags().Bool("assume-stopped", false, "do not check that no gateway of the old cluster answers")
+	assumesStopped := command.Flags().Bool("assume-stopped", false, "state that the old cluster is stopped, although the restore cannot confirm that")
+	acceptedIdentitiesID := command.Flags().String("accept-identities", "", "`ID` of an earlier refusal: issue credentials for identities that no attestation covers")
 	acceptedLossID := command.Flags().String("accept-loss", "", "`LOSS_ID` of an earlier refusal: restore although the backup lacks outcomes that may have been acknowledged")
 	startTime := command.Flags().Time("start-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 `TIME` after the old cluster's last timestamp, at which new timestamps start (default: computed from the clock)")
@@ -98,7 +99,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		options := restore.Options{
 			AllowsFork: *allowsFork, IsMoved: *isMoved, AssumesStopped: *assumesStopped, AcceptedLossID: *acceptedLossID, StartTime: *startTime, MemoryBytes: memoryBytes,
-			IsParallel: *isParallel, KeepsPlan: *keepsPlan, Logger: newRestoreLogger(),
+			IsParallel: *isParallel, KeepsPlan: *keepsPlan, RootKeyPath: *rootKeyPath, AcceptedIdentitiesID: *acceptedIdentitiesID, Logger: newRestoreLogger(),
 			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
 		}
 		if options.EndorsedTimestamps, err = parseEndorsements(*endorsements); err != nil {

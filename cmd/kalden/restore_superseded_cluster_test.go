@@ -3,9 +3,12 @@
 package main
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +60,21 @@ func TestOldClusterStopsPostingOnceItsWriterHasSeenTheRestore(t *testing.T) {
 	require.False(t, canCommit())
 	runKalden(t, "backup", "detach", "--lost")
 	waitUntil(t, "the old cluster posts again", canCommit)
+}
+
+// restoreBesideOldCluster restores the backup of a cluster that keeps running, after a wrong --assume-stopped. canCommit posts a transfer to that cluster.
+func restoreBesideOldCluster(t *testing.T) (old *devcluster.Cluster, location string, canCommit func() bool) {
+	old, location = devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}), t.TempDir()
+	selectCluster(t, old.GetClusterFile())
+	runKalden(t, "account", "open", "funding", "--currency=EUR", "--allow-negative")
+	runKalden(t, "account", "open", "alice", "--currency=EUR")
+	startBackup(t, []string{location})()
+	runKalden(t, append(buildRestoreArguments(t, old, location), "--assume-stopped")...)
+	cluster, requestCount := devclustertest.OpenClient(t, old), 0
+	return old, location, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		requestCount++
+		return cluster.PostTransfer(ctx, newPostingRequest(fmt.Sprint("key-", requestCount), "funding", "alice", 1)).Outcome == kaldenv1.Outcome_COMMITTED
+	}
 }

@@ -1063,6 +1063,132 @@ func (x *SignSnapshotCatalogResponse) GetSignature() []byte {
 	return nil
 }
 
+type AttestManifestRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the last page of either scan, or of an earlier call.
+	Attestation []byte `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// The SHA-256 hash of the fields that only the writer knows.
+	FieldsDigest []byte `protobuf:"bytes,2,opt,name=fields_digest,json=fieldsDigest,proto3" json:"fields_digest,omitempty"`
+	// The ID of the backup if its manifest says that it is attached, or 0. The gateway attests that only if it is so.
+	AttachedBackupId uint64 `protobuf:"varint,3,opt,name=attached_backup_id,json=attachedBackupId,proto3" json:"attached_backup_id,omitempty"`
+	// The SHA-256 hash of the identities in the manifest.
+	IdentitiesDigest []byte `protobuf:"bytes,4,opt,name=identities_digest,json=identitiesDigest,proto3" json:"identities_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AttestManifestRequest) Reset() {
+	*x = AttestManifestRequest{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestManifestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestManifestRequest) ProtoMessage() {}
+
+func (x *AttestManifestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestManifestRequest.ProtoReflect.Descriptor instead.
+func (*AttestManifestRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AttestManifestRequest) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
+func (x *AttestManifestRequest) GetFieldsDigest() []byte {
+	if x != nil {
+		return x.FieldsDigest
+	}
+	return nil
+}
+
+func (x *AttestManifestRequest) GetAttachedBackupId() uint64 {
+	if x != nil {
+		return x.AttachedBackupId
+	}
+	return 0
+}
+
+func (x *AttestManifestRequest) GetIdentitiesDigest() []byte {
+	if x != nil {
+		return x.IdentitiesDigest
+	}
+	return nil
+}
+
+type AttestManifestResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if that of the request is invalid.
+	Attestation []byte `protobuf:"bytes,1,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// The attested identities, if they are not those of the request.
+	Identities    []byte `protobuf:"bytes,2,opt,name=identities,proto3" json:"identities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestManifestResponse) Reset() {
+	*x = AttestManifestResponse{}
+	mi := &file_kalden_v1_backup_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestManifestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestManifestResponse) ProtoMessage() {}
+
+func (x *AttestManifestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_backup_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestManifestResponse.ProtoReflect.Descriptor instead.
+func (*AttestManifestResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AttestManifestResponse) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
+func (x *AttestManifestResponse) GetIdentities() []byte {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
 type GetBackupAttachmentRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1071,7 +1197,7 @@ type GetBackupAttachmentRequest struct {
 
 func (x *GetBackupAttachmentRequest) Reset() {
 	*x = GetBackupAttachmentRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[14]
+	mi := &file_kalden_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1209,7 @@ func (x *GetBackupAttachmentRequest) String() string {
 func (*GetBackupAttachmentRequest) ProtoMessage() {}
 
 func (x *GetBackupAttachmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[14]
+	mi := &file_kalden_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1222,7 @@ func (x *GetBackupAttachmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupAttachmentRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupAttachmentRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 type BackupAttachment struct {
@@ -1111,7 +1237,7 @@ type BackupAttachment struct {
 
 func (x *BackupAttachment) Reset() {
 	*x = BackupAttachment{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[15]
+	mi := &file_kalden_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1249,7 @@ func (x *BackupAttachment) String() string {
 func (*BackupAttachment) ProtoMessage() {}
 
 func (x *BackupAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[15]
+	mi := &file_kalden_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1262,7 @@ func (x *BackupAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupAttachment.ProtoReflect.Descriptor instead.
 func (*BackupAttachment) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupAttachment) GetBackupId() uint64 {
@@ -1163,7 +1289,7 @@ type DetachBackupRequest struct {
 
 func (x *DetachBackupRequest) Reset() {
 	*x = DetachBackupRequest{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[16]
+	mi := &file_kalden_v1_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1301,7 @@ func (x *DetachBackupRequest) String() string {
 func (*DetachBackupRequest) ProtoMessage() {}
 
 func (x *DetachBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[16]
+	mi := &file_kalden_v1_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1314,7 @@ func (x *DetachBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachBackupRequest.ProtoReflect.Descriptor instead.
 func (*DetachBackupRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DetachBackupRequest) GetEpoch() uint64 {
@@ -1206,7 +1332,7 @@ type DetachBackupResponse struct {
 
 func (x *DetachBackupResponse) Reset() {
 	*x = DetachBackupResponse{}
-	mi := &file_kalden_v1_backup_proto_msgTypes[17]
+	mi := &file_kalden_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1344,7 @@ func (x *DetachBackupResponse) String() string {
 func (*DetachBackupResponse) ProtoMessage() {}
 
 func (x *DetachBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_backup_proto_msgTypes[17]
+	mi := &file_kalden_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1357,7 @@ func (x *DetachBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachBackupResponse.ProtoReflect.Descriptor instead.
 func (*DetachBackupResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{17}
+	return file_kalden_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 var File_kalden_v1_backup_proto protoreflect.FileDescriptor
@@ -1328,21 +1454,32 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\x1aSignSnapshotCatalogRequest\x12!\n" +
 	"\fcatalog_hash\x18\x01 \x01(\fR\vcatalogHash\";\n" +
 	"\x1bSignSnapshotCatalogResponse\x12\x1c\n" +
-	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x1c\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\"\xb9\x01\n" +
+	"\x15AttestManifestRequest\x12 \n" +
+	"\vattestation\x18\x01 \x01(\fR\vattestation\x12#\n" +
+	"\rfields_digest\x18\x02 \x01(\fR\ffieldsDigest\x12,\n" +
+	"\x12attached_backup_id\x18\x03 \x01(\x04R\x10attachedBackupId\x12+\n" +
+	"\x11identities_digest\x18\x04 \x01(\fR\x10identitiesDigest\"Z\n" +
+	"\x16AttestManifestResponse\x12 \n" +
+	"\vattestation\x18\x01 \x01(\fR\vattestation\x12\x1e\n" +
+	"\n" +
+	"identities\x18\x02 \x01(\fR\n" +
+	"identities\"\x1c\n" +
 	"\x1aGetBackupAttachmentRequest\"E\n" +
 	"\x10BackupAttachment\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"+\n" +
 	"\x13DetachBackupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x16\n" +
-	"\x14DetachBackupResponse2\xd5\a\n" +
+	"\x14DetachBackupResponse2\xd2\b\n" +
 	"\x06Backup\x12q\n" +
 	"\rPrepareBackup\x12\x1f.kalden.v1.PrepareBackupRequest\x1a .kalden.v1.PrepareBackupResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/backup:prepare\x12w\n" +
 	"\x10ReadBackupLeaves\x12\".kalden.v1.ReadBackupLeavesRequest\x1a#.kalden.v1.ReadBackupLeavesResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/backup:read\x12\x8c\x01\n" +
 	"\x17ScanUncommittedRequests\x12).kalden.v1.ScanUncommittedRequestsRequest\x1a*.kalden.v1.ScanUncommittedRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*\"\x0f/v1/backup:scan\x12s\n" +
 	"\fScanUnsealed\x12\x1e.kalden.v1.ScanUnsealedRequest\x1a\x1f.kalden.v1.ScanUnsealedResponse\"\"\x82\xd3\xe4\x93\x02\x1c:\x01*\"\x17/v1/backup:scanUnsealed\x12q\n" +
 	"\rConfirmBackup\x12\x1f.kalden.v1.ConfirmBackupRequest\x1a .kalden.v1.ConfirmBackupResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/backup:confirm\x12\x89\x01\n" +
-	"\x13SignSnapshotCatalog\x12%.kalden.v1.SignSnapshotCatalogRequest\x1a&.kalden.v1.SignSnapshotCatalogResponse\"#\x82\xd3\xe4\x93\x02\x1d:\x01*\"\x18/v1/backup:signSnapshots\x12m\n" +
+	"\x13SignSnapshotCatalog\x12%.kalden.v1.SignSnapshotCatalogRequest\x1a&.kalden.v1.SignSnapshotCatalogResponse\"#\x82\xd3\xe4\x93\x02\x1d:\x01*\"\x18/v1/backup:signSnapshots\x12{\n" +
+	"\x0eAttestManifest\x12 .kalden.v1.AttestManifestRequest\x1a!.kalden.v1.AttestManifestResponse\"$\x82\xd3\xe4\x93\x02\x1e:\x01*\"\x19/v1/backup:attestManifest\x12m\n" +
 	"\x13GetBackupAttachment\x12%.kalden.v1.GetBackupAttachmentRequest\x1a\x1b.kalden.v1.BackupAttachment\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/backup\x12m\n" +
 	"\fDetachBackup\x12\x1e.kalden.v1.DetachBackupRequest\x1a\x1f.kalden.v1.DetachBackupResponse\"\x1c\x82\xd3\xe4\x93\x02\x16:\x01*\"\x11/v1/backup:detachBH\n" +
@@ -1360,7 +1497,7 @@ func file_kalden_v1_backup_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_backup_proto_rawDescData
 }
 
-var file_kalden_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_kalden_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_kalden_v1_backup_proto_goTypes = []any{
 	(*PrepareBackupRequest)(nil),            // 0: kalden.v1.PrepareBackupRequest
 	(*PrepareBackupResponse)(nil),           // 1: kalden.v1.PrepareBackupResponse
@@ -1376,14 +1513,16 @@ var file_kalden_v1_backup_proto_goTypes = []any{
 	(*ConfirmBackupResponse)(nil),           // 11: kalden.v1.ConfirmBackupResponse
 	(*SignSnapshotCatalogRequest)(nil),      // 12: kalden.v1.SignSnapshotCatalogRequest
 	(*SignSnapshotCatalogResponse)(nil),     // 13: kalden.v1.SignSnapshotCatalogResponse
-	(*GetBackupAttachmentRequest)(nil),      // 14: kalden.v1.GetBackupAttachmentRequest
-	(*BackupAttachment)(nil),                // 15: kalden.v1.BackupAttachment
-	(*DetachBackupRequest)(nil),             // 16: kalden.v1.DetachBackupRequest
-	(*DetachBackupResponse)(nil),            // 17: kalden.v1.DetachBackupResponse
-	(*SignedCheckpoint)(nil),                // 18: kalden.v1.SignedCheckpoint
+	(*AttestManifestRequest)(nil),           // 14: kalden.v1.AttestManifestRequest
+	(*AttestManifestResponse)(nil),          // 15: kalden.v1.AttestManifestResponse
+	(*GetBackupAttachmentRequest)(nil),      // 16: kalden.v1.GetBackupAttachmentRequest
+	(*BackupAttachment)(nil),                // 17: kalden.v1.BackupAttachment
+	(*DetachBackupRequest)(nil),             // 18: kalden.v1.DetachBackupRequest
+	(*DetachBackupResponse)(nil),            // 19: kalden.v1.DetachBackupResponse
+	(*SignedCheckpoint)(nil),                // 20: kalden.v1.SignedCheckpoint
 }
 var file_kalden_v1_backup_proto_depIdxs = []int32{
-	18, // 0: kalden.v1.PrepareBackupResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
+	20, // 0: kalden.v1.PrepareBackupResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
 	5,  // 1: kalden.v1.ScanUncommittedRequestsResponse.requests:type_name -> kalden.v1.UncommittedRequest
 	5,  // 2: kalden.v1.ScanUnsealedResponse.requests:type_name -> kalden.v1.UncommittedRequest
 	9,  // 3: kalden.v1.ScanUnsealedResponse.undecided_imports:type_name -> kalden.v1.UndecidedImport
@@ -1393,18 +1532,20 @@ var file_kalden_v1_backup_proto_depIdxs = []int32{
 	7,  // 7: kalden.v1.Backup.ScanUnsealed:input_type -> kalden.v1.ScanUnsealedRequest
 	10, // 8: kalden.v1.Backup.ConfirmBackup:input_type -> kalden.v1.ConfirmBackupRequest
 	12, // 9: kalden.v1.Backup.SignSnapshotCatalog:input_type -> kalden.v1.SignSnapshotCatalogRequest
-	14, // 10: kalden.v1.Backup.GetBackupAttachment:input_type -> kalden.v1.GetBackupAttachmentRequest
-	16, // 11: kalden.v1.Backup.DetachBackup:input_type -> kalden.v1.DetachBackupRequest
-	1,  // 12: kalden.v1.Backup.PrepareBackup:output_type -> kalden.v1.PrepareBackupResponse
-	3,  // 13: kalden.v1.Backup.ReadBackupLeaves:output_type -> kalden.v1.ReadBackupLeavesResponse
-	6,  // 14: kalden.v1.Backup.ScanUncommittedRequests:output_type -> kalden.v1.ScanUncommittedRequestsResponse
-	8,  // 15: kalden.v1.Backup.ScanUnsealed:output_type -> kalden.v1.ScanUnsealedResponse
-	11, // 16: kalden.v1.Backup.ConfirmBackup:output_type -> kalden.v1.ConfirmBackupResponse
-	13, // 17: kalden.v1.Backup.SignSnapshotCatalog:output_type -> kalden.v1.SignSnapshotCatalogResponse
-	15, // 18: kalden.v1.Backup.GetBackupAttachment:output_type -> kalden.v1.BackupAttachment
-	17, // 19: kalden.v1.Backup.DetachBackup:output_type -> kalden.v1.DetachBackupResponse
-	12, // [12:20] is the sub-list for method output_type
-	4,  // [4:12] is the sub-list for method input_type
+	14, // 10: kalden.v1.Backup.AttestManifest:input_type -> kalden.v1.AttestManifestRequest
+	16, // 11: kalden.v1.Backup.GetBackupAttachment:input_type -> kalden.v1.GetBackupAttachmentRequest
+	18, // 12: kalden.v1.Backup.DetachBackup:input_type -> kalden.v1.DetachBackupRequest
+	1,  // 13: kalden.v1.Backup.PrepareBackup:output_type -> kalden.v1.PrepareBackupResponse
+	3,  // 14: kalden.v1.Backup.ReadBackupLeaves:output_type -> kalden.v1.ReadBackupLeavesResponse
+	6,  // 15: kalden.v1.Backup.ScanUncommittedRequests:output_type -> kalden.v1.ScanUncommittedRequestsResponse
+	8,  // 16: kalden.v1.Backup.ScanUnsealed:output_type -> kalden.v1.ScanUnsealedResponse
+	11, // 17: kalden.v1.Backup.ConfirmBackup:output_type -> kalden.v1.ConfirmBackupResponse
+	13, // 18: kalden.v1.Backup.SignSnapshotCatalog:output_type -> kalden.v1.SignSnapshotCatalogResponse
+	15, // 19: kalden.v1.Backup.AttestManifest:output_type -> kalden.v1.AttestManifestResponse
+	17, // 20: kalden.v1.Backup.GetBackupAttachment:output_type -> kalden.v1.BackupAttachment
+	19, // 21: kalden.v1.Backup.DetachBackup:output_type -> kalden.v1.DetachBackupResponse
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1422,7 +1563,7 @@ func file_kalden_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_backup_proto_rawDesc), len(file_kalden_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

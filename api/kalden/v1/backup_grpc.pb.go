@@ -25,6 +25,7 @@ const (
 	Backup_ScanUnsealed_FullMethodName            = "/kalden.v1.Backup/ScanUnsealed"
 	Backup_ConfirmBackup_FullMethodName           = "/kalden.v1.Backup/ConfirmBackup"
 	Backup_SignSnapshotCatalog_FullMethodName     = "/kalden.v1.Backup/SignSnapshotCatalog"
+	Backup_AttestManifest_FullMethodName          = "/kalden.v1.Backup/AttestManifest"
 	Backup_GetBackupAttachment_FullMethodName     = "/kalden.v1.Backup/GetBackupAttachment"
 	Backup_DetachBackup_FullMethodName            = "/kalden.v1.Backup/DetachBackup"
 )
@@ -47,6 +48,8 @@ type BackupClient interface {
 	ConfirmBackup(ctx context.Context, in *ConfirmBackupRequest, opts ...grpc.CallOption) (*ConfirmBackupResponse, error)
 	// Signs the catalog of a backup's state snapshots with the gateway's checkpoint key.
 	SignSnapshotCatalog(ctx context.Context, in *SignSnapshotCatalogRequest, opts ...grpc.CallOption) (*SignSnapshotCatalogResponse, error)
+	// Adds the other fields of a backup's manifest to its attestation. A gateway of an earlier release answers UNIMPLEMENTED.
+	AttestManifest(ctx context.Context, in *AttestManifestRequest, opts ...grpc.CallOption) (*AttestManifestResponse, error)
 	// Returns the attached backup.
 	GetBackupAttachment(ctx context.Context, in *GetBackupAttachmentRequest, opts ...grpc.CallOption) (*BackupAttachment, error)
 	// Makes the cluster release checkpoints without waiting for a backup.
@@ -121,6 +124,16 @@ func (c *backupClient) SignSnapshotCatalog(ctx context.Context, in *SignSnapshot
 	return out, nil
 }
 
+func (c *backupClient) AttestManifest(ctx context.Context, in *AttestManifestRequest, opts ...grpc.CallOption) (*AttestManifestResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AttestManifestResponse)
+	err := c.cc.Invoke(ctx, Backup_AttestManifest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) GetBackupAttachment(ctx context.Context, in *GetBackupAttachmentRequest, opts ...grpc.CallOption) (*BackupAttachment, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(BackupAttachment)
@@ -159,6 +172,8 @@ type BackupServer interface {
 	ConfirmBackup(context.Context, *ConfirmBackupRequest) (*ConfirmBackupResponse, error)
 	// Signs the catalog of a backup's state snapshots with the gateway's checkpoint key.
 	SignSnapshotCatalog(context.Context, *SignSnapshotCatalogRequest) (*SignSnapshotCatalogResponse, error)
+	// Adds the other fields of a backup's manifest to its attestation. A gateway of an earlier release answers UNIMPLEMENTED.
+	AttestManifest(context.Context, *AttestManifestRequest) (*AttestManifestResponse, error)
 	// Returns the attached backup.
 	GetBackupAttachment(context.Context, *GetBackupAttachmentRequest) (*BackupAttachment, error)
 	// Makes the cluster release checkpoints without waiting for a backup.
@@ -190,6 +205,9 @@ func (UnimplementedBackupServer) ConfirmBackup(context.Context, *ConfirmBackupRe
 }
 func (UnimplementedBackupServer) SignSnapshotCatalog(context.Context, *SignSnapshotCatalogRequest) (*SignSnapshotCatalogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SignSnapshotCatalog not implemented")
+}
+func (UnimplementedBackupServer) AttestManifest(context.Context, *AttestManifestRequest) (*AttestManifestResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AttestManifest not implemented")
 }
 func (UnimplementedBackupServer) GetBackupAttachment(context.Context, *GetBackupAttachmentRequest) (*BackupAttachment, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBackupAttachment not implemented")
@@ -326,6 +344,24 @@ func _Backup_SignSnapshotCatalog_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_AttestManifest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AttestManifestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).AttestManifest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_AttestManifest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).AttestManifest(ctx, req.(*AttestManifestRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_GetBackupAttachment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetBackupAttachmentRequest)
 	if err := dec(in); err != nil {
@@ -392,6 +428,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SignSnapshotCatalog",
 			Handler:    _Backup_SignSnapshotCatalog_Handler,
+		},
+		{
+			MethodName: "AttestManifest",
+			Handler:    _Backup_AttestManifest_Handler,
 		},
 		{
 			MethodName: "GetBackupAttachment",

@@ -1,4 +1,4 @@
-// Package attestation authenticates what a backup has beside the signed log: its refusals, cancellations and unsealed records.
+// Package attestation authenticates what a backup has beside the signed log: its refusals, cancellations, unsealed records and manifest.
 //
 // A gateway answers each page of a backup's scans with a signed State, which the writer passes to the next scan. The gateway
 // extends a State only by the page that must follow it, so neither the writer nor its store can omit an outcome.
@@ -66,6 +66,10 @@ type State struct {
 	TailChanges []keyspace.TailChange `json:"tail_changes,omitempty"`
 	// Scan is zero unless a scan has more pages.
 	Scan Scan `json:"scan,omitzero"`
+	// IsFork reports that the log descends from a restore with --allow-fork. A gateway of an earlier release omits it.
+	IsFork bool `json:"is_fork,omitempty"`
+	// Manifest is zero unless AttestManifest has signed this State.
+	Manifest Manifest `json:"manifest,omitzero"`
 	// KeyID is that of the signer. Open sets it.
 	KeyID evidence.KeyID `json:"key_id,string,omitempty"`
 }

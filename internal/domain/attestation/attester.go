@@ -30,15 +30,18 @@ type Attester struct {
 	SnapshotTimestamp uint64
 	// CatalogDigest becomes its State.BaseCatalogDigest.
 	CatalogDigest string
+	IsFork        bool
 }
 
+// openState omits State.Manifest, which describes only one write of the manifest.
 func (a *Attester) openState(signed []byte) (state State, isValid bool) {
 	state, err := Open(signed, a.Signer.GetCertificate().RootKey)
+	state.Manifest = Manifest{}
 	return state, err == nil && state.ClusterID == a.ClusterID && !slices.Contains(a.RevokedKeys, state.KeyID)
 }
 
 func (a *Attester) signState(state *State) ([]byte, error) {
-	state.KeyID, state.TailChanges = 0, a.TailChanges
+	state.KeyID, state.TailChanges, state.IsFork = 0, a.TailChanges, a.IsFork
 	content, err := json.Marshal(state)
 	if err != nil || slices.Contains(a.RevokedKeys, a.Signer.GetKeyID()) {
 		return nil, err

@@ -1,6 +1,7 @@
 package sealer
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -16,7 +17,7 @@ func (s *Sealer) newAttester() *attestation.Attester {
 	return &attestation.Attester{
 		Signer: s.options.CheckpointSigner, ClusterID: s.options.ClusterID, TailChanges: s.options.Transactions.GetTailSchedule().Changes,
 		RevokedKeys: s.head.RevokedKeys, SealedTimestamp: s.head.Timestamp, MinUnsealedTimestamp: max(s.head.RescanTimestamp, 1),
-		SnapshotTimestamp: s.head.Snapshot.Timestamp, CatalogDigest: s.head.Snapshot.CatalogDigest,
+		SnapshotTimestamp: s.head.Snapshot.Timestamp, CatalogDigest: s.head.Snapshot.CatalogDigest, IsFork: s.head.IsFork,
 	}
 }
 
@@ -46,4 +47,19 @@ func (s *Sealer) attestUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnse
 		err = fmt.Errorf("%w: %w", txn.ErrUnavailable, err)
 	}
 	return signed, err
+}
+
+// AttestManifest implements the call of that name in backup.proto. identities is the gateway's result of config.ReadIdentities, or nil.
+func (s *Sealer) AttestManifest(task *eventloop.Task, request *kaldenv1.AttestManifestRequest, identities []byte, deadline time.Duration) (*kaldenv1.AttestManifestResponse, error) {
+	if len(request.FieldsDigest) != sha256.Size {
+		return nil, fmt.Errorf("%w: fields_digest has %d bytes, expected %d", ErrInvalidArgument, len(request.FieldsDigest), sha256.Size)
+	}
+	current, err := s.readStoredAttachment(task, deadline)
+	if err == nil {
+		_, err = s.WaitForHead(task, 0, deadline)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.newAttester().AttestManifest(request, current.BackupID, identities)
 }

@@ -168,6 +168,9 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 		if err := w.checkOwner(&next, prepared, true); err != nil {
 			return backupformat.Status{}, err
 		}
+		if err := w.attestManifest(ctx, &next); err != nil {
+			return backupformat.Status{}, err
+		}
 		if err := w.manifests.writeManifest(&next); err != nil {
 			return backupformat.Status{}, err
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/attestation"
 )
 
-var errUnattested = errors.New("refusals, cancellations or unsealed records may have been removed or changed; --allow-unattested accepts that")
+var errUnattested = errors.New("the manifest, refusals, cancellations or unsealed records may have been changed; --allow-unattested accepts that")
 
 // NewAttestationError describes a mismatch of a backup and its attestation, and names the flag that accepts it.
 func NewAttestationError(format string, values ...any) error {

@@ -62,7 +62,7 @@ type Manifest struct {
 	Base Base `json:"base,omitzero"`
 	// IsFork is that of the newest kaldenv1.PrepareBackupResponse. A restore passes it on.
 	IsFork bool `json:"is_fork,omitempty"`
-	// Attestation is a gateway's signed attestation.State of the segments and of Unsealed, or empty.
+	// Attestation is a gateway's signed attestation.State of the segments, of Unsealed and of the other fields (ComputeFieldsDigest), or empty.
 	Attestation []byte `json:"attestation,omitempty"`
 	// Snapshots is the input of statesnapshot.Backup.OpenCatalog. Earlier writers drop it.
 	Snapshots []byte `json:"snapshots,omitempty"`
@@ -172,7 +172,7 @@ func ReadManifest(store tiles.Store) (Manifest, error) {
 	return decoded, nil
 }
 
-// checkReleaseLimit fails for a limit that no writer can have set. No attestation covers the limit, and a restore starts above it.
+// checkReleaseLimit fails for a limit that no writer can have set. The writer chooses the limit, and a restore starts above it.
 func (m *Manifest) checkReleaseLimit() error {
 	if m.ReleaseLimit > m.Timestamp && m.ReleaseLimit-m.Timestamp > uint64(MaxIdleSpan) {
 		return fmt.Errorf("release_limit=%d is more than %s after timestamp=%d", m.ReleaseLimit, MaxIdleSpan, m.Timestamp)

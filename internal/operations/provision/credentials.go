@@ -48,8 +48,8 @@ func (l Layout) ReadGrant(name string) (config.Grant, error) {
 	return file.Credentials[index].GetGrant(), nil
 }
 
-// createInitialCredentials issues a new secret for each grant of content, and AdminCredential unless
-// a grant has that name. Every other identity of content is retired.
+// createInitialCredentials issues a new secret for each grant of content, or AdminCredential if it has no
+// identities, so a revoked one stays revoked. Every other identity of content is retired.
 func (d *Directory) createInitialCredentials(content Content) error {
 	identities, err := config.DecodeIdentities(content.Identities)
 	if err != nil {
@@ -60,7 +60,7 @@ func (d *Directory) createInitialCredentials(content Content) error {
 		return err
 	}
 	grants := slices.Concat(identities.Grants, identities.LimitedGrants)
-	if !slices.ContainsFunc(grants, func(grant config.Grant) bool { return grant.Name == AdminCredential }) {
+	if len(content.Identities) == 0 {
 		grants = append(grants, config.Grant{Name: AdminCredential, Identity: AdminCredential, Roles: config.AllRoles})
 	}
 	for _, grant := range grants {

@@ -23,3 +23,17 @@ func TestRestoredCredentialKeepsItsPrefixes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, grant)
 }
+
+func TestRestoreDoesNotIssueARevokedAdminCredential(t *testing.T) {
+	original, restored := createCluster(t), Layout(t.TempDir())
+	require.NoError(t, original.Update(func(directory *Directory) error { return directory.RevokeCredential(AdminCredential) }))
+	identities, err := config.ReadIdentities(original.getOperatorFile(credentialsFile))
+	require.NoError(t, err)
+	require.NoError(t, restored.CreateWithContent(newTopology(), Content{
+		RootKey: evidence.DeriveKey("root"), Identities: identities, WriteStore: func(string, multiraft.Manifest) error { return nil },
+	}))
+	file, err := restored.ReadCredentials()
+	require.NoError(t, err)
+	require.Empty(t, file.Credentials)
+	require.Equal(t, []string{AdminCredential}, file.RetiredIdentities)
+}

@@ -36,6 +36,9 @@ func checkAttestation(current *backupformat.Manifest, options *VerifyOptions, st
 	}
 	state, err := current.OpenAttestation(options.RootKey, options.IsSealedOnly)
 	if err == nil {
+		err = current.CheckAttestedFields(state.Manifest)
+	}
+	if err == nil {
 		err = current.CheckPreviousLists(options.Store, minTimestamp)
 	}
 	if err == nil && !options.IsSealedOnly {

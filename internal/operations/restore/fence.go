@@ -62,13 +62,6 @@ func (s *source) checkCanFence(ctx context.Context, restoreID string, options *O
 	return err
 }
 
-func (s *source) checkOldClusterStopped(ctx context.Context, options *Options) error {
-	if options.AssumesStopped {
-		return nil
-	}
-	return checkGatewaysStopped(ctx, s.manifest.GatewayURLs)
-}
-
 // checkNoWriter finds a writer whose next round would begin only after the restore.
 func (s *source) checkNoWriter() error {
 	if err := s.Store.CheckUnlocked(); err != nil {

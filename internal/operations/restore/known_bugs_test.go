@@ -58,15 +58,11 @@ func TestKnownBugOldSnapshotIsRestored(t *testing.T) {
 	})
 }
 
-func TestKnownBugLiveCopyOfFormat1IsRestored(t *testing.T) {
-	knownbug.ExpectFailure(t, "a copy of format 1 that was made beside its writer, without file times, is restored with an equally old --checkpoint", `the old copy was restored`, func(t *testing.T) {
-		_, err := backuptest.RunRestore(t.Context(), newRestoreOfOldCopy(t, 0))
-		require.Error(t, err, "the old copy was restored")
-	})
-}
-
-func TestKnownBugForgedWallTimeAddsToTheLeadOfALedger(t *testing.T) {
-	knownbug.ExpectFailure(t, "a forged clock sample adds up to a day to the lead of a ledger that really is ahead", `An error is expected but got nil`, func(t *testing.T) {
-		require.Error(t, restoreWithForgedSample(t, time.Minute, 0, -time.Hour))
+func TestKnownBugForkOfAnEarlierReleaseCanBeHidden(t *testing.T) {
+	knownbug.ExpectFailure(t, "no attestation of an earlier release covers is_fork, so its removal from the manifest goes unnoticed", `the restored cluster is no fork`, func(t *testing.T) {
+		c := backuptest.NewAttestingCluster(t)
+		c.LacksManifestAttestation, c.Service = true, backuptest.IdentifiedCluster{Cluster: c.Cluster, ClusterID: "rehearsal"}
+		c.StartWriter(t)
+		require.True(t, isRestoredAsFork(t, c, removeField(t, c.Store, "is_fork")), "the restored cluster is no fork")
 	})
 }

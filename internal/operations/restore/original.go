@@ -15,7 +15,8 @@ const maxManifestDelay = 5 * time.Second
 // checkLocation refuses a copy: it may lack later rounds, and its marker stops no writer.
 func (s *source) checkLocation() error {
 	if s.manifest.LocationID == "" {
-		return s.checkFormat1Location()
+		return fmt.Errorf("backup %q is of format 1, which names no location, so it may be an old copy that lacks released receipts; it ends at %s. "+
+			"If it has the last round of `kalden backup run`, add --moved", s.Store, backupformat.FormatTime(backupformat.ConvertTimestamp(s.storedStatus.Timestamp)))
 	}
 	locationID, err := s.Store.GetLocationID()
 	if err != nil || s.manifest.IsWrittenAt(locationID) {

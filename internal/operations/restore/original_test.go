@@ -12,12 +12,14 @@ import (
 	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
-func TestBackupOfFormat1NeedsACheckpointOrMoved(t *testing.T) {
+func TestBackupOfFormat1NeedsMoved(t *testing.T) {
 	cluster := backuptest.NewCluster(3)
 	options := cluster.NewRestoreOptions(t, cluster.WriteBackup(t))
 	backuptest.ConvertToFormat1(t, options.Store)
-	backuptest.RequireRefusal(t.Context(), t, options, "--moved")
-	options.ReleasedCheckpoint = cluster.SignCheckpoint()
+	for _, options.ReleasedCheckpoint = range [][]byte{nil, cluster.SignCheckpoint()} {
+		backuptest.RequireRefusal(t.Context(), t, options, "--moved")
+	}
+	options.IsMoved = true
 	_, err := backuptest.RunRestore(t.Context(), options)
 	require.NoError(t, err)
 }
@@ -43,8 +45,8 @@ func TestOldCopyOfFormat1IsRefusedDespiteAnOldCheckpoint(t *testing.T) {
 	// An existing copy has been overwritten with the times of a later round.
 	refreshedCopy := newRestoreOfOldCopy(t, 0)
 	require.NoError(t, os.Chtimes(fmt.Sprint(refreshedCopy.Store, "/manifest"), time.Time{}, time.Now().Add(time.Minute)))
-	for _, options := range []backuptest.RestoreOptions{laterCopy, copyWithTimes, remoteCopy, refreshedCopy} {
-		backuptest.RequireRefusal(t.Context(), t, options, "those of a copy")
+	for _, options := range []backuptest.RestoreOptions{newRestoreOfOldCopy(t, 0), laterCopy, copyWithTimes, remoteCopy, refreshedCopy} {
+		backuptest.RequireRefusal(t.Context(), t, options, "it may be an old copy")
 		options.IsMoved = true
 		_, err := backuptest.RunRestore(t.Context(), options)
 		require.NoError(t, err)

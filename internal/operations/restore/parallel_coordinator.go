@@ -246,7 +246,7 @@ func (p *parallelPlan) waitForStores(ctx context.Context, client *outputClient) 
 func (p *parallelPlan) buildReport(verified []verifySummary, replayed []replaySummary) (*Report, error) {
 	report := new(p.Snapshot.Report)
 	report.Status, report.StartTimestamp, report.IsAttested = p.Manifest.GetStatus(), p.MinStartTimestamp, p.Attested.Timestamp != 0
-	report.TreeSize = p.TreeSize
+	report.TreeSize, report.IsManifestAttested = p.TreeSize, p.Attested.Manifest.FieldsDigest != ""
 	var sliceReports []verifier.SliceReport
 	for _, summary := range verified {
 		sliceReports, report.StartTimestamp = append(sliceReports, summary.Slice), max(report.StartTimestamp, summary.HighestTimestamp)

@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/domain/logapply"
 	"github.com/kalden/kalden/internal/operations/backupformat"
+	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -36,8 +37,13 @@ type Options struct {
 	// IsMoved accepts a backup at another location than its writer's. The caller asserts that it has the
 	// writer's last round, and that the original will be neither continued nor restored.
 	IsMoved bool
-	// AssumesStopped skips the check that no gateway of the old cluster answers.
+	// AssumesStopped skips the check that the gateways of the old cluster are stopped.
 	AssumesStopped bool
+	// RootKeyPath is the file of RootPrivateKey, or empty. If it is in the old cluster's directory, that confirms the gateways and the
+	// identities of a manifest without an attestation.
+	RootKeyPath string
+	// AcceptedIdentitiesID confirms identities that neither an attestation nor that directory does.
+	AcceptedIdentitiesID string
 	// AcceptedLossID must equal a Status.LossID that is not empty, unless AllowsFork accepts the loss of any outcome.
 	AcceptedLossID string
 	// StartTime, if not zero, replaces the computed bound of the old cluster's timestamps.
@@ -108,6 +114,12 @@ func CreateCluster(ctx context.Context, options Options, target Target) (*Report
 func (o *Options) openRestorableSource(ctx context.Context, restoreID, workDirectory string) (*source, error) {
 	o.RootKey = evidence.GetPublicKey(o.RootPrivateKey)
 	backup, err := openSource(ctx, o.VerifyOptions, workDirectory)
+	if err == nil {
+		backup.oldCluster, err = provision.DescribeCluster(o.RootKeyPath, backup.export.Checkpoint.Certificate.GetKeyID())
+	}
+	if err == nil {
+		err = backup.checkIdentities(o.AcceptedIdentitiesID)
+	}
 	if err != nil || o.AllowsFork {
 		return backup, err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/logapply"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
+	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/operations/statesnapshot"
 )
 
@@ -50,6 +51,8 @@ type Report struct {
 	CancellationCount uint64 `json:"cancellation_count"`
 	// IsAttested reports that a gateway's signature covers the refusals, cancellations and unsealed records.
 	IsAttested bool `json:"is_attested"`
+	// IsManifestAttested reports that it also covers the other fields of the manifest, as that of an earlier release does not.
+	IsManifestAttested bool `json:"is_manifest_attested"`
 	// StartTimestamp is the timestamp above which a restored cluster starts.
 	StartTimestamp uint64 `json:"start_timestamp,string,omitempty"`
 	// FromSnapshotTimestamp is the cutoff of the state snapshot at which the reading began, or zero.
@@ -62,6 +65,8 @@ type source struct {
 	manifest backupformat.Manifest
 	// attested is zero if the backup is accepted without an attestation.
 	attested attestation.State
+	// oldCluster is nil unless a restore has the directory of the cluster that has signed the backup's checkpoint.
+	oldCluster *provision.Description
 	// storedStatus is that of the manifest before IsSealedOnly was applied.
 	storedStatus backupformat.Status
 	// highestTimestamp is the highest timestamp that has been read from the backup.
@@ -134,7 +139,8 @@ func openSource(ctx context.Context, options VerifyOptions, workDirectory string
 	if s.attested, err = checkAttestation(&s.manifest, &options, s.export.Checkpoint, s.report.FromSnapshotTimestamp); err != nil {
 		return nil, s.addSealedOnlyAdvice(err)
 	}
-	s.report.IsAttested = s.attested.Timestamp != 0
+	s.report.IsAttested, s.report.IsManifestAttested = s.attested.Timestamp != 0, s.attested.Manifest.FieldsDigest != ""
+	s.manifest.IsFork = s.manifest.IsFork || s.attested.IsFork
 	if s.storedStatus, s.highestTimestamp = s.manifest.GetStatus(), max(timestamp, s.manifest.Clock.Timestamp, s.manifest.ReleaseLimit); s.IsSealedOnly {
 		s.manifest.Unsealed = backupformat.UnsealedOutcomes{}
 	}

@@ -31,7 +31,7 @@ func computeStartTime(sample backupformat.ClockSample, now time.Time) time.Time 
 	return sample.WallTime.Add(max(now.Sub(sample.WallTime), 0) + sample.GetLead() + startMargin)
 }
 
-// checkStartTime is checkClocks for a backup whose clock sample, which no attestation covers, may be forged.
+// checkStartTime is checkClocks for a backup whose clock sample may be forged: by the writer or, in the manifest of an earlier release, by anyone.
 func (s *source) checkStartTime(startTime, now time.Time) (time.Time, error) {
 	startTime, err := checkClocks(&s.manifest, startTime, now)
 	if err != nil || !s.report.IsAttested {
@@ -42,8 +42,9 @@ func (s *source) checkStartTime(startTime, now time.Time) (time.Time, error) {
 	if startTime.After(backupformat.ConvertTimestamp(knownTimestamp)) {
 		knownTimestamp = uint64(startTime.UnixNano())
 	}
-	// The start exceeds the sampled timestamp by the age of the sample.
-	isLeadConfirmed := !backupformat.ConvertTimestamp(attestedTimestamp).Before(now.Add(startMargin)) && now.Sub(clock.WallTime) <= maxUnconfirmedAge
+	// The start exceeds the sampled timestamp by the age of the sample, which only the writer vouches for. The signed lead bounds that age.
+	signedLead := backupformat.ConvertTimestamp(attestedTimestamp).Sub(now)
+	isLeadConfirmed := s.report.IsManifestAttested && signedLead >= startMargin && now.Sub(clock.WallTime) <= min(signedLead, maxUnconfirmedAge)
 	switch {
 	case clock.Timestamp > knownTimestamp+uint64(backupformat.MaxUnconfirmedLead):
 		err = fmt.Errorf("the manifest has clock.timestamp=%d (%s), more than %s after both its attestation and this machine's clock; "+

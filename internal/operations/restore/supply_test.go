@@ -15,7 +15,7 @@ import (
 
 func TestSupplyTakesItsStartBoundFromTheAttestation(t *testing.T) {
 	c := backuptest.NewAttestingCluster(t)
-	c.Service = &backuptest.StalledCluster{Cluster: c.Cluster, SignedCheckpoint: c.SignCheckpoint()}
+	c.Service, c.LacksManifestAttestation = &backuptest.StalledCluster{Cluster: c.Cluster, SignedCheckpoint: c.SignCheckpoint()}, true
 	writer := c.NewWriter(c.Store)
 	writer.Service = c
 	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})

@@ -176,6 +176,8 @@ func callBackupService(task *eventloop.Task, service *sealer.Sealer, message pro
 		return service.ScanUnsealed(task, request, deadline)
 	case *kaldenv1.ConfirmBackupRequest:
 		return service.ConfirmBackup(task, request, deadline)
+	case *kaldenv1.AttestManifestRequest:
+		return service.AttestManifest(task, request, nil, deadline)
 	case *kaldenv1.SignSnapshotCatalogRequest:
 		return service.SignSnapshotCatalog(task, request, deadline)
 	case *kaldenv1.GetHistoryRequest:

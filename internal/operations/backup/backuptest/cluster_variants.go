@@ -81,6 +81,10 @@ type AttestingCluster struct {
 	// FailingPageToken makes the next request for that page fail.
 	FailingPageToken string
 	HasRevokedKey    bool
+	// LacksManifestAttestation makes the cluster attest only the scans, as an earlier release does.
+	LacksManifestAttestation bool
+	// Identities is the result of config.ReadIdentities, or nil.
+	Identities []byte
 }
 
 // AttestedPageSize is the number of requests in a page of AttestingCluster.
@@ -98,6 +102,7 @@ func (c *AttestingCluster) PrepareBackup(ctx context.Context, request *kaldenv1.
 	prepared, err := c.Service.PrepareBackup(ctx, request)
 	checkpoint, _ := evidence.OpenCheckpoint([]byte(prepared.Checkpoint.Checkpoint), evidence.GetPublicKey(c.RootKey))
 	prepared.CanAttest, c.Attester.SealedTimestamp, c.Attester.MinUnsealedTimestamp = !c.HasRevokedKey, checkpoint.Timestamp, prepared.MinUnsealedTimestamp
+	prepared.Identities, prepared.IsFork = c.Identities, prepared.IsFork || c.Attester.IsFork
 	return prepared, err
 }
 

@@ -34,11 +34,12 @@ func RunRestore(ctx context.Context, options RestoreOptions) (*restore.Report, e
 	return restore.CreateDirectory(ctx, options.Options, options.Layout, options.Topology)
 }
 
-// NewRestoreOptions has addresses that nothing listens on or connects to.
+// NewRestoreOptions has addresses that nothing listens on or connects to. It assumes that c, which has no gateway, is stopped.
 func (c *Cluster) NewRestoreOptions(t testing.TB, store objectstore.Store) RestoreOptions {
 	options := RestoreOptions{
 		Options: restore.Options{
 			VerifyOptions: c.NewVerifyOptions(store), RootPrivateKey: c.RootKey, MemoryBytes: 16 << 20, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
+			AssumesStopped: true,
 		},
 		Layout:   provision.Layout(filepath.Join(t.TempDir(), "cluster")),
 		Topology: provision.Topology{Gateways: []provision.Member{{Name: "gateway-1", Address: "127.0.0.1:7400"}}},

@@ -26,6 +26,7 @@ var backupRoles = map[string]config.Role{
 	kaldenv1.Backup_ScanUnsealed_FullMethodName:            config.RoleBackup,
 	kaldenv1.Backup_ConfirmBackup_FullMethodName:           config.RoleBackup,
 	kaldenv1.Backup_SignSnapshotCatalog_FullMethodName:     config.RoleBackup,
+	kaldenv1.Backup_AttestManifest_FullMethodName:          config.RoleBackup,
 	kaldenv1.Backup_GetBackupAttachment_FullMethodName:     config.RoleAdmin,
 	kaldenv1.Backup_DetachBackup_FullMethodName:            config.RoleAdmin,
 }
@@ -60,11 +61,24 @@ func (s *backupService) PrepareBackup(ctx context.Context, request *kaldenv1.Pre
 	if err != nil {
 		return nil, err
 	}
-	// An unreadable file must not stop the backup, which then keeps the identities that it has.
-	if response.Identities, err = config.ReadIdentities(s.credentialsFile); err != nil {
+	response.Identities = s.readIdentities()
+	return response, nil
+}
+
+// readIdentities returns nil for an unreadable file. That must not stop the backup, which then keeps the identities that it has.
+func (s *backupService) readIdentities() []byte {
+	identities, err := config.ReadIdentities(s.credentialsFile)
+	if err != nil {
 		slog.Error("cannot read the identities for a backup", "error", err)
 	}
-	return response, nil
+	return identities
+}
+
+func (s *backupService) AttestManifest(ctx context.Context, request *kaldenv1.AttestManifestRequest) (*kaldenv1.AttestManifestResponse, error) {
+	identities := s.readIdentities()
+	return runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.AttestManifestResponse, error) {
+		return s.core.Sealer.AttestManifest(task, request, identities, deadline)
+	})
 }
 
 func (s *backupService) selectReader(ctx context.Context) sealer.BackupReader {
