@@ -72,6 +72,9 @@ func newAcceptDataLossCommand() *cobra.Command {
 			return err
 		}
 		if servesWithoutNode(command.Context(), cluster, status, arguments[0]) {
+			if err := r.requireNoLostRange(cluster, arguments); err != nil {
+				return err
+			}
 			return printResult(command, &kaldenv1.RecoverRangesResponse{IsCompleted: true}, func(output io.Writer) {
 				fmt.Fprintf(output, "Every range serves without %s, so there is no loss to accept. Nothing was changed.\n", arguments[0])
 			})
@@ -80,8 +83,21 @@ func newAcceptDataLossCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return r.recoverRanges(cluster, lostNames)
+		steps, err := r.newSteps(cluster, lostNames)
+		if err != nil {
+			return err
+		}
+		return steps.Run()
 	})
+}
+
+// requireNoLostRange asks the nodes themselves, because the status shows a wait only some seconds after their start.
+func (r rangeRecovery) requireNoLostRange(cluster *client.Client, lostNames []string) error {
+	plan, err := r.runStep(cluster, gatewayStepTimeout, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: lostNames})
+	if err == nil && len(plan.Ranges) > 0 {
+		return fmt.Errorf("%d ranges wait for %s, which `kalden status` does not show yet; nothing was changed; repeat the command in a few seconds", len(plan.Ranges), strings.Join(lostNames, ", "))
+	}
+	return err
 }
 
 // servesWithoutNode reports whether the node name is down although every range serves, as after a completed recovery or with six voters.

@@ -31,6 +31,7 @@ type rangeRecovery struct {
 	command                                  *cobra.Command
 	location, checkpointPath, acceptedLossID *string
 	isWithoutBackup, allowsUnattested        *bool
+	areDisksErased                           *bool
 	openStore                                func(string) (objectstore.Store, error)
 }
 
@@ -41,6 +42,7 @@ func addRecoveryFlags(command *cobra.Command) rangeRecovery {
 		isWithoutBackup:  command.Flags().Bool("without-backup", false, "state that no backup is attached; this accepts no loss"),
 		checkpointPath:   command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint that anyone has kept; the recovered log must extend it"),
 		acceptedLossID:   command.Flags().String("accept-loss", "", "`LOSS_ID` of an earlier report: let the ranges serve although the outcomes that it lists may be lost"),
+		areDisksErased:   command.Flags().Bool(recovery.ErasureFlag, false, "state that the disks of the lost nodes are erased or destroyed; needed if they held the oracle's majority and a gateway is down"),
 		allowsUnattested: addUnattestedFlag(command),
 		openStore:        addStoreFlags(command),
 	}
@@ -54,7 +56,7 @@ func newRangeRecoverCommand() *cobra.Command {
 			"surviving replica, and serves again once it is completed from the other tables and checked. An audit follows.\n" +
 			"Do not restart the gateways before: they hold the newest records. After any interruption, repeat the command.",
 	}
-	isDryRun := command.Flags().Bool("dry-run", false, "list the ranges and their survivors, and change nothing")
+	isDryRun := command.Flags().Bool("dry-run", false, "check the plan, list the ranges and their survivors, and change nothing")
 	skipsAudit := command.Flags().Bool("no-audit", false, "end once the ranges serve, without the audit")
 	r, runAudit := addRecoveryFlags(command), addAuditFlags(command, audit.Run)
 	return newClientCommand(command, func(command *cobra.Command, lostNodes []string, cluster *client.Client) error {
@@ -62,14 +64,18 @@ func newRangeRecoverCommand() *cobra.Command {
 		if _, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{}); err != nil {
 			return err
 		}
+		steps, err := r.newSteps(cluster, lostNodes)
+		if err != nil {
+			return err
+		}
 		if *isDryRun {
-			plan, err := r.runStep(cluster, recoveryStepTimeout, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: lostNodes})
+			plan, err := steps.CheckPlan()
 			if err != nil {
 				return err
 			}
 			return printResult(command, plan, func(output io.Writer) { printRecoveredRanges(output, plan.Ranges) })
 		}
-		if err := r.recoverRanges(cluster, lostNodes); err != nil || *skipsAudit {
+		if err := steps.Run(); err != nil || *skipsAudit {
 			return err
 		}
 		fmt.Fprintln(standardError, "Auditing the ledger, which serves meanwhile. `kalden audit` does the same.")
@@ -88,17 +94,17 @@ func (r rangeRecovery) runStep(target *client.Client, timeout time.Duration, req
 	return target.Admin.RecoverRanges(ctx, request)
 }
 
-func (r rangeRecovery) recoverRanges(cluster *client.Client, lostNames []string) error {
+func (r rangeRecovery) newSteps(cluster *client.Client, lostNames []string) (*recovery.Command, error) {
 	path, err := getClusterPath(r.command)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	options, err := client.LoadOptions(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	steps := &recovery.Command{
-		LostNames: lostNames, GatewayURLs: options.URLs, IsWithoutBackup: *r.isWithoutBackup, AcceptedLossID: *r.acceptedLossID,
+		LostNames: lostNames, GatewayURLs: options.URLs, IsWithoutBackup: *r.isWithoutBackup, AcceptedLossID: *r.acceptedLossID, AreDisksErased: *r.areDisksErased,
 		SendStep: func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
 			if url == "" {
 				return r.runStep(cluster, recoveryStepTimeout, request)
@@ -111,10 +117,7 @@ func (r rangeRecovery) recoverRanges(cluster *client.Client, lostNames []string)
 		},
 		PrintProgress: func(message string) { fmt.Fprintln(standardError, message) },
 	}
-	if err := r.openSources(steps); err != nil {
-		return err
-	}
-	return steps.Run()
+	return steps, r.openSources(steps)
 }
 
 func (r rangeRecovery) openSources(steps *recovery.Command) error {

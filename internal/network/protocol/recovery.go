@@ -79,7 +79,7 @@ type RecoveryAnswer struct {
 	UnconvertedOracle *Descriptor `json:"unconverted_oracle,omitempty"`
 	// UnknownRanges are those of ReplicaSurvey.Spans that list the store, although it is trusted and has never had their replica.
 	UnknownRanges []RangeID `json:"unknown_ranges,omitempty"`
-	// ReplicaBounds has the start key and the end key of each running replica, if the survey has LacksQuorum. It is nil from a node before cluster version 5.
+	// ReplicaBounds has the start key and the end key of each running replica, if the survey has LacksQuorum. Only a gateway of the previous release reads it.
 	ReplicaBounds [][2][]byte `json:"replica_bounds,omitzero"`
 	// Disk is nil in the answer of a node of wire version 4.
 	Disk *DiskState `json:"disk,omitempty"`

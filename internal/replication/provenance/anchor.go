@@ -22,7 +22,7 @@ var ErrOldCopy = errors.New("the data directory is an old copy")
 // These reasons of CheckStore are inherited from an earlier start. All others suggest that the files have been copied since.
 const (
 	ReasonNotCaughtUp     = "it had not caught up when it stopped"
-	ReasonCopyNotCaughtUp = "it has not caught up since a start that found no valid anchor, or copied files"
+	ReasonCopyNotCaughtUp = "it has not caught up since a start that found no valid anchor, or copied files, or ran an earlier release that may have found those"
 )
 
 // FileID differs between a file and a copy of it, unless the whole block device was copied.
@@ -61,6 +61,9 @@ type record struct {
 	IsTrusted bool
 	// MayBeCopy keeps the evidence of a copy until the store is trusted.
 	MayBeCopy bool
+	// HasCopyState is unset in a record of an earlier release, in which an unset MayBeCopy proves nothing:
+	// that release has not kept the evidence, or has inherited a record without it.
+	HasCopyState bool
 }
 
 func (r record) encodeSector() []byte {
@@ -146,7 +149,7 @@ func (a *Anchor) CheckStore(store protocol.StoreID, counter uint64) (distrustRea
 		return "it has no valid anchor in " + a.options.AnchorFile, nil
 	case stored.OwnerFile != a.latest.OwnerFile:
 		return "its files have been copied", nil
-	case stored.MayBeCopy:
+	case stored.MayBeCopy || !stored.IsTrusted && !stored.HasCopyState:
 		return ReasonCopyNotCaughtUp, nil
 	case !stored.IsTrusted:
 		return ReasonNotCaughtUp, nil
@@ -166,6 +169,7 @@ func (a *Anchor) Write(counter uint64, isTrusted bool) error {
 		}
 	}
 	a.latest.Counter, a.latest.IsTrusted, a.latest.MayBeCopy = counter, isTrusted, a.latest.MayBeCopy && !isTrusted
+	a.latest.HasCopyState = true
 	if a.options.MirrorFile != "" {
 		// An outdated mirror proves nothing, so its device cannot stop the node.
 		if err := a.writeSector(a.options.MirrorFile); err != nil {

@@ -93,3 +93,25 @@ func TestUnownedStoreIsAcceptedOnlyByAnUpgrade(t *testing.T) {
 	_, err = Open(vfs.Default, t.TempDir(), true, options)
 	require.ErrorIs(t, err, ErrForeignDirectory)
 }
+
+func TestUntrustedAnchorOfEarlierReleaseMayBeThatOfACopy(t *testing.T) {
+	directory, options := newTrustedDirectory(t)
+	earlier := readRecord(vfs.Default, options.AnchorFile)
+	for isTrusted, expectedReason := range map[bool]string{true: "", false: ReasonCopyNotCaughtUp} {
+		stored := record{Store: testStore, Counter: testCounter, OwnerFile: earlier.OwnerFile, IsTrusted: isTrusted}
+		require.NoError(t, os.WriteFile(options.AnchorFile, stored.encodeSector(), 0o600))
+		reason, err := checkDirectory(t, directory, options, testCounter)
+		require.NoError(t, err)
+		require.Equal(t, expectedReason, reason)
+	}
+
+	anchor, err := Open(vfs.Default, directory, true, options)
+	require.NoError(t, err)
+	_, err = anchor.CheckStore(testStore, testCounter)
+	require.NoError(t, err)
+	require.NoError(t, anchor.Write(testCounter, false))
+	require.NoError(t, anchor.Close())
+	reason, err := checkDirectory(t, directory, options, testCounter)
+	require.NoError(t, err)
+	require.Equal(t, ReasonNotCaughtUp, reason)
+}

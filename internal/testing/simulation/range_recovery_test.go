@@ -216,6 +216,16 @@ func (c *rangeLossTest) runStepOn(g *Gateway, request *kaldenv1.RecoverRangesReq
 
 // runCommand runs `kalden range recover` once. The report is nil if the command has printed none.
 func (c *rangeLossTest) runCommand() (report *kaldenv1.RecoverRangesResponse, err error) {
+	command := c.newCommand()
+	command.HandleReport = func(printed *kaldenv1.RecoverRangesResponse) error {
+		report = printed
+		return nil
+	}
+	err = command.Run()
+	return report, err
+}
+
+func (c *rangeLossTest) newCommand() *recovery.Command {
 	command, isInterrupted := c.command, false
 	for _, victim := range c.victims {
 		command.LostNames = append(command.LostNames, victim.Name)
@@ -236,12 +246,7 @@ func (c *rangeLossTest) runCommand() (report *kaldenv1.RecoverRangesResponse, er
 		return response, err
 	}
 	command.PrintProgress = func(string) {}
-	command.HandleReport = func(printed *kaldenv1.RecoverRangesResponse) error {
-		report = printed
-		return nil
-	}
-	err = command.Run()
-	return report, err
+	return &command
 }
 
 // recoverRanges repeats the command after an interruption. It accepts a loss only if restarted gateways or unanswered commits are its cause.

@@ -32,6 +32,8 @@ type Command struct {
 	KeptCheckpoint  *evidence.Checkpoint
 	IsWithoutBackup bool
 	AcceptedLossID  string
+	// AreDisksErased states that the lost stores can never start again.
+	AreDisksErased bool
 	// SendStep executes request on the gateway at url, or on any if that is empty.
 	SendStep func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error)
 	// HandleReport is called before the release, after which no step could compute the report again.
@@ -41,19 +43,43 @@ type Command struct {
 	sources sources
 }
 
-// Run returns nil once all ranges serve.
-func (c *Command) Run() error {
-	c.sources = sources{Backup: c.Backup}
+// CheckPlan returns the ranges that Run would recover, or the refusal that would precede its first exclusion. It changes nothing.
+// A missing AreDisksErased is only printed, so that the operator sees the plan before erasing a disk.
+func (c *Command) CheckPlan() (*kaldenv1.RecoverRangesResponse, error) {
+	if err := c.collectSources(); err != nil {
+		return nil, err
+	}
+	plan, err := c.requestPlan()
+	if err != nil && strings.Contains(err.Error(), "--"+ErasureFlag) {
+		c.PrintProgress(fmt.Sprintf("Without --dry-run: %v", err))
+		c.sources.AreDisksErased = true
+		return c.requestPlan()
+	}
+	return plan, err
+}
+
+func (c *Command) requestPlan() (*kaldenv1.RecoverRangesResponse, error) {
+	return c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: c.LostNames})
+}
+
+// collectSources changes nothing in the cluster.
+func (c *Command) collectSources() error {
+	c.sources = sources{Backup: c.Backup, AreDisksErased: c.AreDisksErased}
 	if kept := c.KeptCheckpoint; kept != nil {
 		c.sources.KeptCheckpoint = &evidence.Checkpoint{TreeSize: kept.TreeSize, RootHash: kept.RootHash, Timestamp: kept.Timestamp}
 	}
-	plan, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: c.LostNames})
+	plan, err := c.requestPlan()
 	if err == nil && c.Backup != nil && c.Backup.ClusterID != "" && c.Backup.ClusterID != plan.ClusterId {
 		return fmt.Errorf("%w: the backup belongs to another cluster: it has cluster_id=%q, expected cluster_id=%q", ErrRefused, c.Backup.ClusterID, plan.ClusterId)
 	} else if err == nil {
 		err = c.askGateways(kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY, plan.GatewayUrls)
 	}
-	if err != nil {
+	return err
+}
+
+// Run returns nil once all ranges serve.
+func (c *Command) Run() error {
+	if err := c.collectSources(); err != nil {
 		return err
 	}
 	started, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: c.LostNames})

@@ -12,6 +12,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -20,6 +21,8 @@ type survivorForcer struct {
 	*recoveryRequest
 	lostNames []string
 	hasForced bool
+	// omitsSources is set for the plan that precedes the description of the gateways.
+	omitsSources bool
 	// lacksDirectory reports that placement has failed to answer during the step.
 	lacksDirectory bool
 	// No force that can lose entries precedes lossyStartTime.
@@ -27,7 +30,7 @@ type survivorForcer struct {
 }
 
 func (r *recoveryRequest) planRecovery(lostNames []string) (*kaldenv1.RecoverRangesResponse, error) {
-	p, err := (&survivorForcer{recoveryRequest: r, lostNames: lostNames}).planForces()
+	p, err := (&survivorForcer{recoveryRequest: r, lostNames: lostNames, omitsSources: len(r.sources.Gateways)+len(r.sources.SilentGateways) == 0}).planForces()
 	if err != nil {
 		return nil, err
 	}
@@ -85,11 +88,8 @@ func (f *survivorForcer) planForces() (*planner, error) {
 		if err := cmp.Or(p.requireNoConflict(), p.requireSurveyedRanges(firstSurvey.stores, f.lacksDirectory)); err != nil {
 			return nil, err
 		}
-		// The first force excludes the lost stores, so a later refusal could not be resolved with their disks.
-		if directoryErr != nil && !f.hasForced && len(p.adoptedStores) == 0 {
-			if err := firstSurvey.requireSurvivorOfEachKey(); err != nil {
-				return nil, err
-			}
+		if err := f.checkPlan(p, directoryErr != nil); err != nil {
+			return nil, err
 		}
 	}
 	if len(p.ranges) > 0 {
@@ -98,7 +98,32 @@ func (f *survivorForcer) planForces() (*planner, error) {
 	if p.waitErr == nil && directoryErr != nil {
 		return p, fmt.Errorf("%w, as far as the running nodes know; placement is unavailable, and the nodes at %q do not answer: start those whose disks exist", errNotLost, f.surveyor.silentAddresses)
 	}
-	return p, p.waitErr
+	return p, cmp.Or(p.waitErr, p.requireLeaders(firstSurvey.listLeaderlessRanges()))
+}
+
+// checkPlan has each refusal that the survey can show. The first force excludes the lost stores, so a later refusal
+// could not be resolved with their disks.
+func (f *survivorForcer) checkPlan(p *planner, lacksDirectory bool) error {
+	if len(p.adoptedStores) > 0 {
+		return nil // The plan is repeated with their replicas.
+	}
+	if lacksDirectory && !f.hasForced {
+		survey, err := f.surveyor.surveyAllReplicas(p.clusterSurvey)
+		if err == nil {
+			err = survey.requireSurvivorOfEachKey()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if f.omitsSources {
+		return nil
+	}
+	var heads []*sealer.Head
+	for _, state := range f.sources.Gateways {
+		heads = append(heads, state.Journal.Head)
+	}
+	return cmp.Or(f.sources.Backup.checkSigners(heads), f.checkSilentGateways(p))
 }
 
 // forceSurvivors continues until no range is lost: one can apply a split from its log, whose right side is lost too.
@@ -126,11 +151,6 @@ func (f *survivorForcer) forceSurvivors() (forced []*kaldenv1.RecoveredRange, _ 
 		}
 		if forced = addForcedRanges(forced, p.ranges); f.forceLosslessRanges(p) {
 			continue
-		}
-		if slices.ContainsFunc(commands, isOracleCommand) {
-			if err := f.requireAllGateways(); err != nil {
-				return nil, err
-			}
 		}
 		// The oracle comes last, because its new state depends on the evidence table.
 		if len(commands) != 1 || !isOracleCommand(commands[0]) {

@@ -122,9 +122,7 @@ func (p *planner) listUnknownNames(gatewayURLs map[string]string) (names, namele
 }
 
 func (p *planner) isCurrent(descriptor *protocol.Descriptor) bool {
-	return !slices.ContainsFunc(p.known, func(other *protocol.Descriptor) bool {
-		return other.Generation > descriptor.Generation && other.ContainsKey(descriptor.StartKey)
-	})
+	return !isSuperseded(descriptor, p.known)
 }
 
 // findSurvivor returns the replica with the longest log among those that start where descriptor does, or nil.
@@ -233,4 +231,15 @@ func (p *planner) describeWait(descriptor *protocol.Descriptor) error {
 		}
 	}
 	return fmt.Errorf("%w; range %d lacks its replicas on %q: start those nodes, or name them if their disks are lost", errNotLost, descriptor.ID, names)
+}
+
+// requireLeaders fails if one of leaderless has a lost member. Its replicas report a wait for that member only some time after their start.
+func (p *planner) requireLeaders(leaderless []*protocol.Descriptor) error {
+	for _, descriptor := range leaderless {
+		if index := slices.IndexFunc(descriptor.Replicas, func(member protocol.Replica) bool { return !p.isRemaining(member) }); index >= 0 && p.isCurrent(descriptor) {
+			return fmt.Errorf("%w so far, but range %d has no leader yet, and may wait for %s; repeat the command in a few seconds",
+				errNotLost, descriptor.ID, p.getName(descriptor.Replicas[index].Address))
+		}
+	}
+	return nil
 }

@@ -19,18 +19,39 @@ func isOracleCommand(command protocol.ForceCommand) bool {
 	return keyspace.GetTable(command.Newest.StartKey) == keyspace.TableOracle
 }
 
-// requireAllGateways precedes the force of the oracle. A gateway that runs on without taking part could keep the lost
-// oracle's timestamps and changes of the tails.
-func (f *survivorForcer) requireAllGateways() error {
-	ownName := describeGateway(f.client.gateway).Name
-	silent := slices.DeleteFunc(f.sources.listSilentGateways(f.surveyor.gateways, nil), func(name string) bool {
-		return name == ownName && !slices.Contains(f.sources.SilentGateways, name) || slices.Contains(f.lostNames, name)
-	})
-	if len(silent) == 0 {
+// ErasureFlag names the flag of the command that sets Command.AreDisksErased.
+const ErasureFlag = "disks-erased"
+
+// checkSilentGateways applies if p forces the oracle with a possible loss. A gateway that runs on without taking part could keep
+// the lost oracle's timestamps and changes of the tails. One that starts later could reach only the lost stores, of whose exclusion it knows nothing.
+func (f *survivorForcer) checkSilentGateways(p *planner) error {
+	index := slices.IndexFunc(p.commands, isOracleCommand)
+	if index < 0 || !isLossyCommand(p.commands[index]) {
 		return nil
 	}
-	return fmt.Errorf("%w: the oracle is lost, and the gateways %q have not answered `kalden range recover`; make them reachable, or end their processes and name them as lost too",
-		ErrRefused, silent)
+	ownName := describeGateway(f.client.gateway).Name
+	silent := slices.DeleteFunc(f.sources.listSilentGateways(f.surveyor.gateways, nil), func(name string) bool {
+		return name == ownName && !slices.Contains(f.sources.SilentGateways, name)
+	})
+	if unnamed := slices.DeleteFunc(slices.Clone(silent), func(name string) bool { return slices.Contains(f.lostNames, name) }); len(unnamed) > 0 {
+		return fmt.Errorf("%w: the oracle is lost, and the gateways %q have not answered `kalden range recover`; make them reachable, or end their processes and name them as lost too",
+			ErrRefused, unnamed)
+	}
+	// A node that answers with another store has replaced the lost one.
+	var names []string
+	mayReturn := func(member protocol.Replica) bool {
+		return !p.isRemaining(member) && (p.stores[member.Address] == 0 || p.isUp(member))
+	}
+	for _, member := range p.commands[index].Newest.Replicas {
+		if mayReturn(member) {
+			names = append(names, p.getName(member.Address))
+		}
+	}
+	if len(silent) == 0 || f.sources.AreDisksErased || !p.commands[index].Newest.HasQuorum(mayReturn) {
+		return nil
+	}
+	return fmt.Errorf("%w: the nodes %q hold the oracle's majority, and if they start again they can serve their old history to the gateways %q, which miss this recovery; "+
+		"start those gateways, or erase the disks of those nodes and add --%s", ErrRefused, names, silent, ErasureFlag)
 }
 
 // buildOracleRecovery returns the write that raises the limit above the timestamps of all sources, and adds the changes of

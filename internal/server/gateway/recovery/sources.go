@@ -23,6 +23,8 @@ type sources struct {
 	// Backup may be nil, as may KeptCheckpoint, which the operator has.
 	Backup         *BackupState
 	KeptCheckpoint *evidence.Checkpoint
+	// AreDisksErased is the operator's statement that the lost stores can never start again.
+	AreDisksErased bool
 	// RangeKeys has the start keys of the incomplete ranges, which saves each SUPPLY a survey.
 	RangeKeys [][]byte
 }

@@ -48,30 +48,56 @@ func (c *clusterSurvey) lacksQuorum(descriptor *protocol.Descriptor) bool {
 	return !descriptor.HasQuorum(c.isUp)
 }
 
-// requireSurvivorOfEachKey finds the ranges without a survivor, which only the directory would list.
-func (c *clusterSurvey) requireSurvivorOfEachKey() error {
-	var bounds [][2][]byte
-	for _, answer := range c.answers {
-		if slices.Contains(c.abandoned, answer.Store) || answer.Store == 0 {
-			continue
-		}
-		if answer.ReplicaBounds == nil {
-			return nil
-		}
-		bounds = append(bounds, answer.ReplicaBounds...)
+// listCurrentDescriptors returns, in key order, one descriptor of each surveyed range that no higher generation has superseded.
+func (c *clusterSurvey) listCurrentDescriptors() (current []*protocol.Descriptor) {
+	var descriptors []*protocol.Descriptor
+	for _, replica := range c.replicas {
+		descriptors = append(descriptors, replica.Descriptor)
 	}
-	slices.SortFunc(bounds, func(first, second [2][]byte) int { return bytes.Compare(first[0], second[0]) })
-	key := keyspace.TablePlacement.GetStartKey()
-	for _, next := range bounds {
-		if bytes.Compare(next[0], key) <= 0 && bytes.Compare(next[1], key) > 0 {
-			key = next[1]
+	slices.SortFunc(descriptors, func(first, second *protocol.Descriptor) int {
+		return cmp.Or(bytes.Compare(first.StartKey, second.StartKey), cmp.Compare(second.Generation, first.Generation))
+	})
+	descriptors = slices.CompactFunc(descriptors, func(first, second *protocol.Descriptor) bool { return bytes.Equal(first.StartKey, second.StartKey) })
+	for _, descriptor := range descriptors {
+		if !isSuperseded(descriptor, descriptors) {
+			current = append(current, descriptor)
 		}
+	}
+	return current
+}
+
+func isSuperseded(descriptor *protocol.Descriptor, others []*protocol.Descriptor) bool {
+	return slices.ContainsFunc(others, func(other *protocol.Descriptor) bool {
+		return other.Generation > descriptor.Generation && other.ContainsKey(descriptor.StartKey)
+	})
+}
+
+// requireSurvivorOfEachKey finds the ranges without a survivor, which only the directory would list. c must have all replicas.
+// A replica that has missed splits stands only for the keys up to the next range that has replicas of its own.
+func (c *clusterSurvey) requireSurvivorOfEachKey() error {
+	key := keyspace.TablePlacement.GetStartKey()
+	for _, descriptor := range c.listCurrentDescriptors() {
+		if bytes.Compare(descriptor.StartKey, key) > 0 {
+			break
+		}
+		key = descriptor.EndKey
 	}
 	if bytes.Compare(key, keyspace.TableJournal.GetEndKey()) >= 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: the %s range at key=%x has no surviving replica; bring back one of its disks, or restore a backup",
 		ErrRefused, convertRange(&protocol.Descriptor{StartKey: key}, "").Table, key)
+}
+
+// listLeaderlessRanges returns the ranges in which no quorum knows a leader. c must be a survey with LacksQuorum.
+func (c *clusterSurvey) listLeaderlessRanges() []*protocol.Descriptor {
+	return slices.DeleteFunc(c.listCurrentDescriptors(), func(descriptor *protocol.Descriptor) bool {
+		return descriptor.IsIncomplete() || descriptor.HasQuorum(func(member protocol.Replica) bool {
+			return c.isUp(member) && !slices.ContainsFunc(c.replicas, func(replica surveyedReplica) bool {
+				return replica.Store == member.Store && replica.Descriptor.ID == descriptor.ID
+			})
+		})
+	})
 }
 
 // gatewayRegistry unites the registries of all surveyed nodes.
@@ -146,6 +172,18 @@ func (s *nodeSurveyor) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey 
 	s.hasSurveyed, c.abandoned = true, slices.Compact(slices.Sorted(slices.Values(c.abandoned)))
 	c.replicas = slices.DeleteFunc(c.replicas, func(replica surveyedReplica) bool { return slices.Contains(c.abandoned, replica.Store) })
 	return c
+}
+
+// surveyAllReplicas fails with errIncompleteSurvey unless every node of earlier answers again.
+func (s *nodeSurveyor) surveyAllReplicas(earlier *clusterSurvey) (*clusterSurvey, error) {
+	allKeys := &protocol.Descriptor{StartKey: keyspace.TablePlacement.GetStartKey(), EndKey: keyspace.TableJournal.GetEndKey()}
+	survey := s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{Spans: []*protocol.Descriptor{allKeys}}})
+	for _, address := range slices.Sorted(maps.Keys(earlier.stores)) {
+		if survey.stores[address] == 0 && earlier.stores[address] != 0 {
+			return nil, fmt.Errorf("%w: %s has not listed its replicas; repeat the command", errIncompleteSurvey, earlier.getName(address))
+		}
+	}
+	return survey, nil
 }
 
 // listDirectory returns the descriptors that placement has and isSelected accepts.

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
+)
+
+// requireRefusalWithoutExclusion runs the command with and without --dry-run.
+func (c *rangeLossTest) requireRefusalWithoutExclusion(expectedMessage string) {
+	_, err := c.newCommand().CheckPlan()
+	require.ErrorContains(c.t, err, expectedMessage)
+	_, err = c.runCommand()
+	require.ErrorContains(c.t, err, expectedMessage)
+	require.Empty(c.t, c.survivor.GetStore().ListAbandonedStores())
+}
+
+// The survivor has missed two splits of the request range. The middle part is only on the victims, which also hold placement's majority.
+func TestStaleReplicaHidesNoRangeWithoutSurvivor(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 7}, 1)
+	c.killNode(c.survivor, true)
+	nodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == c.survivor })
+	var hosts []*Node
+	c.visitReplicas(func(n *Node, status protocol.RangeStatus) {
+		if keyspace.GetTable(status.Descriptor.StartKey) == keyspace.TablePlacement && n != c.survivor {
+			hosts = append(hosts, n)
+		}
+	})
+	slices.SortStableFunc(nodes, func(first, second *Node) int { return slices.Index(hosts, second) - slices.Index(hosts, first) })
+	firstKey, middleKey, lastKey := keyspace.TableRequest.GetStartKey(), []byte{byte(keyspace.TableRequest), 0x40}, []byte{byte(keyspace.TableRequest), 0x80}
+	for _, key := range [][]byte{middleKey, lastKey} {
+		require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
+			_, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: key})
+			return err
+		}))
+	}
+	c.victims = nodes[:3]
+	for _, key := range [][]byte{keyspace.TableAccount.GetStartKey(), firstKey, lastKey, keyspace.TableEvidence.GetStartKey(), keyspace.TableJournal.GetStartKey()} {
+		c.moveTo(key, nodes[3:])
+	}
+	c.moveTo(middleKey, c.victims)
+	c.World.RunFor(time.Second)
+	c.killVictims()
+	c.startNode(c.survivor)
+	c.World.RunFor(3 * time.Second)
+	c.requireRefusalWithoutExclusion("the request range at key=0540 has no surviving replica")
+}
+
+func TestRecoveryWithoutAGatewayNeedsErasedDisks(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	c.killVictims()
+	c.Gateways[1].Process.Kill(true)
+	c.World.RunFor(time.Second)
+	c.requireRefusalWithoutExclusion("name them as lost too")
+
+	c.command.LostNames = []string{"https://" + c.Gateways[1].name}
+	plan, err := c.newCommand().CheckPlan()
+	require.NoError(t, err)
+	require.NotEmpty(t, plan.Ranges)
+	_, err = c.runCommand()
+	require.ErrorContains(t, err, "erase the disks of those nodes and add --disks-erased")
+	require.Empty(t, c.survivor.GetStore().ListAbandonedStores())
+
+	c.command.AreDisksErased = true
+	report, err := c.runCommand()
+	require.ErrorContains(t, err, "--accept-loss "+report.GetLossId())
+	require.Len(t, c.survivor.GetStore().ListAbandonedStores(), 2)
+}
+
+// After a reboot, the replicas report their waits only once they have asked the other voters.
+func TestPlanDeniesNoWaitThatIsStillToBeReported(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+	c.separateRanges(keyspace.TableRequest.GetStartKey())
+	c.moveSystemRangesOffVictims()
+	c.killVictims()
+	require.NoError(t, c.victims[1].eraseMemory())
+	c.startNode(c.victims[1])
+	for endTime := c.World.Now() + 5*time.Second; c.World.Now() < endTime; {
+		plan, err := c.runStep(&kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: []string{c.victims[0].Name}})
+		if err != nil {
+			require.ErrorIs(t, err, recovery.ErrRefused)
+		} else {
+			require.NotEmpty(t, plan.Ranges)
+		}
+	}
+}

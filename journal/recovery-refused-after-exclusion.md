@@ -1,0 +1,20 @@
+# A range recovery was refused after it had excluded the last intact disks
+
+**Found by** the independent test of lost ranges, a model.
+
+**How it showed.** Three nodes held one evidence range and placement's majority, and a replaced node ran again with a replica from before two splits.
+`--dry-run` listed only lossless ranges. The command excluded the three stores, and was then refused with "bring back one of its disks".
+
+**Cause.** Without the directory, the plan requires some replica for each key. It counted the old bounds of the stale replica, although that can continue only the range with its ID.
+
+**Fix.** The plan surveys all descriptors, drops those that a higher generation has superseded, and ends each replica at the next range that has replicas.
+That survey also works with nodes of earlier releases, which had skipped the check.
+
+The same mistake was in two more refusals: a silent gateway was refused only after the lossless forces, and a revoked signer of the backup after all forces.
+Both are now in `checkPlan`. `--dry-run` had sent only the first step. It now opens the backup, asks the gateways, and runs the same checks.
+
+**Not moved.** The checks of the replay read the survivors' rows, which no range serves before its force. The choice between `--backup` and `--without-backup` is resolved by repeating the command.
+
+**Cost.** One more survey, of all replicas, if placement is unavailable.
+
+**Test.** `TestStaleReplicaHidesNoRangeWithoutSurvivor`.
