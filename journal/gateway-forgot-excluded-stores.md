@@ -27,3 +27,15 @@
 **Test.** `TestInformedGatewayRetiresExcludedStores`. The two tests of the routers now lose those answers, so that the excluded nodes keep running there.
 
 **Cost.** None.
+
+## A gateway that was down during the recovery
+
+**Found by** the independent test of the listed bugs, a model. One rack with the oracle's majority and a gateway failed, and was named in the recovery. After a later outage it
+started first, with its disks. Its gateway showed a balance without a transfer that had a receipt, and paid that key again. Neither the command nor its help had mentioned the disks.
+
+**Fix.** No process that missed the recovery can know of it, so the command now refuses that state: if a gateway is silent and the lost nodes can form the oracle's quorum, it needs `--disks-erased`.
+A lost node that already answers with an empty disk does not count. `--dry-run` prints the refusal and still lists the ranges, so that nobody erases a disk before seeing the plan.
+
+**Remains.** A gateway that is added later, or that could not save the exclusions, is as uninformed. The command warns of the latter.
+
+**Test.** `TestRecoveryWithoutAGatewayNeedsErasedDisks`.
