@@ -58,6 +58,8 @@ func addAuditFlags(command *cobra.Command, runAudit auditFunction) func(*client.
 	rowsPerSecond := command.Flags().Int("rate", 200_000, "rows to read per second, at most")
 	// The default disturbs transfers least. Raise it, with --rate, on many nodes: journal/scale.md has the gain.
 	concurrency := command.Flags().Int("concurrency", 1, "pages to read at one time, up to 256")
+	var acceptsRepeatedKeys bool
+	addRepeatedKeysFlag(command, &acceptsRepeatedKeys)
 	return func(cluster *client.Client) error {
 		rootKey, err := readRootKey(command)
 		if err != nil {
@@ -71,7 +73,7 @@ func addAuditFlags(command *cobra.Command, runAudit auditFunction) func(*client.
 		var doneCount int64
 		report, err := runAudit(command.Context(), audit.Options{
 			Client: cluster.Evidence, Search: cluster.Search, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
-			Concurrency: *concurrency, ReportProgress: func(rowCount int) {
+			AcceptsRepeatedKeys: acceptsRepeatedKeys, Concurrency: *concurrency, ReportProgress: func(rowCount int) {
 				doneCount += int64(rowCount)
 				progress.showProgress("auditing rows", doneCount, -1)
 			},
@@ -109,6 +111,9 @@ func printAuditReport(output io.Writer, report *audit.Report) {
 		fmt.Fprintf(output, "All history last checked\tat or after %s\n", formatTimestamp(progress.CoveredTimestamp))
 	}
 	fmt.Fprintf(output, "Replicas compared\t%d of %d, in %d ranges\n\n", report.ReplicaCount-report.UncheckedReplicaCount, report.ReplicaCount, report.RangeCount)
+	for _, repeated := range report.RepeatedKeys {
+		fmt.Fprintln(output, "REPEATED KEY:", repeated)
+	}
 	for _, problem := range report.Problems {
 		fmt.Fprintln(output, "PROBLEM:", problem)
 	}

@@ -31,6 +31,7 @@ func newVerifyCommand() *cobra.Command {
 	keyPath := command.Flags().String("key", "", "the bank's public key")
 	cobra.CheckErr(command.MarkFlagRequired("key"))
 	trust := addTrustFlags(command)
+	addRepeatedKeysFlag(command, &options.AcceptsRepeatedKeys)
 	command.Flags().StringVar(&options.StatementAccountID, "account", "", "print the complete statement of this account")
 	command.Flags().StringVar(&options.TemporaryDirectory, "temporary-directory", "", "directory for about 150 bytes per record (default: the system's)")
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
@@ -116,6 +117,7 @@ func verifyExport(command *cobra.Command, directory string, options verifier.Opt
 	}{report, trusted}
 	return printResult(command, summary, func(output io.Writer) {
 		printExportSummary(output, report)
+		printRepeatedOutcomes(output, report.RepeatedOutcomes)
 		trusted.printTrust(output)
 		if report.Statement != nil {
 			printStatement(output, report.Statement)
@@ -135,7 +137,11 @@ func printExportSummary(output io.Writer, report *verifier.Report) {
 	}
 	fmt.Fprintln(output, "- Every record was signed with a key that the bank's key vouches for.")
 	fmt.Fprintln(output, "- No record was changed, removed, reordered or added after the bank signed the ledger.")
-	fmt.Fprintln(output, "- No request was applied twice, no transfer was reversed beyond its amount, and no record broke a freeze, a closure or a hold.")
+	repetitions := "No request was applied twice"
+	if count := len(report.RepeatedOutcomes); count > 0 {
+		repetitions = fmt.Sprintf("Apart from the %d repetitions below, no request was applied twice", count)
+	}
+	fmt.Fprintf(output, "- %s, no transfer was reversed beyond its amount, and no record broke a freeze, a closure or a hold.\n", repetitions)
 	fmt.Fprintf(output, "- No debit went beyond its account's limit or blocked amount, apart from forced transfers (%d).\n", report.ForcedCount)
 	if report.StateRootCount > 0 {
 		fmt.Fprintf(output, "- Every state root (%d) is that of the records, so the statement proofs against them are true.\n", report.StateRootCount)

@@ -122,6 +122,9 @@ type partitionState struct {
 	accounts       map[string]*evidence.AccountState
 	// histories holds the Account to which an element of accounts belongs, if there is one.
 	histories map[string]*Account
+	// repeatedOutcomes is empty unless acceptsRepeatedKeys is set.
+	acceptsRepeatedKeys bool
+	repeatedOutcomes    []RepeatedOutcome
 }
 
 func newPartitionState() *partitionState {
@@ -135,7 +138,7 @@ func (s *partitionState) clearKeys() {
 	clear(s.requestIndexes)
 	clear(s.records)
 	clear(s.reversals)
-	s.reversibles = s.reversibles[:0]
+	s.reversibles, s.repeatedOutcomes = s.reversibles[:0], nil
 	clear(s.holds)
 	clear(s.accounts)
 	clear(s.histories)
@@ -153,8 +156,8 @@ func (s *partitionState) applyEvent(event []byte) error {
 	var err error
 	switch namespace {
 	case namespaceRequest:
-		if err = s.applyRequestEvent([evidence.DigestSize]byte(key), index); err != nil && index == uncommittedIndex {
-			return fmt.Errorf("the refused or cancelled request with digest=%x has another outcome too", key)
+		if err = s.applyRequestEvent([evidence.DigestSize]byte(key), index, transferID); index == uncommittedIndex {
+			return err
 		}
 	case namespaceRecord:
 		err = s.applyRecordEvent(binary.BigEndian.Uint64(key), index, content[0], content[1:])
@@ -168,14 +171,6 @@ func (s *partitionState) applyEvent(event []byte) error {
 	if err != nil {
 		return &RecordError{Index: index, TransferID: transferID, Reason: err.Error()}
 	}
-	return nil
-}
-
-func (s *partitionState) applyRequestEvent(digest [evidence.DigestSize]byte, index uint64) error {
-	if firstIndex, isDuplicate := s.requestIndexes[digest]; isDuplicate {
-		return fmt.Errorf("its request key was already applied by record %d", firstIndex)
-	}
-	s.requestIndexes[digest] = index
 	return nil
 }
 

@@ -32,31 +32,37 @@ type currencyTotal struct {
 
 // replay combines the results of all partitions.
 type replay struct {
-	maxKeyCount int
-	visitState  func(*partitionState) error
+	maxKeyCount         int
+	acceptsRepeatedKeys bool
+	visitState          func(*partitionState) error
 	// states holds *partitionState values, whose maps have grown to the size of a partition.
-	states sync.Pool
-	mutex  sync.Mutex
-	totals map[string]*currencyTotal
+	states           sync.Pool
+	mutex            sync.Mutex
+	totals           map[string]*currencyTotal
+	repeatedOutcomes []RepeatedOutcome
 	// failure is the one with the lowest index, so the result does not depend on the partitioning.
 	failure *RecordError
 }
 
-// replayEvents checks the rules that span records. maxKeyCount 0 selects the default. visitState, if not nil,
+// replayEvents checks the rules that span records. visitState, if not nil,
 // receives the final state of each partition in order, so the replay is then sequential.
-func replayEvents(ctx context.Context, events *partitions, maxKeyCount int, visitState func(*partitionState) error) (map[string]*currencyTotal, error) {
-	run := replay{maxKeyCount: cmp.Or(maxKeyCount, defaultMaxPartitionKeys), visitState: visitState, totals: map[string]*currencyTotal{}}
+func replayEvents(ctx context.Context, events *partitions, options *Options, visitState func(*partitionState) error) (map[string]*currencyTotal, []RepeatedOutcome, error) {
+	run := replay{
+		maxKeyCount: cmp.Or(options.maxPartitionKeys, defaultMaxPartitionKeys), acceptsRepeatedKeys: options.AcceptsRepeatedKeys,
+		visitState: visitState, totals: map[string]*currencyTotal{},
+	}
 	workerCount := min(runtime.GOMAXPROCS(0), maxReplayWorkerCount)
 	if visitState != nil {
 		workerCount = 1
 	}
 	if err := run.replayPartitions(ctx, events, workerCount); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if run.failure != nil {
-		return nil, run.failure
+		return nil, nil, run.failure
 	}
-	return run.totals, nil
+	sortRepeatedOutcomes(run.repeatedOutcomes)
+	return run.totals, run.repeatedOutcomes, nil
 }
 
 func summarizeCurrencies(totals map[string]*currencyTotal) ([]CurrencySummary, error) {
@@ -100,6 +106,7 @@ func (r *replay) replayInMemory(events *partitions, index int) error {
 	state, isReused := r.states.Get().(*partitionState)
 	if !isReused {
 		state = newPartitionState()
+		state.acceptsRepeatedKeys = r.acceptsRepeatedKeys
 	}
 	defer r.states.Put(state)
 	state.clearKeys()
@@ -119,6 +126,7 @@ func (r *replay) replayInMemory(events *partitions, index int) error {
 	}
 	if err == nil {
 		r.addBalances(state.accounts)
+		r.repeatedOutcomes = append(r.repeatedOutcomes, state.repeatedOutcomes...)
 	}
 	if err == nil && r.visitState != nil {
 		err = r.visitState(state)

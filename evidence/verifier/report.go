@@ -57,6 +57,8 @@ type Report struct {
 	Currencies     []CurrencySummary `json:"currencies"`
 	Keys           []KeySummary      `json:"keys"`
 	Statement      *Statement        `json:"statement,omitempty"`
+	// RepeatedOutcomes is empty unless Options.AcceptsRepeatedKeys is set.
+	RepeatedOutcomes []RepeatedOutcome `json:"repeated_outcomes,omitempty"`
 }
 
 // CurrencySummary describes the accounts in one currency, whose balances sum to zero.

@@ -156,8 +156,8 @@ func VerifySlice(ctx context.Context, snapshot *tiles.Snapshot, options SliceOpt
 type BalanceSums map[string]*big.Int
 
 // VerifyEvents checks the rules that span records, on the events that readEvents adds.
-func VerifyEvents(ctx context.Context, temporaryDirectory string, readEvents func(addEvent func(event []byte) error) error) (BalanceSums, error) {
-	directory, err := os.MkdirTemp(temporaryDirectory, "kalden-verify-")
+func VerifyEvents(ctx context.Context, options Options, readEvents func(addEvent func(event []byte) error) error) (BalanceSums, error) {
+	directory, err := os.MkdirTemp(options.TemporaryDirectory, "kalden-verify-")
 	if err != nil {
 		return nil, fmt.Errorf("create temporary directory: %w", err)
 	}
@@ -170,7 +170,7 @@ func VerifyEvents(ctx context.Context, temporaryDirectory string, readEvents fun
 	if err := readEvents(events.writeEvent); err != nil {
 		return nil, err
 	}
-	totals, err := replayEvents(ctx, events, 0, nil)
+	totals, _, err := replayEvents(ctx, events, &options, nil)
 	sums := BalanceSums{}
 	for currency, total := range totals {
 		sums[currency] = &total.sum

@@ -48,6 +48,8 @@ type Options struct {
 	ListUncommittedDigests func(addDigest func([evidence.DigestSize]byte) error) error
 	// SkipsStateRoots omits the recomputation of the state roots, on which no account depends.
 	SkipsStateRoots bool
+	// AcceptsRepeatedKeys lists a further outcome of a request key in Report.RepeatedOutcomes, instead of failing.
+	AcceptsRepeatedKeys bool
 	// maxPartitionKeys overrides defaultMaxPartitionKeys in tests.
 	maxPartitionKeys int
 }
@@ -168,8 +170,8 @@ func (v *verification) checkEvents(ctx context.Context, visitState func(*partiti
 			return err
 		}
 	}
-	totals, err := replayEvents(ctx, v.events, v.maxPartitionKeys, visitState)
-	if err == nil {
+	totals, repeatedOutcomes, err := replayEvents(ctx, v.events, &v.Options, visitState)
+	if v.report.RepeatedOutcomes = repeatedOutcomes; err == nil {
 		v.report.Currencies, err = summarizeCurrencies(totals)
 	}
 	return err

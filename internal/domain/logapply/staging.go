@@ -31,6 +31,9 @@ func GetHeapLimit(memoryBytes int64) int64 { return memoryBytes - memoryBytes/bl
 // Staging holds the whole ledger in one storage engine, with one unreplicated range per table.
 // Its rows come from the same state machine as those of a running cluster.
 type Staging struct {
+	// AcceptsRepeatedKeys lets the request row of a key keep the first of several outcomes. Otherwise a second one fails its batch.
+	AcceptsRepeatedKeys bool
+
 	engine *storage.Engine
 	// tables ends with archive, which takes no operation of a batch.
 	tables      []*stagedTable
@@ -103,7 +106,11 @@ func (s *Staging) ApplyBatch(writes *Batch) error {
 			var result []byte
 			for _, write := range writes[table.getTable()] {
 				result = table.machine.Apply(write.Payload, result[:0])
-				if status, _ := mvcc.CutStatus(result); status != write.ExpectedStatus {
+				status, _ := mvcc.CutStatus(result)
+				if isRepeated := status == mvcc.StatusFinal && table.getTable() == keyspace.TableRequest; isRepeated && status != write.ExpectedStatus && !s.AcceptsRepeatedKeys {
+					return fmt.Errorf("the backup contradicts itself: request_digest=%x has two outcomes; if the ledger has run the release b2df62df, see --accept-repeated-keys",
+						mvcc.GetOperationKey(write.Payload)[1:])
+				} else if !isRepeated && status != write.ExpectedStatus {
 					return fmt.Errorf("the backup contradicts itself: operation %.48x has status=%d, expected %d", write.Payload, status, write.ExpectedStatus)
 				}
 			}

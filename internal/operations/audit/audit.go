@@ -40,6 +40,8 @@ type Options struct {
 	RowsPerSecond int
 	// Concurrency is the number of pages that are read at one time, up to 256. Zero means 1.
 	Concurrency int
+	// AcceptsRepeatedKeys keeps Report.RepeatedKeys out of Report.Problems.
+	AcceptsRepeatedKeys bool
 	// ReportProgress, if not nil, receives the number of rows in each page read. Calls do not overlap.
 	ReportProgress func(rowCount int)
 }
@@ -67,6 +69,8 @@ type Report struct {
 	// UncheckedReplicaCount counts the replicas that did not answer, because their node is down.
 	UncheckedReplicaCount int      `json:"unchecked_replica_count"`
 	Problems              []string `json:"problems"`
+	// RepeatedKeys has every request key with more than one outcome. Only a full audit sets it.
+	RepeatedKeys []RepeatedKey `json:"repeated_keys,omitempty"`
 	// Incremental is set by RunIncremental.
 	Incremental *Progress `json:"incremental,omitempty"`
 }

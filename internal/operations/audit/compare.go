@@ -117,15 +117,29 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 		return maphash.Comparable(seed, value) % bucketCount, value
 	}
 	sums := make([]uint64, bucketCount)
+	var requestSum atomic.Uint64
 	err := a.visitFacts(ctx, report, func(visited fact, weight int) {
 		bucket, value := hashFact(visited)
 		atomic.AddUint64(&sums[bucket], uint64(weight)*value)
+		if visited.kind == factRequest {
+			requestSum.Add(uint64(weight) * value)
+		}
 		if a.observeFact != nil {
 			a.observeFact(visited, weight)
 		}
 	})
 	if err != nil {
 		return err
+	}
+	var displaced map[fact]bool
+	if requestSum.Load() != 0 {
+		if displaced, err = a.findRepeatedKeys(ctx, report); err != nil {
+			return fmt.Errorf("search for request keys with several outcomes: %w", err)
+		}
+	}
+	for outcome := range displaced {
+		bucket, value := hashFact(outcome)
+		sums[bucket] -= value
 	}
 	expectedFactsPerBucket := 1 + (max(report.RecordCount, report.RequestCount)+2*report.EntryCount+2*report.AccountCount+4*report.CellCount+report.IndexRowCount)/bucketCount
 	listedBucketCount := uint64(0)
@@ -143,7 +157,7 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 	weights := map[fact]int{}
 	var weightsMutex sync.Mutex
 	err = a.visitFacts(ctx, &Report{}, func(visited fact, weight int) {
-		if bucket, _ := hashFact(visited); sums[bucket] != 0 {
+		if bucket, _ := hashFact(visited); sums[bucket] != 0 && !displaced[visited] {
 			weightsMutex.Lock()
 			defer weightsMutex.Unlock()
 			weights[visited] += weight

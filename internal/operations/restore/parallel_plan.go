@@ -48,6 +48,7 @@ type parallelPlan struct {
 	VerifierSeed                         string
 	RootKey                              ed25519.PublicKey
 	SignedCheckpoint, ReleasedCheckpoint []byte
+	AcceptsRepeatedKeys                  bool `json:",omitempty"`
 	StoredCheckpoint                     []byte
 	Manifest                             backupformat.Manifest
 	Attested                             attestation.State

@@ -206,7 +206,9 @@ func (w *nodeWorker) replayShard(ctx context.Context, shard int, startTimestamp 
 		return task{stageVerify, index % shardCount}, [...]string{recordsStream, requestsStream}[index/shardCount] + strconv.Itoa(shard)
 	}
 	var writes logapply.Batch
-	summary.Sums, err = verifier.VerifyEvents(ctx, temporaryDirectory, func(addEvent func([]byte) error) error {
+	options := verifier.Options{TemporaryDirectory: temporaryDirectory, AcceptsRepeatedKeys: w.plan.AcceptsRepeatedKeys}
+	staged.AcceptsRepeatedKeys = w.plan.AcceptsRepeatedKeys
+	summary.Sums, err = verifier.VerifyEvents(ctx, options, func(addEvent func([]byte) error) error {
 		return w.client.readStreams(ctx, 2*shardCount, selectStream, func(_, _ int, block []byte) (err error) {
 			for table := range writes {
 				writes[table] = writes[table][:0]

@@ -33,7 +33,8 @@ func (s *Snapshot) BuildNext(ctx context.Context, manifest *backupformat.Manifes
 	options := s.newIntervalOptions(ctx, interval, verifier.Options{ListUncommittedDigests: func(addDigest func([evidence.DigestSize]byte) error) error {
 		return b.listUncommitted(ctx, manifest, backupformat.Interval{Min: s.CutoffTimestamp + 1, Max: next.stateRoot.CutoffTimestamp}, addDigest)
 	}})
-	options.Output = b
+	// The log is final, so a refusal would only stop all later snapshots. An audit and a full verification report such a key.
+	options.Output, options.AcceptsRepeatedKeys = b, true
 	if _, next.Prefix, err = interval.VerifyRecords(ctx, options); err == nil {
 		err = b.finishSnapshot(ctx)
 	}
