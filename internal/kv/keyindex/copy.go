@@ -33,6 +33,8 @@ const (
 	// messagePage has the page's end and the differences of its prefixes, as uvarints.
 	messagePage
 	messageRefusal
+	// messageRebuiltRequest is a messageRequest that only a rebuilt partition may serve.
+	messageRebuiltRequest
 )
 
 var (
@@ -69,7 +71,7 @@ func (c *copier) findStep() step {
 
 func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) error {
 	x := c.index
-	request := runRequest{coverage: gap, periodID: replica.history.Load().GetID(gap.periodCount), isResident: true}
+	request := runRequest{coverage: gap, periodID: replica.history.Load().GetID(gap.periodCount), isResident: true, isRebuilt: x.requiresRebuild.Load()}
 	if request.periodID == 0 {
 		return fmt.Errorf("range_id=%d has advanced too far beyond period_count=%d", replica.rangeID, gap.periodCount)
 	}
@@ -174,7 +176,11 @@ func (c *copier) newPeerSource(address string, gap coverage, periodID uint64) pa
 	options := &c.index.options
 	return func(task *eventloop.Task, selected span) (page, error) {
 		requestID := options.Loop.GetRandom().Uint64()
-		frame := beginMessage(messageRequest, requestID)
+		messageType := messageRequest
+		if c.index.requiresRebuild.Load() {
+			messageType = messageRebuiltRequest
+		}
+		frame := beginMessage(messageType, requestID)
 		for _, field := range []uint64{selected.start, selected.end, gap.firstPeriod, gap.periodCount, periodID} {
 			frame = codec.AppendUvarint(frame, field)
 		}
@@ -199,10 +205,10 @@ func (c *copier) completeRequest(requestID uint64, received page, err error) {
 func (x *Index) HandleFrame(peer string, frame []byte) {
 	reader := codec.NewReader(frame[1:])
 	switch messageType, requestID := reader.ReadUint8(), reader.ReadUint64(); messageType {
-	case messageRequest:
+	case messageRequest, messageRebuiltRequest:
 		requested := coverage{span{reader.ReadUvarint(), reader.ReadUvarint()}, reader.ReadUvarint(), reader.ReadUvarint()}
 		if periodID := reader.ReadUvarint(); reader.Finish() == nil && !requested.isEmpty() && requested.firstPeriod < requested.periodCount {
-			x.servePage(peer, requestID, requested, periodID)
+			x.servePage(peer, requestID, requested, periodID, messageType == messageRebuiltRequest)
 		}
 	case messagePage:
 		var received page
@@ -213,14 +219,14 @@ func (x *Index) HandleFrame(peer string, frame []byte) {
 	}
 }
 
-func (x *Index) servePage(peer string, requestID uint64, requested coverage, periodID uint64) {
+func (x *Index) servePage(peer string, requestID uint64, requested coverage, periodID uint64, needsRebuilt bool) {
 	frame := beginMessage(messageRefusal, requestID)
 	runs := x.getPartitions().findPartition(requested.start)
 	sharesHistory := func(replica *Replica) bool {
 		history := replica.history.Load()
 		return replica.span.containsPrefix(requested.start) && history.containsID(periodID) && history.containsID(runs.getPeriodID())
 	}
-	if runs == nil || runs.getPeriodCount() < requested.periodCount || !slices.ContainsFunc(x.replicas, sharesHistory) {
+	if runs == nil || runs.getPeriodCount() < requested.periodCount || needsRebuilt && !runs[0].isRebuilt || !slices.ContainsFunc(x.replicas, sharesHistory) {
 		x.options.Network.Send(peer, frame)
 		return
 	}

@@ -71,6 +71,8 @@ type Index struct {
 	partitions    atomic.Pointer[partitionList]
 	hasRunsOnDisk atomic.Bool
 	isLoaded      bool
+	// requiresRebuild excludes the partitions whose base is not rebuilt.
+	requiresRebuild atomic.Bool
 	// maxPartitionBlockCount is the size above which a merge halves a partition.
 	maxPartitionBlockCount int
 	baseLimitBytes         int64
@@ -145,6 +147,19 @@ func (x *Index) LimitResidentBases(byteCount int64) {
 	x.postChange(func() { x.baseLimitBytes = byteCount })
 }
 
+// RequireRebuild discards, once in the life of the store, the partitions that may have been built from an
+// archive that lacked rows. Their successors come from the archive, or from peers that have rebuilt theirs.
+func (x *Index) RequireRebuild() {
+	if !x.requiresRebuild.Swap(true) {
+		x.scheduleWork()
+	}
+}
+
+// isOutdated is safe on any goroutine.
+func (x *Index) isOutdated(member partition) bool {
+	return x.requiresRebuild.Load() && !member[0].isRebuilt
+}
+
 func (x *Index) startWorkers() {
 	x.replicas = slices.DeleteFunc(x.replicas, func(replica *Replica) bool {
 		_, isRunning := x.options.ListPeers(replica.rangeID)
@@ -186,6 +201,7 @@ type runRequest struct {
 	periodID   uint64
 	source     pageSource
 	isResident bool
+	isRebuilt  bool
 	// maxBlockCount, unless zero, ends the run's span after the page that reaches it.
 	maxBlockCount int
 }
@@ -193,6 +209,7 @@ type runRequest struct {
 // writeRun stores a run durably, at a limited rate.
 func (x *Index) writeRun(task *eventloop.Task, request runRequest) (written *run, err error) {
 	writer := x.directory.newRunWriter(x.options.Loop.GetRandom().Uint64(), request.isResident)
+	writer.isRebuilt = request.isRebuilt
 	task.RunBlocking(func() { err = writer.createFile() })
 	covered := request.coverage
 	for covered.end = covered.start; err == nil && covered.end < request.end && (request.maxBlockCount == 0 || writer.blockCount < request.maxBlockCount); {

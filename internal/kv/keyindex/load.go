@@ -20,6 +20,9 @@ func (x *Index) loadFiles(task *eventloop.Task) {
 		return cmp.Or(cmp.Compare(first.start, second.start), cmp.Compare(second.end, first.end),
 			cmp.Compare(first.firstPeriod, second.firstPeriod), cmp.Compare(second.periodCount, first.periodCount))
 	})
+	if slices.ContainsFunc(runs, func(loaded *run) bool { return loaded.isRebuilt }) {
+		x.RequireRebuild()
+	}
 	var unused []*run
 	for _, loaded := range runs {
 		extended := x.getPartitions().extendPartition(loaded)

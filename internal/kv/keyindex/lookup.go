@@ -26,7 +26,7 @@ func (x *Index) RunLookups(lookups []Lookup) {
 	var reads []blockRead
 	partitions := x.getPartitions()
 	for index := range lookups {
-		if read := lookups[index].searchMemory(partitions); read.file != nil {
+		if read := x.searchMemory(&lookups[index], partitions); read.file != nil {
 			if reads = append(reads, read); len(reads) > 1 {
 				read.file.prefetchBlocks(read.blockIndex, 1)
 			}
@@ -48,9 +48,9 @@ func (x *Index) RunLookups(lookups []Lookup) {
 }
 
 // searchMemory returns the read that remains, if any.
-func (l *Lookup) searchMemory(partitions partitionList) (read blockRead) {
+func (x *Index) searchMemory(l *Lookup, partitions partitionList) (read blockRead) {
 	runs := partitions.findPartition(l.prefix)
-	if runs == nil {
+	if runs == nil || x.isOutdated(runs) {
 		return read
 	}
 	l.periodID = runs.getPeriodID()

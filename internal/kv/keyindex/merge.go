@@ -43,7 +43,7 @@ func (x *Index) findMergeStep() step {
 }
 
 func (x *Index) isExcluded(member partition) bool {
-	return slices.ContainsFunc(x.replicas, func(replica *Replica) bool { return replica.excludesPartition(member) })
+	return x.isOutdated(member) || slices.ContainsFunc(x.replicas, func(replica *Replica) bool { return replica.excludesPartition(member) })
 }
 
 // hasExpired reports whether no replica has needed the partition of base for unusedRetention.
@@ -129,7 +129,7 @@ func (x *Index) mergeRuns(task *eventloop.Task, merged partition, firstIndex int
 	}
 	output, err := x.writeRun(task, runRequest{
 		coverage: coverage{whole, inputs[0].firstPeriod, merged.getPeriodCount()}, periodID: merged.getPeriodID(),
-		source: newRunSource(inputs...), isResident: isResident || firstIndex > 0,
+		source: newRunSource(inputs...), isResident: isResident || firstIndex > 0, isRebuilt: merged[0].isRebuilt,
 	})
 	if err != nil {
 		return err
@@ -147,6 +147,7 @@ func (x *Index) dividePartition(task *eventloop.Task, divided partition, parts [
 	for _, part := range parts {
 		output, err := x.writeRun(task, runRequest{
 			coverage: coverage{part, 0, divided.getPeriodCount()}, periodID: divided.getPeriodID(), source: newRunSource(divided...), isResident: isResident,
+			isRebuilt: divided[0].isRebuilt,
 		})
 		if err != nil {
 			return errors.Join(err, x.removeRuns(task, slices.Concat(outputs...)...))

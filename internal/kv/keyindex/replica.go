@@ -101,7 +101,9 @@ func (x *Index) findStoreStep() (found step) {
 				isNeeded = isNeeded || isUsable || replica.purgedCount < scanned.periodCount+maxWaitingPeriodCount
 				if isUsable && found == nil {
 					found = func(task *eventloop.Task) error {
-						return x.addRun(task, runRequest{coverage: gap, periodID: scanned.periodID, source: newRunSource(scanned), isResident: true})
+						return x.addRun(task, runRequest{
+							coverage: gap, periodID: scanned.periodID, source: newRunSource(scanned), isResident: true, isRebuilt: x.requiresRebuild.Load(),
+						})
 					}
 				}
 			}

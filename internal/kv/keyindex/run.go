@@ -22,6 +22,8 @@ type run struct {
 	coverage
 	// periodID is the ID of the last period.
 	periodID uint64
+	// isRebuilt means that no prefix of the run, or of its partition if it is a base, precedes Index.RequireRebuild.
+	isRebuilt bool
 	// fences holds getFence of the first prefix of each block.
 	fences []uint32
 	// blocks is nil unless the run is resident.

@@ -20,8 +20,10 @@ import (
 // seed, coverage and period ID), then the checksum of fences and fields. The file's size gives the number of blocks.
 const (
 	formatVersion = 1
-	fenceSize     = 4
-	footerSize    = 8*8 + 4
+	// rebuiltVersion has the same layout, and marks a run with isRebuilt.
+	rebuiltVersion = 2
+	fenceSize      = 4
+	footerSize     = 8*8 + 4
 	// syncBlockCount bounds the unsynced blocks of a file, which would delay the syncs of the Raft log.
 	syncBlockCount = 256
 )
@@ -134,6 +136,9 @@ func (d directory) openRun(path string) (_ *run, err error) {
 	if binary.BigEndian.Uint32(footer.ReadRest()) != crc32.Checksum(tail[:len(tail)-4], castagnoliTable) {
 		return nil, errDamaged
 	}
+	if opened.isRebuilt = version == rebuiltVersion; opened.isRebuilt {
+		version = formatVersion
+	}
 	if version != formatVersion || storeID != d.storeID {
 		return nil, fmt.Errorf("%w: it has version=%d store_id=%d", errDamaged, version, storeID)
 	}
@@ -165,6 +170,7 @@ type runWriter struct {
 	residentBlocks []*block
 	blockCount     int
 	buffer         []byte
+	isRebuilt      bool
 }
 
 func (d directory) newRunWriter(fileID uint64, keepsBlocks bool) *runWriter {
@@ -214,8 +220,11 @@ func (w *runWriter) finishFile(covered coverage, periodID uint64) (*run, error) 
 	for _, fence := range finished.fences {
 		tail = binary.BigEndian.AppendUint32(tail, fence)
 	}
-	d := w.directory
-	for _, field := range []uint64{formatVersion, d.storeID, uint64(w.file.seed), covered.start, covered.end, covered.firstPeriod, covered.periodCount, periodID} {
+	d, version := w.directory, uint64(formatVersion)
+	if finished.isRebuilt = w.isRebuilt; w.isRebuilt {
+		version = rebuiltVersion
+	}
+	for _, field := range []uint64{version, d.storeID, uint64(w.file.seed), covered.start, covered.end, covered.firstPeriod, covered.periodCount, periodID} {
 		tail = codec.AppendUint64(tail, field)
 	}
 	_, err := w.output.Write(binary.BigEndian.AppendUint32(tail, crc32.Checksum(tail, castagnoliTable)))

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 
@@ -36,6 +37,12 @@ func (r *Request) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(buffer, r.Timestamp-r.StartTimestamp)
 	return append(codec.AppendBytes(buffer, r.Fingerprint), r.Reason...)
 }
+
+// EncodeRow is the inverse of DecodeRequest.
+func (r *Request) EncodeRow() []byte { return r.appendTo(nil) }
+
+// CompareRequestRows orders well-formed request rows by their start timestamps.
+func CompareRequestRows(first, second []byte) int { return bytes.Compare(first[1:], second[1:]) }
 
 // DecodeRequest decodes a request row. The result aliases row.
 func DecodeRequest(row []byte) (Request, error) {

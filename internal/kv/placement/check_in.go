@@ -44,6 +44,8 @@ type ProcessStatus struct {
 type ProcessList struct {
 	ClusterView
 	Processes []ProcessStatus `json:"processes"`
+	// InitialVersion is the cluster version at the creation or restore of the cluster. It is zero if that is below 5, or unknown.
+	InitialVersion versions.Version `json:"initial_version,omitempty"`
 }
 
 // CheckIn returns the view of the cluster, and replicates process if it has changed.

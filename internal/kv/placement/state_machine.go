@@ -236,7 +236,7 @@ func (m *stateMachine) executeRead(read request) (response, error) {
 		return response{Summary: summary}, nil
 	case actionListProcesses:
 		m.leader.updateSeeds()
-		return response{Processes: ProcessList{ClusterView: m.leader.getClusterView(), Processes: m.leader.listProcesses(state)}}, nil
+		return response{Processes: ProcessList{ClusterView: m.leader.getClusterView(), Processes: m.leader.listProcesses(state), InitialVersion: m.initialVersion}}, nil
 	case actionGetDetails:
 		return response{Details: state.collectDetails()}, nil
 	case actionListNodes:

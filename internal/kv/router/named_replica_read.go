@@ -20,6 +20,20 @@ func (r *Router) SendToReplica(address string, deadline time.Duration, operation
 	r.loop.After(deadline-r.loop.Now(), func() { r.completeNamedReplicaRead(requestID, nil, protocol.ErrDeadlineExceeded) })
 }
 
+// NewReplicaSender returns a sender whose Send is SendToReplica with address.
+func (r *Router) NewReplicaSender(address string) protocol.QueueingSender {
+	return replicaSender{r, address}
+}
+
+type replicaSender struct {
+	*Router
+	address string
+}
+
+func (s replicaSender) Send(_ protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	s.SendToReplica(s.address, deadline, operation)
+}
+
 func (r *Router) transmitNamedReplicaRead(requestID uint64, target *node) {
 	operation, isPending := r.replicaReads.named[requestID]
 	if !isPending {

@@ -22,6 +22,8 @@ var errArchiveBehind = fmt.Errorf("a cold range lacks a purged period: %w", ErrU
 type archiveRead struct {
 	key, payload []byte
 	done         func(reply)
+	// distrustsAbsence makes the read ask each replica before it fails with ErrArchiveUnderRepair.
+	distrustsAbsence bool
 }
 
 // readArchive executes read, whose key is the archive key coldKey, on the periods up to purgedID. It needs
@@ -35,7 +37,11 @@ func (r *archiveRead) AppendTo(buffer []byte) []byte { return append(buffer, r.p
 
 func (r *archiveRead) IsCurrent(result []byte) bool {
 	status, _ := mvcc.CutStatus(result)
-	return status != mvcc.StatusRejected && status != mvcc.StatusMissingHistory
+	return status != mvcc.StatusRejected && status != mvcc.StatusMissingHistory && !r.isDistrusted(status)
+}
+
+func (r *archiveRead) isDistrusted(status mvcc.Status) bool {
+	return r.distrustsAbsence && status == mvcc.StatusNotFound
 }
 
 func (r *archiveRead) Complete(result []byte, err error) {
@@ -43,22 +49,27 @@ func (r *archiveRead) Complete(result []byte, err error) {
 		err = ErrUnavailable
 	} else if err == nil && mvcc.Status(result[0]) == mvcc.StatusRejected {
 		err = errArchiveBehind
+	} else if err == nil && r.isDistrusted(mvcc.Status(result[0])) {
+		err = ErrArchiveUnderRepair
 	}
 	r.done(decodeReply(result, err))
 }
 
 // findArchivedRequest yields StatusFinal, an error, or StatusNotFound if the periods up to purgedID have no row of digest.
-func findArchivedRequest(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, done func(reply)) {
+// With distrustsAbsence, it yields ErrArchiveUnderRepair instead of StatusNotFound.
+func findArchivedRequest(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, distrustsAbsence bool, done func(reply)) {
 	key := keyspace.AppendRequestKey(keyspace.GetArchiveStartKey(), digest)
-	readArchive(sender, deadline, key, mvcc.AppendReadRequest(nil, key, false), purgedID, done)
+	payload := mvcc.AppendReadArchived(nil, mvcc.AppendReadRequest(nil, key, false), purgedID)
+	sender.Send(protocol.KindReplicaRead, deadline, &archiveRead{key: key, payload: payload, done: done, distrustsAbsence: distrustsAbsence})
 }
 
 // isProvisional reports whether an answer about a request row holds only if the archive has no such row.
 func (r reply) isProvisional() bool { return len(r.payload) > 0 && r.status != mvcc.StatusFinal }
 
 // completeFromArchive passes on an answer about the request row of digest, unless it is provisional and the
-// archive has that row or fails. StatusArchived becomes StatusRolledBack.
-func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest Digest, answer reply, done func(reply)) {
+// archive has that row or fails. StatusArchived becomes StatusRolledBack. state does not apply to that status,
+// because the lock of an attempt that was rolled back would then stop sealing for as long as the repair takes.
+func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest Digest, answer reply, state ArchiveState, done func(reply)) {
 	if !answer.isProvisional() {
 		done(answer)
 		return
@@ -68,11 +79,11 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 		done(reply{err: err})
 		return
 	}
-	if isAbsent {
+	if isAbsent && state < ArchiveUnchecked {
 		done(reply{status: answer.status, checkedID: purgedID})
 		return
 	}
-	findArchivedRequest(sender, deadline, digest, purgedID, func(archived reply) {
+	findArchivedRequest(sender, deadline, digest, purgedID, state != ArchiveComplete && answer.status != mvcc.StatusArchived, func(archived reply) {
 		switch {
 		case archived.status != mvcc.StatusNotFound:
 			done(archived)
@@ -87,7 +98,7 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 // sendRequestOperation is sendOperation for the request row of digest, whether it is hot or archived.
 func (c *Client) sendRequestOperation(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
 	c.sendOperation(kind, deadline, key, payload, func(answer reply) {
-		completeFromArchive(c.options.Sender, deadline, Digest(key[1:]), answer, func(answer reply) {
+		c.completeRequestReply(deadline, Digest(key[1:]), answer, func(answer reply) {
 			if request, err := decodeRequest(answer); err == nil && request.State.IsFinal() {
 				c.rememberLookup(Digest(key[1:]), &request)
 			}
@@ -119,6 +130,11 @@ func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(row
 		hot, purgedID, err := decodeRowPage(scan.Kind, answer)
 		if err != nil || purgedID == 0 {
 			done(hot, err)
+			return
+		}
+		// A backup takes the cancellations of storage format 1 from this scan, and never repeats it.
+		if scan.Kind == mvcc.ScanUncommittedByDigest && c.getArchiveState() != ArchiveComplete {
+			done(rowPage{}, ErrArchiveUnderRepair)
 			return
 		}
 		coldScan := *scan

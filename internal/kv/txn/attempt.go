@@ -123,7 +123,7 @@ func (a *attempt) consultArchive(provisional reply) {
 	if isPrewrite {
 		deadline = a.deadline
 	}
-	completeFromArchive(a.getOptions().Sender, deadline, a.identity.Primary, provisional, func(answer reply) {
+	a.transaction.client.completeRequestReply(deadline, a.identity.Primary, provisional, func(answer reply) {
 		if isPrewrite && answer.status == mvcc.StatusFinal {
 			a.releasePrimary() // Unlike a hot row, an archived one has not prevented the lock.
 		}
@@ -132,6 +132,10 @@ func (a *attempt) consultArchive(provisional reply) {
 }
 
 func (a *attempt) beginAttempt(transaction *Transaction) {
+	if client := transaction.client; client.shouldAwaitArchiveState(transaction.Deadline) {
+		client.options.Loop.After(retryDelay, func() { a.beginAttempt(transaction) })
+		return
+	}
 	a.transaction, a.priority = transaction, transaction.priority
 	a.buildSecondaries()
 	options := a.getOptions()
@@ -142,6 +146,8 @@ func (a *attempt) beginAttempt(transaction *Transaction) {
 		a.endUnattempted(protocol.ErrDeadlineExceeded)
 	case options.Oracle.IsUnavailable():
 		a.endUnattempted(errOracleUnavailable)
+	case transaction.client.CheckArchiveState() != nil:
+		a.endUnattempted(errIndexUnchecked)
 	default:
 		if prefetched := transaction.client.starts.takeTimestamp(transaction.startFloor); prefetched != 0 {
 			a.handleStartTimestamp(prefetched, nil)

@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -52,6 +54,9 @@ type Options struct {
 	CanSign func(timestamp uint64) bool
 	// CheckCancellation, if set, precedes the first write of a cancellation, which fails with its error.
 	CheckCancellation func() error
+
+	// archiveState holds an ArchiveState. The derived clients share it.
+	archiveState *atomic.Uint32
 }
 
 // Client runs transactions and reads.
@@ -73,7 +78,7 @@ type Client struct {
 
 // NewClient returns a Client.
 func NewClient(options Options) *Client {
-	options.TailCount = max(options.TailCount, 1)
+	options.TailCount, options.archiveState = max(options.TailCount, 1), cmp.Or(options.archiveState, new(atomic.Uint32))
 	client := &Client{options: options, recentRecords: newRecentRecords(), recordWindow: &recordWindow{loop: options.Loop, timing: options.Timing}}
 	client.starts = newStartPool(&client.options)
 	client.triggerSigning = eventloop.NewTrigger(options.Loop, client.startSigning)

@@ -31,7 +31,8 @@ func (s rewritingSender) Send(kind protocol.Kind, deadline time.Duration, operat
 // NewRewritingClient returns a client, not for transactions, that sends the result of rewrite in place of each operation.
 func (c *Client) NewRewritingClient(rewrite func(key, operation []byte) []byte) *Client {
 	options := c.options
-	options.Sender = rewritingSender{options.Sender, rewrite}
+	// A recovery must not wait for the archive repair, whose state is in a range that may be lost.
+	options.Sender, options.archiveState = rewritingSender{options.Sender, rewrite}, nil
 	return NewClient(options)
 }
 

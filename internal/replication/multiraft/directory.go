@@ -26,6 +26,9 @@ const (
 	logName           = "log"
 	backlogName       = "backlog"
 	retiredMarkerName = "RETIRED"
+	// One of these empty files precedes the marker of format 4, unless the release b2df62df has written that.
+	directUpgradeName = "origin-upgraded"
+	newDirectoryName  = "origin-new"
 )
 
 // ErrStoreRetired is passed to Options.Fail when the store's disk is old or damaged. The next Open
@@ -67,15 +70,30 @@ func (d dataDirectory) getPath(names ...string) string {
 }
 
 func (d dataDirectory) createDirectory() error {
+	_, rowsErr := d.fs.Stat(d.getPath(storeName, rowsName))
 	if err := d.fs.MkdirAll(d.getPath(storeName), 0o700); err != nil {
 		return err
 	}
 	markerName := formatPrefix + strconv.Itoa(FormatVersion)
 	_, err := d.fs.Stat(d.getPath(markerName))
 	if errors.Is(err, os.ErrNotExist) {
-		err = d.writeFile(nil, markerName)
+		originName := newDirectoryName
+		if rowsErr == nil {
+			originName = directUpgradeName
+		}
+		if err = d.writeFile(nil, originName); err == nil {
+			err = d.writeFile(nil, markerName)
+		}
 	}
 	return errors.Join(err, d.syncDirectory(d.path), provenance.SyncAncestors(d.fs, d.path))
+}
+
+// ReadOrigin reports whether directory is known to have reached storage format 4 under a release after b2df62df,
+// as a new one or by an upgrade.
+func ReadOrigin(fs vfs.FS, directory string) (isNew, isUpgraded bool) {
+	_, newErr := fs.Stat(fs.PathJoin(directory, newDirectoryName))
+	_, upgradedErr := fs.Stat(fs.PathJoin(directory, directUpgradeName))
+	return newErr == nil, upgradedErr == nil
 }
 
 // syncFiles makes the store and the files beside it durable.

@@ -85,6 +85,9 @@ type Gateway struct {
 	// each record, for consumers that cannot check a batch proof, at about 23 µs more CPU per
 	// transfer (journal/batch-signatures.md).
 	SignatureBatchSize int `json:"signature_batch_size,omitempty"`
+	// TrustKeyIndex lets the gateway post before the archive repair has checked the key indexes. It ends that outage, but
+	// a key can pay again if b2df62df has built an index from replicas that lacked it (journal/upgrade-deleted-archived-requests.md).
+	TrustKeyIndex bool `json:"trust_key_index,omitempty"`
 	// APITLS holds the server certificate of the API and the CA of client certificates.
 	APITLS          TLSFiles `json:"api_tls"`
 	CredentialsFile string   `json:"credentials_file"`

@@ -18,6 +18,8 @@ import (
 
 	"github.com/kalden/kalden/internal/base/ballast"
 	"github.com/kalden/kalden/internal/domain/adminlog"
+	"github.com/kalden/kalden/internal/domain/archiverepair"
+	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/apiserver"
@@ -80,6 +82,10 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	}
 	outcomes := newOutcomeFile(settings, clusterID)
 	outcomes.loadOutcomes(logic.Transactions)
+	archiverepair.Start(archiverepair.Options{
+		Loop: loop, Logger: slog.Default(), Timing: logic.Timing, Router: logic.Router, Transactions: logic.Transactions, RandomReads: logic.RandomReads,
+		ListProcesses: placement.Client.ListProcesses, TrustsKeyIndex: settings.TrustKeyIndex,
+	})
 	loop.Post(logic.Proofs.StartPolling)
 	loop.Post(logic.Search.StartIndexing)
 	server := apiserver.New(apiserver.Options{

@@ -25,6 +25,10 @@ func (n *Node) openKeyIndex(options Options) *keyindex.Index {
 		FS: n.Store.GetFS(), Directory: options.FS.PathJoin(n.Store.GetDirectory(), keyindex.DirectoryName), StoreID: n.Store.GetID(),
 		MemoryBytes: cmp.Or(options.KeyIndexBytes, options.MemoryBytes/keyIndexDivisor), ListPeers: n.Store.ListOtherMembers,
 		ScanArchive: func(startKey, endKey []byte, purgedID uint64, done func(keyindex.KeyPage, error)) {
+			if n.mayLackArchivedRows {
+				done(keyindex.KeyPage{}, errArchiveUnderRepair)
+				return
+			}
 			eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
 				archiveKey := keyspace.AppendArchiveKey(nil, startKey)
 				page, err := uniteColdReplicas(n.router, archiveKey, func(sender protocol.QueueingSender) (keyindex.KeyPage, error) {
@@ -41,16 +45,6 @@ func (n *Node) openKeyIndex(options Options) *keyindex.Index {
 	})
 }
 
-// replicaSender sends all operations to the node at address.
-type replicaSender struct {
-	*router.Router
-	address string
-}
-
-func (s replicaSender) Send(_ protocol.Kind, deadline time.Duration, operation protocol.Operation) {
-	s.SendToReplica(s.address, deadline, operation)
-}
-
 // uniteColdReplicas returns the union of the pages that scan reads from keyindex.SourceCount nodes with the
 // range of archiveKey, or from all if it has fewer.
 func uniteColdReplicas(sender *router.Router, archiveKey []byte, scan func(protocol.QueueingSender) (keyindex.KeyPage, error)) (united keyindex.KeyPage, _ error) {
@@ -63,7 +57,7 @@ func uniteColdReplicas(sender *router.Router, archiveKey []byte, scan func(proto
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	missingCount := min(keyindex.SourceCount, len(addresses))
 	for _, address := range addresses {
-		if page, err := scan(replicaSender{sender, address}); err == nil {
+		if page, err := scan(sender.NewReplicaSender(address)); err == nil {
 			if united, missingCount = united.UnitePage(page), missingCount-1; missingCount == 0 {
 				return united, nil
 			}

@@ -82,6 +82,8 @@ type Options struct {
 	GetDiskUsage func() (availableBytes, totalBytes uint64, err error)
 	// MeasureCPUTime is passed to health.Options.
 	MeasureCPUTime func() time.Duration
+	// WatchesArchiveRepair requires that the gateways run archiverepair.Start.
+	WatchesArchiveRepair bool
 	// IsDeterministic is set by the simulation.
 	IsDeterministic bool
 }
@@ -100,6 +102,8 @@ type Node struct {
 	router   *router.Router
 	resolver *txn.Resolver
 	agent    *placement.Agent
+	// mayLackArchivedRows is set until the archive repair is known to be complete.
+	mayLackArchivedRows bool
 }
 
 // Open recovers the store and starts the node. Call it on the loop, or before the loop runs.
@@ -177,6 +181,9 @@ func Open(options Options) (*Node, error) {
 	store.Start()
 	n.agent.Start(store)
 	n.startHealthMonitor(options, direct)
+	if options.WatchesArchiveRepair {
+		n.watchArchiveRepair(options)
+	}
 	return n, nil
 }
 

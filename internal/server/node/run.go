@@ -102,7 +102,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 		DataDirectory: settings.DataDirectory, Timing: settings.GetTiming(), MemoryBytes: memoryBytes, ServerGeneration: settings.ServerGeneration,
 		Provenance: anchors, HasSharedAnchor: hasSharedAnchor, Forwarders: settings.Forwarders, Version: member.Version,
 		Placement: settings.Placement.GetSettings(), Archive: settings.Archive.GetSettings(), CPUCount: runtime.GOMAXPROCS(0),
-		ProcessID:    network.GetProcessID(),
+		ProcessID: network.GetProcessID(), WatchesArchiveRepair: true,
 		CheckAddress: func(address string, processID uint64) error { return network.CheckAddress(ctx, address, processID) },
 		MeasureCPUTime: func() time.Duration {
 			usage := eventloop.MeasureProcessUsage()
@@ -120,6 +120,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if err != nil {
 		return errors.Join(fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err), listener.Close())
 	}
+	describe = addRepairAttributes(describe, options)
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() {

@@ -165,6 +165,8 @@ func (c *Core) checkService() error {
 		return c.Oracle.CheckClock()
 	case c.Sealer.CheckNotSuperseded() != nil:
 		return sealer.ErrSuperseded
+	case c.Transactions.IsArchiveUnchecked():
+		return c.Transactions.CheckArchiveState()
 	case !c.Sealer.IsReady():
 		return errors.New("the gateway's signing key is not yet in the evidence log, or is revoked")
 	case !c.Sealer.CanSign(newestTimestamp):

@@ -24,5 +24,5 @@ def build_release(commit):
 
 
 if __name__ == "__main__":
-    for commit in ("bfd9a3f", "0ed8e51", PREVIOUS_COMMIT):
+    for commit in ("bfd9a3f", "0ed8e51", PREVIOUS_COMMIT, "b2df62df"):
         build_release(commit)

@@ -1,0 +1,234 @@
+package archiverepair
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
+	"github.com/kalden/kalden/internal/testing/testcluster"
+)
+
+func newProcessList(nodes ...placement.Process) (list placement.ProcessList) {
+	for _, node := range nodes {
+		list.Processes = append(list.Processes, placement.ProcessStatus{Process: node})
+	}
+	return list
+}
+
+func newNode(attributes ...string) placement.Process {
+	node := placement.Process{Version: versions.Extensions, Attributes: map[string]string{}}
+	for _, attribute := range attributes {
+		node.Attributes[attribute] = placement.AttributeIsSet
+	}
+	return node
+}
+
+func TestOnlyNodesThatSkippedTheReleaseShowADirectUpgrade(t *testing.T) {
+	earlier, deleting, exposed := placement.Process{Version: versions.Extensions - 1}, newNode(), newNode(placement.ClipsMasksAttribute)
+	empty, direct := newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute), newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute, placement.DirectUpgradeAttribute)
+	require.True(t, isDirectUpgrade(newProcessList(earlier, earlier)))
+	require.True(t, isDirectUpgrade(newProcessList(earlier, direct, empty)))
+	require.False(t, isDirectUpgrade(newProcessList(direct, deleting)))
+	require.False(t, isDirectUpgrade(newProcessList(direct, exposed)))
+	require.False(t, isDirectUpgrade(newProcessList(empty, empty)))
+}
+
+// fixture is a ledger whose archive lacks the rows of a commit, a refusal and a cancellation on all replicas.
+type fixture struct {
+	*testcluster.Cluster
+	t         *testing.T
+	gateway   *testcluster.Gateway
+	outcomes  map[string]*kaldenv1.TransferResult
+	processes placement.ProcessList
+	// isEvidenceHeld suspends the repair before its first lookup.
+	isEvidenceHeld bool
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{Cluster: testcluster.Start(t, 1), t: t, processes: newProcessList(newNode(placement.ClipsMasksAttribute))}
+	f.gateway = f.Gateways[0]
+	for _, id := range []string{"bank", "alice"} {
+		_, err := testcluster.RunCall(f.gateway, ledger.NewOpenAccountCall("test", &kaldenv1.OpenAccountRequest{Id: id, Currency: "EUR", AllowNegative: true}))
+		require.NoError(t, err)
+	}
+	cancelled, err := testcluster.RunCall(f.gateway, ledger.NewCancelRequestCall("test", &kaldenv1.CancelRequestRequest{RequestKey: "cancelled"}))
+	require.NoError(t, err)
+	f.outcomes = map[string]*kaldenv1.TransferResult{"committed": f.postTransfer("committed"), "refused": f.postTransfer("refused"), "cancelled": cancelled}
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.outcomes["committed"].Outcome)
+	require.Equal(t, kaldenv1.Outcome_REFUSED, f.outcomes["refused"].Outcome)
+	f.World.RunFor(time.Second)
+	f.runTask(f.purgeWithoutRows)
+	f.World.RunFor(time.Second)
+	return f
+}
+
+func (f *fixture) postTransfer(requestKey string) *kaldenv1.TransferResult {
+	posting := &kaldenv1.Posting{DebitAccountId: "bank", CreditAccountId: "alice", Amount: 1, Currency: "EUR"}
+	if requestKey == "refused" {
+		posting.CreditAccountId = "missing"
+	}
+	result, err := testcluster.RunCall(f.gateway, ledger.NewTransferCall("test", &kaldenv1.TransferRequest{RequestKey: requestKey, Postings: []*kaldenv1.Posting{posting}}))
+	require.NoError(f.t, err)
+	return result
+}
+
+func (f *fixture) runTask(body func(placement.Client)) {
+	isDone, loop := false, f.gateway.Process
+	loop.Post(func() {
+		eventloop.Spawn(loop, func(task *eventloop.Task) {
+			body(placement.Client{Loop: loop, Task: task, Sender: f.gateway.Router, Deadline: loop.Now() + 10*time.Second})
+			isDone = true
+		})
+	})
+	require.True(f.t, f.World.RunUntil(time.Minute, func() bool { return isDone }))
+}
+
+// purgeWithoutRows makes a pass of each request range that raises the coverage, and copies no row.
+func (f *fixture) purgeWithoutRows(client placement.Client) {
+	transactions := f.gateway.Transactions
+	execute := func(key, operation []byte) {
+		_, err := eventloop.Await(client.Task, func(done func(struct{}, error)) {
+			transactions.ExecuteOperation(protocol.KindWrite, key, operation, client.Deadline, func(status mvcc.Status, _ []byte, err error) {
+				require.Equal(f.t, mvcc.StatusOK, status)
+				done(struct{}{}, err)
+			})
+		})
+		require.NoError(f.t, err)
+	}
+	_, err := client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: keyspace.GetArchiveStartKey()})
+	require.NoError(f.t, err)
+	periodID, err := eventloop.Await(client.Task, func(done func(uint64, error)) { transactions.GetTimestamp(client.Deadline, done) })
+	require.NoError(f.t, err)
+	for key := keyspace.TableRequest.GetStartKey(); keyspace.GetTable(key) == keyspace.TableRequest; {
+		status, err := client.DescribeRange(key)
+		require.NoError(f.t, err)
+		endKey, archiveKey := status.Descriptor.EndKey, keyspace.AppendArchiveKey(nil, key)
+		execute(archiveKey, mvcc.AppendArchiveRows(nil, archiveKey, keyspace.AppendArchiveKey(nil, endKey), periodID, nil))
+		execute(key, mvcc.AppendFreezePeriod(nil, key, 0, periodID))
+		execute(key, mvcc.AppendAdvanceCursor(nil, key, endKey, periodID))
+		execute(key, mvcc.AppendPurgePeriod(nil, key, periodID, periodID))
+		key = endKey
+	}
+}
+
+// heldSender delays the operations of the repair while the fixture holds them.
+type heldSender struct {
+	protocol.QueueingSender
+	fixture *fixture
+}
+
+func (s heldSender) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	if s.fixture.isEvidenceHeld {
+		s.fixture.gateway.Process.After(100*time.Millisecond, func() { s.Send(kind, deadline, operation) })
+		return
+	}
+	s.QueueingSender.Send(kind, deadline, operation)
+}
+
+func (f *fixture) startRepair(gateway *testcluster.Gateway, trustsKeyIndex bool) {
+	Start(Options{
+		Loop: gateway.Process, Logger: slog.New(slog.DiscardHandler), Router: gateway.Router, Transactions: gateway.Transactions, TrustsKeyIndex: trustsKeyIndex,
+		RandomReads:   txn.NewClient(txn.Options{Loop: gateway.Process, Sender: heldSender{gateway.Router, f}, Oracle: gateway.Oracle}),
+		ListProcesses: func(placement.Client) (placement.ProcessList, error) { return f.processes, nil },
+	})
+}
+
+func (f *fixture) readStatus() (status txn.ArchiveRepairStatus) {
+	f.runTask(func(client placement.Client) {
+		var err error
+		status, err = eventloop.Await(client.Task, func(done func(txn.ArchiveRepairStatus, error)) {
+			txn.ReadArchiveRepairStatus(client.Sender, client.Deadline, done)
+		})
+		require.NoError(f.t, err)
+	})
+	return status
+}
+
+func (f *fixture) requireReplays() {
+	for requestKey, expected := range f.outcomes {
+		result := f.postTransfer(requestKey)
+		require.Equal(f.t, []any{expected.Outcome, expected.TransferId, expected.CommitTimestamp}, []any{result.Outcome, result.TransferId, result.CommitTimestamp}, requestKey)
+	}
+}
+
+func TestLostRowsPayNothingAndAreRestoredFromTheEvidence(t *testing.T) {
+	for name, trustsKeyIndex := range map[string]bool{"Default": false, "TrustsKeyIndex": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.isEvidenceHeld = true
+			f.startRepair(f.gateway, trustsKeyIndex)
+			for requestKey := range f.outcomes {
+				require.Equal(t, kaldenv1.Outcome_NOT_ATTEMPTED, f.postTransfer(requestKey).Outcome, requestKey)
+				cancelled, err := testcluster.RunCall(f.gateway, ledger.NewCancelRequestCall("test", &kaldenv1.CancelRequestRequest{RequestKey: requestKey}))
+				require.False(t, err == nil && cancelled.IsFinal, "cancellation of request_key=%s has result=%v", requestKey, cancelled)
+			}
+			require.Equal(t, trustsKeyIndex, f.postTransfer("new").Outcome == kaldenv1.Outcome_COMMITTED)
+			require.Equal(t, trustsKeyIndex, f.gateway.CheckReadiness() == nil)
+
+			f.isEvidenceHeld = false
+			f.World.RunFor(5 * time.Second)
+			require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true, RequiresIndexRebuild: true}, f.readStatus())
+			f.requireReplays()
+			require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+		})
+	}
+}
+
+func TestRepairCompletesOnlyWithoutANodeThatDeletesRows(t *testing.T) {
+	f := newFixture(t)
+	f.processes = newProcessList(newNode(placement.ClipsMasksAttribute), newNode())
+	f.startRepair(f.gateway, false)
+	f.World.RunFor(10 * time.Second)
+	require.False(t, f.readStatus().IsComplete)
+	f.requireReplays()
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+
+	f.processes = newProcessList(newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute, placement.DirectUpgradeAttribute))
+	f.World.RunFor(5 * time.Second)
+	require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true, RequiresIndexRebuild: true}, f.readStatus())
+}
+
+func TestAnotherGatewayContinuesTheRepair(t *testing.T) {
+	f := newFixture(t)
+	f.isEvidenceHeld = true
+	f.startRepair(f.Gateways[1], false)
+	f.World.RunFor(time.Second)
+	f.Gateways[1].Process.Kill(true)
+	f.isEvidenceHeld = false
+	f.startRepair(f.gateway, false)
+	f.World.RunFor(takeoverDelay + 5*time.Second)
+	require.True(t, f.readStatus().IsComplete)
+	f.requireReplays()
+}
+
+func TestClusterThatBeganAtVersion5IsNotScanned(t *testing.T) {
+	f := newFixture(t)
+	f.isEvidenceHeld, f.processes.InitialVersion = true, versions.Extensions
+	f.startRepair(f.gateway, false)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+	require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true}, f.readStatus())
+}
+
+func TestLackingRowsAreThoseThatDifferBelowTheEndKey(t *testing.T) {
+	newRow := func(key byte, startTimestamp uint64) mvcc.Row {
+		request := mvcc.Request{State: mvcc.RequestCommitted, StartTimestamp: startTimestamp, Timestamp: startTimestamp + 1}
+		return mvcc.Row{Key: []byte{key}, Value: request.EncodeRow()}
+	}
+	lacking, maxLackingCount := findLackingRows([][]mvcc.Row{
+		{newRow(1, 1), newRow(3, 1), newRow(4, 1)}, {newRow(1, 1), newRow(2, 1), newRow(3, 256)}, {newRow(1, 1), newRow(3, 1)},
+	}, []byte{4})
+	require.Equal(t, []mvcc.Row{newRow(2, 1), newRow(3, 256)}, lacking)
+	require.Equal(t, 2, maxLackingCount)
+}

@@ -1,0 +1,121 @@
+package archiverepair
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/keyindex"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// replicaTimeout, before scaling, exceeds the time for which the pacers of both ends delay a page.
+const replicaTimeout = 5 * time.Second
+
+func getEndKey() []byte { return keyspace.AppendArchiveKey(nil, keyspace.TableRequest.GetEndKey()) }
+
+// uniteReplicas writes the rows of one page that a replica lacks and another has, and advances next.Cursor.
+func (r *repairer) uniteReplicas(next *head) error {
+	startKey := next.Cursor
+	if startKey == nil {
+		startKey = keyspace.AppendArchiveKey(nil, keyspace.TableRequest.GetStartKey())
+	}
+	status, err := r.newPlacementClient().DescribeRange(startKey)
+	if err != nil {
+		return err
+	}
+	descriptor := status.Descriptor
+	if !keyspace.IsArchiveKey(descriptor.StartKey) {
+		next.Cursor = nil // No pass has created the first cold range.
+		return nil
+	}
+	r.Router.AddRoutes([]protocol.Route{status.Route})
+	endKey := slices.MinFunc([][]byte{descriptor.EndKey, getEndKey()}, bytes.Compare)
+	var pages [][]mvcc.Row
+	for _, replica := range descriptor.Replicas {
+		page, err := eventloop.Await(r.task, func(done func([]mvcc.Row, error)) {
+			deadline := r.Loop.Now() + r.Timing.Apply(replicaTimeout)
+			txn.ScanArchivedRequests(r.Router.NewReplicaSender(replica.Address), deadline, startKey, endKey, next.Timestamp, func(rows []mvcc.Row, resumeKey []byte, err error) {
+				if err == nil && len(resumeKey) > 0 {
+					endKey = bytes.Clone(resumeKey)
+				}
+				done(rows, err)
+			})
+		})
+		if err == nil {
+			pages = append(pages, page)
+		}
+	}
+	if len(pages) == 0 {
+		return fmt.Errorf("no replica of range_id=%d has answered a scan from key=%x", descriptor.ID, startKey)
+	}
+	var lacking []mvcc.Row
+	var maxLackingCount int
+	r.task.RunBlocking(func() { lacking, maxLackingCount = findLackingRows(pages, keyspace.GetHotKey(endKey)) })
+	// A silent replica may lack a row too.
+	silentCount := len(descriptor.Replicas) - len(pages)
+	if len(lacking) > 0 && maxLackingCount+silentCount >= keyindex.SourceCount {
+		if err := raiseFlag(&next.DefersIndexRebuild); err != nil {
+			return err
+		}
+	}
+	if err := r.writeRows(next, lacking); err != nil {
+		return err
+	}
+	if next.RecheckKey == nil && len(lacking)+silentCount > 0 {
+		next.RecheckKey = startKey
+	}
+	if next.Cursor = endKey; bytes.Equal(endKey, getEndKey()) {
+		next.Cursor = nil
+	}
+	return nil
+}
+
+// findLackingRows returns the rows below endKey that are not equal in all pages, and the most pages that lack one of them.
+// Of two outcomes of a key it returns the later, which an archive pass is writing over the earlier.
+func findLackingRows(pages [][]mvcc.Row, endKey []byte) (lacking []mvcc.Row, maxLackingCount int) {
+	values := map[string][][]byte{}
+	for _, page := range pages {
+		for _, row := range page {
+			if bytes.Compare(row.Key, endKey) < 0 {
+				values[string(row.Key)] = append(values[string(row.Key)], row.Value)
+			}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		lackingCount := len(pages) - len(values[key])
+		if distinct := slices.CompactFunc(values[key], bytes.Equal); lackingCount > 0 || len(distinct) > 1 {
+			lacking = append(lacking, mvcc.Row{Key: []byte(key), Value: slices.MaxFunc(distinct, mvcc.CompareRequestRows)})
+			maxLackingCount = max(maxLackingCount, lackingCount)
+		}
+	}
+	return lacking, maxLackingCount
+}
+
+// writeRows stores rows, which have ascending hot keys, on all replicas of their cold ranges.
+func (r *repairer) writeRows(next *head, rows []mvcc.Row) error {
+	next.RestoredRowCount += uint64(len(rows))
+	for len(rows) > 0 {
+		startKey := keyspace.AppendArchiveKey(nil, rows[0].Key)
+		storedEndKey, err := eventloop.Await(r.task, func(done func([]byte, error)) {
+			write := mvcc.AppendArchiveRows(nil, startKey, getEndKey(), 0, rows)
+			r.Transactions.GetBackgroundClient().ExecuteOperation(protocol.KindWrite, startKey, write, r.deadline, func(status mvcc.Status, payload []byte, err error) {
+				if err == nil && status != mvcc.StatusOK {
+					err = fmt.Errorf("status=%d", status)
+				}
+				done(bytes.Clone(payload), err)
+			})
+		})
+		if err != nil {
+			return fmt.Errorf("write row_count=%d to the cold range of key=%x: %w", len(rows), startKey, err)
+		}
+		rows = slices.DeleteFunc(rows, func(row mvcc.Row) bool { return bytes.Compare(row.Key, keyspace.GetHotKey(storedEndKey)) < 0 })
+	}
+	return nil
+}

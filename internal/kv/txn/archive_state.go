@@ -1,0 +1,133 @@
+package txn
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// ArchiveRepairJournalID is the journal whose head is JSON with the fields of ArchiveRepairStatus.
+const ArchiveRepairJournalID = 0xfb
+
+// ArchiveRepairStatus is the replicated result of the archive repair (docs/operations/archive-repair.md).
+type ArchiveRepairStatus struct {
+	// IsComplete means that every replica of the archive has the row of each purged request.
+	IsComplete bool `json:"is_complete,omitempty"`
+	// RequiresIndexRebuild means that a key index may have been built from replicas that all lacked a row.
+	RequiresIndexRebuild bool `json:"requires_index_rebuild,omitempty"`
+}
+
+// ArchiveState tells a Client whether a key without an archived row is new.
+type ArchiveState uint32
+
+const (
+	// ArchiveComplete is the state of a new Client.
+	ArchiveComplete ArchiveState = iota
+	// ArchiveUnderRepair makes a key without a row fail with ErrArchiveUnderRepair, unless the key index lacks it.
+	ArchiveUnderRepair
+	// ArchiveUnchecked does so whatever the key index says, and fails every transaction.
+	ArchiveUnchecked
+	// ArchiveUnknown is ArchiveUnchecked, but a call waits for another state until its deadline.
+	ArchiveUnknown
+)
+
+// ErrArchiveUnderRepair reports a read whose result would depend on the absence of an archived request row.
+var ErrArchiveUnderRepair = fmt.Errorf("the archive may lack request rows until its repair is complete, so %w", ErrUnavailable)
+
+// SetArchiveState applies to c and to the clients that are derived from it. It is safe on any goroutine.
+func (c *Client) SetArchiveState(state ArchiveState) { c.options.archiveState.Store(uint32(state)) }
+
+func (c *Client) getArchiveState() ArchiveState { return ArchiveState(c.options.archiveState.Load()) }
+
+var errIndexUnchecked = fmt.Errorf("the key index is not yet checked against the evidence, and the gateway does not set trust_key_index: %w", ErrArchiveUnderRepair)
+
+// CheckArchiveState returns an error if the state of the archive allows no transaction.
+func (c *Client) CheckArchiveState() error {
+	if c.getArchiveState() >= ArchiveUnchecked {
+		return errIndexUnchecked
+	}
+	return nil
+}
+
+// IsArchiveUnchecked reports whether the state is ArchiveUnchecked.
+func (c *Client) IsArchiveUnchecked() bool { return c.getArchiveState() == ArchiveUnchecked }
+
+func (c *Client) shouldAwaitArchiveState(deadline time.Duration) bool {
+	return c.getArchiveState() == ArchiveUnknown && c.options.Loop.Now()+retryDelay < deadline
+}
+
+// completeRequestReply is completeFromArchive in the state of c.
+func (c *Client) completeRequestReply(deadline time.Duration, digest Digest, answer reply, done func(reply)) {
+	if answer.isProvisional() && answer.status != mvcc.StatusArchived && c.shouldAwaitArchiveState(deadline) {
+		delayed := reply{status: answer.status, payload: bytes.Clone(answer.payload)}
+		c.options.Loop.After(retryDelay, func() { c.completeRequestReply(deadline, digest, delayed, done) })
+		return
+	}
+	completeFromArchive(c.options.Sender, deadline, digest, answer, c.getArchiveState(), done)
+}
+
+// ReadArchiveRepairStatus yields the zero value before the first write of the journal.
+func ReadArchiveRepairStatus(sender protocol.Sender, deadline time.Duration, done func(ArchiveRepairStatus, error)) {
+	key := keyspace.AppendJournalKey(nil, ArchiveRepairJournalID)
+	sender.Send(protocol.KindRead, deadline, &protocol.EncodedOperation{Key: key, Payload: mvcc.AppendReadJournal(nil, key), Done: func(result []byte, err error) {
+		var status ArchiveRepairStatus
+		head, err := decodeJournalHead(decodeReply(result, err))
+		if err == nil && len(head.Value) > 0 {
+			err = json.Unmarshal(head.Value, &status)
+		}
+		done(status, err)
+	}})
+}
+
+// RequestInspection is what the hot range and the archive know of a request key.
+type RequestInspection struct {
+	// Request is the final row, or the zero value.
+	mvcc.Request
+	// IsMissing means that the hot range has purged a period, and that no range has a final row.
+	IsMissing bool
+	// IsAbsentFromIndex means that the hot range has no final row, and that its leader's key index lacks the key.
+	IsAbsentFromIndex bool
+}
+
+// InspectRequests reads the row of each digest, concurrently. It asks the archive whatever the key index says.
+func (c *Client) InspectRequests(digests []Digest, deadline time.Duration, done func([]RequestInspection, error)) {
+	gatherResults(len(digests), func(index int, done func(RequestInspection, error)) {
+		key := keyspace.AppendRequestKey(nil, digests[index])
+		var inspection RequestInspection
+		finishInspection := func(answer reply) {
+			if answer.status == mvcc.StatusFinal {
+				inspection.Request, answer.err = mvcc.DecodeRequest(bytes.Clone(answer.payload))
+			} else if errors.Is(answer.err, ErrArchiveUnderRepair) {
+				inspection.IsMissing, answer.err = true, nil
+			}
+			done(inspection, answer.err)
+		}
+		c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(nil, key, false), func(hot reply) {
+			if !hot.isProvisional() {
+				finishInspection(hot)
+			} else if purgedID, isAbsent, err := mvcc.DecodePurgedID(hot.payload); err != nil {
+				done(inspection, err)
+			} else {
+				inspection.IsAbsentFromIndex = isAbsent
+				findArchivedRequest(c.options.Sender, deadline, digests[index], purgedID, true, finishInspection)
+			}
+		})
+	}, done)
+}
+
+// ScanArchivedRequests yields a page of the request rows up to maxTimestamp that a cold range holds in the span
+// [startKey, endKey) of archive keys, whatever its coverage. The rows have their hot keys. resumeKey is empty after the last page.
+func ScanArchivedRequests(sender protocol.Sender, deadline time.Duration, startKey, endKey []byte, maxTimestamp uint64, done func(rows []mvcc.Row, resumeKey []byte, err error)) {
+	scan := mvcc.Scan{Kind: mvcc.ScanRequests, StartKey: startKey, EndKey: endKey, MaxTimestamp: maxTimestamp}
+	readArchive(sender, deadline, startKey, scan.AppendTo(nil), 0, func(answer reply) {
+		answer.payload = bytes.Clone(answer.payload)
+		page, _, err := decodeRowPage(scan.Kind, answer)
+		done(page.rows, page.resumeKey, err)
+	})
+}
