@@ -36,6 +36,16 @@ type lockedS3Store struct {
 }
 
 func (s *s3Store) runAsOnlyWriter(write func(Store) error) error {
+	for {
+		err := s.runWithLock(write)
+		if !errors.Is(err, errLockDeleted) || s.ctx.Err() != nil {
+			return err
+		}
+		s.logger.Warn("the lock of the backup was deleted, so this writer starts again; check the bucket's lifecycle rules", "location", s.String())
+	}
+}
+
+func (s *s3Store) runWithLock(write func(Store) error) error {
 	lock := &s3Lock{store: s, holderID: rand.Text()}
 	if err := lock.acquireLock(); err != nil {
 		return fmt.Errorf("lock %s: %w", s, err)
@@ -111,8 +121,9 @@ func (s *lockedS3Store) readRepairableFile(path string) ([]byte, error) {
 // the cluster, and a round reads it before it attaches, so a paused writer cannot undo a detach, whatever its clock shows.
 func (s *lockedS3Store) recordETag(path, etag string) error {
 	if readETag, _ := s.getETags(path); etag != readETag {
-		if current, err := readLock(s.s3Store); err != nil || current.holderID != s.holderID {
-			return cmp.Or(err, ErrLocked)
+		current, err := readLock(s.s3Store)
+		if err = cmp.Or(err, current.checkHolder(s.holderID)); err != nil {
+			return err
 		}
 	}
 	s.mutex.Lock()

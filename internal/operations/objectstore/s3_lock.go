@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -26,6 +27,9 @@ const (
 
 var errIfMatchFails = fmt.Errorf("%w: the server refuses a write whose If-Match has the current ETag, so no file could be replaced", ErrRejected)
 
+// errLockDeleted ends a holder like ErrLocked, because another writer may have had the lock meanwhile.
+var errLockDeleted = fmt.Errorf("the file %s was deleted, so it is unknown whether %w", lockPath, ErrLocked)
+
 // s3Lock is the lock of one writer of an S3 store.
 type s3Lock struct {
 	store    *s3Store
@@ -41,6 +45,17 @@ type s3Lock struct {
 type lockState struct {
 	holderID, etag string
 	isChallenged   bool
+}
+
+// checkHolder fails with ErrLocked unless holderID holds the lock.
+func (s lockState) checkHolder(holderID string) error {
+	switch {
+	case s == lockState{}:
+		return errLockDeleted
+	case s.holderID != holderID:
+		return ErrLocked
+	}
+	return nil
 }
 
 func (l *s3Lock) acquireLock() error {
@@ -122,11 +137,9 @@ func (l *s3Lock) renewLock(ctx context.Context, timeout time.Duration) error {
 	defer cancel()
 	store, startTime := l.store.withContext(ctx), time.Now()
 	current, err := readLock(store)
-	switch {
+	switch err = cmp.Or(err, current.checkHolder(l.holderID)); {
 	case err != nil:
 		return err
-	case current.holderID != l.holderID:
-		return ErrLocked
 	case current.isChallenged:
 		return l.writeLock(store, current.etag)
 	}

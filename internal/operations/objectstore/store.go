@@ -78,7 +78,8 @@ var urlPattern = regexp.MustCompile(`(?i)^\s*(s3:|[a-z][a-z0-9+.-]*:/)|://`)
 // ResemblesURL reports whether the author of location is unlikely to mean a directory.
 func ResemblesURL(location string) bool { return urlPattern.MatchString(location) }
 
-// RunAsOnlyWriter locks store, a result of Open, and calls write with the store to use meanwhile.
+// RunAsOnlyWriter locks store, a result of Open, and calls write with the store to use meanwhile. If write fails because
+// the lock was deleted, it is called again under a new lock, and must then rely on nothing that it has read before.
 func RunAsOnlyWriter(store Store, write func(Store) error) error {
 	return store.(interface{ runAsOnlyWriter(func(Store) error) error }).runAsOnlyWriter(write)
 }
