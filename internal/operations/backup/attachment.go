@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/operations/backupformat"
@@ -71,6 +73,20 @@ func (w *Writer) checkNotStale(next *backupformat.Manifest, prepared *kaldenv1.P
 	}
 	return errors.Join(fmt.Errorf("backup %q ends at timestamp=%d, but another with its ID has confirmed %d: %w; run it with --no-attach or, "+
 		"if the other is gone, run `kalden backup detach --lost`", w.Store, next.Timestamp, prepared.ConfirmedTimestamp, ErrCopied), next.WriteToStore(w.Store))
+}
+
+const otherBackupReportInterval = time.Minute
+
+// reportOtherBackup follows observeResponse. The writer goes on, because a backup may catch up at a new location before the old one is detached.
+func (w *Writer) reportOtherBackup(backupID uint64) {
+	attachedID, now := w.attachment.backupID, w.GetWallTime()
+	if w.NeverAttaches || attachedID == 0 || attachedID == backupID || now.Sub(w.otherBackupReportTime) < otherBackupReportInterval {
+		return
+	}
+	w.otherBackupReportTime = now
+	w.Logger.Warn("another backup is attached, so this one releases no receipt; check that the location is the right one and is mounted. "+
+		"To replace the attached backup, run `kalden backup detach`; for a second copy, pass --no-attach",
+		"location", fmt.Sprint(w.Store), "backup_id", strconv.FormatUint(backupID, 10), "attached_backup_id", strconv.FormatUint(attachedID, 10))
 }
 
 func (w *Writer) drawBackupID() uint64 { return w.DrawRandom() | 1 }

@@ -39,7 +39,7 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 	scan.Go(func() { cancelRun(w.runScan(ctx, scanBytesPerSecond)) })
 	scan.Go(func() { w.runSnapshots(ctx, interval, scanBytesPerSecond/snapshotScanDivisor) })
 
-	var options RoundOptions
+	options := RoundOptions{ReportsOtherBackup: true}
 	var wasAttached, wasSealing, wasAttestationMissing bool
 	var rejections rejectionTracker
 	for needsReport := true; ; {
@@ -52,7 +52,7 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 		case isCancelled:
 			return nil
 		case errors.Is(err, backupformat.ErrRestored), errors.Is(err, ErrCopied), errors.Is(err, ErrOtherCluster), errors.Is(err, objectstore.ErrLocked),
-			isRejectionFinal:
+			errors.Is(err, errFirstRelease), isRejectionFinal:
 			return err
 		case err != nil:
 			w.Logger.Error("backup round failed", "error", err)

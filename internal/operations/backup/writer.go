@@ -53,6 +53,8 @@ type Writer struct {
 
 	// The other fields belong to the rounds.
 	attachment attachmentView
+	// otherBackupReportTime is that of the last message of reportOtherBackup.
+	otherBackupReportTime time.Time
 	// ownerID is the content of OwnerPath, once that has matched the cluster.
 	ownerID string
 	// sealTimestamp is the oracle's timestamp in the first round that saw the newest checkpoint, which has
@@ -74,12 +76,17 @@ func NewWriter(options Options) *Writer {
 	return w
 }
 
+// errFirstRelease precedes every write, because the writer of that release refuses a manifest of a later format.
+var errFirstRelease = errors.New("the gateway runs the first release of kalden, whose backup this binary cannot continue; use the earlier binary until the cluster is upgraded")
+
 // RoundOptions configures RunRound.
 type RoundOptions struct {
 	// ShouldAttach has no effect in the first round of a Writer.
 	ShouldAttach bool
 	// StoresIdleCheckpoint stores a checkpoint even if the release limit covers it.
 	StoresIdleCheckpoint bool
+	// ReportsOtherBackup logs it if the attachment of another backup prevents that of this one.
+	ReportsOtherBackup bool
 }
 
 // RunRound extends the backup to the cluster's newest checkpoint. A failed round leaves the backup valid.
@@ -111,6 +118,9 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	if err != nil {
 		return backupformat.Status{}, fmt.Errorf("get checkpoint: %w", err)
 	}
+	if prepared.CurrentTimestamp == 0 {
+		return backupformat.Status{}, errFirstRelease
+	}
 	clock, err := w.replaceDelayedSample(ctx, next.BackupID, w.newClockSample(prepared, wallTime))
 	if err != nil {
 		return backupformat.Status{}, fmt.Errorf("sample the cluster's clock: %w", err)
@@ -134,6 +144,9 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	}
 	if err := w.checkNotStale(&next, prepared); err != nil {
 		return backupformat.Status{}, err
+	}
+	if options.ReportsOtherBackup {
+		w.reportOtherBackup(next.BackupID)
 	}
 	if err := w.beginPartialBackup(&next); err != nil {
 		return backupformat.Status{}, err
