@@ -15,6 +15,7 @@ import (
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/objectstore"
 )
 
 // sealingTimeout is the minimum deadline of a call that waits for the sealer, which may fail over.
@@ -99,10 +100,12 @@ func newExportCommand() *cobra.Command {
 		Use:   "export --output DIR",
 		Short: "Copy the sealed log to a directory",
 		Long: "Copy the sealed log to a directory in the C2SP tlog-tiles layout. Run it again to add new records or to\n" +
-			"resume after an interruption. It refuses a log that does not extend the one in the directory.",
+			"resume after an interruption. It refuses a log that does not extend the one in the directory. It reads the\n" +
+			"records that the directory already has, and copies the lost and damaged ones again.",
 		Args: cobra.NoArgs,
 	}
 	command.Flags().String("output", "", "directory of the export")
+	command.Flags().Bool("new-only", false, "do not read the records that the directory already has")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return addKeyFlag(addNoWaitFlag(newClientCommand(command, runExport)))
 }
@@ -112,29 +115,43 @@ func runExport(command *cobra.Command, _ []string, cluster *client.Client) error
 	if err != nil {
 		return err
 	}
+	outputDirectory, isNewOnly := command.Flag("output").Value.String(), command.Flag("new-only").Value.String() == "true"
+	if objectstore.ResemblesURL(outputDirectory) {
+		return fmt.Errorf("--output=%q resembles a URL, but an export is a directory; such a name needs the prefix ./", outputDirectory)
+	}
 	checkpoint, err := fetchCheckpoint(command, cluster)
 	if err != nil {
 		return err
 	}
-	outputDirectory := command.Flag("output").Value.String()
 	bar := newProgressBar(max(1, int64(checkpoint.TreeSize)), "exporting records")
 	result, err := tiles.Directory(outputDirectory).Export(command.Context(), tiles.ExportOptions{
 		RootKey:          rootKey,
 		SignedCheckpoint: []byte(checkpoint.Checkpoint),
 		FetchLeaves:      client.LogSource{Evidence: cluster.Evidence}.ReadLeaves,
 		ReportProgress:   func(leafCount uint64) { _ = bar.Set64(int64(leafCount)) },
+
+		RepairsEarlierBundles: !isNewOnly,
 	})
 	_ = bar.Finish()
 	if err != nil {
 		return err
 	}
 	summary := struct {
-		TreeSize       uint64 `json:"tree_size,string"`
-		NewRecordCount uint64 `json:"new_record_count"`
-		Timestamp      uint64 `json:"timestamp,string"`
-		VerifierKey    string `json:"verifier_key"`
-	}{checkpoint.TreeSize, checkpoint.TreeSize - result.PreviousTreeSize, checkpoint.Timestamp, result.Checkpoint.Certificate.GetVerifierKey()}
+		TreeSize       uint64   `json:"tree_size,string"`
+		NewRecordCount uint64   `json:"new_record_count"`
+		Timestamp      uint64   `json:"timestamp,string"`
+		VerifierKey    string   `json:"verifier_key"`
+		RepairedFiles  []string `json:"repaired_files,omitempty"`
+	}{checkpoint.TreeSize, checkpoint.TreeSize - result.PreviousTreeSize, checkpoint.Timestamp, result.Checkpoint.Certificate.GetVerifierKey(), result.RepairedPaths}
 	return printResult(command, summary, func(output io.Writer) {
+		for _, path := range summary.RepairedFiles {
+			fmt.Fprintf(output, "Replaced the lost or damaged file %s.\n", path)
+		}
+		if isNewOnly {
+			fmt.Fprintf(output, "Exported %d new records to %s, up to %s. The %d earlier ones were not checked.\n",
+				summary.NewRecordCount, outputDirectory, formatTimestamp(summary.Timestamp), result.PreviousTreeSize)
+			return
+		}
 		fmt.Fprintf(output, "Exported %d new records. %s now holds all %d records up to %s.\n",
 			summary.NewRecordCount, outputDirectory, summary.TreeSize, formatTimestamp(summary.Timestamp))
 	})

@@ -38,6 +38,8 @@ type ExportOptions struct {
 	WorkerCount int
 	// FetchBundleCount is the largest number of bundles in one call of FetchLeaves. Zero selects 1.
 	FetchBundleCount int
+	// RepairsEarlierBundles also reads the bundles of the previous checkpoint, and fetches the lost and damaged ones again.
+	RepairsEarlierBundles bool
 }
 
 // ExportResult describes a finished export.
@@ -45,6 +47,8 @@ type ExportResult struct {
 	Checkpoint evidence.Checkpoint
 	// PreviousTreeSize is the size of the checkpoint that the directory had before.
 	PreviousTreeSize uint64
+	// RepairedPaths has the files that RepairsEarlierBundles has replaced.
+	RepairedPaths []string
 }
 
 // Export locks the directory, creating it if needed, and calls Export.
@@ -60,7 +64,7 @@ func (d Directory) Export(ctx context.Context, options ExportOptions) (ExportRes
 // Export extends store, which has no other writer, to options.SignedCheckpoint. It fetches only
 // bundles that store lacks. The checkpoint file is replaced last, and only if the new tree extends
 // the old one, so an interrupted or refused export leaves the previous one valid. It never
-// writes a tile of the previous checkpoint again, unless that is a lost entry bundle.
+// writes a tile of the previous checkpoint again, unless that is a lost entry bundle or RepairsEarlierBundles is set.
 func Export(ctx context.Context, store Store, options ExportOptions) (ExportResult, error) {
 	checkpoint, err := evidence.OpenCheckpoint(options.SignedCheckpoint, options.RootKey)
 	if err != nil {
@@ -73,10 +77,14 @@ func Export(ctx context.Context, store Store, options ExportOptions) (ExportResu
 		run = &export{ExportOptions: options, store: store, checkpoint: checkpoint}
 		err = run.extendStore(ctx)
 	}
+	result := ExportResult{Checkpoint: checkpoint, PreviousTreeSize: run.previous.TreeSize}
+	if err == nil && options.RepairsEarlierBundles {
+		result.RepairedPaths, err = repairEarlierBundles(ctx, store, &options, result.PreviousTreeSize/evidence.BundleSize)
+	}
 	if err != nil {
 		return ExportResult{}, fmt.Errorf("export to %q: %w", store, err)
 	}
-	return ExportResult{Checkpoint: checkpoint, PreviousTreeSize: run.previous.TreeSize}, nil
+	return result, nil
 }
 
 // Lock is a locked directory.
