@@ -190,7 +190,10 @@ func issueCredential(command *cobra.Command, layout provision.Layout, selectGran
 			return err
 		}
 		knownIdentities := file.ListIdentities()
-		if summary.Grant, err = selectGrant(file); err != nil {
+		if summary.Grant, err = selectGrant(file); err == nil && hasPrefixFlag(command) {
+			err = file.CheckRoomForGrant(summary.Grant)
+		}
+		if err != nil {
 			return err
 		}
 		summary.IsNewIdentity, summary.ClusterFile = !slices.Contains(knownIdentities, summary.Identity), layout.GetClusterFile(summary.Name)

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -50,21 +51,37 @@ type Identities struct {
 	LimitedGrants []Grant `json:"limited_grants,omitempty"`
 }
 
-// ReadIdentities returns the encoded Identities of the credentials file at path.
+// ReadIdentities returns the encoded Identities of the credentials file at path. Above MaxIdentitiesBytes, it omits the largest
+// grants, and returns the others together with an error that names them.
 func ReadIdentities(path string) ([]byte, error) {
 	file, err := LoadCredentialsFile(path)
 	if err != nil {
 		return nil, err
 	}
-	identities := Identities{Retired: file.RetiredIdentities}
-	for _, credential := range file.Credentials {
+	identities := file.getIdentities()
+	encoded, err := json.Marshal(identities)
+	if err != nil || len(encoded) <= MaxIdentitiesBytes {
+		return encoded, err
+	}
+	omittedNames := identities.omitLargestGrants(len(encoded) - MaxIdentitiesBytes)
+	sizeErr := fmt.Errorf("the credentials take %d bytes, but a backup stores at most %d, so a restore will not issue the omitted_count=%d largest, such as %q",
+		len(encoded), MaxIdentitiesBytes, len(omittedNames), omittedNames[:min(len(omittedNames), 10)])
+	if encoded, err = json.Marshal(identities); len(encoded) > MaxIdentitiesBytes {
+		return nil, sizeErr
+	}
+	return encoded, cmp.Or(err, sizeErr)
+}
+
+func (f *CredentialsFile) getIdentities() Identities {
+	identities := Identities{Retired: f.RetiredIdentities}
+	for _, credential := range f.Credentials {
 		if credential.IsLimited() {
 			identities.LimitedGrants = append(identities.LimitedGrants, credential.GetGrant())
 		} else {
 			identities.Grants = append(identities.Grants, credential.GetGrant())
 		}
 	}
-	return json.Marshal(identities)
+	return identities
 }
 
 // DecodeIdentities decodes the result of ReadIdentities. Empty input has no identities.
