@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -52,6 +53,45 @@ type row struct {
 type chunk struct {
 	firstKey uint64
 	hash     string
+	// laterHashes has the further files of a chunk that exceeds tiles.MaxFileSize, as all reversals of one transfer can.
+	laterHashes []string
+}
+
+func (c chunk) listHashes() []string { return append([]string{c.hash}, c.laterHashes...) }
+
+const (
+	// continuationKey marks an element of laterHashes in the list of chunks. No row has it.
+	continuationKey = math.MaxUint64
+	// Each file of a chunk begins with cutoffBytes. One of a divided chunk then has up to chunkPartBytes of the encoded rows.
+	cutoffBytes, chunkPartBytes = 8, 8 << 20
+)
+
+// writeChunkFiles stores the result of encodeChunk.
+func (b *Backup) writeChunkFiles(firstKey uint64, content []byte) (chunk, error) {
+	if len(content) <= tiles.MaxFileSize {
+		hash, err := b.writeFile(content)
+		return chunk{firstKey: firstKey, hash: hash}, err
+	}
+	var hashes []string
+	for part := range slices.Chunk(content[cutoffBytes:], chunkPartBytes) {
+		hash, err := b.writeFile(slices.Concat(content[:cutoffBytes], part))
+		if err != nil {
+			return chunk{}, err
+		}
+		hashes = append(hashes, hash)
+	}
+	return chunk{firstKey, hashes[0], hashes[1:]}, nil
+}
+
+// readChunkFiles reverses writeChunkFiles.
+func (b *Backup) readChunkFiles(stored chunk) ([]byte, error) {
+	content, err := b.readFile(stored.hash)
+	for index := 0; index < len(stored.laterHashes) && err == nil; index++ {
+		var part []byte
+		part, err = b.readFile(stored.laterHashes[index])
+		content = append(content, part[min(cutoffBytes, len(part)):]...)
+	}
+	return content, err
 }
 
 func (b *Backup) readChunkList(tableHash string) (chunks []chunk, _ error) {
@@ -64,7 +104,12 @@ func (b *Backup) readChunkList(tableHash string) (chunks []chunk, _ error) {
 	}
 	reader := codec.NewReader(content)
 	for reader.Len() > 0 {
-		chunks = append(chunks, chunk{reader.ReadUint64(), hex.EncodeToString(reader.ReadFixed(sha256.Size))})
+		if key, hash := reader.ReadUint64(), hex.EncodeToString(reader.ReadFixed(sha256.Size)); key == continuationKey && len(chunks) > 0 {
+			last := &chunks[len(chunks)-1]
+			last.laterHashes = append(last.laterHashes, hash)
+		} else {
+			chunks = append(chunks, chunk{firstKey: key, hash: hash})
+		}
 	}
 	return chunks, wrapDecodingError(tableHash, reader.Err())
 }
@@ -96,7 +141,7 @@ func encodeChunk(cutoffTimestamp uint64, rows []row) []byte {
 }
 
 func (b *Backup) readRows(stored chunk) (rows []row, _ error) {
-	content, err := b.readFile(stored.hash)
+	content, err := b.readChunkFiles(stored)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +151,7 @@ func (b *Backup) readRows(stored chunk) (rows []row, _ error) {
 
 // readKeys returns those in [startKey, endKey). It allocates no rows, which took most of the time of a restore's key index.
 func (b *Backup) readKeys(stored chunk, startKey, endKey uint64) ([]uint64, error) {
-	content, err := b.readFile(stored.hash)
+	content, err := b.readChunkFiles(stored)
 	if err != nil {
 		return nil, err
 	}
@@ -178,8 +223,8 @@ func (w *tableWriter) writeChunk(rowCount int) error {
 	if w.byteCount, w.cutCount = 0, 0; rowCount == 0 {
 		return nil
 	}
-	hash, err := w.backup.writeFile(encodeChunk(w.cutoffTimestamp, w.rows[:rowCount]))
-	w.chunks = append(w.chunks, chunk{w.rows[0].key, hash})
+	stored, err := w.backup.writeChunkFiles(w.rows[0].key, encodeChunk(w.cutoffTimestamp, w.rows[:rowCount]))
+	w.chunks = append(w.chunks, stored)
 	w.rows = slices.Delete(w.rows, 0, rowCount)
 	return err
 }
@@ -197,8 +242,12 @@ func (w *tableWriter) finishTable() (tableHash string, err error) {
 	}
 	var content []byte
 	for _, stored := range w.chunks {
-		if content, err = hex.AppendDecode(codec.AppendUint64(content, stored.firstKey), []byte(stored.hash)); err != nil {
-			return "", err
+		key := stored.firstKey
+		for _, hash := range stored.listHashes() {
+			if content, err = hex.AppendDecode(codec.AppendUint64(content, key), []byte(hash)); err != nil {
+				return "", err
+			}
+			key = continuationKey
 		}
 	}
 	return w.backup.writeFile(content)

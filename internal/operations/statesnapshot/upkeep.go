@@ -39,7 +39,7 @@ func (b *Backup) listTableFiles(tableHashes ...string) (hashes []string, _ error
 			return nil, err
 		}
 		for _, stored := range chunks {
-			hashes = append(hashes, stored.hash)
+			hashes = append(hashes, stored.listHashes()...)
 		}
 		if tableHash != "" {
 			hashes = append(hashes, tableHash)
