@@ -38,7 +38,7 @@ func (s *source) checkTreeEdge(ctx context.Context) error {
 
 // recomputeSnapshots follows verifyExport.
 func (s *source) recomputeSnapshots(ctx context.Context, catalog statesnapshot.Catalog) error {
-	err := statesnapshot.CheckCatalogKey(catalog.KeyID, s.keys)
+	err := statesnapshot.CheckCatalogKey(catalog.KeyID, s.keys, s.manifest.Timestamp)
 	if err == nil && len(catalog.Entries) > 0 {
 		snapshots := &statesnapshot.Backup{Store: s.Store, Export: s.export, RootKey: s.RootKey, TemporaryDirectory: s.workDirectory}
 		err = snapshots.RecomputeSnapshots(ctx, &s.manifest, catalog.Entries, func(recordCount uint64) {

@@ -217,7 +217,7 @@ func (s *source) verifyWithProgress(ctx context.Context, options verifier.Option
 
 func (s *source) verifyRecords(ctx context.Context, options verifier.Options) (*verifier.Report, error) {
 	if s.snapshot != nil {
-		return s.snapshot.VerifyLaterRecords(ctx, s.export, s.getCatalogKeyID(), options)
+		return s.snapshot.VerifyLaterRecords(ctx, s.export, s.getCatalogKeyID(), s.manifest.Timestamp, options)
 	}
 	return verifier.VerifySnapshot(ctx, s.export, options)
 }

@@ -109,7 +109,7 @@ func (f *fixture) addSnapshot() *Snapshot {
 
 func (f *fixture) verifyLaterRecords() (*verifier.Report, error) {
 	f.exportLog()
-	return f.newest.VerifyLaterRecords(f.t.Context(), f.backup.Export, f.CheckpointSigner.GetKeyID(), verifier.Options{})
+	return f.newest.VerifyLaterRecords(f.t.Context(), f.backup.Export, f.CheckpointSigner.GetKeyID(), f.backup.Export.Checkpoint.Timestamp, verifier.Options{})
 }
 
 func (f *fixture) addUncommitted(requestKey string, isCancelled bool) {

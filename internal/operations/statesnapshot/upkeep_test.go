@@ -68,7 +68,7 @@ func TestCatalogNeedsTheSignatureOfACheckpointKey(t *testing.T) {
 	f.AddKeyChange(evidence.RevokeKey(f.RootKey, f.CheckpointSigner.GetCertificate()))
 	f.CheckpointSigner = evidence.CertifyKey(f.RootKey, evidence.DeriveKey("new checkpoints"), evidence.PurposeCheckpoints, "checkpoints")
 	f.exportLog()
-	_, err = f.newest.VerifyLaterRecords(t.Context(), f.backup.Export, catalog.KeyID, verifier.Options{})
+	_, err = f.newest.VerifyLaterRecords(t.Context(), f.backup.Export, catalog.KeyID, f.backup.Export.Checkpoint.Timestamp, verifier.Options{})
 	require.ErrorContains(t, err, "which the log revokes")
 }
 

@@ -15,8 +15,8 @@ import (
 )
 
 // VerifyLaterRecords checks the records of export after the cutoff, as verifier.Interval.VerifyRecords does. The report covers the
-// whole log. It fails if the log revokes catalogKeyID. It reads the reversed transfers before the cutoff from Backup.Export.
-func (s *Snapshot) VerifyLaterRecords(ctx context.Context, export *tiles.Snapshot, catalogKeyID evidence.KeyID, options verifier.Options) (*verifier.Report, error) {
+// whole log. It includes CheckCatalogKey. It reads the reversed transfers before the cutoff from Backup.Export.
+func (s *Snapshot) VerifyLaterRecords(ctx context.Context, export *tiles.Snapshot, catalogKeyID evidence.KeyID, sealedTimestamp uint64, options verifier.Options) (*verifier.Report, error) {
 	interval, err := s.scanInterval(ctx, export, false)
 	if err != nil {
 		return nil, err
@@ -25,13 +25,14 @@ func (s *Snapshot) VerifyLaterRecords(ctx context.Context, export *tiles.Snapsho
 	if err != nil {
 		return nil, err
 	}
-	return report, CheckCatalogKey(catalogKeyID, report.Keys)
+	return report, CheckCatalogKey(catalogKeyID, report.Keys, sealedTimestamp)
 }
 
-// CheckCatalogKey fails if keys, which are those of a verified log, have a revocation of Catalog.KeyID.
-func CheckCatalogKey(keyID evidence.KeyID, keys []verifier.KeySummary) error {
+// CheckCatalogKey fails if keys, which are those of a verified log, have a revocation of Catalog.KeyID up to sealedTimestamp, the
+// checkpoint of the manifest. The gateways learn of a revocation only when it is sealed, so the key signs until then, also attestations.
+func CheckCatalogKey(keyID evidence.KeyID, keys []verifier.KeySummary, sealedTimestamp uint64) error {
 	for _, key := range keys {
-		if key.KeyID == keyID && key.RevocationTimestamp != 0 {
+		if key.KeyID == keyID && key.RevocationTimestamp != 0 && key.RevocationTimestamp <= sealedTimestamp {
 			return fmt.Errorf("%w: its catalog was signed by key %s, which the log revokes", ErrInvalid, keyID)
 		}
 	}
