@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"regexp"
 	"slices"
@@ -127,7 +128,7 @@ func (f badSectorFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	opened := badSectorFile{File: file, engine: f.engine}
+	opened := badSectorFile{File: file, engine: f.engine, path: name}
 	if expectedSize, _ := f.engine.tableSizes.LoadOrStore(name, info.Size()); expectedSize != info.Size() {
 		opened.sizeErr = fmt.Errorf("%w: path=%q has size=%d, which differs from that in the MANIFEST", pebble.ErrCorruption, name, info.Size())
 	}
@@ -142,6 +143,7 @@ func (f badSectorFS) Remove(name string) error {
 type badSectorFile struct {
 	vfs.File
 	engine  *Engine
+	path    string
 	sizeErr error
 }
 
@@ -149,6 +151,10 @@ func (f badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	byteCount, err := f.File.ReadAt(buffer, offset)
 	if errors.Is(err, syscall.EIO) {
 		byteCount, err = f.File.ReadAt(buffer, offset)
+	}
+	// No reader asks for bytes beyond the size at which it has opened the file.
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: path=%q has shrunk below size=%d", pebble.ErrCorruption, f.path, offset+int64(len(buffer)))
 	}
 	if err = cmp.Or(f.sizeErr, f.checkVersion(buffer[:byteCount], offset), markUnreadable(err)); err != nil {
 		f.engine.abortExcision(err)
