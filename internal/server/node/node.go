@@ -130,6 +130,7 @@ func Open(options Options) (*Node, error) {
 		MachineAliases:     oracle.FormatMachineAliases(options.Address, options.Machine, options.BootID),
 	})
 	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
+	accounts.SetVersion(n.Version)
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: options.Loop, Network: options.Network, FS: options.FS, Directory: options.DataDirectory,
 		Logger: options.Logger, Timing: options.Timing, Fail: options.Fail, IsDeterministic: options.IsDeterministic,
