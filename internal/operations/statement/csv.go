@@ -9,10 +9,11 @@ import (
 )
 
 // formulaStart matches where a spreadsheet would start a formula: in a cell, or after a semicolon, which separates cells in many locales.
-var formulaStart = regexp.MustCompile(`(^|;)([\s"]*[=+\-@＝＋－＠])`)
+// A spreadsheet may drop control characters as it reads the file.
+var formulaStart = regexp.MustCompile(`(^|;)([\pC\s"]*[=+\-@＝＋－＠])`)
 
 // formulaAfterBreak matches the same after a tab or line break, whose quotes a spreadsheet ignores unless it splits cells at commas.
-var formulaAfterBreak = regexp.MustCompile(`([\t\r\n])([ \f"]*[=+\-@＝＋－＠])`)
+var formulaAfterBreak = regexp.MustCompile(`([\t\r\n])((?:[^\PC\t\r\n]|[ "])*[=+\-@＝＋－＠])`)
 
 func escapeFormula(text string) string {
 	return formulaAfterBreak.ReplaceAllString(formulaStart.ReplaceAllString(text, "$1'$2"), "$1'$2")

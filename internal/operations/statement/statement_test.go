@@ -178,6 +178,9 @@ func TestCSVHasNoFormula(t *testing.T) {
 	for text, expected := range map[string]string{"\t=1": "'\t'=1", "\r=1": "'\r'=1", "Invoice 17\n=1+1;": "Invoice 17\n'=1+1;", "a;\r\n -1": "a;'\r\n' -1"} {
 		require.Equal(t, expected, escapeFormula(text))
 	}
+	for text, expected := range map[string]string{"\x00=1": "'\x00=1", "a; \x00\x01@x": "a;' \x00\x01@x", "a\n\x00 +1": "a\n'\x00 +1"} {
+		require.Equal(t, expected, escapeFormula(text))
+	}
 	require.Equal(t, "a-b; c=d", escapeFormula("a-b; c=d"))
 }
 
