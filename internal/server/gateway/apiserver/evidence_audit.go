@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -130,7 +131,20 @@ func (s *evidenceService) ScanEntries(ctx context.Context, request *kaldenv1.Aud
 	if response.Entries, err = ledger.NewAuditEntries(entries); err != nil {
 		return nil, status.Error(codes.DataLoss, err.Error())
 	}
+	fitEntryPage(response)
 	return response, nil
+}
+
+// fitEntryPage ends page before the first entry that exceeds maxResponseBytes. A range limits only the stored size, in
+// which the counterparties are compressed.
+func fitEntryPage(page *kaldenv1.ScanEntriesResponse) {
+	remainingBytes := maxResponseBytes - maxAuditTokenSize - resultFramingBytes
+	for index, entry := range page.Entries {
+		if remainingBytes -= proto.Size(entry) + resultFramingBytes; remainingBytes < 0 {
+			page.Entries, page.NextPageToken = page.Entries[:index], keyspace.AppendDescending(keyspace.AppendAccountKey(nil, entry.AccountId), entry.CommitTimestamp)
+			return
+		}
+	}
 }
 
 // scanCellSegment is txn.Client.ScanCells for the shards that start in the span of scan.
