@@ -7,10 +7,9 @@
 // Invariants:
 //
 //  1. A call runs only after its action is durable in the Store or committed.
-//  2. An action leaves the Store only after it has committed.
-//  3. Before an attempt with number N, the Store has a number of at most N for that action. Every retry, also after a crash,
-//     starts at the stored number, and passes a number only if another action has it for good. It thus finds an earlier
-//     commit of the same action, which is recorded once.
+//  2. An action leaves the Store only after it has committed, or its call has been refused.
+//  3. Every retry starts at a number of at most that of the last attempt, and passes a number only if another action has it
+//     for good. A new process first compares its saved actions with the committed ones. An action is thus recorded once.
 //  4. Two actions never have the same body: their gateways or their request times differ.
 //  5. No record is written below versions.Extensions.
 //  6. The numbers have no gap unless a range recovery has lost a record. Readers pass gaps below lookAheadCount.

@@ -1,6 +1,7 @@
 package adminlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,10 @@ import (
 const (
 	// maxCommitWait is the longest time by which the commit of a saved action delays its call.
 	maxCommitWait = 500 * time.Millisecond
+	// maxSaveWait is the longest time by which a hung disk delays a call.
+	maxSaveWait = time.Second
+	// scanPageSize is the number of committed actions that one read compares with the saved ones.
+	scanPageSize = 256
 	// operationTimeout bounds each lookup and commit, and retryDelay follows a failed one.
 	operationTimeout = 5 * time.Second
 	retryDelay       = time.Second
@@ -25,7 +30,7 @@ const (
 // ErrNotRecorded means that an action could be neither saved nor committed, so its call must not run.
 var ErrNotRecorded = errors.New("the gateway cannot record the administrative action, and has not run it; use another gateway")
 
-// PendingAction is an action that is not known to have committed. Its Number is that of invariant 3, or 0 before the first attempt.
+// PendingAction is an action that is not known to have committed. Its Number is that of invariant 3, or 0 before the first attempt of this process.
 type PendingAction struct {
 	Identity string `json:"identity"`
 	evidence.AdminAction
@@ -60,36 +65,40 @@ type Recorder struct {
 	lastNumber uint64
 	// isStalled is set from a failed or slow attempt until the next commit. No call waits for its record meanwhile.
 	isStalled bool
+	// savedByTime holds those of options.SavedActions that are still queued. None has committed with a number below scannedNumber.
+	savedByTime   map[uint64]*queuedAction
+	scannedNumber uint64
+	// A task removes removals[0] from the Store whenever that list is not empty.
+	removals         []*queuedAction
+	runningSaveCount int
 }
 
 type queuedAction struct {
 	PendingAction
-	isSaved, isCommitted bool
+	isSaving, isSaved, isCommitted bool
+	// isWithdrawn is set once the call has been refused. No further attempt starts.
+	isWithdrawn bool
 	// endWait is set while the call waits for the commit.
 	endWait func()
 }
 
 // NewRecorder returns a Recorder that commits options.SavedActions first. Call it on the loop, or before the loop runs.
 func NewRecorder(options Options) *Recorder {
-	r := &Recorder{options: options}
+	r := &Recorder{options: options, savedByTime: make(map[uint64]*queuedAction), scannedNumber: 1}
 	for _, saved := range options.SavedActions {
-		r.lastRequestTime = saved.RequestTime
-		r.enqueueAction(&queuedAction{PendingAction: saved, isSaved: true})
+		r.lastRequestTime, saved.Number = saved.RequestTime, 0
+		r.savedByTime[saved.RequestTime] = &queuedAction{PendingAction: saved, isSaved: true}
+		r.enqueueAction(r.savedByTime[saved.RequestTime])
 	}
 	r.options.SavedActions = nil
 	return r
 }
 
 // GetPendingCount returns the number of actions that are not known to have committed.
-func (r *Recorder) GetPendingCount() int {
-	if len(r.queue) > 0 && r.queue[0].isCommitted {
-		return len(r.queue) - 1
-	}
-	return len(r.queue)
-}
+func (r *Recorder) GetPendingCount() int { return len(r.queue) }
 
 // RecordAction sets the number, the request time and the gateway of action. After a nil result the action has committed, or will
-// once the cluster allows. After ErrNotRecorded it may commit too. It leaves most of the time until deadline to the call.
+// once the cluster allows. After ErrNotRecorded it gets no record, unless the error says so. It leaves most of the time until deadline to the call.
 func (r *Recorder) RecordAction(task *eventloop.Task, action PendingAction, deadline time.Duration) error {
 	if len(r.queue) >= maxPendingCount {
 		return fmt.Errorf("%w: %d actions are pending", ErrNotRecorded, len(r.queue))
@@ -98,9 +107,9 @@ func (r *Recorder) RecordAction(task *eventloop.Task, action PendingAction, dead
 	r.lastRequestTime = max(r.lastRequestTime+1, uint64(max(loop.GetWallTime().UnixNano(), 0)))
 	action.Number, action.RequestTime, action.Gateway = 0, r.lastRequestTime, r.options.GatewayName
 	r.options.Logger.Info("administrative action", "identity", action.Identity, "credential", action.Credential, "method", action.Method, "parameters", action.Parameters)
-	saveErr := r.saveAction(task, action)
-	queued, timeout := &queuedAction{PendingAction: action, isSaved: saveErr == nil}, (deadline-loop.Now())/4
-	if queued.isSaved {
+	queued, timeout := &queuedAction{PendingAction: action}, (deadline-loop.Now())/4
+	saveErr := r.saveAction(task, queued, min(timeout, maxSaveWait))
+	if saveErr == nil {
 		r.enqueueAction(queued)
 		r.waitForCommit(task, queued, min(timeout, maxCommitWait))
 		return nil
@@ -109,15 +118,15 @@ func (r *Recorder) RecordAction(task *eventloop.Task, action PendingAction, dead
 		r.enqueueAction(queued)
 		r.waitForCommit(task, queued, min(timeout, operationTimeout))
 	}
-	if !queued.isCommitted {
-		return fmt.Errorf("%w: nothing commits, and saving it failed: %w", ErrNotRecorded, saveErr)
+	if queued.isCommitted {
+		return nil
 	}
-	return nil
-}
-
-func (r *Recorder) saveAction(task *eventloop.Task, action PendingAction) (err error) {
-	task.RunBlocking(func() { err = r.options.Store.SaveAction(action) })
-	return err
+	queued.isWithdrawn = true
+	r.removeIfFinished(queued)
+	if queued.Number != 0 {
+		return fmt.Errorf("%w: saving it failed, and the commit of its record has an unknown outcome, so the log may still get that record: %w", ErrNotRecorded, saveErr)
+	}
+	return fmt.Errorf("%w: nothing commits, and saving it failed: %w", ErrNotRecorded, saveErr)
 }
 
 func (r *Recorder) enqueueAction(queued *queuedAction) {
@@ -162,27 +171,30 @@ func (r *Recorder) commitQueue(task *eventloop.Task) {
 	for len(r.queue) > 0 {
 		queued := r.queue[0]
 		if err := r.commitAction(task, queued); err != nil {
-			r.markStalled(err)
-			task.Sleep(retryDelay)
-			continue
+			if r.markStalled(err); !queued.isWithdrawn {
+				task.Sleep(retryDelay)
+				continue
+			}
 		}
-		if queued.isCommitted, r.isStalled = true, false; queued.endWait != nil {
+		r.queue[0], r.queue = nil, r.queue[1:]
+		delete(r.savedByTime, queued.RequestTime)
+		if queued.isCommitted || len(r.queue) == 0 {
+			r.isStalled = false
+		}
+		if queued.endWait != nil {
 			queued.endWait()
 		}
-		r.removeAction(task, queued)
-		r.queue[0], r.queue = nil, r.queue[1:]
+		if !queued.isWithdrawn {
+			r.removeIfFinished(queued)
+		}
 	}
 }
 
-// removeAction may fail: the next process then finds the commit again.
-func (r *Recorder) removeAction(task *eventloop.Task, queued *queuedAction) {
-	var err error
-	if task.RunBlocking(func() { err = r.options.Store.RemoveAction(queued.RequestTime) }); err != nil && queued.isSaved {
-		r.options.Logger.Warn("cannot remove a recorded administrative action", "request_time", queued.RequestTime, "error", err)
-	}
-}
-
+// commitAction returns nil once queued has committed or is withdrawn.
 func (r *Recorder) commitAction(task *eventloop.Task, queued *queuedAction) error {
+	if queued.isCommitted || queued.isWithdrawn {
+		return nil
+	}
 	if err := r.options.Transactions.RequireVersion(versions.Extensions); err != nil {
 		return err
 	}
@@ -191,23 +203,41 @@ func (r *Recorder) commitAction(task *eventloop.Task, queued *queuedAction) erro
 	if err != nil {
 		return fmt.Errorf("find a free number: %w", err)
 	}
-	if queued.Number == 0 || freeNumber < queued.Number {
-		numbered := queued.PendingAction
-		numbered.Number = freeNumber
-		if err := r.saveAction(task, numbered); err != nil && queued.isSaved {
-			return fmt.Errorf("save number=%d: %w", freeNumber, err)
+	if r.savedByTime[queued.RequestTime] == queued {
+		if err := r.findEarlierCommits(task, freeNumber); err != nil {
+			return fmt.Errorf("compare the saved actions with the log: %w", err)
 		}
-		queued.PendingAction = numbered
 	}
-	for action := queued.AdminAction; ; action.Number++ {
+	action := queued.AdminAction
+	for action.Number = min(cmp.Or(queued.Number, freeNumber), freeNumber); !queued.isCommitted && !queued.isWithdrawn; action.Number++ {
+		queued.Number = action.Number
 		isCommitted, err := eventloop.Await(task, func(done func(bool, error)) {
 			ledger.Run(r.options.Ledger, ledger.NewAdminActionCall(queued.Identity, action), r.options.Loop.Now()+operationTimeout, done)
 		})
 		if err != nil {
 			return fmt.Errorf("commit number=%d: %w", action.Number, err)
 		} else if isCommitted {
-			r.lastNumber = action.Number
-			return nil
+			r.lastNumber, queued.isCommitted = action.Number, true
 		}
 	}
+	return nil
+}
+
+// findEarlierCommits marks the saved actions that an earlier process has committed. freeNumber must have been found before:
+// an attempt of that process that is still in flight then has that number.
+func (r *Recorder) findEarlierCommits(task *eventloop.Task, freeNumber uint64) error {
+	for number := min(r.scannedNumber, freeNumber); number != 0; {
+		page, err := ReadPage(task, r.options.Transactions, number, scanPageSize, r.options.Loop.Now()+operationTimeout)
+		if err != nil {
+			return err
+		}
+		for _, leaf := range page.Leaves {
+			if saved := r.savedByTime[leaf.AdminAction.RequestTime]; saved != nil && saved.Gateway == leaf.AdminAction.Gateway {
+				saved.isCommitted = true
+			}
+		}
+		number = page.NextNumber
+		r.scannedNumber = min(cmp.Or(number, freeNumber), freeNumber)
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/durable"
 	"github.com/kalden/kalden/internal/domain/adminlog"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -18,6 +19,12 @@ type actionDirectory string
 type actionFile struct {
 	Version int `json:"version"`
 	adminlog.PendingAction
+	// SHA256 is the result of computeActionDigest. The files of release b2df62df lack it.
+	SHA256 *string `json:"sha256"`
+}
+
+func computeActionDigest(action adminlog.PendingAction) string {
+	return config.GetDigest(protocol.EncodeJSON(action))
 }
 
 func newActionDirectory(settings *config.Gateway) actionDirectory {
@@ -45,6 +52,9 @@ func (d actionDirectory) loadActions() (actions []adminlog.PendingAction, err er
 		if err == nil && (path != d.getPath(saved.RequestTime) || saved.Identity == "" || saved.Method == "") {
 			err = fmt.Errorf("%s has identity=%q, method=%q and request_time=%d, expected two names and the number in its file name", path, saved.Identity, saved.Method, saved.RequestTime)
 		}
+		if digest := computeActionDigest(saved.PendingAction); err == nil && saved.SHA256 != nil && *saved.SHA256 != digest {
+			err = fmt.Errorf("%s is damaged: its action has sha256=%s, expected %q", path, digest, *saved.SHA256)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("load a pending administrative action; to start without its record, move the file away: %w", err)
 		}
@@ -58,7 +68,7 @@ func (d actionDirectory) SaveAction(action adminlog.PendingAction) error {
 	if err := durable.MkdirAll(string(d), config.DirectoryMode); err != nil {
 		return err
 	}
-	return config.WriteJSON(d.getPath(action.RequestTime), actionFile{config.FormatVersion, action}, config.SecretMode)
+	return config.WriteJSON(d.getPath(action.RequestTime), actionFile{config.FormatVersion, action, new(computeActionDigest(action))}, config.SecretMode)
 }
 
 // RemoveAction implements adminlog.Store.

@@ -3,12 +3,14 @@ package gateway
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/adminlog"
+	"github.com/kalden/kalden/internal/server/config"
 )
 
 func TestActionDirectoryKeepsOrderAndRefusesDamage(t *testing.T) {
@@ -32,4 +34,25 @@ func TestActionDirectoryKeepsOrderAndRefusesDamage(t *testing.T) {
 		_, err = directory.loadActions()
 		require.ErrorContains(t, err, directory.getPath(11))
 	}
+}
+
+func TestNoFlippedBitChangesASavedAction(t *testing.T) {
+	directory := actionDirectory(t.TempDir())
+	action := adminlog.PendingAction{Identity: "operator", AdminAction: evidence.AdminAction{RequestTime: 7, Method: "Drain", Parameters: `{"names":["node-3"]}`}}
+	require.NoError(t, directory.SaveAction(action))
+	content, err := os.ReadFile(directory.getPath(7))
+	require.NoError(t, err)
+	for bitIndex := range 8 * len(content) {
+		damaged := slices.Clone(content)
+		damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
+		require.NoError(t, os.WriteFile(directory.getPath(7), damaged, 0o600))
+		if actions, err := directory.loadActions(); err == nil {
+			require.Equal(t, []adminlog.PendingAction{action}, actions, "%s", damaged)
+		}
+	}
+
+	require.NoError(t, config.WriteJSON(directory.getPath(7), action, config.SecretMode))
+	actions, err := directory.loadActions()
+	require.NoError(t, err, "a file of the previous release has no digest")
+	require.Equal(t, []adminlog.PendingAction{action}, actions)
 }

@@ -23,10 +23,15 @@ type ActionStore struct {
 	Actions map[uint64]adminlog.PendingAction
 	// SaveErr and RemoveErr, if set, make the method fail without a change.
 	SaveErr, RemoveErr error
+	// OnCall, if set, runs in the job of each call.
+	OnCall func()
 }
 
 // SaveAction implements adminlog.Store.
 func (s *ActionStore) SaveAction(action adminlog.PendingAction) error {
+	if s.OnCall != nil {
+		s.OnCall()
+	}
 	if s.SaveErr == nil {
 		s.Actions[action.RequestTime] = action
 	}
@@ -35,6 +40,9 @@ func (s *ActionStore) SaveAction(action adminlog.PendingAction) error {
 
 // RemoveAction implements adminlog.Store.
 func (s *ActionStore) RemoveAction(requestTime uint64) error {
+	if s.OnCall != nil {
+		s.OnCall()
+	}
 	if s.RemoveErr == nil {
 		delete(s.Actions, requestTime)
 	}

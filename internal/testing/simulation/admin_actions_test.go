@@ -194,3 +194,53 @@ func TestListingPassesGapThatCheckerReports(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func (f actionFixture) stopNodes() {
+	for _, n := range f.Nodes {
+		require.NoError(f.t, n.killProcess(false))
+	}
+}
+
+func (f actionFixture) restartNodes() {
+	for _, n := range f.Nodes {
+		f.startNode(n)
+	}
+	f.World.RunFor(recoveryDuration + 10*time.Second)
+}
+
+func TestRefusedActionGetsNoRecord(t *testing.T) {
+	f := newActionFixture(t)
+	g := f.Gateways[0]
+	g.ActionStore.SaveErr = errors.New("injected failure")
+	f.stopNodes()
+	require.ErrorIs(t, f.recordAction(g, "refused"), adminlog.ErrNotRecorded)
+	f.restartNodes()
+	require.NoError(t, f.recordAction(g, "accepted"))
+	f.requireParameters("accepted")
+}
+
+func TestPendingActionOnAFullDiskBlocksNoCall(t *testing.T) {
+	f := newActionFixture(t)
+	g := f.Gateways[0]
+	f.stopNodes()
+	require.NoError(t, f.recordAction(g, "pending"))
+	g.ActionStore.SaveErr, g.ActionStore.RemoveErr = errors.New("injected failure"), errors.New("injected failure")
+	f.restartNodes()
+	require.NoError(t, f.recordAction(g, "later"))
+	g.ActionStore.RemoveErr = nil
+	f.crashGateway(g)
+	f.waitUntilStoreIsEmpty(g)
+	f.requireParameters("pending", "later")
+}
+
+func TestHungDiskBlocksNoAdministrativeCall(t *testing.T) {
+	f := newActionFixture(t)
+	g, startTime := f.Gateways[0], f.World.Now()
+	g.ActionStore.OnCall = func() { g.Process.BlockJobUntil(startTime + time.Minute) }
+	require.NoError(t, errors.Join(f.recordAction(g, "first"), f.recordAction(g, "second")))
+	require.Less(t, f.World.Now()-startTime, defaultCallTimeout)
+	f.crashGateway(g)
+	f.World.RunFor(time.Minute)
+	f.waitUntilStoreIsEmpty(g)
+	f.requireParameters("first", "second")
+}

@@ -1,0 +1,12 @@
+# The log recorded actions that the gateway had not accepted
+
+**Found by** the independent test of access control, a model.
+
+**Symptom.** A call that was refused with "has not run it" got a record after the outage. One flipped bit in a pending file made the log name another node. Bytes inside a nested message were recorded verbatim.
+
+**Cause.** A refused action stayed in the queue. The file had no checksum. `formatParameters` looked only at the top level.
+
+**Fix.** A refused action is withdrawn. If its commit is already in flight, nobody can know the outcome in time, and the error says so.
+The file has a SHA-256 digest; a file of the previous release, which has none, is still read. A field with bytes at any depth becomes a digest.
+
+**Test.** `TestRefusedActionGetsNoRecord`, `TestNoFlippedBitChangesASavedAction` and `TestParametersOmitNestedBytes`.
