@@ -19,6 +19,8 @@ import (
 type Guard struct {
 	RecordID    uint64
 	IsPermitted func(*evidence.Record) bool
+	// FindLinkedID, if not nil, returns the ID of another record that must be permitted too, or 0.
+	FindLinkedID func(*evidence.Record) uint64
 	// NewDenial returns the error for a record that is not permitted or has not committed. A missing record must not
 	// start the call, because it can commit before the call reads it.
 	NewDenial func() error
@@ -29,7 +31,14 @@ type Guard struct {
 // evaluateGuard yields whether the record has committed and is permitted.
 func (l *Ledger) evaluateGuard(guard Guard, deadline time.Duration, done func(isPermitted bool, err error)) {
 	readRecord(l.transactions, guard.RecordID, deadline, func(record *evidence.Record, _ uint64, err error) {
-		done(err == nil && record != nil && guard.IsPermitted(record), err)
+		isPermitted := err == nil && record != nil && guard.IsPermitted(record)
+		if isPermitted && guard.FindLinkedID != nil {
+			if linkedID := guard.FindLinkedID(record); linkedID != 0 {
+				l.evaluateGuard(Guard{RecordID: linkedID, IsPermitted: guard.IsPermitted}, deadline, done)
+				return
+			}
+		}
+		done(isPermitted, err)
 	})
 }
 

@@ -58,6 +58,9 @@ func (f *fixture) testAccountPrefixes(t *testing.T) {
 	s := &scopeFixture{f, options, openClient(t, options), openClient(t, f.admin)}
 	t.Run("every method with foreign accounts", s.testForeignAccounts)
 	t.Run("own accounts", s.testOwnAccounts)
+	t.Run("partial reversal", s.testPartialReversal)
+	t.Run("import without the role post", s.testImportNeedsRolePost)
+	t.Run("long text", s.testLongTextIsRefusedEarly)
 }
 
 func commitOperation(t *testing.T, c *client.Client, operation kaldenv1.Operation) (transferID uint64) {

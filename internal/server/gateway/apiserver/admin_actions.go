@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -42,8 +43,15 @@ const (
 type actionInterceptor struct {
 	core     *core.Core
 	recorder *adminlog.Recorder
-	// lastCallTimes maps a credential name and a method to the time.Time of their latest call.
+	// lastCallTimes maps each continuation to the time.Time of its latest call.
 	lastCallTimes sync.Map
+}
+
+// continuation identifies the calls of one credential that a recorded call has already described.
+type continuation struct {
+	credentialName, method string
+	// subject is the interval of an attachment, or the cutoff of a state root and whether it is rebuilt.
+	subject [2]uint64
 }
 
 func newActionInterceptor(logic *core.Core, recorder *adminlog.Recorder, registry *prometheus.Registry) *actionInterceptor {
@@ -60,6 +68,8 @@ func isAdminAction(method string, request proto.Message) bool {
 	switch request := request.(type) {
 	case *kaldenv1.ChangeNodesRequest:
 		return !request.DryRun
+	case *kaldenv1.AttachHistoryRequest:
+		return !request.IsProbe
 	case *kaldenv1.RecoverRangesRequest:
 		return request.Step != kaldenv1.RecoverRangesRequest_PLAN && request.Step != kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY
 	}
@@ -67,14 +77,22 @@ func isAdminAction(method string, request proto.Message) bool {
 	return err != nil || !strings.HasPrefix(route, http.MethodGet)
 }
 
-// isContinuation reports whether a command sends request repeatedly, to poll for the result of an earlier call or to send pages.
-func isContinuation(request proto.Message) bool {
-	switch request.(type) {
-	case *kaldenv1.AttachHistoryRequest, *kaldenv1.ConfirmHistoryRequest:
-		return true
+// findContinuation reports whether a command sends request repeatedly, to poll for the result of an earlier call or to send pages.
+// A call that starts a state root has no cutoff yet, so its response, if not nil, names that of its polls.
+func findContinuation(credential *config.Credential, method string, request proto.Message, response any) (_ continuation, isFound bool) {
+	key := continuation{credentialName: credential.Name, method: method}
+	switch request := request.(type) {
+	case *kaldenv1.AttachHistoryRequest:
+		key.subject = [2]uint64{request.LowTimestamp, request.HighTimestamp}
+		return key, !request.IsProbe
+	case *kaldenv1.PublishStateRequest:
+		publication, _ := response.(*kaldenv1.PublishStateResponse)
+		if key.subject[0] = cmp.Or(request.MinCutoffTimestamp, publication.GetMinCutoffTimestamp()); request.Rebuild {
+			key.subject[1] = 1
+		}
+		return key, key.subject[0] != 0
 	}
-	publication, isPublication := request.(*kaldenv1.PublishStateRequest)
-	return isPublication && publication.MinCutoffTimestamp != 0
+	return key, false
 }
 
 // recordCall returns nil if a call of a method with config.RoleAdmin may run.
@@ -82,14 +100,25 @@ func (a *actionInterceptor) recordCall(ctx context.Context, credential *config.C
 	if !isAdminAction(method, request) {
 		return nil
 	}
-	key := [2]string{credential.Name, method}
-	if lastCallTime, isKnown := a.lastCallTimes.Load(key); !isKnown || !isContinuation(request) || time.Since(lastCallTime.(time.Time)) > continuationTimeout {
-		if err := a.recordAction(ctx, credential, method, request); err != nil {
-			return err
+	if key, isFound := findContinuation(credential, method, request, nil); isFound {
+		if lastCallTime, isKnown := a.lastCallTimes.Load(key); isKnown && time.Since(lastCallTime.(time.Time)) <= continuationTimeout {
+			return nil
 		}
 	}
-	a.lastCallTimes.Store(key, time.Now())
-	return nil
+	a.lastCallTimes.Range(func(key, lastCallTime any) bool {
+		if time.Since(lastCallTime.(time.Time)) > continuationTimeout {
+			a.lastCallTimes.Delete(key)
+		}
+		return true
+	})
+	return a.recordAction(ctx, credential, method, request)
+}
+
+// finishCall takes each call for which recordCall has returned nil.
+func (a *actionInterceptor) finishCall(credential *config.Credential, method string, request proto.Message, response any) {
+	if key, isFound := findContinuation(credential, method, request, response); isFound {
+		a.lastCallTimes.Store(key, time.Now())
+	}
 }
 
 func (a *actionInterceptor) recordAction(ctx context.Context, credential *config.Credential, method string, request proto.Message) error {
@@ -108,7 +137,7 @@ func (a *actionInterceptor) recordAction(ctx context.Context, credential *config
 }
 
 // formatParameters returns request as compact JSON. A digest replaces each value beyond maxParameterBytes, and each
-// field of bytes, which can hold other records, state secrets included.
+// field that has bytes at any depth, which can hold other records, state secrets included.
 func formatParameters(request proto.Message) (string, error) {
 	encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(request)
 	if err != nil {
@@ -124,7 +153,7 @@ func formatParameters(request proto.Message) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if len(compact) > max(remainingBytes, maxShortValueBytes) || fields.ByTextName(name).Kind() == protoreflect.BytesKind {
+		if len(compact) > max(remainingBytes, maxShortValueBytes) || containsBytes(fields.ByTextName(name)) {
 			values[name] = fmt.Appendf(nil, `{"json_size":%d,"json_sha256":%q}`, len(compact), config.GetDigest(compact))
 		} else {
 			remainingBytes -= len(compact)
@@ -132,4 +161,14 @@ func formatParameters(request proto.Message) (string, error) {
 	}
 	encoded, err = json.Marshal(values)
 	return string(encoded), err
+}
+
+// containsBytes reports whether field is of bytes, or a message with such a field. No request type is recursive.
+func containsBytes(field protoreflect.FieldDescriptor) bool {
+	for index := 0; field.Message() != nil && index < field.Message().Fields().Len(); index++ {
+		if containsBytes(field.Message().Fields().Get(index)) {
+			return true
+		}
+	}
+	return field.Kind() == protoreflect.BytesKind
 }

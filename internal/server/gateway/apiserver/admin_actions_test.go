@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -40,5 +41,33 @@ func TestParametersOmitBytesAndLongValues(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, len(parameters), maxResponseBytes/maxActionPageSize-1024)
 		require.Contains(t, parameters, `"step":"SUPPLY"`)
+	}
+}
+
+func TestParametersOmitNestedBytes(t *testing.T) {
+	request := new(kaldenv1.RecoverRangesRequest)
+	require.NoError(t, protojson.Unmarshal([]byte(`{"requests": [{"reason": "c2VjcmV0"}]}`), request))
+	parameters, err := formatParameters(request)
+	require.NoError(t, err)
+	require.Regexp(t, `^{"requests":{"json_size":23,"json_sha256":"\w+"}}$`, parameters)
+}
+
+func TestOnlyPagesAndPollsOfOneSubjectShareARecord(t *testing.T) {
+	findKey := func(request proto.Message, response any) continuation {
+		key, isFound := findContinuation(&config.Credential{Name: "operator"}, "method", request, response)
+		require.True(t, isFound)
+		return key
+	}
+	started := findKey(&kaldenv1.PublishStateRequest{}, &kaldenv1.PublishStateResponse{MinCutoffTimestamp: 7})
+	require.Equal(t, started, findKey(&kaldenv1.PublishStateRequest{MinCutoffTimestamp: 7}, nil))
+	require.NotEqual(t, started, findKey(&kaldenv1.PublishStateRequest{MinCutoffTimestamp: 8}, nil))
+	require.NotEqual(t, started, findKey(&kaldenv1.PublishStateRequest{MinCutoffTimestamp: 7, Rebuild: true}, nil))
+
+	page := findKey(&kaldenv1.AttachHistoryRequest{HighTimestamp: 5}, nil)
+	require.Equal(t, page, findKey(&kaldenv1.AttachHistoryRequest{HighTimestamp: 5, StartKey: []byte{1}}, nil))
+	require.NotEqual(t, page, findKey(&kaldenv1.AttachHistoryRequest{LowTimestamp: 5, HighTimestamp: 9}, nil))
+	for _, request := range []proto.Message{&kaldenv1.PublishStateRequest{}, &kaldenv1.AttachHistoryRequest{HighTimestamp: 5, IsProbe: true}, &kaldenv1.ConfirmHistoryRequest{}} {
+		_, isFound := findContinuation(&config.Credential{}, "method", request, nil)
+		require.False(t, isFound, "%T", request)
 	}
 }

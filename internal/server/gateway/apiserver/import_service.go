@@ -20,8 +20,10 @@ type importService struct {
 func (s *importService) ImportTransfers(ctx context.Context, request *kaldenv1.ImportTransfersRequest) (*kaldenv1.ImportTransfersResponse, error) {
 	caller := authentication.GetCaller(ctx)
 	credential, err := caller.FindCredential()
-	if err == nil {
-		err = authentication.CheckRole(credential, config.RoleForce, kaldenv1.Import_ImportTransfers_FullMethodName)
+	for _, role := range []config.Role{config.RoleForce, config.RolePost} {
+		if err == nil {
+			err = authentication.CheckRole(credential, role, kaldenv1.Import_ImportTransfers_FullMethodName)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -38,9 +38,21 @@ func findRecordGuard(credential *config.Credential, request any) *ledger.Guard {
 		return newGuard(credential.LimitsReads(), request.GetHoldId(), credential.CanReadRecord, "hold_id=%d identifies no hold within its read_prefixes")
 	case *kaldenv1.GetTransferRequest, *kaldenv1.GetEvidenceRequest, *kaldenv1.GetReceiptRequest:
 		transferID := request.(interface{ GetTransferId() uint64 }).GetTransferId()
-		return newGuard(credential.LimitsReads(), transferID, credential.CanReadRecord, "transfer_id=%d identifies no record within its read_prefixes")
+		guard := newGuard(credential.LimitsReads(), transferID, credential.CanReadRecord, "transfer_id=%d identifies no record within its read_prefixes")
+		if _, omitsRecord := request.(*kaldenv1.GetTransferRequest); guard != nil && !omitsRecord {
+			guard.FindLinkedID = findRevealedTransfer
+		}
+		return guard
 	}
 	return nil
+}
+
+// findRevealedTransfer returns the transfer that record reverses, if record lists amounts of postings that it does not have itself.
+func findRevealedTransfer(record *evidence.Record) uint64 {
+	if reversal := record.Transfer.GetReversal(); max(len(reversal.Amounts), len(reversal.Remaining)) > len(record.Transfer.Postings) {
+		return record.Transfer.Reverses
+	}
+	return 0
 }
 
 // applyScope limits the call that i has prepared for request to the prefixes of credential.

@@ -65,7 +65,7 @@ func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, meth
 		// ReadFeed reserves each page itself.
 		ctx, estimatedBytes = context.WithValue(ctx, unaryCallKey{}, c), itemBytes
 	}
-	err = cmp.Or(c.receiveErr, checkFields(request))
+	err = cmp.Or(c.receiveErr, checkFields(request), checkTextSize(request))
 	if err == nil {
 		err = c.reservation.ReserveBytes(estimatedBytes)
 	}
@@ -94,6 +94,9 @@ func (c *unaryCall) executeCall(ctx context.Context, request proto.Message, meth
 		}
 	}
 	response, err := handler(ctx, request)
+	if role == config.RoleAdmin {
+		c.actions.finishCall(credential, method, request, response)
+	}
 	if message, hasMessage := response.(proto.Message); err == nil && hasMessage && isReadRole(role) && c.encodedResponse == nil {
 		err = c.reserveResult(message, estimatedBytes)
 	}
