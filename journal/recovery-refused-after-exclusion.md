@@ -11,7 +11,10 @@
 That survey also works with nodes of earlier releases, which had skipped the check.
 
 The same mistake was in two more refusals: a silent gateway was refused only after the lossless forces, and a revoked signer of the backup after all forces.
-Both are now in `checkPlan`. `--dry-run` had sent only the first step. It now opens the backup, asks the gateways, and runs the same checks.
+Both now precede the first force. `--dry-run` had sent only the first step. It now opens the backup, asks the gateways, and runs the same checks.
+
+**Failed attempt.** `--dry-run` first requested the plan a second time in every case. Each waits for the dead nodes, so with `timeout_scale` 21 it took over a minute. It now does so only if a gateway is silent.
+It also failed for a silent gateway, which broke a script that waits for the plan and then expects the refusal. That refusal costs no data, so `--dry-run` prints it and lists the ranges.
 
 **Not moved.** The checks of the replay read the survivors' rows, which no range serves before its force. The choice between `--backup` and `--without-backup` is resolved by repeating the command.
 

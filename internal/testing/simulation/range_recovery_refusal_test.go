@@ -59,16 +59,18 @@ func TestRecoveryWithoutAGatewayNeedsErasedDisks(t *testing.T) {
 	c.killVictims()
 	c.Gateways[1].Process.Kill(true)
 	c.World.RunFor(time.Second)
-	c.requireRefusalWithoutExclusion("name them as lost too")
-
-	c.command.LostNames = []string{"https://" + c.Gateways[1].name}
-	plan, err := c.newCommand().CheckPlan()
-	require.NoError(t, err)
-	require.NotEmpty(t, plan.Ranges)
-	_, err = c.runCommand()
-	require.ErrorContains(t, err, "erase the disks of those nodes and add --disks-erased")
-	require.Empty(t, c.survivor.GetStore().ListAbandonedStores())
-
+	for _, expectedMessage := range []string{"name them as lost too", "erase the disks of those nodes and add --disks-erased"} {
+		dryRun, printed := c.newCommand(), ""
+		dryRun.PrintProgress = func(message string) { printed += message }
+		plan, err := dryRun.CheckPlan()
+		require.NoError(t, err)
+		require.NotEmpty(t, plan.Ranges)
+		require.Contains(t, printed, expectedMessage)
+		_, err = c.runCommand()
+		require.ErrorContains(t, err, expectedMessage)
+		require.Empty(t, c.survivor.GetStore().ListAbandonedStores())
+		c.command.LostNames = []string{"https://" + c.Gateways[1].name}
+	}
 	c.command.AreDisksErased = true
 	report, err := c.runCommand()
 	require.ErrorContains(t, err, "--accept-loss "+report.GetLossId())

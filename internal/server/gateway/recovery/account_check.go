@@ -11,8 +11,8 @@ import (
 
 // checkedRecord has what a record writes to the accounts of lost ranges.
 type checkedRecord struct {
-	transferID uint64
-	events     []decision.Event
+	transferID, commitTimestamp uint64
+	events                      []decision.Event
 }
 
 // checkAccounts fails if an account would refuse a record, because that needs a commit which no source has. The replay
@@ -25,7 +25,7 @@ func (c *planChecker) checkAccounts() error {
 	accounts := map[string]*decision.Account{}
 	return c.visitRecords(c.scope.interval, c.plan.ListCommittedRecords(), func(row *mvcc.Evidence) error {
 		_, record, err := evidence.ParseStored(row.Value)
-		batch = append(batch, checkedRecord{row.StartTimestamp, slices.DeleteFunc(decision.ListEvents(&record), func(event decision.Event) bool {
+		batch = append(batch, checkedRecord{row.StartTimestamp, row.CommitTimestamp, slices.DeleteFunc(decision.ListEvents(&record), func(event decision.Event) bool {
 			target := c.ranges.findRange(keyspace.AppendAccountKey(nil, event.Add.AccountID))
 			// Below its purged bound, only the archive has the state of an account.
 			return target == nil || row.CommitTimestamp <= target.Recovery.GetWatermark() || target.Recovery.GetWatermark() < target.purgedBound && c.ranges.hasGaps()
@@ -48,7 +48,7 @@ func (c *planChecker) applyRecords(accounts map[string]*decision.Account, record
 	}
 	for _, record := range records {
 		for _, event := range record.events {
-			if account := accounts[event.Add.AccountID]; !account.ApplyEvent(&event) {
+			if account := accounts[event.Add.AccountID]; record.commitTimestamp > account.Watermark && !account.ApplyEvent(&event) {
 				return newViolation("transfer_id=%d needs an earlier record of account_id=%q that no source has: with exists=%t, balance=%d and held=%d, that account refuses amount=%d",
 					record.transferID, event.Add.AccountID, account.Exists, account.Balance, account.Held, event.Add.Amount)
 			}

@@ -12,6 +12,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -44,42 +45,47 @@ type Command struct {
 }
 
 // CheckPlan returns the ranges that Run would recover, or the refusal that would precede its first exclusion. It changes nothing.
-// A missing AreDisksErased is only printed, so that the operator sees the plan before erasing a disk.
+// A refusal because of a silent gateway is only printed, so that the operator sees the plan before ending a process or erasing a disk.
 func (c *Command) CheckPlan() (*kaldenv1.RecoverRangesResponse, error) {
-	if err := c.collectSources(); err != nil {
-		return nil, err
+	plan, err := c.collectSources()
+	if err != nil || len(c.sources.listSilentGateways(gatewayRegistry{urls: plan.GatewayUrls}, nil)) == 0 {
+		return plan, err
 	}
-	plan, err := c.requestPlan()
-	if err != nil && strings.Contains(err.Error(), "--"+ErasureFlag) {
-		c.PrintProgress(fmt.Sprintf("Without --dry-run: %v", err))
-		c.sources.AreDisksErased = true
-		return c.requestPlan()
+	if _, err := c.requestPlan(); err != nil {
+		c.PrintProgress(fmt.Sprintf("WARNING: without --dry-run, the command would stop before any change: %v", err))
 	}
-	return plan, err
+	return plan, nil
 }
 
 func (c *Command) requestPlan() (*kaldenv1.RecoverRangesResponse, error) {
 	return c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: c.LostNames})
 }
 
-// collectSources changes nothing in the cluster.
-func (c *Command) collectSources() error {
+// collectSources changes nothing in the cluster. It returns the plan, which is not yet checked against the silent gateways.
+func (c *Command) collectSources() (*kaldenv1.RecoverRangesResponse, error) {
 	c.sources = sources{Backup: c.Backup, AreDisksErased: c.AreDisksErased}
 	if kept := c.KeptCheckpoint; kept != nil {
 		c.sources.KeptCheckpoint = &evidence.Checkpoint{TreeSize: kept.TreeSize, RootHash: kept.RootHash, Timestamp: kept.Timestamp}
 	}
 	plan, err := c.requestPlan()
 	if err == nil && c.Backup != nil && c.Backup.ClusterID != "" && c.Backup.ClusterID != plan.ClusterId {
-		return fmt.Errorf("%w: the backup belongs to another cluster: it has cluster_id=%q, expected cluster_id=%q", ErrRefused, c.Backup.ClusterID, plan.ClusterId)
+		return nil, fmt.Errorf("%w: the backup belongs to another cluster: it has cluster_id=%q, expected cluster_id=%q", ErrRefused, c.Backup.ClusterID, plan.ClusterId)
 	} else if err == nil {
 		err = c.askGateways(kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY, plan.GatewayUrls)
 	}
-	return err
+	if err = cmp.Or(err, c.sources.validateFields()); err != nil {
+		return nil, err
+	}
+	var heads []*sealer.Head
+	for _, state := range c.sources.Gateways {
+		heads = append(heads, state.Journal.Head)
+	}
+	return plan, c.Backup.checkSigners(heads)
 }
 
 // Run returns nil once all ranges serve.
 func (c *Command) Run() error {
-	if err := c.collectSources(); err != nil {
+	if _, err := c.collectSources(); err != nil {
 		return err
 	}
 	started, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: c.LostNames})

@@ -181,7 +181,7 @@ func (c *factCollector) endAttempts(target *incompleteRange) error {
 // matchEvidence copies each outcome in the evidence table to the request and cold ranges, and adds the locked attempts.
 func (c *factCollector) matchEvidence() error {
 	lowest := c.scope.bound
-	err := scanPages(c.rangeClient, c.transactions.ScanAttempts, txn.Scan{MinTimestamp: min(c.scope.minTimestamp, c.scope.bound), Timestamp: c.scope.bound}, func(rows []mvcc.AttemptRow) (err error) {
+	err := c.scanInterval(c.scope.narrowTo(min(c.scope.minTimestamp, c.scope.bound), c.scope.bound), func(rows []mvcc.AttemptRow) (err error) {
 		c.task.RunBlocking(func() {
 			for index := 0; index < len(rows) && err == nil; index++ {
 				err, lowest = c.matchRow(rows[index]), min(lowest, rows[index].StartTimestamp)

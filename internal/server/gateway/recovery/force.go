@@ -12,7 +12,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -107,23 +106,22 @@ func (f *survivorForcer) checkPlan(p *planner, lacksDirectory bool) error {
 	if len(p.adoptedStores) > 0 {
 		return nil // The plan is repeated with their replicas.
 	}
-	if lacksDirectory && !f.hasForced {
+	if coldStates := p.listColdSurvivors(); !f.hasForced && (lacksDirectory || len(coldStates) > 0) {
 		survey, err := f.surveyor.surveyAllReplicas(p.clusterSurvey)
-		if err == nil {
+		if err == nil && lacksDirectory {
 			err = survey.requireSurvivorOfEachKey()
 		}
 		if err != nil {
+			return err
+		}
+		if err := survey.requireNoGap(coldStates); err != nil {
 			return err
 		}
 	}
 	if f.omitsSources {
 		return nil
 	}
-	var heads []*sealer.Head
-	for _, state := range f.sources.Gateways {
-		heads = append(heads, state.Journal.Head)
-	}
-	return cmp.Or(f.sources.Backup.checkSigners(heads), f.checkSilentGateways(p))
+	return f.checkSilentGateways(p)
 }
 
 // forceSurvivors continues until no range is lost: one can apply a split from its log, whose right side is lost too.
@@ -216,6 +214,9 @@ func (r *recoveryRequest) measureRanges() error {
 			return err
 		}
 		return r.measureRanges()
+	}
+	if err := r.raiseWatermarksToSnapshot(); err != nil {
+		return err
 	}
 	for _, target := range r.client.ranges {
 		if err := r.client.setStage(target, protocol.StageMeasured); err != nil {

@@ -45,6 +45,8 @@ type logCheck struct {
 	// requiredIDs and requiredDigests map a record to one that depends on it.
 	requiredIDs     map[uint64]uint64
 	requiredDigests map[mvcc.Digest]uint64
+	// requiredAccountIDs has the account of each opening among requiredDigests.
+	requiredAccountIDs map[mvcc.Digest]string
 	// successorIDs maps the decision.SuccessionKey of each decided attempt to that attempt. No other record may have it.
 	successorIDs map[decision.SuccessionKey]uint64
 	// chainOffsets has the lowest and the highest offset of each chain among those commits.
@@ -58,7 +60,7 @@ type logCheck struct {
 func (c *planChecker) checkLog() (missingRecords, error) {
 	check := &logCheck{
 		planChecker: c, missing: missingRecords{}, tree: c.scope.sealedPrefix.Clone(), checkpoints: c.scope.checkpoints, lastCommit: c.scope.prefixTimestamp, traceLow: c.scope.windowLow,
-		isDigestMissing: map[mvcc.Digest]bool{}, requiredIDs: map[uint64]uint64{}, requiredDigests: map[mvcc.Digest]uint64{},
+		isDigestMissing: map[mvcc.Digest]bool{}, requiredIDs: map[uint64]uint64{}, requiredDigests: map[mvcc.Digest]uint64{}, requiredAccountIDs: map[mvcc.Digest]string{},
 		chainOffsets: map[decision.ChainPrefix][2]int{}, successorIDs: map[decision.SuccessionKey]uint64{},
 	}
 	for _, next := range c.plan.Verdicts {
@@ -158,7 +160,8 @@ func (c *logCheck) addDependencies(record *evidence.Record) {
 	case decision.GetPredecessorID(record) != 0:
 		c.requiredIDs[decision.GetPredecessorID(record)] = record.TransferID
 	case record.Hold != nil:
-		c.requiredDigests[evidence.ComputeOpeningDigest(record.Hold.CreditAccountID)] = record.TransferID
+		digest := evidence.ComputeOpeningDigest(record.Hold.CreditAccountID)
+		c.requiredDigests[digest], c.requiredAccountIDs[digest] = record.TransferID, record.Hold.CreditAccountID
 	case record.Type == evidence.TypeStateSecret:
 		if number := findSecretNumber(record.RequestDigest); number > 1 {
 			c.requiredDigests[evidence.ComputeSecretDigest(number-1)] = record.TransferID
@@ -193,6 +196,11 @@ func (c *logCheck) checkDependencies() error {
 		}
 	}
 	for _, digest := range slices.SortedFunc(maps.Keys(c.requiredDigests), func(first, second mvcc.Digest) int { return bytes.Compare(first[:], second[:]) }) {
+		if isRestored, err := c.isRestoredAccount(c.requiredAccountIDs[digest], c.scope.historyBound); err != nil {
+			return err
+		} else if isRestored {
+			continue
+		}
 		if result, err := c.lookUpRequest(digest); err != nil {
 			return err
 		} else if result.Outcome != txn.OutcomeCommitted || c.lacksEvidenceRow(result.StartTimestamp) {

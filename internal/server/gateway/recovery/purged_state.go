@@ -101,7 +101,7 @@ func (c *rangeClient) derivePurgedAccounts(accounts map[string]*decision.Account
 	if maps.Copy(accounts, derived); len(derived) == 0 {
 		return nil
 	}
-	return c.visitParsedRecords(interval{1, bound}, nil, func(record *evidence.Record, commit uint64) { decision.ApplyUpToWatermark(derived, record, commit) })
+	return c.visitParsedRecords(interval{minTimestamp: 1, bound: bound}, nil, func(record *evidence.Record, commit uint64) { decision.ApplyUpToWatermark(derived, record, commit) })
 }
 
 // checkPurgedStates fails unless the records of the plan reproduce the purged state of each account that one of its attempts
@@ -128,7 +128,7 @@ func (c *planChecker) checkPurgedStates() error {
 	if len(accounts)+len(unclosedHoldIDs) == 0 {
 		return nil
 	}
-	if err := c.visitParsedRecords(interval{1, c.scope.bound}, c.plan.ListCommittedRecords(), func(record *evidence.Record, commit uint64) {
+	if err := c.visitParsedRecords(interval{minTimestamp: 1, bound: c.scope.bound}, c.plan.ListCommittedRecords(), func(record *evidence.Record, commit uint64) {
 		decision.ApplyUpToWatermark(accounts, record, commit)
 		delete(unclosedHoldIDs, decision.GetSuccessionKey(record))
 	}); err != nil {

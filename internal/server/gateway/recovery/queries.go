@@ -97,8 +97,7 @@ func (r *outcomeReconciler) readDependents(query *decision.DependentsQuery) (*de
 }
 
 func (r *outcomeReconciler) readNearbyCommits(timestamp uint64) (commits []uint64, err error) {
-	scan := txn.Scan{MinTimestamp: r.scope.minTimestamp, Timestamp: min(timestamp, r.scope.bound)}
-	err = scanPages(r.client, r.client.transactions.ScanAttempts, scan, func(rows []mvcc.AttemptRow) error {
+	err = r.client.scanInterval(r.scope.narrowTo(r.scope.minTimestamp, min(timestamp, r.scope.bound)), func(rows []mvcc.AttemptRow) error {
 		for _, row := range rows {
 			if row.Committed != nil && row.Committed.CommitTimestamp+decision.NearbyDistance >= timestamp {
 				commits = append(commits, row.Committed.CommitTimestamp)

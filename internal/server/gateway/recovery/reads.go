@@ -95,7 +95,8 @@ func (c *rangeClient) readConfirmedCommits(prefix decision.ChainPrefix, bound ui
 	})
 }
 
-// readModelAccounts adds each account of events that is in a lost range to accounts, as of the watermark of that range.
+// readModelAccounts adds each account of events that is in a lost range to accounts, as of the watermark of that range
+// or, without its history, as of its next version.
 func (c *rangeClient) readModelAccounts(accounts map[string]*decision.Account, events []decision.Event) error {
 	unreadIDs := map[*incompleteRange][]string{}
 	for _, event := range events {
@@ -107,14 +108,17 @@ func (c *rangeClient) readModelAccounts(accounts map[string]*decision.Account, e
 	}
 	for _, target := range c.ranges {
 		for accountIDs := range slices.Chunk(unreadIDs[target], supplyBatchSize) {
-			snapshot, err := awaitCall(c, func(deadline time.Duration, done func(txn.Snapshot, error)) {
-				c.transactions.ReadAccounts(accountIDs, max(target.Recovery.GetWatermark(), 1), deadline, done)
-			})
+			read, err := c.readAccountsUnlessMissing(accountIDs, max(target.Recovery.GetWatermark(), 1))
+			if err == nil && len(read) == 0 {
+				err = inspectConcurrently(c, accountIDs, func(worker *rangeClient, accountID string) error {
+					return worker.readOldestVersion(accountID, accounts[accountID])
+				})
+			}
 			if err != nil {
 				return fmt.Errorf("read the accounts of range %d at its Watermark: %w", target.ID, err)
 			}
-			for index, accountID := range accountIDs {
-				accounts[accountID].Account = snapshot.Accounts[index]
+			for index, account := range read {
+				accounts[accountIDs[index]].Account = account
 			}
 		}
 	}

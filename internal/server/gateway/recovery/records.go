@@ -9,7 +9,6 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 // maxIntervalRowCount bounds the records that are sorted in memory.
@@ -18,7 +17,18 @@ const maxIntervalRowCount = 1 << 18
 var errIntervalTooLong = errors.New("the interval has too many rows")
 
 // interval holds the start timestamps in [minTimestamp, bound].
-type interval struct{ minTimestamp, bound uint64 }
+type interval struct {
+	minTimestamp, bound uint64
+	// Of the attempts that started by historyBound, the interval has only earlyRecords.
+	historyBound uint64
+	earlyRecords []mvcc.Evidence
+}
+
+// narrowTo returns the part of i from minTimestamp to bound.
+func (i interval) narrowTo(minTimestamp, bound uint64) interval {
+	i.minTimestamp, i.bound = minTimestamp, bound
+	return i
+}
 
 // visitRecords passes the records of the interval and those of added to visit, in commit order and outside the loop.
 // It calls finishBatch, which may be nil, on the loop in between. As in sealing, a record that commits after the part of the interval in
@@ -28,7 +38,7 @@ func (c *rangeClient) visitRecords(visited interval, added []mvcc.Evidence, visi
 	pending := added
 	for minTimestamp, length := visited.minTimestamp, uint64(time.Second); err == nil && minTimestamp <= visited.bound; {
 		maxTimestamp := minTimestamp + min(length, visited.bound-minTimestamp)
-		records, rowCount, scanErr := c.readInterval(minTimestamp, maxTimestamp)
+		records, rowCount, scanErr := c.readInterval(visited.narrowTo(minTimestamp, maxTimestamp))
 		if errors.Is(scanErr, errIntervalTooLong) {
 			length /= 8
 			continue
@@ -70,8 +80,8 @@ func (c *rangeClient) visitParsedRecords(visited interval, added []mvcc.Evidence
 	}, nil)
 }
 
-func (c *rangeClient) readInterval(minTimestamp, maxTimestamp uint64) (records []mvcc.Evidence, rowCount int, err error) {
-	err = scanPages(c, c.transactions.ScanAttempts, txn.Scan{MinTimestamp: minTimestamp, Timestamp: maxTimestamp}, func(rows []mvcc.AttemptRow) error {
+func (c *rangeClient) readInterval(visited interval) (records []mvcc.Evidence, rowCount int, err error) {
+	err = c.scanInterval(visited, func(rows []mvcc.AttemptRow) error {
 		if rowCount += len(rows); rowCount > maxIntervalRowCount {
 			return errIntervalTooLong
 		}

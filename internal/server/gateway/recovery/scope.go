@@ -142,6 +142,7 @@ func (c *factCollector) chooseInterval() (err error) {
 	}
 	c.sleepScaled(time.Second) // The attempts on other ranges end, so that none is rolled back.
 	c.scope.windows, c.scope.windowLow = c.listWindows(c.scope.bound)
+	c.chooseHistoryBound()
 	head, lowestCommit := c.scope.journal.stored.Head, min(c.scope.windowLow, c.ranges.findLowestCoveredWatermark())
 	for _, target := range c.ranges.listRanges(keyspace.TableAccount) {
 		survey, err := c.surveyRange(target.StartKey, nil)
@@ -154,16 +155,23 @@ func (c *factCollector) chooseInterval() (err error) {
 	if c.ranges.hasGaps() {
 		c.scope.minTimestamp = min(c.scope.minTimestamp, c.ranges.findLowestCoveredWatermark()+1)
 	}
-	return c.completeCall(func(time.Duration) (err error) {
-		c.scope.sealedPrefix, c.scope.prefixTimestamp, err = c.gateway.Sealer.VisitSealedSuffix(c.task, c.transactions, head, lowestCommit, func(transferIDs []uint64) {
+	var earlyIDs []uint64
+	if err := c.completeCall(func(time.Duration) (err error) {
+		earlyIDs = nil
+		c.scope.sealedPrefix, c.scope.prefixTimestamp, err = c.gateway.Sealer.VisitSealedSuffix(c.task, c.transactions, head, max(lowestCommit, c.scope.historyBound), func(transferIDs []uint64) {
 			for _, start := range transferIDs {
-				if c.scope.minTimestamp = min(c.scope.minTimestamp, start); c.lacksEvidence(start) {
+				if c.scope.minTimestamp = min(c.scope.minTimestamp, start); start <= c.scope.historyBound {
+					earlyIDs = append(earlyIDs, start)
+				} else if c.lacksEvidence(start) {
 					c.getAttempt(start).IsSealed = true
 				}
 			}
 		})
 		return err
-	})
+	}); err != nil || len(earlyIDs) == 0 {
+		return err
+	}
+	return c.readEarlyRecords(earlyIDs)
 }
 
 // chooseScope sets all of the scope but outcomeCount. The attempts still change minTimestamp.

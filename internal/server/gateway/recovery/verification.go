@@ -11,7 +11,6 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 // verifyRollbacks asks what a resolver will, about each attempt that is left without an outcome.
@@ -44,7 +43,7 @@ func (a *planApplier) verifyRanges(ranges []*incompleteRange) error {
 			}
 		}
 	}
-	err := scanPages(a.rangeClient, a.transactions.ScanAttempts, txn.Scan{MinTimestamp: a.scope.minTimestamp, Timestamp: a.scope.bound}, func(rows []mvcc.AttemptRow) (err error) {
+	err := a.scanInterval(a.scope.interval, func(rows []mvcc.AttemptRow) (err error) {
 		a.task.RunBlocking(func() {
 			for index := 0; index < len(rows) && err == nil; index++ {
 				err = visitImpliedRows(rows[index], expectRow)
