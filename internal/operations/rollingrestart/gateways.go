@@ -67,7 +67,20 @@ func (r *gatewayRestarter) checkRedundancy(ctx context.Context) error {
 
 // restartGateways leaves pending the gateways that are down.
 func (r *gatewayRestarter) restartGateways(ctx context.Context) error {
-	for _, name := range slices.Clone(r.pendingNames) {
+	names := slices.Clone(r.pendingNames)
+	if r.hasSelection() && len(names) > 1 {
+		// A named gateway that is down restarts first, so that it serves while the others stop.
+		gateways, err := r.waitForGateways(ctx, "the list of gateways", func([]*kaldenv1.GatewayInfo) error { return nil })
+		if err != nil {
+			return err
+		}
+		for _, gateway := range slices.Backward(gateways) {
+			if index := slices.Index(names, gateway.Name); index >= 0 && !isGatewayReady(gateway) {
+				names = slices.Insert(slices.Delete(names, index, index+1), 0, gateway.Name)
+			}
+		}
+	}
+	for _, name := range names {
 		if !wait.Sleep(ctx, time.Until(r.readyTime.Add(r.GatewayPause))) {
 			return ctx.Err()
 		}

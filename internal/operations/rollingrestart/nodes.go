@@ -10,6 +10,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/network/quorum"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // minLiveNodeCount is the number of live nodes below which none can stop, and no repair changes that.
@@ -129,7 +130,10 @@ func (r *nodeRestarter) chooseNextBatch(ctx context.Context, status *kaldenv1.Cl
 			continue
 		}
 		if refusal = r.checkStop(ctx, name); refusal == nil {
-			return r.extendBatch(ctx, nodes[name], nodes)
+			refusal = r.checkDisjointRanges(ctx, status, name)
+		}
+		if refusal == nil {
+			return r.extendBatch(ctx, nodes[name], nodes, status)
 		}
 		if !isRepairing {
 			return nil, refusal
@@ -144,9 +148,27 @@ func (r *nodeRestarter) chooseNextBatch(ctx context.Context, status *kaldenv1.Cl
 	return nil, refusal
 }
 
+// checkDisjointRanges fails if the node shares a range with one that is down. checkStop asks only for a remaining
+// majority, which five or six voters keep without two. Below versions.Extensions, placement cannot tell.
+func (r *nodeRestarter) checkDisjointRanges(ctx context.Context, status *kaldenv1.ClusterStatus, name string) error {
+	if status.LiveNodeCount >= status.NodeCount || status.ClusterVersion < uint32(versions.Extensions) {
+		return nil
+	}
+	listed, err := r.Admin.ListNodes(ctx, &kaldenv1.ListNodesRequest{})
+	if err != nil {
+		return err
+	}
+	downNames := listNames(slices.DeleteFunc(listed.Nodes, (*kaldenv1.NodeInfo).GetIsLive))
+	verdict, err := r.Admin.DrainNodes(ctx, &kaldenv1.ChangeNodesRequest{Names: append(downNames, name), DryRun: true})
+	if err == nil && !verdict.HasDisjointRanges {
+		return fmt.Errorf("a range would lack two voters without node %s and the nodes %q, which are down", name, downNames)
+	}
+	return err
+}
+
 // extendBatch returns first and further pending nodes of its rack. No range has two voters among them,
 // so each range tolerates as many failures as during the restart of a single node.
-func (r *nodeRestarter) extendBatch(ctx context.Context, first *kaldenv1.NodeInfo, activeNodes map[string]*kaldenv1.NodeInfo) ([]*kaldenv1.NodeInfo, error) {
+func (r *nodeRestarter) extendBatch(ctx context.Context, first *kaldenv1.NodeInfo, activeNodes map[string]*kaldenv1.NodeInfo, status *kaldenv1.ClusterStatus) ([]*kaldenv1.NodeInfo, error) {
 	batch, maxSize := []*kaldenv1.NodeInfo{first}, cmp.Or(r.BatchSize, (len(activeNodes)+9)/10)
 	for _, name := range r.pendingNames {
 		node := activeNodes[name]
@@ -157,7 +179,7 @@ func (r *nodeRestarter) extendBatch(ctx context.Context, first *kaldenv1.NodeInf
 		if err != nil {
 			return nil, err
 		}
-		if verdict.Refusal == "" && verdict.HasDisjointRanges {
+		if verdict.Refusal == "" && verdict.HasDisjointRanges && r.checkDisjointRanges(ctx, status, name) == nil {
 			batch = append(batch, node)
 		}
 	}

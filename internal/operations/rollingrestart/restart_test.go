@@ -20,11 +20,12 @@ import (
 
 const rebootDuration = 4 * time.Minute
 
-// fakeCluster has nodes in three racks, and no gateway.
+// fakeCluster has nodes in three racks, and by default no gateway.
 type fakeCluster struct {
 	kaldenv1.AdminClient
-	mutex sync.Mutex
-	nodes []*kaldenv1.NodeInfo
+	mutex    sync.Mutex
+	nodes    []*kaldenv1.NodeInfo
+	gateways []*kaldenv1.GatewayInfo
 	// voterNames are the voters of one range.
 	voterNames     []string
 	failingName    string
@@ -43,12 +44,18 @@ func (c *fakeCluster) ListNodes(context.Context, *kaldenv1.ListNodesRequest, ...
 	return proto.CloneOf(&kaldenv1.ListNodesResponse{Nodes: c.nodes}), nil
 }
 
-func (*fakeCluster) ListGateways(context.Context, *kaldenv1.ListGatewaysRequest, ...grpc.CallOption) (*kaldenv1.ListGatewaysResponse, error) {
-	return &kaldenv1.ListGatewaysResponse{}, nil
+func (c *fakeCluster) ListGateways(context.Context, *kaldenv1.ListGatewaysRequest, ...grpc.CallOption) (*kaldenv1.ListGatewaysResponse, error) {
+	return proto.CloneOf(&kaldenv1.ListGatewaysResponse{Gateways: c.gateways}), nil
 }
 
-func (*fakeCluster) GetStatus(context.Context, *kaldenv1.GetStatusRequest, ...grpc.CallOption) (*kaldenv1.ClusterStatus, error) {
-	return &kaldenv1.ClusterStatus{}, nil
+func (c *fakeCluster) GetStatus(context.Context, *kaldenv1.GetStatusRequest, ...grpc.CallOption) (*kaldenv1.ClusterStatus, error) {
+	status := &kaldenv1.ClusterStatus{ClusterVersion: 5, NodeCount: uint32(len(c.nodes))}
+	for _, node := range c.nodes {
+		if node.IsLive {
+			status.LiveNodeCount++
+		}
+	}
+	return status, nil
 }
 
 func (c *fakeCluster) DrainNodes(_ context.Context, request *kaldenv1.ChangeNodesRequest, _ ...grpc.CallOption) (*kaldenv1.ChangeNodesResponse, error) {
@@ -119,5 +126,32 @@ func TestFailedRestartCompletesAndUndrainsItsBatch(t *testing.T) {
 		for _, node := range cluster.nodes {
 			require.Equal(t, "active", node.State, node.Name)
 		}
+	})
+}
+
+func TestVoterBesideADeadOneWaitsForTheRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(9)
+		cluster.voterNames, cluster.nodes[1].IsLive = []string{"node-2", "node-4", "node-6"}, false
+		_, err := cluster.restartAll(t, 9)
+		require.ErrorContains(t, err, "a range would lack two voters")
+		require.ElementsMatch(t, []string{"node-1", "node-3", "node-5", "node-7", "node-8", "node-9"}, slices.Concat(cluster.drainedBatches...))
+	})
+}
+
+func TestNamedGatewayThatIsDownRestartsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(3)
+		cluster.gateways = []*kaldenv1.GatewayInfo{{Name: "gateway-1", IsLive: true, StartTime: 1}, {Name: "gateway-2", StartTime: 1}}
+		restartGateway := func(_ context.Context, _, name string) error {
+			gateway := cluster.gateways[slices.IndexFunc(cluster.gateways, func(gateway *kaldenv1.GatewayInfo) bool { return gateway.Name == name })]
+			gateway.IsLive, gateway.StartTime = true, 2
+			return nil
+		}
+		result, err := RestartProcesses(t.Context(), Options{
+			Admin: cluster, RestartProcess: restartGateway, Names: []string{"gateway-1", "gateway-2"}, WaitTimeout: time.Minute, Progress: io.Discard,
+		})
+		require.NoError(t, err)
+		require.Equal(t, []string{"gateway-2", "gateway-1"}, result.RestartedNames)
 	})
 }
