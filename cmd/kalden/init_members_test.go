@@ -134,3 +134,19 @@ func TestRefusalMustNameOnlyTheRemovedGateways(t *testing.T) {
 	require.False(t, namesOnlyProcesses(refusal, []string{"gateway-1", "gateway-2", "seeds"}))
 	require.False(t, namesOnlyProcesses("2 live, active nodes would remain", []string{"live"}))
 }
+
+func TestNewNodeMustHaveTheHotVoterCountOfTheOthers(t *testing.T) {
+	t.Parallel()
+	layout := provision.Layout(filepath.Join(t.TempDir(), "bank"))
+	runKalden(t, "init", "--directory", string(layout), "--node", "n1,a,"+reserveAddress(t), "--gateway", "g1,"+reserveAddress(t))
+	var settings config.Node
+	path := provision.GetConfigFile(layout.GetNodeDirectory("n1"))
+	require.NoError(t, config.ReadJSON(path, &settings))
+	addNode := []string{"init", "add", "--unchecked", "--directory", string(layout), "--node", "n2,b," + reserveAddress(t)}
+	settings.Placement.HotVoterCount = 3
+	require.NoError(t, config.WriteJSON(path, settings, config.PublicMode))
+	requireKaldenFailure(t, "a new node would get hot_voter_count=6", addNode...)
+	settings.Placement.HotVoterCount = 6
+	require.NoError(t, config.WriteJSON(path, settings, config.PublicMode))
+	runKalden(t, addNode...)
+}

@@ -70,6 +70,9 @@ func (d *Directory) AddMembers(nodes, gateways []Member) error {
 // node has an empty data directory, and joins through the seeds. The topology comes last, so a failed change can be repeated.
 func (d *Directory) ChangeMembers(change MemberChange) error {
 	topology, err := d.topology.ApplyChange(change)
+	if err == nil && len(change.Nodes) > 0 {
+		err = d.checkHotVoterCount()
+	}
 	if err != nil {
 		return err
 	}
