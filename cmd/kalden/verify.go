@@ -176,10 +176,10 @@ func printStatement(output io.Writer, statement *verifier.Statement) {
 	if statement.BlockedAmount != 0 {
 		fmt.Fprintf(output, "It has a blocked amount of %d.\n\n", statement.BlockedAmount)
 	}
-	fmt.Fprintln(output, "ENTRY\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE\tVALUE DATE\tREFERENCE")
+	fmt.Fprintln(output, "ENTRY\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE\tVALUE DATE\tREFERENCE\tORIGINAL TIME\tEXTERNAL ID")
 	for _, entry := range statement.Entries {
-		fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\t%q\t%q\n", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp),
-			entry.TransferID, entry.Amount, entry.Balance, entry.ValueDate, entry.Reference)
+		fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\t%q\t%q\t%q\t%q\n", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp),
+			entry.TransferID, entry.Amount, entry.Balance, entry.ValueDate, entry.Reference, entry.OriginalTime, entry.ExternalID)
 	}
 }
 

@@ -153,6 +153,7 @@ func (v *verification) addEffects(index uint64, leaf *evidence.Leaf, result *bun
 			result.statementEffects = append(result.statementEffects, statementEffect{*effect, StatementEntry{
 				RecordIndex: index, TransferID: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp,
 				Amount: effect.Amount, ValueDate: leaf.Transfer.ValueDate, Reference: leaf.Transfer.Reference,
+				ExternalID: leaf.Transfer.ExternalID, OriginalTime: leaf.Transfer.OriginalTime,
 			}})
 		}
 	}

@@ -102,6 +102,9 @@ type StatementEntry struct {
 	Balance         int64  `json:"balance,string"`
 	ValueDate       string `json:"value_date"`
 	Reference       string `json:"reference"`
+	ExternalID      string `json:"external_id,omitempty"`
+	// OriginalTime is when another ledger posted an imported transfer.
+	OriginalTime string `json:"original_time,omitempty"`
 }
 
 func (c *Counts) addRecord(record *evidence.Record) {

@@ -205,3 +205,13 @@ func TestRecordsAtTheBoundsOfTheRulesPass(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Counts{TransferCount: 9, ForcedCount: 1, HoldCount: 2, ReleaseCount: 1, UpdateCount: 7, AccountCount: 4, KeyChangeCount: 1}, report.Counts)
 }
+
+func TestStatementHasTheOriginalTimeAndTheExternalID(t *testing.T) {
+	log := newRuleLog()
+	log.AddOpening(evidence.Opening{AccountID: "old", Currency: "EUR", AllowNegative: true})
+	log.addTransfer("old", "bob", 5, evidence.Transfer{OriginalTime: imported.OriginalTime, ExternalID: "E2E-17"})
+	report, err := verifyLog(t, log.Log, Options{StatementAccountID: "old"})
+	require.NoError(t, err)
+	entry := report.Statement.Entries[0]
+	require.Equal(t, []string{imported.OriginalTime, "E2E-17"}, []string{entry.OriginalTime, entry.ExternalID})
+}
