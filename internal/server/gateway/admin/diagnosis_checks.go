@@ -298,6 +298,16 @@ func (d *diagnosis) checkSetup() {
 	if count := d.status.RackDependentRangeCount; count > 0 {
 		d.addProblem("rack_dependent", notice, "The loss of one rack would stop "+formatCount(count, "range")+".", "Run nodes in at least three racks.")
 	}
+	rackSizes := make(quorum.RackSizes)
+	for _, node := range d.nodes {
+		if node.State != placement.StateDecommissioning {
+			rackSizes[node.Rack]++
+		}
+	}
+	if len(rackSizes) >= quorum.MinRackCount && rackSizes.CountNodes() >= quorum.MaxVoterCount && !rackSizes.AllowsMaxVoterCount() {
+		d.addProblem("uneven_racks", notice, "The racks cannot hold six voters, at most two each. Ranges have three, so the loss of two nodes can stop one.",
+			"Add nodes until three racks have at least two each.")
+	}
 	if count := d.status.SharedAnchorNodeCount; count > 0 {
 		d.addProblem("shared_anchors", notice, fmt.Sprintf("%d nodes have their anchor on the device of their data, so they may not recognize an old copy of that device.", count),
 			"Set `anchor_directory` to another device.")

@@ -80,7 +80,8 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 			s.status.DegradedLinks = []*kaldenv1.DegradedLink{{Node: "node-2", Peer: "gateway-1", Cause: "packet_loss"}}
 		},
 			moving, []string{"links_degraded"}, `node-2 to gateway-1 \(packet loss\)`},
-		"full disk": {func(s *survey) { s.nodes[2].AvailableBytes = 99 }, moving, []string{"disks_almost_full"}, "free on node-3"},
+		"uneven racks": {func(s *survey) { s.nodes[2].Rack, s.nodes[5].Rack = "a", "b" }, moving, []string{"uneven_racks"}, "loss of two nodes can stop one"},
+		"full disk":    {func(s *survey) { s.nodes[2].AvailableBytes = 99 }, moving, []string{"disks_almost_full"}, "free on node-3"},
 		"empty or damaged disk": {func(s *survey) {
 			s.status.UnderReplicatedRangeCount, s.underReplicatedRanges = 3, []*kaldenv1.RangeInfo{{UnhealthyReplicas: []string{"node-5"}}}
 		}, moving, []string{"under_replicated"}, "node-5 are catching up or being rebuilt.*check its disk.*retired-"},
