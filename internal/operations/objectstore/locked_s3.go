@@ -94,27 +94,32 @@ func (s *s3Store) checkConditionalWrites() error {
 func isReplacedFile(path string) bool { return path == tiles.CheckpointPath || path == ManifestPath }
 
 func (s *lockedS3Store) ReadFile(path string) ([]byte, error) {
-	if !isReplacedFile(path) {
-		return s.readRepairableFile(path)
-	}
-	content, info, err := s.readObject(path)
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = cmp.Or(s.recordETag(path, info.ETag), err)
+	content, etag, err := s.readRepairableFile(path)
+	// The next write of an unreadable file expects the last known version, so it cannot undo a successor's.
+	if isReplacedFile(path) && (err == nil || errors.Is(err, fs.ErrNotExist)) {
+		err = cmp.Or(s.recordETag(path, etag), err)
 	}
 	return content, err
 }
 
 // readRepairableFile waits for the end of an outage, but not for one file that the server cannot read, which the writer can store again.
-func (s *lockedS3Store) readRepairableFile(path string) ([]byte, error) {
-	readFile, startTime := s.withRetryTimeout(unreadableTimeout).ReadFile, time.Now()
-	content, err := readFile(path)
+func (s *lockedS3Store) readRepairableFile(path string) (content []byte, etag string, err error) {
+	store, startTime := s.withRetryTimeout(unreadableTimeout), time.Now()
+	readFile := func(readPath string) ([]byte, error) {
+		content, info, err := store.readObject(readPath)
+		if readPath == path {
+			etag = info.ETag
+		}
+		return content, err
+	}
+	content, err = readFile(path)
 	for err != nil && !IsLost(err) && s.ctx.Err() == nil && time.Since(startTime) < s.retryTimeout {
 		if _, probeErr := s.s3Store.ReadFile(ProbePath); probeErr != nil && !IsLost(probeErr) {
-			return nil, probeErr
+			return nil, "", probeErr
 		}
 		content, err = RepeatRead(readFile, path, err)
 	}
-	return content, err
+	return content, etag, err
 }
 
 // recordETag fails with ErrLocked if a successor may have written the version etag. A detach changes the manifest before

@@ -1,0 +1,46 @@
+package backup_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/operations/backup"
+	"github.com/kalden/kalden/internal/operations/backup/backuptest"
+	"github.com/kalden/kalden/internal/operations/objectstore"
+	"github.com/kalden/kalden/internal/operations/objectstore/objectstoretest"
+)
+
+func TestRunningWriterReplacesAnUnreadableManifestOrCheckpoint(t *testing.T) {
+	for _, path := range []string{"/bucket/manifest", "/bucket/checkpoint"} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, bucket := backuptest.NewCluster(3), new(objectstoretest.Bucket)
+			var isUnreadable atomic.Bool
+			bucket.SetProxy(func(response http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == path && request.Method == http.MethodGet && isUnreadable.Load() {
+					objectstoretest.NewErrorHandler(http.StatusInternalServerError, "InternalError")(response, request)
+					return
+				}
+				if bucket.ServeHTTP(response, request); request.URL.Path == path && response.Header().Get("ETag") != "" {
+					isUnreadable.Store(false)
+				}
+			})
+			require.NoError(t, objectstore.RunAsOnlyWriter(bucket.OpenStore(t), func(store objectstore.Store) (err error) {
+				writer, startTime := cluster.NewWriter(store), time.Now()
+				for round := 0; round < 3 && err == nil; round++ {
+					isUnreadable.Store(round == 2)
+					cluster.AddTransfers(1)
+					_, err = writer.RunRound(t.Context(), backup.RoundOptions{ShouldAttach: true})
+				}
+				require.Less(t, time.Since(startTime), time.Minute, path)
+				return err
+			}))
+			require.Equal(t, string(cluster.SignCheckpoint()), cluster.ReleasedCheckpoint, path)
+			require.False(t, isUnreadable.Load(), path)
+		})
+	}
+}
