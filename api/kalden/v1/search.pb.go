@@ -22,6 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type TrialBalance_ImportedHistory int32
+
+const (
+	// The gateway cannot tell, until the index has read the records that an earlier release has indexed.
+	TrialBalance_IMPORTED_HISTORY_UNSPECIFIED TrialBalance_ImportedHistory = 0
+	// No transfer with an original_time up to the timestamp was imported after it.
+	TrialBalance_COMPLETE TrialBalance_ImportedHistory = 1
+	// The rows lack transfers with such an original_time, which statements have.
+	TrialBalance_INCOMPLETE TrialBalance_ImportedHistory = 2
+)
+
+// Enum value maps for TrialBalance_ImportedHistory.
+var (
+	TrialBalance_ImportedHistory_name = map[int32]string{
+		0: "IMPORTED_HISTORY_UNSPECIFIED",
+		1: "COMPLETE",
+		2: "INCOMPLETE",
+	}
+	TrialBalance_ImportedHistory_value = map[string]int32{
+		"IMPORTED_HISTORY_UNSPECIFIED": 0,
+		"COMPLETE":                     1,
+		"INCOMPLETE":                   2,
+	}
+)
+
+func (x TrialBalance_ImportedHistory) Enum() *TrialBalance_ImportedHistory {
+	p := new(TrialBalance_ImportedHistory)
+	*p = x
+	return p
+}
+
+func (x TrialBalance_ImportedHistory) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TrialBalance_ImportedHistory) Descriptor() protoreflect.EnumDescriptor {
+	return file_kalden_v1_search_proto_enumTypes[0].Descriptor()
+}
+
+func (TrialBalance_ImportedHistory) Type() protoreflect.EnumType {
+	return &file_kalden_v1_search_proto_enumTypes[0]
+}
+
+func (x TrialBalance_ImportedHistory) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TrialBalance_ImportedHistory.Descriptor instead.
+func (TrialBalance_ImportedHistory) EnumDescriptor() ([]byte, []int) {
+	return file_kalden_v1_search_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type IndexRow_Kind int32
 
 const (
@@ -78,11 +130,11 @@ func (x IndexRow_Kind) String() string {
 }
 
 func (IndexRow_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_kalden_v1_search_proto_enumTypes[0].Descriptor()
+	return file_kalden_v1_search_proto_enumTypes[1].Descriptor()
 }
 
 func (IndexRow_Kind) Type() protoreflect.EnumType {
-	return &file_kalden_v1_search_proto_enumTypes[0]
+	return &file_kalden_v1_search_proto_enumTypes[1]
 }
 
 func (x IndexRow_Kind) Number() protoreflect.EnumNumber {
@@ -568,7 +620,9 @@ func (x *GetTrialBalanceRequest) GetAllowStale() bool {
 type TrialBalanceRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The part of an account ID before the first colon; empty for the IDs without one.
-	Class    string `protobuf:"bytes,1,opt,name=class,proto3" json:"class,omitempty"`
+	// After the first 1,024 pairs of a class and a currency, "*" sums the further classes of the currency.
+	Class string `protobuf:"bytes,1,opt,name=class,proto3" json:"class,omitempty"`
+	// "*" sums the currencies whose first posting came after 2,048 rows.
 	Currency string `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
 	// credits - debits, which is the sum of the balances of the accounts.
 	Balance string `protobuf:"bytes,3,opt,name=balance,proto3" json:"balance,omitempty"`
@@ -647,10 +701,13 @@ func (x *TrialBalanceRow) GetCredits() string {
 type TrialBalance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each class and currency that has a posting, sorted by both.
-	Rows          []*TrialBalanceRow `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	Timestamp     uint64             `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rows      []*TrialBalanceRow `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Timestamp uint64             `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Postings count from their commit. Only with COMPLETE are the rows also the books of that time.
+	// It covers the imports that the index has reached. After a call for the present, those are all.
+	ImportedHistory TrialBalance_ImportedHistory `protobuf:"varint,3,opt,name=imported_history,json=importedHistory,proto3,enum=kalden.v1.TrialBalance_ImportedHistory" json:"imported_history,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrialBalance) Reset() {
@@ -695,6 +752,13 @@ func (x *TrialBalance) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *TrialBalance) GetImportedHistory() TrialBalance_ImportedHistory {
+	if x != nil {
+		return x.ImportedHistory
+	}
+	return TrialBalance_IMPORTED_HISTORY_UNSPECIFIED
 }
 
 type ScanIndexRequest struct {
@@ -817,7 +881,7 @@ type IndexRow struct {
 	VersionId       uint64             `protobuf:"varint,6,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	RecordCount     uint64             `protobuf:"varint,7,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	Totals          []*TrialBalanceRow `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
-	// Set, instead of totals, if those would have more than 1,024 rows.
+	// Set, instead of totals, if an earlier release has indexed more than 1,024 rows of them.
 	ExceedsLimit  bool `protobuf:"varint,9,opt,name=exceeds_limit,json=exceedsLimit,proto3" json:"exceeds_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1038,10 +1102,16 @@ const file_kalden_v1_search_proto_rawDesc = "" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\tR\abalance\x12\x16\n" +
 	"\x06debits\x18\x04 \x01(\tR\x06debits\x12\x18\n" +
-	"\acredits\x18\x05 \x01(\tR\acredits\"\\\n" +
+	"\acredits\x18\x05 \x01(\tR\acredits\"\x83\x02\n" +
 	"\fTrialBalance\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.kalden.v1.TrialBalanceRowR\x04rows\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"O\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12R\n" +
+	"\x10imported_history\x18\x03 \x01(\x0e2'.kalden.v1.TrialBalance.ImportedHistoryR\x0fimportedHistory\"Q\n" +
+	"\x0fImportedHistory\x12 \n" +
+	"\x1cIMPORTED_HISTORY_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bCOMPLETE\x10\x01\x12\x0e\n" +
+	"\n" +
+	"INCOMPLETE\x10\x02\"O\n" +
 	"\x10ScanIndexRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
@@ -1095,55 +1165,57 @@ func file_kalden_v1_search_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_search_proto_rawDescData
 }
 
-var file_kalden_v1_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_kalden_v1_search_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_kalden_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_kalden_v1_search_proto_goTypes = []any{
-	(IndexRow_Kind)(0),             // 0: kalden.v1.IndexRow.Kind
-	(*ListAccountsRequest)(nil),    // 1: kalden.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 2: kalden.v1.ListAccountsResponse
-	(*ListTransfersRequest)(nil),   // 3: kalden.v1.ListTransfersRequest
-	(*ListTransfersResponse)(nil),  // 4: kalden.v1.ListTransfersResponse
-	(*ListHoldsRequest)(nil),       // 5: kalden.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),      // 6: kalden.v1.ListHoldsResponse
-	(*GetTrialBalanceRequest)(nil), // 7: kalden.v1.GetTrialBalanceRequest
-	(*TrialBalanceRow)(nil),        // 8: kalden.v1.TrialBalanceRow
-	(*TrialBalance)(nil),           // 9: kalden.v1.TrialBalance
-	(*ScanIndexRequest)(nil),       // 10: kalden.v1.ScanIndexRequest
-	(*ScanIndexResponse)(nil),      // 11: kalden.v1.ScanIndexResponse
-	(*IndexRow)(nil),               // 12: kalden.v1.IndexRow
-	(*RebuildIndexRequest)(nil),    // 13: kalden.v1.RebuildIndexRequest
-	(*RebuildIndexResponse)(nil),   // 14: kalden.v1.RebuildIndexResponse
-	(Account_Status)(0),            // 15: kalden.v1.Account.Status
-	(*Account)(nil),                // 16: kalden.v1.Account
-	(*Transfer)(nil),               // 17: kalden.v1.Transfer
-	(*Hold)(nil),                   // 18: kalden.v1.Hold
+	(TrialBalance_ImportedHistory)(0), // 0: kalden.v1.TrialBalance.ImportedHistory
+	(IndexRow_Kind)(0),                // 1: kalden.v1.IndexRow.Kind
+	(*ListAccountsRequest)(nil),       // 2: kalden.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),      // 3: kalden.v1.ListAccountsResponse
+	(*ListTransfersRequest)(nil),      // 4: kalden.v1.ListTransfersRequest
+	(*ListTransfersResponse)(nil),     // 5: kalden.v1.ListTransfersResponse
+	(*ListHoldsRequest)(nil),          // 6: kalden.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),         // 7: kalden.v1.ListHoldsResponse
+	(*GetTrialBalanceRequest)(nil),    // 8: kalden.v1.GetTrialBalanceRequest
+	(*TrialBalanceRow)(nil),           // 9: kalden.v1.TrialBalanceRow
+	(*TrialBalance)(nil),              // 10: kalden.v1.TrialBalance
+	(*ScanIndexRequest)(nil),          // 11: kalden.v1.ScanIndexRequest
+	(*ScanIndexResponse)(nil),         // 12: kalden.v1.ScanIndexResponse
+	(*IndexRow)(nil),                  // 13: kalden.v1.IndexRow
+	(*RebuildIndexRequest)(nil),       // 14: kalden.v1.RebuildIndexRequest
+	(*RebuildIndexResponse)(nil),      // 15: kalden.v1.RebuildIndexResponse
+	(Account_Status)(0),               // 16: kalden.v1.Account.Status
+	(*Account)(nil),                   // 17: kalden.v1.Account
+	(*Transfer)(nil),                  // 18: kalden.v1.Transfer
+	(*Hold)(nil),                      // 19: kalden.v1.Hold
 }
 var file_kalden_v1_search_proto_depIdxs = []int32{
-	15, // 0: kalden.v1.ListAccountsRequest.status:type_name -> kalden.v1.Account.Status
-	16, // 1: kalden.v1.ListAccountsResponse.accounts:type_name -> kalden.v1.Account
-	17, // 2: kalden.v1.ListTransfersResponse.transfers:type_name -> kalden.v1.Transfer
-	18, // 3: kalden.v1.ListHoldsResponse.holds:type_name -> kalden.v1.Hold
-	8,  // 4: kalden.v1.TrialBalance.rows:type_name -> kalden.v1.TrialBalanceRow
-	12, // 5: kalden.v1.ScanIndexResponse.rows:type_name -> kalden.v1.IndexRow
-	0,  // 6: kalden.v1.IndexRow.kind:type_name -> kalden.v1.IndexRow.Kind
-	8,  // 7: kalden.v1.IndexRow.totals:type_name -> kalden.v1.TrialBalanceRow
-	1,  // 8: kalden.v1.Search.ListAccounts:input_type -> kalden.v1.ListAccountsRequest
-	3,  // 9: kalden.v1.Search.ListTransfers:input_type -> kalden.v1.ListTransfersRequest
-	5,  // 10: kalden.v1.Search.ListHolds:input_type -> kalden.v1.ListHoldsRequest
-	7,  // 11: kalden.v1.Search.GetTrialBalance:input_type -> kalden.v1.GetTrialBalanceRequest
-	10, // 12: kalden.v1.Search.ScanIndex:input_type -> kalden.v1.ScanIndexRequest
-	13, // 13: kalden.v1.Search.RebuildIndex:input_type -> kalden.v1.RebuildIndexRequest
-	2,  // 14: kalden.v1.Search.ListAccounts:output_type -> kalden.v1.ListAccountsResponse
-	4,  // 15: kalden.v1.Search.ListTransfers:output_type -> kalden.v1.ListTransfersResponse
-	6,  // 16: kalden.v1.Search.ListHolds:output_type -> kalden.v1.ListHoldsResponse
-	9,  // 17: kalden.v1.Search.GetTrialBalance:output_type -> kalden.v1.TrialBalance
-	11, // 18: kalden.v1.Search.ScanIndex:output_type -> kalden.v1.ScanIndexResponse
-	14, // 19: kalden.v1.Search.RebuildIndex:output_type -> kalden.v1.RebuildIndexResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 0: kalden.v1.ListAccountsRequest.status:type_name -> kalden.v1.Account.Status
+	17, // 1: kalden.v1.ListAccountsResponse.accounts:type_name -> kalden.v1.Account
+	18, // 2: kalden.v1.ListTransfersResponse.transfers:type_name -> kalden.v1.Transfer
+	19, // 3: kalden.v1.ListHoldsResponse.holds:type_name -> kalden.v1.Hold
+	9,  // 4: kalden.v1.TrialBalance.rows:type_name -> kalden.v1.TrialBalanceRow
+	0,  // 5: kalden.v1.TrialBalance.imported_history:type_name -> kalden.v1.TrialBalance.ImportedHistory
+	13, // 6: kalden.v1.ScanIndexResponse.rows:type_name -> kalden.v1.IndexRow
+	1,  // 7: kalden.v1.IndexRow.kind:type_name -> kalden.v1.IndexRow.Kind
+	9,  // 8: kalden.v1.IndexRow.totals:type_name -> kalden.v1.TrialBalanceRow
+	2,  // 9: kalden.v1.Search.ListAccounts:input_type -> kalden.v1.ListAccountsRequest
+	4,  // 10: kalden.v1.Search.ListTransfers:input_type -> kalden.v1.ListTransfersRequest
+	6,  // 11: kalden.v1.Search.ListHolds:input_type -> kalden.v1.ListHoldsRequest
+	8,  // 12: kalden.v1.Search.GetTrialBalance:input_type -> kalden.v1.GetTrialBalanceRequest
+	11, // 13: kalden.v1.Search.ScanIndex:input_type -> kalden.v1.ScanIndexRequest
+	14, // 14: kalden.v1.Search.RebuildIndex:input_type -> kalden.v1.RebuildIndexRequest
+	3,  // 15: kalden.v1.Search.ListAccounts:output_type -> kalden.v1.ListAccountsResponse
+	5,  // 16: kalden.v1.Search.ListTransfers:output_type -> kalden.v1.ListTransfersResponse
+	7,  // 17: kalden.v1.Search.ListHolds:output_type -> kalden.v1.ListHoldsResponse
+	10, // 18: kalden.v1.Search.GetTrialBalance:output_type -> kalden.v1.TrialBalance
+	12, // 19: kalden.v1.Search.ScanIndex:output_type -> kalden.v1.ScanIndexResponse
+	15, // 20: kalden.v1.Search.RebuildIndex:output_type -> kalden.v1.RebuildIndexResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_search_proto_init() }
@@ -1157,7 +1229,7 @@ func file_kalden_v1_search_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_search_proto_rawDesc), len(file_kalden_v1_search_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,

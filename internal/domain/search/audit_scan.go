@@ -46,7 +46,7 @@ func NewScanQuery(request *kaldenv1.ScanIndexRequest) (query Query[*kaldenv1.Sca
 // beginScan yields the totals at timestamp. Those of head are in no row, so it compares them with a replay.
 func (s *store) beginScan(head Head, timestamp uint64) (*kaldenv1.ScanIndexResponse, error) {
 	totals, err := s.computeTotals(head, head.Timestamp)
-	if err == nil && !bytes.Equal(protocol.EncodeJSON(totals), protocol.EncodeJSON(head.Totals)) {
+	if err == nil && !head.Totals.ExceedsLimit && !bytes.Equal(protocol.EncodeJSON(totals), protocol.EncodeJSON(head.Totals)) {
 		err = status.Errorf(codes.DataLoss, "the newest totals of the search index, at timestamp=%d, do not continue its stored totals", head.Timestamp)
 	}
 	if err == nil {

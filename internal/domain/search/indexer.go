@@ -84,6 +84,10 @@ func (i *indexer) runStep(rows *store) (time.Duration, error) {
 		return 0, err
 	}
 	release, err := i.options.Sealer.WaitForRelease(rows.task, 0, rows.deadline)
+	if err == nil && release.Timestamp <= head.Timestamp && head.Imports.RecordCount < head.RecordCount && head.RecordCount <= release.TreeSize {
+		head.IndexerID = i.indexerID
+		return 0, rows.extendImports(head, release)
+	}
 	if err != nil || release.Timestamp <= head.Timestamp {
 		return pollInterval, err
 	}
@@ -105,27 +109,23 @@ func (i *indexer) runStep(rows *store) (time.Duration, error) {
 	return 0, rows.extendIndex(head, i.ranges, release)
 }
 
+func (s *store) newPlacementClient() placement.Client {
+	return placement.Client{Loop: s.options.Loop, Task: s.task, Sender: s.options.Sender, Timing: s.options.Timing, Deadline: s.deadline}
+}
+
 // createFirstRange separates the index from the journals and the archive, unless it is separate already.
 func (s *store) createFirstRange() error {
-	client := placement.Client{Loop: s.options.Loop, Task: s.task, Sender: s.options.Sender, Timing: s.options.Timing, Deadline: s.deadline}
-	for _, key := range [][]byte{keyspace.GetArchiveStartKey(), keyspace.AppendIndexKey(nil, nil)} {
+	client, startKey, endKey := s.newPlacementClient(), keyspace.AppendIndexKey(nil, nil), keyspace.GetArchiveStartKey()
+	// A split at endKey, even a completed one, needs the first range of the archive, which may lack its majority.
+	if first, err := client.DescribeRange(startKey); err != nil || bytes.Equal(first.Descriptor.StartKey, startKey) && bytes.Compare(first.Descriptor.EndKey, endKey) <= 0 {
+		return err
+	}
+	for _, key := range [][]byte{endKey, startKey} {
 		if _, err := client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: key}); err != nil {
 			return fmt.Errorf("create the first index range: %w", err)
 		}
 	}
 	return nil
-}
-
-// listRanges returns the states of all index ranges in key order.
-func (s *store) listRanges() (ranges []mvcc.IndexRange, _ error) {
-	for startName := []byte(nil); len(ranges) == 0 || len(startName) > 0; {
-		page, err := callClient(s, (*txn.Client).ScanIndex, txn.IndexScan{StartName: startName, EndName: slices.Concat(startName, []byte{0})})
-		if err != nil {
-			return nil, err
-		}
-		ranges, startName = append(ranges, page.Range), page.Range.EndName
-	}
-	return ranges, nil
 }
 
 // countRecords returns the number of records that a range has of the generation of h.
@@ -138,7 +138,7 @@ func (h *Head) countRecords(state *mvcc.IndexRange) uint64 {
 
 // extendIndex derives one batch from the lowest position on, and stores the head. It updates ranges.
 func (s *store) extendIndex(head Head, ranges []mvcc.IndexRange, release sealer.Release) (err error) {
-	batch := derivation{storedTotals: storedTotals{head.RecordCount, head.Totals.Clone()}}
+	batch := derivation{storedTotals: storedTotals{head.RecordCount, head.Totals.Clone()}, imports: head.Imports.cloneSpans()}
 	for index := range ranges {
 		batch.RecordCount = min(batch.RecordCount, head.countRecords(&ranges[index]))
 	}
@@ -157,7 +157,7 @@ func (s *store) extendIndex(head Head, ranges []mvcc.IndexRange, release sealer.
 		}
 	}
 	if batch.RecordCount > head.RecordCount {
-		head.RecordCount, head.Timestamp, head.Totals = batch.RecordCount, batch.lastTimestamp, batch.Totals
+		head.RecordCount, head.Timestamp, head.Totals, head.Imports = batch.RecordCount, batch.lastTimestamp, batch.Totals, batch.imports
 	}
 	if batch.RecordCount == release.TreeSize {
 		head.Timestamp = release.Timestamp

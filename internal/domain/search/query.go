@@ -123,11 +123,22 @@ func NewHoldsQuery(request *kaldenv1.ListHoldsRequest) (query Query[*kaldenv1.Li
 	list := listQuery{prefix: getListPrefix(kindHolds, request.Id), undoPrefix: getListPrefix(kindHoldChanges, request.Id)}
 	return newListQuery(request, list, ledger.MaxPageSize, func(reader ledger.SnapshotReader, candidates []mvcc.Row, nextToken string) (*kaldenv1.ListHoldsResponse, error) {
 		accounts, err := reader.ReadAccounts([]string{request.Id})
+		if present := reader; err == nil && len(accounts) == 0 && request.AllowStale {
+			// An account that was opened after a stale snapshot exists, and had no holds then.
+			present.Timestamp = 0
+			if accounts, err = present.ReadAccounts([]string{request.Id}); len(accounts) > 0 {
+				return &kaldenv1.ListHoldsResponse{Timestamp: reader.Timestamp}, err
+			}
+		}
 		if err != nil || len(accounts) == 0 {
 			return nil, cmp.Or(err, status.Errorf(codes.NotFound, "account id=%q does not exist at timestamp=%d", request.Id, reader.Timestamp))
 		}
 		var holdIDs, versionIDs []uint64
 		for _, candidate := range candidates {
+			if decodeID(candidate.Key) > reader.Timestamp { // This hold and all further ones have started after the snapshot.
+				nextToken = ""
+				break
+			}
 			holdIDs, versionIDs = append(holdIDs, decodeID(candidate.Key)), append(versionIDs, decodeID(candidate.Value))
 		}
 		holds, err := reader.ReadPendingHolds(holdIDs, versionIDs)

@@ -55,6 +55,7 @@ type derivation struct {
 	storedTotals
 	lastTimestamp uint64
 	changes       []rowChange
+	imports       importSpans
 }
 
 func (d *derivation) addChange(name, value []byte, isDeletion bool) {
@@ -71,6 +72,9 @@ func (d *derivation) addUndoRow(prefix, member, previousValue []byte) {
 }
 
 func (d *derivation) addRecord(leaf *evidence.Leaf) {
+	if d.imports.RecordCount == d.RecordCount {
+		d.imports.addRecord(leaf)
+	}
 	d.RecordCount, d.lastTimestamp = d.RecordCount+1, leaf.CommitTimestamp
 	if d.Totals.AddRecord(&leaf.Record); d.RecordCount%TotalsInterval == 0 {
 		d.addChange(getTotalsName(leaf.CommitTimestamp), protocol.EncodeJSON(d.storedTotals), false)

@@ -56,6 +56,9 @@ type listQuery struct {
 // listCandidates returns every member that the list had at the timestamp of query, with its value then, from after afterMember up to
 // lastMember, which is empty at the end of the list. It can also return members that the list had only later.
 func (s *store) listCandidates(head Head, query *listQuery) (candidates []mvcc.Row, lastMember string, err error) {
+	if head.RecordCount == 0 { // The ranges may still have the rows of the previous generation.
+		return nil, "", nil
+	}
 	values := map[string][]byte{}
 	scan := txn.IndexScan{StartName: slices.Concat(query.prefix, []byte(query.afterMember), []byte{0}), EndName: slices.Concat(query.prefix, []byte{0xff}), RowLimit: query.pageSize + 1}
 	// The undo log must have every change that the list has shown.

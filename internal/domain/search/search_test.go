@@ -58,7 +58,7 @@ func runQuery[Request, R any](f *fixture, newQuery func(Request) (search.Query[R
 	query, err := newQuery(request)
 	require.NoError(f.t, err)
 	require.NoError(f.t, f.runTask(func(task *eventloop.Task, deadline time.Duration) error {
-		head, err := f.gateway.Search.WaitForHead(task, query.Timestamp, query.AllowsStale, deadline)
+		head, err := f.gateway.Search.WaitForHead(f.t.Context(), task, query.Timestamp, query.AllowsStale, deadline)
 		if err == nil {
 			response, err = query.Execute(f.gateway.Search, task, head, deadline)
 		}
@@ -124,7 +124,7 @@ func TestTotalsBeyond64BitsSurviveASplitAndARebuild(t *testing.T) {
 		timestamps = append(timestamps, runCall(f, newTransferCall(fmt.Sprint(index), fmt.Sprint(index%30), amount)).CommitTimestamp)
 	}
 	require.ErrorIs(t, f.runTask(func(task *eventloop.Task, deadline time.Duration) error {
-		_, err := f.gateway.Search.WaitForHead(task, 0, true, deadline)
+		_, err := f.gateway.Search.WaitForHead(f.t.Context(), task, 0, true, deadline)
 		return err
 	}), txn.ErrUnavailable)
 	startIndexing(f.Gateways[0])

@@ -14,6 +14,7 @@ package search
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,15 +49,17 @@ type Service struct {
 	lastValue []byte
 	// headReadTime is the loop time at which the newest read of the head started.
 	headReadTime time.Duration
+	headReader   headReader
 }
 
 // Head is the replicated state of the index.
 type Head struct {
 	mvcc.IndexPosition
 	// Timestamp is one by which exactly the first RecordCount records have committed. It is zero before the first batch.
-	Timestamp uint64  `json:"timestamp"`
-	Totals    *Totals `json:"totals"`
-	IndexerID uint64  `json:"indexer_id"`
+	Timestamp uint64      `json:"timestamp"`
+	Totals    *Totals     `json:"totals"`
+	IndexerID uint64      `json:"indexer_id"`
+	Imports   importSpans `json:"imports,omitzero"`
 
 	version uint64
 }
@@ -138,8 +141,8 @@ func (s *store) beginGeneration(head Head) error {
 	return s.writeHead(Head{IndexPosition: mvcc.IndexPosition{Generation: generation}, Totals: &Totals{}, version: head.version})
 }
 
-// WaitForHead returns a head that has reached timestamp. Zero selects the present or, with allowsStale, any.
-func (s *Service) WaitForHead(task *eventloop.Task, timestamp uint64, allowsStale bool, deadline time.Duration) (_ Head, err error) {
+// WaitForHead returns a head that has reached timestamp. Zero selects the present or, with allowsStale, any. It stops polling when ctx ends.
+func (s *Service) WaitForHead(ctx context.Context, task *eventloop.Task, timestamp uint64, allowsStale bool, deadline time.Duration) (_ Head, err error) {
 	rows := s.newStore(task, deadline)
 	if timestamp != 0 {
 		task.Wait(func(done func()) {
@@ -155,16 +158,20 @@ func (s *Service) WaitForHead(task *eventloop.Task, timestamp uint64, allowsStal
 		err = s.options.Sealer.CheckHistory(task, deadline)
 	}
 	if err == nil {
-		_, err = rows.readHead()
+		err = s.refreshHead(task, deadline)
+	}
+	if head := s.lastHead; err == nil && allowsStale && timestamp == 1 && head.Generation != 0 {
+		head.Timestamp = max(head.Timestamp, 1) // A build without a batch has the empty ledger of the first timestamp.
+		return head, nil
 	}
 	for err == nil && s.lastHead.Timestamp < timestamp {
-		if allowsStale || s.options.Loop.Now()+2*pollInterval >= deadline {
+		if allowsStale || ctx.Err() != nil || s.options.Loop.Now()+2*pollInterval >= deadline {
 			return Head{}, fmt.Errorf("%w: the search index has reached timestamp=%d, not yet %d; it is being built, or waits for the sealer or an attached backup",
 				txn.ErrUnavailable, s.lastHead.Timestamp, timestamp)
 		}
 		// All waiting calls share one read per interval, because the sealer uses the same range.
-		if task.Sleep(pollInterval); s.options.Loop.Now()-s.headReadTime >= pollInterval {
-			_, err = rows.readHead()
+		if task.Sleep(pollInterval); s.options.Loop.Now()-s.headReadTime >= pollInterval && !s.headReader.isRunning {
+			err = s.refreshHead(task, deadline)
 		}
 	}
 	return s.lastHead, err

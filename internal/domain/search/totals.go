@@ -10,8 +10,12 @@ import (
 	"github.com/kalden/kalden/evidence"
 )
 
-// MaxTotalCount is the largest number of rows in a trial balance.
+// MaxTotalCount is the number of pairs of a class and a currency that get their own rows, in the order of their first postings.
 const MaxTotalCount = 1024
+
+// OtherName is the class of the row that sums the further pairs of its currency. Beyond 2*MaxTotalCount rows, it is also the
+// currency of one row for all further currencies. No account ID or currency has this character.
+const OtherName = "*"
 
 // Total holds the sums of the postings of one class in one currency.
 type Total struct {
@@ -23,7 +27,7 @@ type Total struct {
 
 // Totals is the trial balance of a prefix of the log.
 type Totals struct {
-	// Rows is sorted by class and currency. It is empty if ExceedsLimit is set, which is permanent.
+	// Rows is sorted by class and currency. It is empty if ExceedsLimit is set, which only earlier releases do, beyond MaxTotalCount.
 	Rows         []Total `json:"rows"`
 	ExceedsLimit bool    `json:"exceeds_limit,omitempty"`
 	amount       big.Int
@@ -48,21 +52,31 @@ func (t *Totals) AddRecord(record *evidence.Record) {
 		debits.Add(debits, t.amount.SetInt64(posting.Amount))
 		credits.Add(credits, &t.amount)
 	}
-	if len(t.Rows) > MaxTotalCount {
-		*t = Totals{ExceedsLimit: true}
-	}
 }
 
 // findRow inserts the row if it is absent.
 func (t *Totals) findRow(accountID, currency string) Total {
 	class := accountID[:max(strings.IndexByte(accountID, ':'), 0)]
-	index, isPresent := slices.BinarySearchFunc(t.Rows, class, func(row Total, class string) int {
-		return cmp.Or(strings.Compare(row.Class, class), strings.Compare(row.Currency, currency))
-	})
+	index, isPresent := t.searchRows(class, currency)
+	if !isPresent && len(t.Rows) >= MaxTotalCount {
+		class = OtherName
+		index, isPresent = t.searchRows(class, currency)
+	}
+	// A currency that has any row keeps all its postings, so that its rows sum to zero.
+	if !isPresent && len(t.Rows) >= 2*MaxTotalCount && !slices.ContainsFunc(t.Rows, func(row Total) bool { return row.Currency == currency }) {
+		currency = OtherName
+		index, isPresent = t.searchRows(class, currency)
+	}
 	if !isPresent {
 		t.Rows = slices.Insert(t.Rows, index, Total{strings.Clone(class), strings.Clone(currency), new(big.Int), new(big.Int)})
 	}
 	return t.Rows[index]
+}
+
+func (t *Totals) searchRows(class, currency string) (index int, isPresent bool) {
+	return slices.BinarySearchFunc(t.Rows, class, func(row Total, class string) int {
+		return cmp.Or(strings.Compare(row.Class, class), strings.Compare(row.Currency, currency))
+	})
 }
 
 // ConvertRows returns the rows of the API.

@@ -24,10 +24,14 @@ func (s *Service) GetTrialBalance(task *eventloop.Task, head Head, timestamp uin
 		}
 	}
 	if totals.ExceedsLimit {
-		return nil, status.Errorf(codes.FailedPrecondition, "the ledger has more than %d pairs of a class and a currency at timestamp=%d", MaxTotalCount, timestamp)
+		return nil, status.Errorf(codes.FailedPrecondition, "an earlier release has dropped the totals, because the ledger had more than %d pairs of a class and a currency at timestamp=%d; "+
+			"upgrade all gateways, and run `kalden search rebuild`", MaxTotalCount, timestamp)
 	}
-	return &kaldenv1.TrialBalance{Rows: totals.ConvertRows(), Timestamp: timestamp}, nil
+	return &kaldenv1.TrialBalance{Rows: totals.ConvertRows(), Timestamp: timestamp, ImportedHistory: head.classifyImports(timestamp)}, nil
 }
+
+// replayBatchSize divides TotalsInterval. Each batch can wait for the pacers, so a replay must have few.
+const replayBatchSize = TotalsInterval / 4
 
 // computeTotals replays the log from the newest stored totals up to timestamp.
 func (s *store) computeTotals(head Head, timestamp uint64) (*Totals, error) {
@@ -40,7 +44,7 @@ func (s *store) computeTotals(head Head, timestamp uint64) (*Totals, error) {
 		if index >= stored.RecordCount+TotalsInterval {
 			return nil, status.Errorf(codes.DataLoss, "the search index lacks the totals of record_count=%d; run `kalden search rebuild`", index)
 		}
-		leaves, err := s.readLeaves(index, min(evidence.BundleSize, head.RecordCount-index))
+		leaves, err := s.readLeaves(index, min(replayBatchSize, head.RecordCount-index))
 		if err != nil {
 			return nil, err
 		}
@@ -64,13 +68,13 @@ func (t *Totals) addLeaves(leaves [][]byte, timestamp uint64) (hasLaterLeaf bool
 	return false, nil
 }
 
-// readLeaves returns 1 to count leaves. Point reads suit so few: a scan would also pass all transfers that were in flight with them.
+// readLeaves returns count leaves. Point reads suit so few: a scan would also pass all transfers that were in flight with them.
 func (s *store) readLeaves(startIndex, count uint64) ([][]byte, error) {
-	page, err := s.options.Sealer.ReadLeaves(s.task, startIndex, int(count), s.deadline)
-	if err != nil || len(page.Leaves) == 0 {
-		return nil, fmt.Errorf("read record %d: %w", startIndex, cmp.Or(err, txn.ErrUnavailable))
+	leaves, err := s.options.Sealer.ReadLeafRun(s.task, startIndex, count, s.deadline)
+	if err != nil {
+		return nil, fmt.Errorf("read record %d: %w", startIndex, err)
 	}
-	return page.Leaves, nil
+	return leaves, nil
 }
 
 // computeTotalsOfPrefix returns those of the first recordCount records, which every range must have.

@@ -31,10 +31,15 @@ type indexTable struct {
 	isScanned bool
 	// totalsEnd is the first interval at whose end the totals exceed their limit.
 	totalsEnd uint64
+	// listedPairs has the class and the currency of each row of the totals, once they have more rows than maxOwnTotalCount.
+	listedPairs map[[2]string]bool
 }
 
 // totalsInterval is the number of records between two rows of totals, as search.proto states it.
 const totalsInterval = 2048
+
+// After the first maxOwnTotalCount pairs of a class and a currency, the totals have otherName in place of the class, or of both.
+const maxOwnTotalCount, otherName = 1024, "*"
 
 // The keys of an indexTable start with one of these. After listedPrefix, that of the change follows, a zero and the description.
 const (
@@ -82,7 +87,7 @@ func (k totalKey) newFact(interval uint64) fact {
 
 // scanIndex leaves an index that cannot answer its first page unchecked, and says so in report.
 func (a *auditor) scanIndex(ctx context.Context, report *Report, visit func(fact, int)) error {
-	if a.index.isScanned, a.index.totalsEnd = false, math.MaxUint64; a.Search == nil {
+	if a.index.isScanned, a.index.totalsEnd, a.index.listedPairs = false, math.MaxUint64, nil; a.Search == nil {
 		return nil
 	}
 	for request := (&kaldenv1.ScanIndexRequest{Timestamp: a.checkpoint.Timestamp}); ; {
@@ -132,10 +137,26 @@ func (t *indexTable) visitTotals(row *kaldenv1.IndexRow, interval uint64, weight
 	if interval >= t.totalsEnd {
 		return
 	}
+	if t.listedPairs == nil && len(row.Totals) > maxOwnTotalCount {
+		t.listedPairs = map[[2]string]bool{}
+		for _, total := range row.Totals {
+			t.listedPairs[[2]string{total.Class, total.Currency}] = true
+		}
+	}
 	for _, total := range row.Totals {
 		visit(totalKey{"debits", total.Class, total.Currency}.newFact(interval), weight*parseLowBits(total.Debits))
 		visit(totalKey{"credits", total.Class, total.Currency}.newFact(interval), weight*parseLowBits(total.Credits))
 	}
+}
+
+// findTotal returns the key of the row that has the postings of key. A pair has its own row from its first posting on, or never.
+func (t *indexTable) findTotal(key totalKey) totalKey {
+	if t.listedPairs != nil && !t.listedPairs[[2]string{key.class, key.currency}] {
+		if key.class = otherName; !t.listedPairs[[2]string{key.class, key.currency}] && len(t.listedPairs) > 2*maxOwnTotalCount {
+			key.currency = otherName
+		}
+	}
+	return key
 }
 
 // parseLowBits returns the low 64 bits of a decimal number, or 0 for other text.
@@ -257,7 +278,7 @@ func (p *indexedPage) expectHold(accountID string, holdID, versionID uint64, cou
 func (p *indexedPage) expectTotals() {
 	for key, sum := range p.sums {
 		if p.interval < p.totalsEnd {
-			p.visit(key.newFact(p.interval), expectedWeight*sum)
+			p.visit(p.findTotal(key).newFact(p.interval), expectedWeight*sum)
 		}
 	}
 }

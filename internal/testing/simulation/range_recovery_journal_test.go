@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -54,7 +55,7 @@ func TestSearchIndexContinuesFromSurvivorWithoutItsHead(t *testing.T) {
 	c := startTotalLossTest(t, 1)
 	waitForIndex := func() error {
 		return runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
-			_, err := g.Search.WaitForHead(admin.Task, 0, false, admin.Deadline)
+			_, err := g.Search.WaitForHead(context.Background(), admin.Task, 0, false, admin.Deadline)
 			return err
 		})
 	}

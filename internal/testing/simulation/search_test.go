@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -70,7 +71,7 @@ func readPage[Request any, Page interface{ GetTimestamp() uint64 }](c *searchCli
 		return page, err
 	}
 	deadline := c.gateway.Process.Now() + c.timeout
-	head, err := c.gateway.Search.WaitForHead(c.task, query.Timestamp, query.AllowsStale, deadline)
+	head, err := c.gateway.Search.WaitForHead(context.Background(), c.task, query.Timestamp, query.AllowsStale, deadline)
 	if err == nil {
 		page, err = query.Execute(c.gateway.Search, c.task, head, deadline)
 	}

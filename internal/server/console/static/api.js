@@ -202,7 +202,7 @@ export function listHolds(token, accountID, options) {
  * @param {string} token
  * @param {string} timestamp "0" selects the present.
  * @param {boolean} allowsStale
- * @returns {Promise<{rows: TrialBalanceRow[], timestamp: string}>}
+ * @returns {Promise<{rows: TrialBalanceRow[], timestamp: string, imported_history?: string}>}
  */
 export function getTrialBalance(token, timestamp, allowsStale) {
   return fetchJSON(token, `trial-balance?${new URLSearchParams({ timestamp, allow_stale: String(allowsStale) })}`, SEARCH_TIMEOUT_MS);

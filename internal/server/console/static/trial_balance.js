@@ -18,7 +18,7 @@ const SUM_FIELDS = /** @type {const} */ (["debits", "credits", "balance"]);
 function createCurrencyRows([currency, rows]) {
   const sums = SUM_FIELDS.map((field) => formatAmount(rows.reduce((sum, row) => sum + BigInt(row[field]), 0n)));
   return [
-    ...rows.map((row) => [currency, row.class ? createElement("code", "", row.class) : "(no class)", ...SUM_FIELDS.map((field) => formatAmount(row[field]))]),
+    ...rows.map((row) => [currency, row.class === "*" ? "(all further classes)" : row.class ? createElement("code", "", row.class) : "(no class)", ...SUM_FIELDS.map((field) => formatAmount(row[field]))]),
     [currency, "All classes", ...sums].map((text) => createElement("b", "", text)),
   ];
 }
@@ -32,7 +32,15 @@ async function describeTrialBalance(token, date) {
   // The gateway's own message would name a timestamp. It still refuses a future one if this browser's clock is ahead.
   if (endMs > Date.now()) return [createWarning(`The day ${date} has not ended in UTC. Choose an earlier one, or leave the date empty for the present.`)];
   const timestamp = date ? String(BigInt(endMs) * 1_000_000n - 1n) : "0";
-  const { response, note } = await readSnapshot((allowsStale) => getTrialBalance(token, timestamp, allowsStale));
+  const { response, note } = await readSnapshot(async (allowsStale) => {
+    // A call for the present waits until the index has every import.
+    if (date && !allowsStale) await getTrialBalance(token, "0", false);
+    return getTrialBalance(token, timestamp, allowsStale);
+  });
+  if (date && response.imported_history !== "COMPLETE") {
+    const verb = response.imported_history === "INCOMPLETE" ? "would" : "might";
+    return [createWarning(`The totals of ${date} ${verb} lack transfers of that time that were imported later. Use the statements of that day.`)];
+  }
   if (response.rows.length === 0) return [note, createNote("No posting had committed by then.")];
   const groups = [...Map.groupBy(response.rows, (row) => row.currency)].sort(([a], [b]) => (a < b ? -1 : 1));
   return [note, createTable(["Currency", "Class", "Debits", "Credits", "Balance"], 2, groups.flatMap(createCurrencyRows))];

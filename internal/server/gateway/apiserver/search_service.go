@@ -30,8 +30,12 @@ func executeSearch[Request, Response any](ctx context.Context, s *Server, reques
 	if err != nil {
 		return nil, err
 	}
-	head, err := runEvidenceTask(ctx, s, func(task *eventloop.Task, deadline time.Duration) (search.Head, error) {
-		return s.core.Search.WaitForHead(task, query.Timestamp, query.AllowsStale, min(deadline, s.core.Loop.Now()+maxIndexWait))
+	// A cancellation does not end this call before its task, which only the call's reservation of memory accounts for.
+	deadline, _ := ctx.Deadline()
+	waitContext, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	defer cancel()
+	head, err := runEvidenceTask(waitContext, s, func(task *eventloop.Task, deadline time.Duration) (search.Head, error) {
+		return s.core.Search.WaitForHead(ctx, task, query.Timestamp, query.AllowsStale, min(deadline, s.core.Loop.Now()+maxIndexWait))
 	})
 	if err != nil {
 		return nil, err
