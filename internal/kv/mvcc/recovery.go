@@ -63,6 +63,7 @@ type Survey struct {
 	PurgedID, FrozenID, PurgedBound uint64
 	Cursor                          []byte
 	// CoveredID is the lowest coverage of the surveyed keys of a cold range, and FirstRow the first row among them.
+	// An account range has a FirstRow too, in the form in which it will archive that.
 	CoveredID uint64
 	FirstRow  Row
 	// CoveredWatermark is a Machine.MeasurePeriodWatermark up to which the cold range has all rows of those keys.
@@ -76,7 +77,7 @@ type SurveyedLock struct {
 }
 
 // AppendSurvey encodes a read of the Survey of the range that contains key. It yields StatusOK with JSON.
-// endKey applies only to a cold range.
+// endKey applies only to a cold range or an account range.
 func AppendSurvey(buffer, key, endKey []byte) []byte {
 	return append(append(beginOperation(buffer, codeSurvey, key), 0), endKey...)
 }
@@ -97,6 +98,14 @@ func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	if cold, isCold := m.table.(*archiveTable); isCold && bytes.Compare(key, endKey) < 0 {
 		survey.CoveredID, survey.FirstRow = cold.coverage.getLowestID(key, endKey), cold.findFirstRow(key, endKey)
 		survey.CoveredWatermark = cold.watermarks.getLowestID(key, endKey)
+	}
+	if hot, isAccount := m.table.(*accountTable); isAccount && bytes.Compare(key, endKey) < 0 {
+		m.scanPeriods(key, getLowerKey(endKey, m.span.EndKey), func(key, row []byte) bool {
+			if archived := hot.getArchivedRow(key, row, new([]byte)); archived != nil {
+				survey.FirstRow = Row{bytes.Clone(key), bytes.Clone(archived)}
+			}
+			return survey.FirstRow.Key == nil
+		})
 	}
 	for held := m.locks.oldest; held != nil && held.kind == lockPrimary && len(survey.PrimaryLocks) < MaxScannedRowCount; held = held.links[scopeRange].newer {
 		survey.PrimaryLocks = append(survey.PrimaryLocks, held.Attempt)

@@ -1,8 +1,6 @@
 package recovery
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/kalden/kalden/evidence"
@@ -25,10 +23,13 @@ func (a *planApplier) replayCommits() error {
 	for _, target := range a.ranges.listRanges(keyspace.TableAccount) {
 		target.steps = mvcc.AppendResetStep(nil, target.StartKey)
 	}
-	previousRows, err := a.findPreviousRows()
-	if err == nil {
-		err = a.visitRecords(a.scope.interval, nil, func(row *mvcc.Evidence) error { return a.addCommitSteps(row, previousRows) }, func() error { return a.flushSteps(maxStepBytes, ranges...) })
-	}
+	histories := splitHistories{}
+	err := a.visitRecords(a.scope.interval, nil, func(row *mvcc.Evidence) error { return a.addCommitSteps(row, histories) }, func() error {
+		if err := a.continueSplitHistories(histories, ranges); err != nil {
+			return err
+		}
+		return a.flushSteps(maxStepBytes, ranges...)
+	})
 	if err == nil {
 		err = a.flushSteps(0, ranges...)
 	}
@@ -44,31 +45,8 @@ func (a *planApplier) replayCommits() error {
 	return err
 }
 
-func haveSameAccount(firstArchiveKey, secondArchiveKey []byte) bool {
-	if !keyspace.IsArchiveKey(firstArchiveKey) {
-		return false
-	}
-	accountKey, _, isValid := keyspace.CutAccountKey(keyspace.GetHotKey(firstArchiveKey))
-	return isValid && bytes.HasPrefix(secondArchiveKey, keyspace.AppendArchiveKey(nil, accountKey))
-}
-
-// findPreviousRows returns the row that follows each cold range with gaps. It can be the newest entry of its last account.
-func (a *planApplier) findPreviousRows() (map[*incompleteRange]mvcc.Row, error) {
-	rows, endKey := map[*incompleteRange]mvcc.Row{}, keyspace.AppendArchiveKey(nil, keyspace.TableAccount.GetEndKey())
-	for _, cold := range a.ranges {
-		for key := cold.EndKey; len(cold.gaps) > 0 && rows[cold].Key == nil && bytes.Compare(key, endKey) < 0; {
-			survey, err := a.surveyRange(key, endKey)
-			if err = cmp.Or(err, requireHistory(&survey)); err != nil {
-				return nil, err
-			}
-			rows[cold], key = survey.FirstRow, survey.EndKey
-		}
-	}
-	return rows, nil
-}
-
 // addCommitSteps only adds steps, so it may run outside the loop.
-func (a *planApplier) addCommitSteps(committed *mvcc.Evidence, previousRows map[*incompleteRange]mvcc.Row) error {
+func (a *planApplier) addCommitSteps(committed *mvcc.Evidence, histories splitHistories) error {
 	_, record, err := evidence.ParseStored(committed.Value)
 	if err != nil || record.Type == evidence.TypeKeyChange {
 		return err
@@ -86,13 +64,8 @@ func (a *planApplier) addCommitSteps(committed *mvcc.Evidence, previousRows map[
 			hot.steps = mvcc.AppendCommitStep(hot.steps, key, prewrite, commit, mvcc.Row{})
 		}
 		// A later commit can follow one that started after the bound.
-		coldKey := mvcc.GetCommittedRowKey(key, commit)
-		if cold := a.ranges.findRange(coldKey); cold != nil && len(cold.gaps) > 0 && commit <= a.scope.bound {
-			var previous mvcc.Row
-			if row := previousRows[cold]; haveSameAccount(row.Key, coldKey) {
-				previous = row
-			}
-			cold.steps = mvcc.AppendCommitStep(cold.steps, coldKey, prewrite, commit, previous)
+		if cold := a.ranges.findRange(mvcc.GetCommittedRowKey(key, commit)); cold != nil && len(cold.gaps) > 0 && commit <= a.scope.bound {
+			histories.addCommitStep(cold, key, prewrite, commit)
 		}
 	})
 	return nil

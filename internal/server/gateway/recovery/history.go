@@ -85,17 +85,16 @@ func (c *rangeClient) scanInterval(visited interval, visit func([]mvcc.AttemptRo
 	return scanPages(c, c.transactions.ScanAttempts, txn.Scan{MinTimestamp: max(visited.minTimestamp, visited.historyBound+1), Timestamp: visited.bound}, visit)
 }
 
-// listColdSurvivors returns the states of the cold ranges that p forces with a possible loss, in key order, up to the last that lacks history.
+// listColdSurvivors returns the states of the cold ranges without history that p forces with a possible loss.
 func (p *planner) listColdSurvivors() (states []mvcc.PeriodState) {
-	count := 0
 	for _, command := range p.commands {
-		if survivor, _ := p.findSurvivor(command.Newest); isLossyCommand(command) && keyspace.IsArchiveKey(command.Newest.StartKey) && len(survivor.State) > 0 {
-			if states = append(states, mvcc.DecodePeriodState(survivor.State, survivor.Descriptor)); states[len(states)-1].LacksHistory {
-				count = len(states)
+		if survivor, _ := p.findSurvivor(command.Newest); isLossyCommand(command) && keyspace.IsArchiveKey(command.Newest.StartKey) {
+			if state := mvcc.DecodePeriodState(survivor.State, survivor.Descriptor); state.LacksHistory {
+				states = append(states, state)
 			}
 		}
 	}
-	return states[:count]
+	return states
 }
 
 // requireNoGap is requireHistory before the force. c must have all replicas.

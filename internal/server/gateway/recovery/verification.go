@@ -56,16 +56,26 @@ func (a *planApplier) verifyRanges(ranges []*incompleteRange) error {
 	}
 	for _, target := range ranges {
 		var newer mvcc.Trace
-		isContinuous := true
+		isContinuous, isCold := true, keyspace.IsArchiveKey(target.StartKey)
 		err := a.visitTraces(target.StartKey, target.EndKey, 0, func(row mvcc.Trace) {
 			if row.IsEntry || keyspace.GetTable(row.Key) == keyspace.TableRequest {
 				differences[target] -= a.hashComparedRow(target, row)
 			}
 			if accountKey, _, _ := keyspace.CutAccountKey(row.Key); row.IsEntry {
-				follows := newer.SequenceNumber == row.SequenceNumber+1 && newer.Balance == row.Balance+newer.Amount
-				isContinuous, newer = isContinuous && (follows || !bytes.HasPrefix(newer.Key, accountKey)), row
+				if bytes.HasPrefix(newer.Key, accountKey) {
+					isContinuous = isContinuous && followsEntry(newer, row)
+				} else if isCold && newer.IsEntry {
+					isContinuous = isContinuous && followsEntry(newer, mvcc.Trace{})
+				}
+				newer = row
 			}
 		})
+		// A hot range has purged the oldest entries of its accounts.
+		if accountKey, _, _ := keyspace.CutAccountKey(newer.Key); err == nil && isCold && newer.IsEntry {
+			var older mvcc.Trace
+			older, err = a.findOlderEntry(target, accountKey)
+			isContinuous = isContinuous && followsEntry(newer, older)
+		}
 		if err != nil {
 			return err
 		}
@@ -75,6 +85,10 @@ func (a *planApplier) verifyRanges(ranges []*incompleteRange) error {
 		}
 	}
 	return nil
+}
+
+func followsEntry(newer, older mvcc.Trace) bool {
+	return newer.SequenceNumber == older.SequenceNumber+1 && newer.Balance == older.Balance+newer.Amount
 }
 
 func visitImpliedRows(row mvcc.AttemptRow, visit func(mvcc.Trace)) error {
