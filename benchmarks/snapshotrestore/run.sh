@@ -14,7 +14,12 @@ print_latency() {
 }
 
 start_time=$EPOCHREALTIME
-"$kalden" restore "$backup" --from-snapshot --allow-fork --root-key "$root_key" --directory "$work_directory/cluster" \
+openssl pkey -in "$root_key" -pubout -out "$work_directory/root.pub"
+"$kalden" backup verify "$backup" --from-snapshot --key "$work_directory/root.pub" --json >"$work_directory/verified.json" 2>/dev/null
+print_elapsed_time verify_snapshots
+
+start_time=$EPOCHREALTIME
+"$kalden" restore "$backup" --from-snapshot --verified-snapshots "$work_directory/verified.json" --allow-fork --root-key "$root_key" --directory "$work_directory/cluster" \
 	--node node-1,a,127.0.0.1:17401 --node node-2,b,127.0.0.1:17402 --node node-3,c,127.0.0.1:17403 \
 	--gateway gateway-1,127.0.0.1:17411 --gateway gateway-2,127.0.0.1:17412 >"$work_directory/restore.log" 2>&1 || { cat "$work_directory/restore.log" && exit 1; }
 print_elapsed_time restore

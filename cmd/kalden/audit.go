@@ -100,6 +100,9 @@ func printAuditReport(output io.Writer, report *audit.Report) {
 	} else if report.IndexRowCount > 0 {
 		fmt.Fprintf(output, "Search index rows\t%d\n", report.IndexRowCount)
 	}
+	if report.IsHistoryUnchecked {
+		fmt.Fprintln(output, "Added history\tNOT CHECKED: a gateway is of an earlier release")
+	}
 	for _, currency := range slices.Sorted(maps.Keys(report.Totals)) {
 		fmt.Fprintf(output, "Total in %s\t%s\n", currency, report.Totals[currency])
 	}

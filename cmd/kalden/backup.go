@@ -144,7 +144,8 @@ func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(locati
 	checkpointPath := command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint known to be released, which the backup must extend")
 	isSealedOnly := command.Flags().Bool("sealed-only", false, "omit the transfers that the backup stored while sealing was stopped")
 	omittedIDs := command.Flags().UintSlice("omit-transfers", nil, "comma-separated `IDS` of unsealed transfers to omit, because they depend on a lost one")
-	fromSnapshot := command.Flags().Bool("from-snapshot", false, "read only a state snapshot and the later outcomes; after a restore, \"kalden restore-history\" attaches the rest")
+	fromSnapshot := command.Flags().Bool("from-snapshot", false, "start at a state snapshot; after a restore, \"kalden restore-history\" attaches the earlier outcomes")
+	readVerifiedSnapshots := addVerifiedSnapshotsFlag(command)
 	allowsUnattested, openBase := addUnattestedFlag(command), addBaseBackupFlag(command, openStore)
 	return func(location string) (options restore.VerifyOptions, err error) {
 		for _, transferID := range *omittedIDs {
@@ -152,6 +153,9 @@ func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(locati
 		}
 		options.ReportProgress, options.IsSealedOnly, options.AllowsUnattested = progress.showProgress, *isSealedOnly, *allowsUnattested
 		options.FromSnapshot = *fromSnapshot
+		if options.VerifiedSnapshots, err = readVerifiedSnapshots(); err != nil {
+			return options, err
+		}
 		if options.BaseStore, err = openBase(); err != nil {
 			return options, err
 		}
@@ -223,7 +227,7 @@ func printBackupReport(output io.Writer, report *restore.Report) {
 		formatTimestamp(report.CompleteTimestamp), report.TransferCount, report.AccountCount, report.RefusalCount, report.CancellationCount)
 	printUnsealedOutcomes(output, report.Status)
 	if report.FromSnapshotTimestamp != 0 {
-		fmt.Fprintf(output, "The records up to the state snapshot of %s were not read.\n", formatTimestamp(report.FromSnapshotTimestamp))
+		fmt.Fprintf(output, "The records up to the state snapshot of %s were read only to compute snapshots that were not yet verified.\n", formatTimestamp(report.FromSnapshotTimestamp))
 	}
 	if !report.IsAttested {
 		fmt.Fprintln(output, "No signature covers its refusals, cancellations and unsealed records, so a removal of some would go unnoticed.")

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/operations/devcluster"
 	"github.com/kalden/kalden/internal/operations/devcluster/devclustertest"
 	"github.com/kalden/kalden/internal/server/config"
@@ -39,11 +40,13 @@ func checkRestoreFromSnapshot(t *testing.T, location ...string) {
 	runKalden(t, append([]string{"backup", "run", "--once"}, location...)...)
 	report := runKaldenJSON(t, append([]string{"backup", "verify", "--from-snapshot", "--key", settings.EvidenceKeyFile}, location...)...)
 	require.Subset(t, report, map[string]any{"transfer_count": 602.0, "refusal_count": 4.0, "from_snapshot_timestamp": report["snapshot_timestamp"]})
+	require.NotEmpty(t, report["verified_snapshots"])
 	old.Stop()
 
 	directory := filepath.Join(t.TempDir(), "restored")
 	runKalden(t, slices.Concat([]string{
 		"restore", "--from-snapshot", "--allow-fork", "--root-key", settings.EvidenceRootKeyFile, "--directory", directory,
+		"--verified-snapshots", writeTemporaryFile(t, string(protocol.EncodeJSON(report))),
 		"--node=node-1,a," + old.Nodes[0].Address, "--gateway=gateway-1," + old.Gateways[0].Address,
 	}, location)...)
 	restored := devclustertest.Start(t, devcluster.Options{Directory: directory})

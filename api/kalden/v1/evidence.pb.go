@@ -1990,6 +1990,68 @@ func (x *ScanRequestsResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+type CountHistoryRecordsResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RecordCount uint64                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// The number of those records in the log, or 0 if the cluster was not restored from a snapshot.
+	SnapshotTreeSize uint64 `protobuf:"varint,2,opt,name=snapshot_tree_size,json=snapshotTreeSize,proto3" json:"snapshot_tree_size,omitempty"`
+	// Empty after the last page.
+	NextPageToken []byte `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountHistoryRecordsResponse) Reset() {
+	*x = CountHistoryRecordsResponse{}
+	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountHistoryRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountHistoryRecordsResponse) ProtoMessage() {}
+
+func (x *CountHistoryRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountHistoryRecordsResponse.ProtoReflect.Descriptor instead.
+func (*CountHistoryRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CountHistoryRecordsResponse) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *CountHistoryRecordsResponse) GetSnapshotTreeSize() uint64 {
+	if x != nil {
+		return x.SnapshotTreeSize
+	}
+	return 0
+}
+
+func (x *CountHistoryRecordsResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
 type ReadAuditRowsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The snapshot. Required.
@@ -2006,7 +2068,7 @@ type ReadAuditRowsRequest struct {
 
 func (x *ReadAuditRowsRequest) Reset() {
 	*x = ReadAuditRowsRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2080,7 @@ func (x *ReadAuditRowsRequest) String() string {
 func (*ReadAuditRowsRequest) ProtoMessage() {}
 
 func (x *ReadAuditRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[26]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2093,7 @@ func (x *ReadAuditRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditRowsRequest.ProtoReflect.Descriptor instead.
 func (*ReadAuditRowsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{26}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadAuditRowsRequest) GetTimestamp() uint64 {
@@ -2087,7 +2149,7 @@ type AuditEntrySelector struct {
 
 func (x *AuditEntrySelector) Reset() {
 	*x = AuditEntrySelector{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[27]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2161,7 @@ func (x *AuditEntrySelector) String() string {
 func (*AuditEntrySelector) ProtoMessage() {}
 
 func (x *AuditEntrySelector) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[27]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2174,7 @@ func (x *AuditEntrySelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntrySelector.ProtoReflect.Descriptor instead.
 func (*AuditEntrySelector) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{27}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditEntrySelector) GetAccountId() string {
@@ -2140,7 +2202,7 @@ type AuditCellKey struct {
 
 func (x *AuditCellKey) Reset() {
 	*x = AuditCellKey{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[28]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2214,7 @@ func (x *AuditCellKey) String() string {
 func (*AuditCellKey) ProtoMessage() {}
 
 func (x *AuditCellKey) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[28]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2227,7 @@ func (x *AuditCellKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditCellKey.ProtoReflect.Descriptor instead.
 func (*AuditCellKey) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{28}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditCellKey) GetRecordId() uint64 {
@@ -2195,7 +2257,7 @@ type ReadAuditRowsResponse struct {
 
 func (x *ReadAuditRowsResponse) Reset() {
 	*x = ReadAuditRowsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[29]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2269,7 @@ func (x *ReadAuditRowsResponse) String() string {
 func (*ReadAuditRowsResponse) ProtoMessage() {}
 
 func (x *ReadAuditRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[29]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2282,7 @@ func (x *ReadAuditRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditRowsResponse.ProtoReflect.Descriptor instead.
 func (*ReadAuditRowsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{29}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadAuditRowsResponse) GetAccounts() []*AuditAccount {
@@ -2263,7 +2325,7 @@ type ComputeChecksumsRequest struct {
 
 func (x *ComputeChecksumsRequest) Reset() {
 	*x = ComputeChecksumsRequest{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[30]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2337,7 @@ func (x *ComputeChecksumsRequest) String() string {
 func (*ComputeChecksumsRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[30]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2350,7 @@ func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{30}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ComputeChecksumsRequest) GetPageToken() []byte {
@@ -2316,7 +2378,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[31]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2390,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[31]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2403,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{31}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -2368,7 +2430,7 @@ type RangeChecksums struct {
 
 func (x *RangeChecksums) Reset() {
 	*x = RangeChecksums{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[32]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2442,7 @@ func (x *RangeChecksums) String() string {
 func (*RangeChecksums) ProtoMessage() {}
 
 func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[32]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2455,7 @@ func (x *RangeChecksums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeChecksums.ProtoReflect.Descriptor instead.
 func (*RangeChecksums) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{32}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RangeChecksums) GetRangeId() uint64 {
@@ -2422,7 +2484,7 @@ type ComputeChecksumsResponse struct {
 
 func (x *ComputeChecksumsResponse) Reset() {
 	*x = ComputeChecksumsResponse{}
-	mi := &file_kalden_v1_evidence_proto_msgTypes[33]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2496,7 @@ func (x *ComputeChecksumsResponse) String() string {
 func (*ComputeChecksumsResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_evidence_proto_msgTypes[33]
+	mi := &file_kalden_v1_evidence_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2509,7 @@ func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{33}
+	return file_kalden_v1_evidence_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ComputeChecksumsResponse) GetRanges() []*RangeChecksums {
@@ -2653,7 +2715,11 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\fR\x06reason\"s\n" +
 	"\x14ScanRequestsResponse\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.kalden.v1.AuditRequestR\brequests\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x8b\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x96\x01\n" +
+	"\x1bCountHistoryRecordsResponse\x12!\n" +
+	"\frecord_count\x18\x01 \x01(\x04R\vrecordCount\x12,\n" +
+	"\x12snapshot_tree_size\x18\x02 \x01(\x04R\x10snapshotTreeSize\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\"\x8b\x02\n" +
 	"\x14ReadAuditRowsRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12\x1f\n" +
@@ -2686,7 +2752,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\breplicas\x18\x02 \x03(\v2\x1a.kalden.v1.ReplicaChecksumR\breplicas\"u\n" +
 	"\x18ComputeChecksumsResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RangeChecksumsR\x06ranges\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xb1\f\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken2\xb0\r\n" +
 	"\bEvidence\x12e\n" +
 	"\rGetCheckpoint\x12\x1f.kalden.v1.GetCheckpointRequest\x1a\x1b.kalden.v1.SignedCheckpoint\"\x16\x82\xd3\xe4\x93\x02\x10\x12\x0e/v1/checkpoint\x12}\n" +
 	"\x13GetConsistencyProof\x12%.kalden.v1.GetConsistencyProofRequest\x1a\x1b.kalden.v1.ConsistencyProof\"\"\x82\xd3\xe4\x93\x02\x1c\x12\x1a/v1/checkpoint/consistency\x12s\n" +
@@ -2699,7 +2765,8 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\fScanAccounts\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanAccountsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/accounts\x12e\n" +
 	"\vScanEntries\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1e.kalden.v1.ScanEntriesResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/audit/entries\x12h\n" +
 	"\fScanRequests\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\"\x1a\x82\xd3\xe4\x93\x02\x14\x12\x12/v1/audit/requests\x12s\n" +
-	"\x11ScanRequestCopies\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/audit/request-copies\x12r\n" +
+	"\x11ScanRequestCopies\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1f.kalden.v1.ScanRequestsResponse\" \x82\xd3\xe4\x93\x02\x1a\x12\x18/v1/audit/request-copies\x12}\n" +
+	"\x13CountHistoryRecords\x12\x1b.kalden.v1.AuditScanRequest\x1a&.kalden.v1.CountHistoryRecordsResponse\"!\x82\xd3\xe4\x93\x02\x1b\x12\x19/v1/audit/history-records\x12r\n" +
 	"\rReadAuditRows\x12\x1f.kalden.v1.ReadAuditRowsRequest\x1a .kalden.v1.ReadAuditRowsResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/audit/rows:read\x12_\n" +
 	"\tScanCells\x12\x1b.kalden.v1.AuditScanRequest\x1a\x1c.kalden.v1.ScanCellsResponse\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/audit/cells\x12{\n" +
 	"\x10ComputeChecksums\x12\".kalden.v1.ComputeChecksumsRequest\x1a#.kalden.v1.ComputeChecksumsResponse\"\x1e\x82\xd3\xe4\x93\x02\x18:\x01*\"\x13/v1/audit/checksumsBH\n" +
@@ -2717,77 +2784,78 @@ func file_kalden_v1_evidence_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_evidence_proto_rawDescData
 }
 
-var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_kalden_v1_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_kalden_v1_evidence_proto_goTypes = []any{
-	(*GetCheckpointRequest)(nil),       // 0: kalden.v1.GetCheckpointRequest
-	(*SignedCheckpoint)(nil),           // 1: kalden.v1.SignedCheckpoint
-	(*GetConsistencyProofRequest)(nil), // 2: kalden.v1.GetConsistencyProofRequest
-	(*ConsistencyProof)(nil),           // 3: kalden.v1.ConsistencyProof
-	(*GetReceiptRequest)(nil),          // 4: kalden.v1.GetReceiptRequest
-	(*TransferReceipt)(nil),            // 5: kalden.v1.TransferReceipt
-	(*ListSealedRecordsRequest)(nil),   // 6: kalden.v1.ListSealedRecordsRequest
-	(*SealedRecord)(nil),               // 7: kalden.v1.SealedRecord
-	(*AdminAction)(nil),                // 8: kalden.v1.AdminAction
-	(*ListAdminActionsRequest)(nil),    // 9: kalden.v1.ListAdminActionsRequest
-	(*ListAdminActionsResponse)(nil),   // 10: kalden.v1.ListAdminActionsResponse
-	(*HoldChange)(nil),                 // 11: kalden.v1.HoldChange
-	(*ListSealedRecordsResponse)(nil),  // 12: kalden.v1.ListSealedRecordsResponse
-	(*GetSigningKeyRequest)(nil),       // 13: kalden.v1.GetSigningKeyRequest
-	(*SigningKey)(nil),                 // 14: kalden.v1.SigningKey
-	(*RevokeSigningKeyRequest)(nil),    // 15: kalden.v1.RevokeSigningKeyRequest
-	(*RevokeSigningKeyResponse)(nil),   // 16: kalden.v1.RevokeSigningKeyResponse
-	(*AuditScanRequest)(nil),           // 17: kalden.v1.AuditScanRequest
-	(*AuditAccount)(nil),               // 18: kalden.v1.AuditAccount
-	(*ScanAccountsResponse)(nil),       // 19: kalden.v1.ScanAccountsResponse
-	(*AuditEntry)(nil),                 // 20: kalden.v1.AuditEntry
-	(*ScanEntriesResponse)(nil),        // 21: kalden.v1.ScanEntriesResponse
-	(*AuditCell)(nil),                  // 22: kalden.v1.AuditCell
-	(*ScanCellsResponse)(nil),          // 23: kalden.v1.ScanCellsResponse
-	(*AuditRequest)(nil),               // 24: kalden.v1.AuditRequest
-	(*ScanRequestsResponse)(nil),       // 25: kalden.v1.ScanRequestsResponse
-	(*ReadAuditRowsRequest)(nil),       // 26: kalden.v1.ReadAuditRowsRequest
-	(*AuditEntrySelector)(nil),         // 27: kalden.v1.AuditEntrySelector
-	(*AuditCellKey)(nil),               // 28: kalden.v1.AuditCellKey
-	(*ReadAuditRowsResponse)(nil),      // 29: kalden.v1.ReadAuditRowsResponse
-	(*ComputeChecksumsRequest)(nil),    // 30: kalden.v1.ComputeChecksumsRequest
-	(*ReplicaChecksum)(nil),            // 31: kalden.v1.ReplicaChecksum
-	(*RangeChecksums)(nil),             // 32: kalden.v1.RangeChecksums
-	(*ComputeChecksumsResponse)(nil),   // 33: kalden.v1.ComputeChecksumsResponse
-	(*Posting)(nil),                    // 34: kalden.v1.Posting
-	(*OpenAccountRequest)(nil),         // 35: kalden.v1.OpenAccountRequest
-	(*CreateHoldRequest)(nil),          // 36: kalden.v1.CreateHoldRequest
-	(*UpdateAccountRequest)(nil),       // 37: kalden.v1.UpdateAccountRequest
-	(Account_Status)(0),                // 38: kalden.v1.Account.Status
-	(*Entry)(nil),                      // 39: kalden.v1.Entry
-	(Hold_State)(0),                    // 40: kalden.v1.Hold.State
-	(Outcome)(0),                       // 41: kalden.v1.Outcome
+	(*GetCheckpointRequest)(nil),        // 0: kalden.v1.GetCheckpointRequest
+	(*SignedCheckpoint)(nil),            // 1: kalden.v1.SignedCheckpoint
+	(*GetConsistencyProofRequest)(nil),  // 2: kalden.v1.GetConsistencyProofRequest
+	(*ConsistencyProof)(nil),            // 3: kalden.v1.ConsistencyProof
+	(*GetReceiptRequest)(nil),           // 4: kalden.v1.GetReceiptRequest
+	(*TransferReceipt)(nil),             // 5: kalden.v1.TransferReceipt
+	(*ListSealedRecordsRequest)(nil),    // 6: kalden.v1.ListSealedRecordsRequest
+	(*SealedRecord)(nil),                // 7: kalden.v1.SealedRecord
+	(*AdminAction)(nil),                 // 8: kalden.v1.AdminAction
+	(*ListAdminActionsRequest)(nil),     // 9: kalden.v1.ListAdminActionsRequest
+	(*ListAdminActionsResponse)(nil),    // 10: kalden.v1.ListAdminActionsResponse
+	(*HoldChange)(nil),                  // 11: kalden.v1.HoldChange
+	(*ListSealedRecordsResponse)(nil),   // 12: kalden.v1.ListSealedRecordsResponse
+	(*GetSigningKeyRequest)(nil),        // 13: kalden.v1.GetSigningKeyRequest
+	(*SigningKey)(nil),                  // 14: kalden.v1.SigningKey
+	(*RevokeSigningKeyRequest)(nil),     // 15: kalden.v1.RevokeSigningKeyRequest
+	(*RevokeSigningKeyResponse)(nil),    // 16: kalden.v1.RevokeSigningKeyResponse
+	(*AuditScanRequest)(nil),            // 17: kalden.v1.AuditScanRequest
+	(*AuditAccount)(nil),                // 18: kalden.v1.AuditAccount
+	(*ScanAccountsResponse)(nil),        // 19: kalden.v1.ScanAccountsResponse
+	(*AuditEntry)(nil),                  // 20: kalden.v1.AuditEntry
+	(*ScanEntriesResponse)(nil),         // 21: kalden.v1.ScanEntriesResponse
+	(*AuditCell)(nil),                   // 22: kalden.v1.AuditCell
+	(*ScanCellsResponse)(nil),           // 23: kalden.v1.ScanCellsResponse
+	(*AuditRequest)(nil),                // 24: kalden.v1.AuditRequest
+	(*ScanRequestsResponse)(nil),        // 25: kalden.v1.ScanRequestsResponse
+	(*CountHistoryRecordsResponse)(nil), // 26: kalden.v1.CountHistoryRecordsResponse
+	(*ReadAuditRowsRequest)(nil),        // 27: kalden.v1.ReadAuditRowsRequest
+	(*AuditEntrySelector)(nil),          // 28: kalden.v1.AuditEntrySelector
+	(*AuditCellKey)(nil),                // 29: kalden.v1.AuditCellKey
+	(*ReadAuditRowsResponse)(nil),       // 30: kalden.v1.ReadAuditRowsResponse
+	(*ComputeChecksumsRequest)(nil),     // 31: kalden.v1.ComputeChecksumsRequest
+	(*ReplicaChecksum)(nil),             // 32: kalden.v1.ReplicaChecksum
+	(*RangeChecksums)(nil),              // 33: kalden.v1.RangeChecksums
+	(*ComputeChecksumsResponse)(nil),    // 34: kalden.v1.ComputeChecksumsResponse
+	(*Posting)(nil),                     // 35: kalden.v1.Posting
+	(*OpenAccountRequest)(nil),          // 36: kalden.v1.OpenAccountRequest
+	(*CreateHoldRequest)(nil),           // 37: kalden.v1.CreateHoldRequest
+	(*UpdateAccountRequest)(nil),        // 38: kalden.v1.UpdateAccountRequest
+	(Account_Status)(0),                 // 39: kalden.v1.Account.Status
+	(*Entry)(nil),                       // 40: kalden.v1.Entry
+	(Hold_State)(0),                     // 41: kalden.v1.Hold.State
+	(Outcome)(0),                        // 42: kalden.v1.Outcome
 }
 var file_kalden_v1_evidence_proto_depIdxs = []int32{
-	34, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
-	35, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
-	36, // 2: kalden.v1.SealedRecord.hold:type_name -> kalden.v1.CreateHoldRequest
+	35, // 0: kalden.v1.SealedRecord.postings:type_name -> kalden.v1.Posting
+	36, // 1: kalden.v1.SealedRecord.account:type_name -> kalden.v1.OpenAccountRequest
+	37, // 2: kalden.v1.SealedRecord.hold:type_name -> kalden.v1.CreateHoldRequest
 	11, // 3: kalden.v1.SealedRecord.hold_change:type_name -> kalden.v1.HoldChange
-	37, // 4: kalden.v1.SealedRecord.update:type_name -> kalden.v1.UpdateAccountRequest
+	38, // 4: kalden.v1.SealedRecord.update:type_name -> kalden.v1.UpdateAccountRequest
 	8,  // 5: kalden.v1.SealedRecord.admin_action:type_name -> kalden.v1.AdminAction
 	8,  // 6: kalden.v1.ListAdminActionsResponse.actions:type_name -> kalden.v1.AdminAction
 	7,  // 7: kalden.v1.ListSealedRecordsResponse.records:type_name -> kalden.v1.SealedRecord
 	1,  // 8: kalden.v1.ListSealedRecordsResponse.checkpoint:type_name -> kalden.v1.SignedCheckpoint
-	38, // 9: kalden.v1.AuditAccount.status:type_name -> kalden.v1.Account.Status
+	39, // 9: kalden.v1.AuditAccount.status:type_name -> kalden.v1.Account.Status
 	18, // 10: kalden.v1.ScanAccountsResponse.accounts:type_name -> kalden.v1.AuditAccount
-	39, // 11: kalden.v1.AuditEntry.details:type_name -> kalden.v1.Entry
+	40, // 11: kalden.v1.AuditEntry.details:type_name -> kalden.v1.Entry
 	20, // 12: kalden.v1.ScanEntriesResponse.entries:type_name -> kalden.v1.AuditEntry
-	40, // 13: kalden.v1.AuditCell.state:type_name -> kalden.v1.Hold.State
+	41, // 13: kalden.v1.AuditCell.state:type_name -> kalden.v1.Hold.State
 	22, // 14: kalden.v1.ScanCellsResponse.cells:type_name -> kalden.v1.AuditCell
-	41, // 15: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
+	42, // 15: kalden.v1.AuditRequest.outcome:type_name -> kalden.v1.Outcome
 	24, // 16: kalden.v1.ScanRequestsResponse.requests:type_name -> kalden.v1.AuditRequest
-	27, // 17: kalden.v1.ReadAuditRowsRequest.entries:type_name -> kalden.v1.AuditEntrySelector
-	28, // 18: kalden.v1.ReadAuditRowsRequest.cells:type_name -> kalden.v1.AuditCellKey
+	28, // 17: kalden.v1.ReadAuditRowsRequest.entries:type_name -> kalden.v1.AuditEntrySelector
+	29, // 18: kalden.v1.ReadAuditRowsRequest.cells:type_name -> kalden.v1.AuditCellKey
 	18, // 19: kalden.v1.ReadAuditRowsResponse.accounts:type_name -> kalden.v1.AuditAccount
 	20, // 20: kalden.v1.ReadAuditRowsResponse.entries:type_name -> kalden.v1.AuditEntry
 	24, // 21: kalden.v1.ReadAuditRowsResponse.requests:type_name -> kalden.v1.AuditRequest
 	22, // 22: kalden.v1.ReadAuditRowsResponse.cells:type_name -> kalden.v1.AuditCell
-	31, // 23: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
-	32, // 24: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
+	32, // 23: kalden.v1.RangeChecksums.replicas:type_name -> kalden.v1.ReplicaChecksum
+	33, // 24: kalden.v1.ComputeChecksumsResponse.ranges:type_name -> kalden.v1.RangeChecksums
 	0,  // 25: kalden.v1.Evidence.GetCheckpoint:input_type -> kalden.v1.GetCheckpointRequest
 	2,  // 26: kalden.v1.Evidence.GetConsistencyProof:input_type -> kalden.v1.GetConsistencyProofRequest
 	4,  // 27: kalden.v1.Evidence.GetReceipt:input_type -> kalden.v1.GetReceiptRequest
@@ -2799,25 +2867,27 @@ var file_kalden_v1_evidence_proto_depIdxs = []int32{
 	17, // 33: kalden.v1.Evidence.ScanEntries:input_type -> kalden.v1.AuditScanRequest
 	17, // 34: kalden.v1.Evidence.ScanRequests:input_type -> kalden.v1.AuditScanRequest
 	17, // 35: kalden.v1.Evidence.ScanRequestCopies:input_type -> kalden.v1.AuditScanRequest
-	26, // 36: kalden.v1.Evidence.ReadAuditRows:input_type -> kalden.v1.ReadAuditRowsRequest
-	17, // 37: kalden.v1.Evidence.ScanCells:input_type -> kalden.v1.AuditScanRequest
-	30, // 38: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
-	1,  // 39: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
-	3,  // 40: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
-	5,  // 41: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
-	12, // 42: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
-	10, // 43: kalden.v1.Evidence.ListAdminActions:output_type -> kalden.v1.ListAdminActionsResponse
-	14, // 44: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
-	16, // 45: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
-	19, // 46: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
-	21, // 47: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
-	25, // 48: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
-	25, // 49: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
-	29, // 50: kalden.v1.Evidence.ReadAuditRows:output_type -> kalden.v1.ReadAuditRowsResponse
-	23, // 51: kalden.v1.Evidence.ScanCells:output_type -> kalden.v1.ScanCellsResponse
-	33, // 52: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
-	39, // [39:53] is the sub-list for method output_type
-	25, // [25:39] is the sub-list for method input_type
+	17, // 36: kalden.v1.Evidence.CountHistoryRecords:input_type -> kalden.v1.AuditScanRequest
+	27, // 37: kalden.v1.Evidence.ReadAuditRows:input_type -> kalden.v1.ReadAuditRowsRequest
+	17, // 38: kalden.v1.Evidence.ScanCells:input_type -> kalden.v1.AuditScanRequest
+	31, // 39: kalden.v1.Evidence.ComputeChecksums:input_type -> kalden.v1.ComputeChecksumsRequest
+	1,  // 40: kalden.v1.Evidence.GetCheckpoint:output_type -> kalden.v1.SignedCheckpoint
+	3,  // 41: kalden.v1.Evidence.GetConsistencyProof:output_type -> kalden.v1.ConsistencyProof
+	5,  // 42: kalden.v1.Evidence.GetReceipt:output_type -> kalden.v1.TransferReceipt
+	12, // 43: kalden.v1.Evidence.ListSealedRecords:output_type -> kalden.v1.ListSealedRecordsResponse
+	10, // 44: kalden.v1.Evidence.ListAdminActions:output_type -> kalden.v1.ListAdminActionsResponse
+	14, // 45: kalden.v1.Evidence.GetSigningKey:output_type -> kalden.v1.SigningKey
+	16, // 46: kalden.v1.Evidence.RevokeSigningKey:output_type -> kalden.v1.RevokeSigningKeyResponse
+	19, // 47: kalden.v1.Evidence.ScanAccounts:output_type -> kalden.v1.ScanAccountsResponse
+	21, // 48: kalden.v1.Evidence.ScanEntries:output_type -> kalden.v1.ScanEntriesResponse
+	25, // 49: kalden.v1.Evidence.ScanRequests:output_type -> kalden.v1.ScanRequestsResponse
+	25, // 50: kalden.v1.Evidence.ScanRequestCopies:output_type -> kalden.v1.ScanRequestsResponse
+	26, // 51: kalden.v1.Evidence.CountHistoryRecords:output_type -> kalden.v1.CountHistoryRecordsResponse
+	30, // 52: kalden.v1.Evidence.ReadAuditRows:output_type -> kalden.v1.ReadAuditRowsResponse
+	23, // 53: kalden.v1.Evidence.ScanCells:output_type -> kalden.v1.ScanCellsResponse
+	34, // 54: kalden.v1.Evidence.ComputeChecksums:output_type -> kalden.v1.ComputeChecksumsResponse
+	40, // [40:55] is the sub-list for method output_type
+	25, // [25:40] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2835,7 +2905,7 @@ func file_kalden_v1_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_evidence_proto_rawDesc), len(file_kalden_v1_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -448,6 +448,41 @@ func local_request_Evidence_ScanRequestCopies_0(ctx context.Context, marshaler r
 	return msg, metadata, err
 }
 
+var filter_Evidence_CountHistoryRecords_0 = &utilities.DoubleArray{Encoding: map[string]int{}, Base: []int(nil), Check: []int(nil)}
+
+func request_Evidence_CountHistoryRecords_0(ctx context.Context, marshaler runtime.Marshaler, client EvidenceClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq AuditScanRequest
+		metadata runtime.ServerMetadata
+	)
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Evidence_CountHistoryRecords_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if req.Body != nil {
+		_, _ = io.Copy(io.Discard, req.Body)
+	}
+	msg, err := client.CountHistoryRecords(ctx, &protoReq, grpc.Header(&metadata.HeaderMD), grpc.Trailer(&metadata.TrailerMD))
+	return msg, metadata, err
+}
+
+func local_request_Evidence_CountHistoryRecords_0(ctx context.Context, marshaler runtime.Marshaler, server EvidenceServer, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
+	var (
+		protoReq AuditScanRequest
+		metadata runtime.ServerMetadata
+	)
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_Evidence_CountHistoryRecords_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	msg, err := server.CountHistoryRecords(ctx, &protoReq)
+	return msg, metadata, err
+}
+
 func request_Evidence_ReadAuditRows_0(ctx context.Context, marshaler runtime.Marshaler, client EvidenceClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq ReadAuditRowsRequest
@@ -787,6 +822,26 @@ func RegisterEvidenceHandlerServer(ctx context.Context, mux *runtime.ServeMux, s
 		}
 		forward_Evidence_ScanRequestCopies_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodGet, pattern_Evidence_CountHistoryRecords_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		var stream runtime.ServerTransportStream
+		ctx = grpc.NewContextWithServerTransportStream(ctx, &stream)
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateIncomingContext(ctx, mux, req, "/kalden.v1.Evidence/CountHistoryRecords", runtime.WithHTTPPathPattern("/v1/audit/history-records"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := local_request_Evidence_CountHistoryRecords_0(annotatedContext, inboundMarshaler, server, req, pathParams)
+		md.HeaderMD, md.TrailerMD = metadata.Join(md.HeaderMD, stream.Header()), metadata.Join(md.TrailerMD, stream.Trailer())
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Evidence_CountHistoryRecords_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
 	mux.Handle(http.MethodPost, pattern_Evidence_ReadAuditRows_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
 		ctx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -1074,6 +1129,23 @@ func RegisterEvidenceHandlerClient(ctx context.Context, mux *runtime.ServeMux, c
 		}
 		forward_Evidence_ScanRequestCopies_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
 	})
+	mux.Handle(http.MethodGet, pattern_Evidence_CountHistoryRecords_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
+		ctx, cancel := context.WithCancel(req.Context())
+		defer cancel()
+		inboundMarshaler, outboundMarshaler := runtime.MarshalerForRequest(mux, req)
+		annotatedContext, err := runtime.AnnotateContext(ctx, mux, req, "/kalden.v1.Evidence/CountHistoryRecords", runtime.WithHTTPPathPattern("/v1/audit/history-records"))
+		if err != nil {
+			runtime.HTTPError(ctx, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		resp, md, err := request_Evidence_CountHistoryRecords_0(annotatedContext, inboundMarshaler, client, req, pathParams)
+		annotatedContext = runtime.NewServerMetadataContext(annotatedContext, md)
+		if err != nil {
+			runtime.HTTPError(annotatedContext, mux, outboundMarshaler, w, req, err)
+			return
+		}
+		forward_Evidence_CountHistoryRecords_0(annotatedContext, mux, outboundMarshaler, w, req, resp, mux.GetForwardResponseOptions()...)
+	})
 	mux.Handle(http.MethodPost, pattern_Evidence_ReadAuditRows_0, func(w http.ResponseWriter, req *http.Request, pathParams map[string]string) {
 		ctx, cancel := context.WithCancel(req.Context())
 		defer cancel()
@@ -1140,6 +1212,7 @@ var (
 	pattern_Evidence_ScanEntries_0         = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "audit", "entries"}, ""))
 	pattern_Evidence_ScanRequests_0        = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "audit", "requests"}, ""))
 	pattern_Evidence_ScanRequestCopies_0   = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "audit", "request-copies"}, ""))
+	pattern_Evidence_CountHistoryRecords_0 = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "audit", "history-records"}, ""))
 	pattern_Evidence_ReadAuditRows_0       = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "audit", "rows"}, "read"))
 	pattern_Evidence_ScanCells_0           = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "audit", "cells"}, ""))
 	pattern_Evidence_ComputeChecksums_0    = runtime.MustPattern(runtime.NewPattern(1, []int{2, 0, 2, 1, 2, 2}, []string{"v1", "audit", "checksums"}, ""))
@@ -1157,6 +1230,7 @@ var (
 	forward_Evidence_ScanEntries_0         = runtime.ForwardResponseMessage
 	forward_Evidence_ScanRequests_0        = runtime.ForwardResponseMessage
 	forward_Evidence_ScanRequestCopies_0   = runtime.ForwardResponseMessage
+	forward_Evidence_CountHistoryRecords_0 = runtime.ForwardResponseMessage
 	forward_Evidence_ReadAuditRows_0       = runtime.ForwardResponseMessage
 	forward_Evidence_ScanCells_0           = runtime.ForwardResponseMessage
 	forward_Evidence_ComputeChecksums_0    = runtime.ForwardResponseMessage

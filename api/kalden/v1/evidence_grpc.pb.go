@@ -30,6 +30,7 @@ const (
 	Evidence_ScanEntries_FullMethodName         = "/kalden.v1.Evidence/ScanEntries"
 	Evidence_ScanRequests_FullMethodName        = "/kalden.v1.Evidence/ScanRequests"
 	Evidence_ScanRequestCopies_FullMethodName   = "/kalden.v1.Evidence/ScanRequestCopies"
+	Evidence_CountHistoryRecords_FullMethodName = "/kalden.v1.Evidence/CountHistoryRecords"
 	Evidence_ReadAuditRows_FullMethodName       = "/kalden.v1.Evidence/ReadAuditRows"
 	Evidence_ScanCells_FullMethodName           = "/kalden.v1.Evidence/ScanCells"
 	Evidence_ComputeChecksums_FullMethodName    = "/kalden.v1.Evidence/ComputeChecksums"
@@ -66,6 +67,9 @@ type EvidenceClient interface {
 	ScanRequests(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error)
 	// Reads one page of the evidence table's copies of refusals and cancellations, at a sealed snapshot.
 	ScanRequestCopies(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*ScanRequestsResponse, error)
+	// Counts one page of the evidence table's records that precede the snapshot from which the cluster was restored.
+	// It has no parts. A gateway of an earlier release answers UNIMPLEMENTED.
+	CountHistoryRecords(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*CountHistoryRecordsResponse, error)
 	// Reads up to 1,024 rows of those tables by their keys, at a sealed snapshot.
 	ReadAuditRows(ctx context.Context, in *ReadAuditRowsRequest, opts ...grpc.CallOption) (*ReadAuditRowsResponse, error)
 	// Reads one page of the rows of holds and reversed transfers, each in its latest version.
@@ -192,6 +196,16 @@ func (c *evidenceClient) ScanRequestCopies(ctx context.Context, in *AuditScanReq
 	return out, nil
 }
 
+func (c *evidenceClient) CountHistoryRecords(ctx context.Context, in *AuditScanRequest, opts ...grpc.CallOption) (*CountHistoryRecordsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CountHistoryRecordsResponse)
+	err := c.cc.Invoke(ctx, Evidence_CountHistoryRecords_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *evidenceClient) ReadAuditRows(ctx context.Context, in *ReadAuditRowsRequest, opts ...grpc.CallOption) (*ReadAuditRowsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadAuditRowsResponse)
@@ -253,6 +267,9 @@ type EvidenceServer interface {
 	ScanRequests(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error)
 	// Reads one page of the evidence table's copies of refusals and cancellations, at a sealed snapshot.
 	ScanRequestCopies(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error)
+	// Counts one page of the evidence table's records that precede the snapshot from which the cluster was restored.
+	// It has no parts. A gateway of an earlier release answers UNIMPLEMENTED.
+	CountHistoryRecords(context.Context, *AuditScanRequest) (*CountHistoryRecordsResponse, error)
 	// Reads up to 1,024 rows of those tables by their keys, at a sealed snapshot.
 	ReadAuditRows(context.Context, *ReadAuditRowsRequest) (*ReadAuditRowsResponse, error)
 	// Reads one page of the rows of holds and reversed transfers, each in its latest version.
@@ -301,6 +318,9 @@ func (UnimplementedEvidenceServer) ScanRequests(context.Context, *AuditScanReque
 }
 func (UnimplementedEvidenceServer) ScanRequestCopies(context.Context, *AuditScanRequest) (*ScanRequestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanRequestCopies not implemented")
+}
+func (UnimplementedEvidenceServer) CountHistoryRecords(context.Context, *AuditScanRequest) (*CountHistoryRecordsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CountHistoryRecords not implemented")
 }
 func (UnimplementedEvidenceServer) ReadAuditRows(context.Context, *ReadAuditRowsRequest) (*ReadAuditRowsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadAuditRows not implemented")
@@ -530,6 +550,24 @@ func _Evidence_ScanRequestCopies_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Evidence_CountHistoryRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AuditScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EvidenceServer).CountHistoryRecords(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Evidence_CountHistoryRecords_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EvidenceServer).CountHistoryRecords(ctx, req.(*AuditScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Evidence_ReadAuditRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadAuditRowsRequest)
 	if err := dec(in); err != nil {
@@ -634,6 +672,10 @@ var Evidence_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ScanRequestCopies",
 			Handler:    _Evidence_ScanRequestCopies_Handler,
+		},
+		{
+			MethodName: "CountHistoryRecords",
+			Handler:    _Evidence_CountHistoryRecords_Handler,
 		},
 		{
 			MethodName: "ReadAuditRows",

@@ -40,6 +40,9 @@ func (s *Sealer) AttachHistory(task *eventloop.Task, request *kaldenv1.AttachHis
 	if snapshotTimestamp := s.head.Snapshot.Timestamp; err == nil {
 		task.RunBlocking(func() { page, err = decodeHistoryPage(request, snapshotTimestamp) })
 	}
+	if err == nil {
+		err = s.checkHistoryRecords(task, page.Rows, deadline)
+	}
 	if err != nil {
 		return nil, err
 	}

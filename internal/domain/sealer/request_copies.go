@@ -36,22 +36,28 @@ func (s *Sealer) ScanRequestCopies(task *eventloop.Task, request *kaldenv1.Audit
 	if err := s.CheckSealed(task, "timestamp", request.Timestamp, deadline); err != nil {
 		return page, err
 	}
-	firstTimestamp, err := s.readFirstTransferID(task, deadline)
-	if err != nil {
-		return page, err
-	}
-	count := uint64(max(1, request.SegmentCount))
-	length := (request.Timestamp - min(max(firstTimestamp, request.MinStartTimestamp), request.Timestamp)) / count
-	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: max(request.MinStartTimestamp, 1), Timestamp: request.Timestamp - (count-1-uint64(request.SegmentIndex))*length}
-	if request.SegmentIndex > 0 {
-		scan.MinTimestamp = scan.Timestamp - length + 1
-	}
-	if err := validateEvidenceToken(scan); err != nil || scan.MinTimestamp > scan.Timestamp {
+	scan, err := s.newSegmentScan(task, request, request.Timestamp, deadline)
+	if err != nil || scan.MinTimestamp > scan.Timestamp {
 		return page, err
 	}
 	return eventloop.Await(task, func(done func(txn.Page[txn.UncommittedRequest], error)) {
 		s.options.Transactions.GetBackgroundClient().ScanUncommitted(scan, deadline, done)
 	})
+}
+
+// newSegmentScan returns the scan of the request's segment of the start timestamps up to maxTimestamp. It may be empty.
+func (s *Sealer) newSegmentScan(task *eventloop.Task, request *kaldenv1.AuditScanRequest, maxTimestamp uint64, deadline time.Duration) (txn.Scan, error) {
+	firstTimestamp, err := s.readFirstTransferID(task, deadline)
+	if err != nil {
+		return txn.Scan{}, err
+	}
+	count := uint64(max(1, request.SegmentCount))
+	length := (maxTimestamp - min(max(firstTimestamp, request.MinStartTimestamp), maxTimestamp)) / count
+	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: max(request.MinStartTimestamp, 1), Timestamp: maxTimestamp - (count-1-uint64(request.SegmentIndex))*length}
+	if request.SegmentIndex > 0 {
+		scan.MinTimestamp = scan.Timestamp - length + 1
+	}
+	return scan, validateEvidenceToken(scan)
 }
 
 // readFirstTransferID returns the highest timestamp for an empty log.

@@ -62,6 +62,8 @@ type Report struct {
 	IndexRowCount uint64 `json:"index_row_count"`
 	// IndexError is why the index could not be read, as while it is being built.
 	IndexError string `json:"index_error,omitempty"`
+	// IsHistoryUnchecked reports that a gateway of an earlier release could not count the records before a restore from a snapshot.
+	IsHistoryUnchecked bool `json:"is_history_unchecked,omitempty"`
 	// Totals holds the sum of the balances in each currency, in decimal.
 	Totals       map[string]string `json:"totals"`
 	RangeCount   int               `json:"range_count"`
@@ -155,8 +157,10 @@ func (a *auditor) compareEverything(ctx context.Context, report *Report) error {
 			if errors.Is(err, errSealedRecordLost) {
 				report.addProblem("%v", err)
 				return nil
+			} else if err != nil {
+				return err
 			}
-			return err
+			return a.countHistoryRecords(ctx, report)
 		}
 		_, err := a.compareReplicas(ctx, nil, math.MaxInt, &replicas)
 		return err

@@ -16,4 +16,5 @@
 //     (snapshot_keys.go).
 //  8. History. Only the records that the snapshot's tree has, and as many refusals and cancellations as it counts, are attached to
 //     that cluster, and only after their whole interval is verified (history.go).
+//  9. State. A snapshot is used only if this restore or an earlier verification has computed it from the log (snapshot_trust.go).
 package restore

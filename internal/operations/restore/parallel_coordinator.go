@@ -129,6 +129,9 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 	if options.StartTime, err = backup.checkStartTime(options.StartTime, options.GetWallTime()); err != nil {
 		return err
 	}
+	if err := backup.checkSelectedSnapshots(ctx); err != nil {
+		return err
+	}
 	if err := backup.alignExport(ctx); err != nil {
 		return err
 	}

@@ -143,6 +143,9 @@ func buildCluster(ctx context.Context, backup *source, options Options, target T
 	if options.StartTime, err = backup.checkStartTime(options.StartTime, options.GetWallTime()); err != nil {
 		return err
 	}
+	if err := backup.checkSelectedSnapshots(ctx); err != nil {
+		return err
+	}
 	if err := backup.prepareExport(ctx); err != nil {
 		return err
 	}

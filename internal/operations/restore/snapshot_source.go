@@ -16,11 +16,13 @@ import (
 	"github.com/kalden/kalden/internal/operations/statesnapshot"
 )
 
-// SnapshotOptions makes a restore or a verification start at a state snapshot, and read only the later outcomes.
+// SnapshotOptions makes a restore or a verification start at a state snapshot, and replay only the later outcomes.
 type SnapshotOptions struct {
 	FromSnapshot bool
 	// MinSnapshotAge selects the newest snapshot that is this much older than the recovery point. If none is, the newest is taken.
 	MinSnapshotAge time.Duration
+	// VerifiedSnapshots is that of an earlier Report. Every other snapshot up to the selected one is first computed from the log.
+	VerifiedSnapshots []string
 	// BaseStore is required for a partial backup, and implies FromSnapshot. It is the backup that has the snapshot at which that one begins.
 	BaseStore objectstore.Store
 }
@@ -39,6 +41,7 @@ func (s *source) openSnapshots() (*statesnapshot.Backup, []byte, error) {
 		}
 		s.export.Store = overlayStore{s.export.Store, owner.export}
 	}
+	s.snapshotOwner = owner
 	snapshots := &statesnapshot.Backup{Store: owner.Store, Export: s.export, RootKey: s.RootKey, TemporaryDirectory: s.workDirectory}
 	return snapshots, owner.manifest.Snapshots, nil
 }

@@ -40,6 +40,8 @@ func TestRestoreFromASnapshotRefusesTheDamageThatItsVerificationReports(t *testi
 	old.AddTransfers(300)
 	store := old.WriteBackup(t)
 	writeSnapshots(t, old, store)
+	verified, err := restore.Verify(t.Context(), old.NewVerifyOptions(store), t.TempDir())
+	require.NoError(t, err)
 	var unreadPaths []string
 	for _, path := range backuptest.ListFiles(t, store) {
 		original, err := store.ReadFile(path)
@@ -50,6 +52,7 @@ func TestRestoreFromASnapshotRefusesTheDamageThatItsVerificationReports(t *testi
 		backuptest.FlipBit(t, store, path, len(original)/2)
 		options := old.NewRestoreOptions(t, store)
 		options.FromSnapshot, options.AllowsFork, options.Topology.Nodes = true, true, options.Topology.Nodes[:1]
+		options.VerifiedSnapshots = verified.VerifiedSnapshots
 		_, verifyErr := restore.Verify(t.Context(), options.VerifyOptions, t.TempDir())
 		_, restoreErr := backuptest.RunRestore(t.Context(), options)
 		require.Equal(t, verifyErr == nil, restoreErr == nil, "path=%s: %v, %v", path, verifyErr, restoreErr)

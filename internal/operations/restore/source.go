@@ -57,6 +57,8 @@ type Report struct {
 	StartTimestamp uint64 `json:"start_timestamp,string,omitempty"`
 	// FromSnapshotTimestamp is the cutoff of the state snapshot at which the reading began, or zero.
 	FromSnapshotTimestamp uint64 `json:"from_snapshot_timestamp,string,omitempty"`
+	// VerifiedSnapshots has the hashes of the state snapshots that follow from the log.
+	VerifiedSnapshots []string `json:"verified_snapshots,omitempty"`
 }
 
 // source is one state of a backup.
@@ -83,6 +85,8 @@ type source struct {
 	snapshot  *statesnapshot.Snapshot
 	catalog   statesnapshot.Catalog
 	snapshots *statesnapshot.Backup
+	// snapshotOwner is the backup that stores them: this one, or its base.
+	snapshotOwner *source
 	// callers holds the identities of the replayed transfers.
 	callers map[string]bool
 	// comparesRemoteTiles makes downloadExport check the stored hash tiles, which only a parallel restore needs.
@@ -101,7 +105,10 @@ func Verify(ctx context.Context, options VerifyOptions, workDirectory string) (*
 	if err != nil {
 		return nil, err
 	}
-	backup.comparesRemoteTiles = true
+	backup.comparesRemoteTiles, backup.report.VerifiedSnapshots = true, backup.listVerifiedHashes(catalog)
+	if err := backup.checkSelectedSnapshots(ctx); err != nil {
+		return nil, err
+	}
 	if err = backup.prepareExport(ctx); err == nil {
 		var requestsErr error
 		err = backup.verifyWithProgress(ctx, verifier.Options{

@@ -3,8 +3,11 @@ package statesnapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/kalden/kalden/evidence"
@@ -84,8 +87,8 @@ func (b *Backup) CheckFiles(ctx context.Context, entries []Entry) error {
 }
 
 // RecomputeSnapshots builds the snapshots of entries from the first record, in temporary files. It thus
-// finds what a signature cannot: a false one from a holder of the role backup.
-func (b *Backup) RecomputeSnapshots(ctx context.Context, manifest *backupformat.Manifest, entries []Entry, reportProgress func(recordCount uint64)) error {
+// finds what a signature cannot: a false one from a holder of the role backup. It reads those with verifiedHashes instead.
+func (b *Backup) RecomputeSnapshots(ctx context.Context, manifest *backupformat.Manifest, entries []Entry, reportProgress func(recordCount uint64), verifiedHashes ...string) error {
 	directory, err := os.MkdirTemp(b.TemporaryDirectory, "kalden-snapshots-")
 	if err != nil {
 		return fmt.Errorf("create temporary directory: %w", err)
@@ -94,7 +97,15 @@ func (b *Backup) RecomputeSnapshots(ctx context.Context, manifest *backupformat.
 	local := *b
 	local.Store = localSnapshotStore{tiles.Directory(directory), b.Store}
 	previous := local.NewEmptySnapshot()
-	for _, entry := range entries {
+	for index, entry := range entries {
+		if slices.Contains(verifiedHashes, entry.Hash) {
+			continue
+		}
+		if index > 0 && previous.CutoffTimestamp != entries[index-1].CutoffTimestamp {
+			if previous, err = local.OpenSnapshot(ctx, entries[index-1]); err != nil {
+				return err
+			}
+		}
 		reportProgress(previous.Tree.Size)
 		current, err := previous.RebuildUntil(ctx, manifest, entry)
 		if err == nil {
@@ -107,7 +118,7 @@ func (b *Backup) RecomputeSnapshots(ctx context.Context, manifest *backupformat.
 	return nil
 }
 
-// localSnapshotStore has its own files of snapshots, and reads all others from backup.
+// localSnapshotStore writes the files of snapshots to its own directory, and reads those that it lacks from backup.
 type localSnapshotStore struct {
 	tiles.Directory
 	backup tiles.Store
@@ -115,7 +126,9 @@ type localSnapshotStore struct {
 
 func (s localSnapshotStore) ReadFile(path string) ([]byte, error) {
 	if strings.HasPrefix(path, PathPrefix) {
-		return s.Directory.ReadFile(path)
+		if content, err := s.Directory.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+			return content, err
+		}
 	}
 	return s.backup.ReadFile(path)
 }

@@ -82,6 +82,7 @@ func TestRestoreFromASnapshotSurvivesAKillOfAllProcessesAtEachStep(t *testing.T)
 		return nil, errCommandKilled
 	}))
 	require.Greater(t, len(killCounts), 12)
+	require.Zero(t, c.countHistoryRecords())
 
 	c.unavailableCount = 0
 	c.checkAnswers()

@@ -47,6 +47,18 @@ func (s *evidenceService) ScanRequestCopies(ctx context.Context, request *kalden
 	return s.buildRequestPage(ctx, page.Items, request.Timestamp, nextPageToken)
 }
 
+func (s *evidenceService) CountHistoryRecords(ctx context.Context, request *kaldenv1.AuditScanRequest) (*kaldenv1.CountHistoryRecordsResponse, error) {
+	if err := validateSegment(request); err != nil {
+		return nil, err
+	}
+	if request.PartCount > 1 || request.MinStartTimestamp != 0 {
+		return nil, status.Errorf(codes.InvalidArgument, "part_count=%d and min_start_timestamp=%d do not apply to CountHistoryRecords", request.PartCount, request.MinStartTimestamp)
+	}
+	return runBulkTask(ctx, s.Server, pageCost, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.CountHistoryRecordsResponse, error) {
+		return s.core.Sealer.CountHistoryRecords(task, request, deadline)
+	})
+}
+
 // buildRequestPage keeps the rows that were final by timestamp, and that have a record or a copy to be compared with.
 func (s *evidenceService) buildRequestPage(ctx context.Context, rows []txn.UncommittedRequest, timestamp uint64, nextPageToken []byte) (*kaldenv1.ScanRequestsResponse, error) {
 	uncommittedFrom, err := runEvidenceTask(ctx, s.Server, s.core.Sealer.ReadUncommittedFrom)

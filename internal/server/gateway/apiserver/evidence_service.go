@@ -39,6 +39,7 @@ var evidenceRoles = map[string]config.Role{
 	kaldenv1.Evidence_ScanCells_FullMethodName:           config.RoleAudit,
 	kaldenv1.Evidence_ScanEntries_FullMethodName:         config.RoleAudit,
 	kaldenv1.Evidence_ScanRequests_FullMethodName:        config.RoleAudit,
+	kaldenv1.Evidence_CountHistoryRecords_FullMethodName: config.RoleAudit,
 	kaldenv1.Evidence_ScanRequestCopies_FullMethodName:   config.RoleAudit,
 	kaldenv1.Evidence_ReadAuditRows_FullMethodName:       config.RoleAudit,
 	kaldenv1.Evidence_ComputeChecksums_FullMethodName:    config.RoleAudit,

@@ -1,0 +1,28 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// countHistoryRecords finds the records that `kalden restore-history` has stored, and that the log does not name. scanLog reads all others.
+func (a *auditor) countHistoryRecords(ctx context.Context, report *Report) error {
+	var storedCount, expectedCount uint64
+	err := readSegments(ctx, a, a.listWholeScans(), a.Client.CountHistoryRecords, func(ctx context.Context, _ int, page *kaldenv1.CountHistoryRecordsResponse) error {
+		return a.visitPage(ctx, int(page.RecordCount), func() { storedCount, expectedCount = storedCount+page.RecordCount, page.SnapshotTreeSize })
+	})
+	switch {
+	case status.Code(err) == codes.Unimplemented:
+		report.IsHistoryUnchecked = true
+	case err != nil:
+		return fmt.Errorf("count the records of the history: %w", err)
+	case storedCount != expectedCount:
+		report.addProblem("the evidence table has %d records up to the snapshot from which the cluster was restored, but the log has %d", storedCount, expectedCount)
+	}
+	return nil
+}
