@@ -100,7 +100,7 @@ func newRestoreCommand() *cobra.Command {
 		options := restore.Options{
 			AllowsFork: *allowsFork, IsMoved: *isMoved, AssumesStopped: *assumesStopped, AcceptedLossID: *acceptedLossID, StartTime: *startTime, MemoryBytes: memoryBytes,
 			IsParallel: *isParallel, KeepsPlan: *keepsPlan, RootKeyPath: *rootKeyPath, AcceptedIdentitiesID: *acceptedIdentitiesID, Logger: newRestoreLogger(),
-			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
+			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(), HistoryKey: evidence.GenerateKey(),
 		}
 		if options.EndorsedTimestamps, err = parseEndorsements(*endorsements); err != nil {
 			return err
@@ -137,8 +137,8 @@ func newRestoreCommand() *cobra.Command {
 			summary.printText(output)
 			fmt.Fprintln(output, "Give each client its new credential from the directory clients, and start a backup to a new location.")
 			if report.FromSnapshotTimestamp != 0 {
-				fmt.Fprintf(output, "The cluster lacks the history up to %s. Once it runs, attach that with `kalden restore-history`, and keep the backup until then.\n",
-					formatTimestamp(report.FromSnapshotTimestamp))
+				fmt.Fprintf(output, "The cluster lacks the history up to %s. Once it runs, attach that with `kalden restore-history`, and keep the backup and %s until then.\n",
+					formatTimestamp(report.FromSnapshotTimestamp), layout.GetHistoryKeyFile())
 			}
 		})
 	}

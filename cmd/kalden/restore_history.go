@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +12,8 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/operations/restore"
 )
 
@@ -26,7 +30,7 @@ func newRestoreHistoryCommand() *cobra.Command {
 		Use:   "restore-history LOCATION",
 		Short: "Attach the history to a cluster that was restored from a snapshot",
 		Long: "Replay the records that `kalden restore --from-snapshot` has omitted, newest first, and attach them to the running cluster.\n" +
-			"LOCATION is the backup that has the snapshot. After any interruption, repeat the command to resume. It needs the role admin.",
+			"LOCATION is the backup that has the snapshot. After any interruption, repeat the command to resume. It needs the role admin, and the restore's history key.",
 		Example: "  kalden restore-history /mnt/backup --temporary-directory /mnt/scratch",
 		Args:    cobra.ExactArgs(1),
 	})
@@ -37,6 +41,14 @@ func newRestoreHistoryCommand() *cobra.Command {
 	command.Flags().IntVar(&options.ShardIndex, "shard-index", 0, "which of those commands this is, from 0")
 	rateMiB := command.Flags().Int("mib-per-second", 64, "highest rate at which rows are sent; the cluster takes fewer if transfers slow down")
 	command.Flags().StringVar(&options.TemporaryDirectory, "temporary-directory", os.TempDir(), "`DIR` for the rows of the current intervals, about 400 bytes per record")
+	historyKeyPath := command.Flags().String("history-key", "", "`FILE` of the key from the restore (default: operator/history.key of the directory that has the cluster file)")
+	options.ReadHistoryKey = func() (ed25519.PrivateKey, error) {
+		layout, err := provision.GetLayoutOfClusterFile(command.Flag("cluster").Value.String())
+		if err != nil {
+			return nil, err
+		}
+		return evidence.ReadPrivateKey(cmp.Or(*historyKeyPath, layout.GetHistoryKeyFile()))
+	}
 	return newClientCommand(command, func(command *cobra.Command, args []string, cluster *client.Client) (err error) {
 		if options.MemoryBytes, err = applyMemoryLimit(); err != nil {
 			return err

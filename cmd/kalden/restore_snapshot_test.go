@@ -64,6 +64,7 @@ func checkRestoreFromSnapshot(t *testing.T, location ...string) {
 	require.Contains(t, runKalden(t, "evidence", "actions"), "PublishState")
 
 	requireKaldenFailure(t, "restore-history", "trial-balance", "--allow-stale", "--timeout=1s")
+	requireKaldenFailure(t, "belongs to another restore", append([]string{"restore-history", "--history-key", settings.EvidenceRootKeyFile}, location...)...)
 	progress := runKaldenJSON(t, append([]string{"restore-history", "--temporary-directory", t.TempDir()}, location...)...)
 	require.Equal(t, progress["record_count"], progress["attached_record_count"])
 	waitUntil(t, "the attachment is recorded", func() bool { return strings.Contains(runKalden(t, "evidence", "actions"), "ConfirmHistory") })

@@ -127,7 +127,9 @@ type GetHistoryResponse struct {
 	// What the restore has verified of its backup. Opaque.
 	Origin []byte `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The number of evidence tails among which the history is divided.
-	TailCount     uint32 `protobuf:"varint,3,opt,name=tail_count,json=tailCount,proto3" json:"tail_count,omitempty"`
+	TailCount uint32 `protobuf:"varint,3,opt,name=tail_count,json=tailCount,proto3" json:"tail_count,omitempty"`
+	// The public key that signs the pages. Empty if an earlier release has restored the cluster.
+	HistoryKey    []byte `protobuf:"bytes,4,opt,name=history_key,json=historyKey,proto3" json:"history_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *GetHistoryResponse) GetTailCount() uint32 {
 	return 0
 }
 
+func (x *GetHistoryResponse) GetHistoryKey() []byte {
+	if x != nil {
+		return x.HistoryKey
+	}
+	return nil
+}
+
 type AttachHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The interval excludes `low_timestamp` and includes `high_timestamp`, which is at most the snapshot's cutoff.
@@ -194,7 +203,9 @@ type AttachHistoryRequest struct {
 	// Pairs of a length-prefixed key and value, in ascending order.
 	Rows []byte `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
 	// Stores nothing, and only looks for a range that lacks the interval.
-	IsProbe       bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	IsProbe bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	// The history key's signature of the page. Required if the cluster has such a key, except in a probe.
+	Signature     []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +280,13 @@ func (x *AttachHistoryRequest) GetIsProbe() bool {
 		return x.IsProbe
 	}
 	return false
+}
+
+func (x *AttachHistoryRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 type AttachHistoryResponse struct {
@@ -387,19 +405,22 @@ const file_kalden_v1_history_proto_rawDesc = "" +
 	"\x12snapshot_timestamp\x18\x01 \x01(\x04R\x11snapshotTimestamp\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x122\n" +
 	"\x15attached_record_count\x18\x03 \x01(\x04R\x13attachedRecordCount\"\x13\n" +
-	"\x11GetHistoryRequest\"}\n" +
+	"\x11GetHistoryRequest\"\x9e\x01\n" +
 	"\x12GetHistoryResponse\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.kalden.v1.HistoryStatusR\x06status\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x1d\n" +
 	"\n" +
-	"tail_count\x18\x03 \x01(\rR\ttailCount\"\xc7\x01\n" +
+	"tail_count\x18\x03 \x01(\rR\ttailCount\x12\x1f\n" +
+	"\vhistory_key\x18\x04 \x01(\fR\n" +
+	"historyKey\"\xe5\x01\n" +
 	"\x14AttachHistoryRequest\x12#\n" +
 	"\rlow_timestamp\x18\x01 \x01(\x04R\flowTimestamp\x12%\n" +
 	"\x0ehigh_timestamp\x18\x02 \x01(\x04R\rhighTimestamp\x12\x1b\n" +
 	"\tstart_key\x18\x03 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12\x12\n" +
 	"\x04rows\x18\x05 \x01(\fR\x04rows\x12\x19\n" +
-	"\bis_probe\x18\x06 \x01(\bR\aisProbe\"Q\n" +
+	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12\x1c\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"Q\n" +
 	"\x15AttachHistoryResponse\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12\x1d\n" +
 	"\n" +

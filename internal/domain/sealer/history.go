@@ -2,6 +2,7 @@ package sealer
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type History struct {
 	// Origin is that of kaldenv1.GetHistoryResponse, and BackupBase that of kaldenv1.PrepareBackupResponse.
 	Origin     json.RawMessage `json:"origin"`
 	BackupBase json.RawMessage `json:"backup_base"`
+	// PublicKey verifies the pages of AttachHistory. It is empty if an earlier release has restored the cluster.
+	PublicKey ed25519.PublicKey `json:"public_key,omitempty"`
 	// Attached is ascending, and no two of its elements overlap or touch.
 	Attached []indexSpan `json:"attached"`
 

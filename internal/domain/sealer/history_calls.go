@@ -27,7 +27,7 @@ func (s *Sealer) readRestoredHistory(task *eventloop.Task, deadline time.Duratio
 // GetHistory describes the history that the restore has omitted.
 func (s *Sealer) GetHistory(task *eventloop.Task, _ *kaldenv1.GetHistoryRequest, deadline time.Duration) (*kaldenv1.GetHistoryResponse, error) {
 	current, err := s.readRestoredHistory(task, deadline)
-	return &kaldenv1.GetHistoryResponse{Status: current.GetStatus(), Origin: current.Origin, TailCount: uint32(s.head.TailCount)}, err
+	return &kaldenv1.GetHistoryResponse{Status: current.GetStatus(), Origin: current.Origin, TailCount: uint32(s.head.TailCount), HistoryKey: current.PublicKey}, err
 }
 
 // AttachHistory stores a prefix of a page, as background work.
@@ -39,6 +39,9 @@ func (s *Sealer) AttachHistory(task *eventloop.Task, request *kaldenv1.AttachHis
 	var page txn.HistoryPage
 	if snapshotTimestamp := s.head.Snapshot.Timestamp; err == nil {
 		task.RunBlocking(func() { page, err = decodeHistoryPage(request, snapshotTimestamp) })
+	}
+	if err == nil && !request.IsProbe {
+		err = s.checkPageSignature(task, request, deadline)
 	}
 	if err == nil {
 		err = s.checkHistoryRecords(task, page.Rows, deadline)

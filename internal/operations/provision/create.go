@@ -50,6 +50,8 @@ type Content struct {
 	Identities []byte
 	// Callers are the identities that the ledger's records name.
 	Callers []string
+	// HistoryKey, if not nil, is stored in GetHistoryKeyFile.
+	HistoryKey ed25519.PrivateKey
 	// WriteStore initializes the data directory of one node. It is called concurrently.
 	WriteStore func(dataDirectory string, manifest multiraft.Manifest) error
 }
@@ -77,6 +79,11 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 	directory := &Directory{Layout: l, topology: topology, rootKey: content.RootKey}
 	if err := directory.createOperatorFiles(); err != nil {
 		return err
+	}
+	if content.HistoryKey != nil {
+		if err := durable.WriteFile(l.GetHistoryKeyFile(), evidence.EncodePrivateKey(content.HistoryKey), config.SecretMode); err != nil {
+			return err
+		}
 	}
 	err = forEachMember(topology.Nodes, func(index int, member Member) error {
 		if err := directory.createNode(member); err != nil {

@@ -25,9 +25,10 @@ const (
 
 // Files that only the operator directory has.
 const (
-	topologyFile = "topology.json"
-	rootKeyFile  = "evidence-root.key"
-	lockFile     = "lock"
+	topologyFile   = "topology.json"
+	rootKeyFile    = "evidence-root.key"
+	lockFile       = "lock"
+	historyKeyFile = "history.key"
 )
 
 // Files of processes and clients. A .pem file holds a certificate and its private key.
@@ -65,6 +66,19 @@ func (l Layout) GetClusterFile(name string) string {
 
 // GetRootKeyFile returns the file of the evidence root key.
 func (l Layout) GetRootKeyFile() string { return l.getOperatorFile(rootKeyFile) }
+
+// GetHistoryKeyFile returns the file of the key that attaches the history, which only a restore from a snapshot writes.
+func (l Layout) GetHistoryKeyFile() string { return l.getOperatorFile(historyKeyFile) }
+
+// GetLayoutOfClusterFile returns the directory of which path is a GetClusterFile, or the cluster file of `kalden dev`.
+func GetLayoutOfClusterFile(path string) (Layout, error) {
+	path, err := filepath.Abs(path)
+	directory := filepath.Dir(path)
+	if parent := filepath.Dir(directory); filepath.Base(parent) == clientsDirectory {
+		directory = filepath.Dir(parent)
+	}
+	return Layout(directory), err
+}
 
 func (l Layout) getOperatorFile(name string) string {
 	return filepath.Join(string(l), operatorDirectory, name)

@@ -144,6 +144,7 @@ func writeCluster(options Options, layout provision.Layout, topology provision.T
 		SplitKeys:  content.SplitKeys,
 		Identities: content.Identities,
 		Callers:    content.Callers,
+		HistoryKey: content.HistoryKey,
 		WriteStore: func(dataDirectory string, manifest multiraft.Manifest) error {
 			defer func() { reportProgress(storeCount.Add(1)) }()
 			return content.WriteStore(vfs.Default, dataDirectory, manifest)

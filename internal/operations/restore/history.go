@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type HistoryOptions struct {
 	// Only Store, RootKey, AllowsUnattested and ReportProgress apply.
 	VerifyOptions
 	Service kaldenv1.HistoryClient
+	// ReadHistoryKey returns Options.HistoryKey. It is called only if the cluster has one.
+	ReadHistoryKey func() (ed25519.PrivateKey, error)
 	// TemporaryDirectory receives the rows of WorkerCount intervals.
 	TemporaryDirectory string
 	WorkerCount        int
@@ -86,6 +89,9 @@ type historyAttacher struct {
 func AttachHistory(ctx context.Context, options HistoryOptions) (_ *kaldenv1.HistoryStatus, err error) {
 	a := &historyAttacher{HistoryOptions: options, sender: newHistorySender(&options), damage: historyDamage{lostBoundaries: map[int]bool{}}}
 	described, err := callWithRetries(ctx, a.sender, a.Service.GetHistory, &kaldenv1.GetHistoryRequest{})
+	if err == nil {
+		err = a.sender.loadHistoryKey(described.HistoryKey)
+	}
 	if err == nil {
 		a.tailCount, err = int(described.TailCount), a.openBackup(described.Origin)
 	}

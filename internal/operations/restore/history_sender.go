@@ -3,6 +3,9 @@ package restore
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -34,10 +37,26 @@ var historyTables = []keyspace.Table{keyspace.TableEvidence, keyspace.TableJourn
 type historySender struct {
 	options *HistoryOptions
 	limiter *rate.Limiter
+	// historyKey is nil if the cluster has none.
+	historyKey ed25519.PrivateKey
 }
 
 func newHistorySender(options *HistoryOptions) *historySender {
-	return &historySender{options, rate.NewLimiter(rate.Limit(options.BytesPerSecond), historyPageBytes)}
+	return &historySender{options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), historyPageBytes)}
+}
+
+// loadHistoryKey takes kaldenv1.GetHistoryResponse.HistoryKey.
+func (s *historySender) loadHistoryKey(publicKey ed25519.PublicKey) (err error) {
+	if len(publicKey) == 0 {
+		return nil
+	}
+	if s.historyKey, err = s.options.ReadHistoryKey(); err == nil && !publicKey.Equal(s.historyKey.Public()) {
+		err = errors.New("the key belongs to another restore")
+	}
+	if err != nil {
+		return fmt.Errorf("give --history-key the file operator/history.key that `kalden restore` has written for this cluster: %w", err)
+	}
+	return nil
 }
 
 // callWithRetries repeats call while the cluster is unavailable or overloaded.
@@ -103,6 +122,9 @@ func (s *historySender) sendRows(ctx context.Context, interval mvcc.HistoryInter
 			}
 			return true
 		})
+		if s.historyKey != nil {
+			request.Signature = sealer.SignHistoryPage(s.historyKey, request)
+		}
 		return request
 	})
 	return err

@@ -157,7 +157,7 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 	}
 	p.MinStartTimestamp = options.computeStartTimestamp(backup)
 	err = layout.CreateWithContent(p.Topology, provision.Content{
-		RootKey: options.RootPrivateKey, Seed: p.PlacementSeed, Identities: p.Manifest.Identities,
+		RootKey: options.RootPrivateKey, Seed: p.PlacementSeed, Identities: p.Manifest.Identities, HistoryKey: options.getHistoryKey(backup),
 		WriteStore: func(string, multiraft.Manifest) error { return nil },
 	})
 	encoded := protocol.EncodeJSON(p)

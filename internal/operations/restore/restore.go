@@ -64,6 +64,8 @@ type Options struct {
 	GetWallTime func() time.Time
 	// CheckpointKey is a new key, which signs one checkpoint if the backup has none at its recovery point.
 	CheckpointKey ed25519.PrivateKey
+	// HistoryKey is a new key, without which no history can be attached after a restore from a snapshot. If it is nil, the role admin suffices.
+	HistoryKey ed25519.PrivateKey
 }
 
 // Target receives a restored cluster.
@@ -90,6 +92,8 @@ type Content struct {
 	Identities []byte
 	// Callers lists the identities that have posted a transfer.
 	Callers []string
+	// HistoryKey is that of Options, or nil if the cluster has its history.
+	HistoryKey ed25519.PrivateKey
 }
 
 // CreateCluster verifies a backup and creates a new cluster that continues its ledger.
@@ -182,6 +186,7 @@ func buildCluster(ctx context.Context, backup *source, options Options, target T
 	keys := keyIndexBuilder{backup.snapshot, newStagedKeySource(staged), backup.report.StartTimestamp, target.WorkDirectory}
 	return target.WriteCluster(Content{
 		SplitKeys: staged.ListSplitKeys(rangeBytes), Identities: backup.manifest.Identities, Callers: slices.Sorted(maps.Keys(backup.callers)),
+		HistoryKey: options.getHistoryKey(backup),
 		WriteStore: func(fs vfs.FS, dataDirectory string, manifest multiraft.Manifest) error {
 			if err := multiraft.WritePrefilledStore(ctx, fs, dataDirectory, manifest, staged.ReadRange, options.Fail); err != nil || backup.snapshot == nil {
 				return err

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -125,7 +126,18 @@ func (s *source) describeHistory(options *Options) (_ *sealer.History, err error
 	for _, key := range s.keys {
 		origin.RevocationTimestamps[key.KeyID] = key.RevocationTimestamp
 	}
-	return &sealer.History{Timestamp: cutoff, TreeSize: tree.Size, Origin: protocol.EncodeJSON(origin), BackupBase: protocol.EncodeJSON(base)}, nil
+	history := &sealer.History{Timestamp: cutoff, TreeSize: tree.Size, Origin: protocol.EncodeJSON(origin), BackupBase: protocol.EncodeJSON(base)}
+	if options.HistoryKey != nil {
+		history.PublicKey = evidence.GetPublicKey(options.HistoryKey)
+	}
+	return history, nil
+}
+
+func (o *Options) getHistoryKey(backup *source) ed25519.PrivateKey {
+	if backup.snapshot == nil {
+		return nil
+	}
+	return o.HistoryKey
 }
 
 func storeHistory(target *logapply.Staging, history *sealer.History) error {

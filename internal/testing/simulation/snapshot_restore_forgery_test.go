@@ -69,3 +69,36 @@ func TestRecordThatIsAddedToTheHistoryIsRefusedOrCounted(t *testing.T) {
 	}))
 	require.Equal(t, 1, c.countHistoryRecords())
 }
+
+func removeRequestRows(page *kaldenv1.AttachHistoryRequest) *kaldenv1.AttachHistoryRequest {
+	forged := proto.CloneOf(page)
+	forged.Rows = nil
+	for reader := codec.NewReader(page.Rows); reader.Len() > 0; {
+		if key, row := reader.ReadBytes(), reader.ReadBytes(); !keyspace.IsArchiveKey(key) || keyspace.GetTable(keyspace.GetHotKey(key)) != keyspace.TableRequest {
+			forged.Rows = codec.AppendBytes(codec.AppendBytes(forged.Rows, key), row)
+		}
+	}
+	return forged
+}
+
+func TestHistoryWithoutItsRequestsIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startRestoreStepTest(t)
+	original, refusalCount := c.writeLedger(), 0
+	c.historyKey = evidence.DeriveKey("history")
+	c.replaceCluster(nil)
+	c.attachHistory(c.newHistoryOptions(original, func(request proto.Message) (proto.Message, error) {
+		if page, isPage := request.(*kaldenv1.AttachHistoryRequest); isPage && len(removeRequestRows(page).Rows) < len(page.Rows) {
+			forged := removeRequestRows(page)
+			for _, forged.Signature = range [][]byte{nil, page.Signature, sealer.SignHistoryPage(evidence.DeriveKey("admin"), forged)} {
+				_, err := c.callHistoryService(forged, c.World.RunFor)
+				require.ErrorContains(t, err, "history key")
+				refusalCount++
+			}
+		}
+		return c.callHistoryService(request, c.World.RunFor)
+	}))
+	require.Positive(t, refusalCount)
+	c.checkAnswers()
+	require.Zero(t, c.unavailableCount)
+}

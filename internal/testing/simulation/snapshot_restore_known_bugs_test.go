@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -38,25 +37,5 @@ func TestKnownBugLeaderWithoutKeyIndexNeedsTheHistory(t *testing.T) {
 		}))
 		c.World.RunFor(time.Second)
 		c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
-	})
-}
-
-func TestKnownBugHistoryWithoutItsRequestsLetsAKeyPayAgain(t *testing.T) {
-	knownbug.ExpectFailure(t, "the role admin can omit the request rows from the history, which only an audit reports", `the old key has paid again`, func(t *testing.T) {
-		c := startRestoreStepTest(t)
-		request := newFinalTransfer(c.drawKey(), "bank", "shop", 1)
-		c.writeLedger()
-		expectedID := c.requireOutcome(kaldenv1.Outcome_COMMITTED, request)
-		c.finishInterval(func() {})
-		c.World.RunFor(5 * time.Second)
-		original := c.backup.primary
-		c.replaceCluster(nil)
-		c.attachHistory(c.newHistoryOptions(original, func(request proto.Message) (proto.Message, error) {
-			if page, isPage := request.(*kaldenv1.AttachHistoryRequest); isPage && keyspace.IsArchiveKey(page.StartKey) && keyspace.GetTable(keyspace.GetHotKey(page.StartKey)) == keyspace.TableRequest {
-				page.Rows = nil
-			}
-			return c.callHistoryService(request, c.World.RunFor)
-		}))
-		require.Equal(t, expectedID, c.requireOutcome(kaldenv1.Outcome_COMMITTED, request), "the old key has paid again")
 	})
 }

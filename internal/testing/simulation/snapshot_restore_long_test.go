@@ -78,7 +78,7 @@ func startRandomRestoreTest(t *testing.T, seed uint64) *randomRestoreTest {
 	r, err := newRun(world, scenario, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })
-	c := &randomRestoreTest{snapshotRestoreTest: snapshotRestoreTest{client{r}, t, r.checkpointSigner}}
+	c := &randomRestoreTest{snapshotRestoreTest: snapshotRestoreTest{client: client{r}, t: t, catalogSigner: r.checkpointSigner}}
 	c.startGatewaysAndBackup()
 	r.traffic = checker.NewTraffic(c, checker.Options{
 		Seed: seed, AccountCount: scenario.AccountCount, Callers: callers, RootKey: evidence.GetPublicKey(r.RootKey),

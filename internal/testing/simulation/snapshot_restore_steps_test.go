@@ -39,7 +39,7 @@ func startRestoreStepTest(t *testing.T) *restoreStepTest {
 	r := startTestRun(t, simworld.New(1), Scenario{Latency: 300 * time.Microsecond, PreserveOrder: true, GatewayCount: 1, Cluster: ClusterOptions{
 		NodeCount: 3, MemoryBytes: 1 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1},
 	}})
-	c := &restoreStepTest{snapshotRestoreTest: snapshotRestoreTest{client{r}, t, r.checkpointSigner}}
+	c := &restoreStepTest{snapshotRestoreTest: snapshotRestoreTest{client: client{r}, t: t, catalogSigner: r.checkpointSigner}}
 	c.startGatewaysAndBackup()
 	return c
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -35,6 +36,8 @@ type snapshotRestoreTest struct {
 	t *testing.T
 	// catalogSigner is the checkpoint key of the first cluster.
 	catalogSigner *evidence.Signer
+	// historyKey is nil in a test that changes the pages of the history, which then need no signature.
+	historyKey ed25519.PrivateKey
 }
 
 func (c *snapshotRestoreTest) startGatewaysAndBackup() {
@@ -90,7 +93,7 @@ func (c *snapshotRestoreTest) replaceCluster(base *location) {
 	c.World.RunFor(time.Second)
 	options := restore.Options{
 		VerifyOptions: c.newVerifyOptions(c.backup.primary), RootPrivateKey: c.RootKey, CheckpointKey: evidence.DeriveKey("restore"), MemoryBytes: 16 << 20,
-		GetWallTime: c.World.GetTrueTime, RangeBytes: faults.DrawElement(c.random, 0, 16<<10), AssumesStopped: true,
+		GetWallTime: c.World.GetTrueTime, RangeBytes: faults.DrawElement(c.random, 0, 16<<10), AssumesStopped: true, HistoryKey: c.historyKey,
 	}
 	if options.FromSnapshot = true; base == nil {
 		c.writeSnapshots(c.backup.primary, 0)
@@ -129,6 +132,7 @@ func (c *snapshotRestoreTest) newHistoryOptions(original *location, invoke func(
 	return restore.HistoryOptions{
 		VerifyOptions: c.newVerifyOptions(original), Service: kaldenv1.NewHistoryClient(historyConnection{invoke: invoke}), TemporaryDirectory: c.t.TempDir(),
 		WorkerCount: 1, ShardCount: 2, MemoryBytes: 16 << 20, BytesPerSecond: math.MaxInt32, Logger: slog.New(slog.DiscardHandler),
+		ReadHistoryKey: func() (ed25519.PrivateKey, error) { return c.historyKey, nil },
 	}
 }
 
