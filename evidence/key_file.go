@@ -30,8 +30,12 @@ func EncodePrivateKey(privateKey ed25519.PrivateKey) []byte {
 
 // EncodeSigner returns a PEM file with the signer's private key and certificate.
 func EncodeSigner(signer *Signer) []byte {
-	certificate := &pem.Block{Type: certificateBlock, Bytes: signer.certificate.AppendBody(nil)}
-	return append(EncodePrivateKey(signer.privateKey), pem.EncodeToMemory(certificate)...)
+	return append(EncodePrivateKey(signer.privateKey), EncodeCertificate(signer.certificate)...)
+}
+
+// EncodeCertificate returns a PEM file for ReadCertificate.
+func EncodeCertificate(certificate *KeyChange) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: certificate.AppendBody(nil)})
 }
 
 // ReadPublicKey reads a file with the output of EncodePublicKey.

@@ -17,6 +17,7 @@ Digests of all pages would, but the restore would have to replay the whole histo
 
 **What remains.** The holder of the history key is trusted until an audit has passed. That is the operator who has run the restore with the root key.
 
-**Cost.** COST2 A full audit of such a cluster reads the records of the history twice.
+**Cost.** `restore-history` of 1.1 million records took 24.0 to 24.7 s before, and takes 30.0 to 32.4 s (three alternating runs, with the cluster on the same four shared vCPUs).
+It needs one more file on each machine. A full audit of such a cluster reads the records of the history twice.
 
 **Test.** `TestHistoryWithoutItsRequestsIsRefused`, `TestRecordThatIsAddedToTheHistoryIsRefusedOrCounted`, `TestRecordOfTheHistoryThatTheLogLacksIsReported`.

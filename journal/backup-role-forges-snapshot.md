@@ -12,6 +12,7 @@ that it has confirmed, and `--verified-snapshots` skips those. The operator keep
 **Rejected.** A cluster ID in the catalog's signature stops only the rehearsal's variant. Terms, holds, reversals and key runs in the state root need a new format of the log, and help no existing backup.
 A second signing key for the verifier is one more secret to distribute, and says no more than the report.
 
-**Cost.** COST1
+**Cost.** With 1.1 million records before the snapshot, three alternating runs on four shared vCPUs: `restore --from-snapshot` took 3.2 to 3.4 s before, and takes 3.2 to 3.7 s with a report.
+Without one it takes 19.6 to 23.3 s, which is more than a restore from the log (12.7 s, one run), and grows with the history. No format changed.
 
 **Test.** `TestRestoreRefusesASignedSnapshotThatTheLogDoesNotYield`, `TestOnlyUnverifiedSnapshotsAreComputedFromTheLog`.

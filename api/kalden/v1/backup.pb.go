@@ -1230,7 +1230,9 @@ type BackupAttachment struct {
 	// 0 if no backup is attached.
 	BackupId uint64 `protobuf:"varint,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// Starts at 1, and increases whenever a backup attaches or is detached.
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in PrepareBackupResponse. A gateway of an earlier release omits it.
+	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1279,13 @@ func (x *BackupAttachment) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *BackupAttachment) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type DetachBackupRequest struct {
@@ -1465,10 +1474,12 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"identities\x18\x02 \x01(\fR\n" +
 	"identities\"\x1c\n" +
-	"\x1aGetBackupAttachmentRequest\"E\n" +
+	"\x1aGetBackupAttachmentRequest\"d\n" +
 	"\x10BackupAttachment\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x04R\bbackupId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"+\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"+\n" +
 	"\x13DetachBackupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x16\n" +
 	"\x14DetachBackupResponse2\xd2\b\n" +

@@ -1147,7 +1147,9 @@ func (x *SigningKey) GetCertificate() []byte {
 type RevokeSigningKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The root key's statement, in the encoding of a key change.
-	Revocation    []byte `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	Revocation []byte `protobuf:"bytes,1,opt,name=revocation,proto3" json:"revocation,omitempty"`
+	// The key's certificate in the same encoding, if the log lacks it because no gateway has started with the key.
+	Certificate   []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1187,13 @@ func (*RevokeSigningKeyRequest) Descriptor() ([]byte, []int) {
 func (x *RevokeSigningKeyRequest) GetRevocation() []byte {
 	if x != nil {
 		return x.Revocation
+	}
+	return nil
+}
+
+func (x *RevokeSigningKeyRequest) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
 	}
 	return nil
 }
@@ -2637,11 +2646,12 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\apurpose\x18\x03 \x01(\tR\apurpose\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x04 \x01(\tR\tpublicKey\x12 \n" +
-	"\vcertificate\x18\x05 \x01(\fR\vcertificate\"9\n" +
+	"\vcertificate\x18\x05 \x01(\fR\vcertificate\"[\n" +
 	"\x17RevokeSigningKeyRequest\x12\x1e\n" +
 	"\n" +
 	"revocation\x18\x01 \x01(\fR\n" +
-	"revocation\"}\n" +
+	"revocation\x12 \n" +
+	"\vcertificate\x18\x02 \x01(\fR\vcertificate\"}\n" +
 	"\x18RevokeSigningKeyResponse\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +

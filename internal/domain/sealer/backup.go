@@ -240,7 +240,7 @@ func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBa
 // GetBackupAttachment returns the attached backup.
 func (s *Sealer) GetBackupAttachment(task *eventloop.Task, _ *kaldenv1.GetBackupAttachmentRequest, deadline time.Duration) (*kaldenv1.BackupAttachment, error) {
 	current, err := s.ReadAttachment(task, deadline)
-	return &kaldenv1.BackupAttachment{BackupId: current.BackupID, Epoch: current.Epoch}, err
+	return &kaldenv1.BackupAttachment{BackupId: current.BackupID, Epoch: current.Epoch, ClusterId: s.options.ClusterID}, err
 }
 
 // DetachBackup makes the cluster release each checkpoint as soon as it is sealed.

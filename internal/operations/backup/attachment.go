@@ -110,6 +110,8 @@ func Detach(ctx context.Context, store objectstore.Store, service kaldenv1.Backu
 	switch {
 	case err != nil:
 		return err
+	case attached.ClusterId != "" && current.ClusterID != "" && attached.ClusterId != current.ClusterID:
+		return fmt.Errorf("backup %q has cluster_id=%q, but the cluster file leads to %q: %w", store, current.ClusterID, attached.ClusterId, ErrOtherCluster)
 	case attached.BackupId == 0:
 	case attached.BackupId != current.BackupID:
 		return fmt.Errorf("backup %q has backup_id=%d, but the attached backup has %d", store, current.BackupID, attached.BackupId)

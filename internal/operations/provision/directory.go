@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -134,7 +135,29 @@ func (l Layout) Update(change func(*Directory) error) error {
 	if err := errors.Join(problems[:]...); err != nil {
 		return err
 	}
+	if err := directory.createMemberDirectories(); err != nil {
+		return err
+	}
 	return change(directory)
+}
+
+// createMemberDirectories lets a copy of only the operator directory receive the changed files of each process.
+func (d *Directory) createMemberDirectories() (err error) {
+	for _, member := range d.topology.Nodes {
+		err = errors.Join(err, createMissingDirectory(d.GetNodeDirectory(member.Name)))
+	}
+	for _, member := range d.topology.Gateways {
+		err = errors.Join(err, createMissingDirectory(d.GetGatewayDirectory(member.Name)))
+	}
+	return err
+}
+
+// createMissingDirectory syncs nothing if path exists, because a cluster can have thousands of members.
+func createMissingDirectory(path string) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.MkdirAll(path, config.DirectoryMode)
 }
 
 func (d *Directory) writeTopology() error {

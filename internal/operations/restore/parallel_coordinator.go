@@ -166,6 +166,8 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 		target := filepath.Join(backup.workDirectory, nodesName, name)
 		err = errors.Join(
 			copyDirectory(layout.GetNodeDirectory(name), target),
+			// Only the server gets a store. `kalden init replace` would take any file here for a copy of it.
+			removeOtherEntries(provision.GetDataDirectory(layout.GetNodeDirectory(name)), ""),
 			os.Rename(filepath.Join(target, configName), filepath.Join(target, pendingConfigName)),
 			copyDirectory(string(overlay), filepath.Join(target, nodeWorkName, overlayName)),
 			durable.WriteFile(filepath.Join(target, nodeWorkName, planName), encoded, config.SecretMode),

@@ -47,3 +47,14 @@ func readRows(t *testing.T, options backuptest.RestoreOptions) map[string]string
 	}
 	return rows
 }
+
+func TestParallelRestoreLeavesNoFirstStoreToTheOperator(t *testing.T) {
+	old := backuptest.NewCluster(3)
+	options := old.NewRestoreOptions(t, old.WriteBackup(t))
+	require.NoError(t, planRestore(t, options))
+	for pattern, expectedCount := range map[string]int{"cluster/nodes/*/data/*": 0, "nodes/*/data/*": len(options.Topology.Nodes)} {
+		paths, err := filepath.Glob(filepath.Join(string(options.Layout)+".restoring", pattern))
+		require.NoError(t, err)
+		require.Len(t, paths, expectedCount, pattern)
+	}
+}

@@ -223,7 +223,7 @@ func (o *Options) signExport(backup *source) (err error) {
 		}
 	}
 	export := backup.export
-	timestamp := max(export.Checkpoint.Timestamp, backup.manifest.ReleaseLimit, released.Timestamp)
+	timestamp := max(export.Checkpoint.Timestamp, o.getReleaseLimit(backup), released.Timestamp)
 	if backup.highestTimestamp = max(backup.highestTimestamp, timestamp); export.SignedCheckpoint == nil || export.Checkpoint.Timestamp < timestamp {
 		export.SignedCheckpoint = o.newSigner().SignCheckpoint(export.Checkpoint.TreeSize, export.Checkpoint.RootHash, timestamp)
 		export.Checkpoint, err = evidence.OpenCheckpoint(export.SignedCheckpoint, o.RootKey)
@@ -231,7 +231,16 @@ func (o *Options) signExport(backup *source) (err error) {
 	return err
 }
 
-// computeStartTimestamp returns the timestamp above which the new oracle starts. It follows signExport.
+// getReleaseLimit bounds the checkpoints that were released without being stored. Only a fork does not wait until the limit has passed,
+// so it takes the present time of the old cluster.
+func (o *Options) getReleaseLimit(backup *source) uint64 {
+	if o.AllowsFork {
+		return min(backup.manifest.ReleaseLimit, o.computeStartTimestamp(backup))
+	}
+	return backup.manifest.ReleaseLimit
+}
+
+// computeStartTimestamp returns the timestamp above which the new oracle starts. signExport can raise it.
 func (o *Options) computeStartTimestamp(backup *source) uint64 {
 	startTime := o.StartTime
 	if startTime.IsZero() {

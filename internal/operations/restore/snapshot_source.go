@@ -23,7 +23,7 @@ type SnapshotOptions struct {
 	MinSnapshotAge time.Duration
 	// VerifiedSnapshots is that of an earlier Report. Every other snapshot up to the selected one is first computed from the log.
 	VerifiedSnapshots []string
-	// BaseStore is required for a partial backup, and implies FromSnapshot. It is the backup that has the snapshot at which that one begins.
+	// BaseStore is required for a partial backup, and implies FromSnapshot if there is a snapshot. It is the backup that has the snapshot at which that one begins.
 	BaseStore objectstore.Store
 }
 
@@ -66,6 +66,8 @@ func (s *source) selectSnapshot(ctx context.Context) error {
 	switch {
 	case index < 0 && base.Timestamp != 0:
 		return fmt.Errorf("--base-backup=%q has no state snapshot with cutoff_timestamp=%d, at which backup %q begins", s.BaseStore, base.Timestamp, s.Store)
+	case index < 0 && !s.FromSnapshot:
+		return nil // The backup has become whole, and needs no base.
 	case index < 0:
 		return fmt.Errorf("backup %q has no state snapshot, which `kalden backup run` writes after each state root; omit --from-snapshot", s.Store)
 	case s.catalog.Entries[index].CutoffTimestamp > s.manifest.Timestamp:

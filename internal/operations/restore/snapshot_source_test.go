@@ -63,3 +63,12 @@ func TestRestoreFromASnapshotRefusesTheDamageThatItsVerificationReports(t *testi
 	}
 	require.Equal(t, []string{"tile/0/000", "tile/0/001", "tile/0/002", "tile/entries/000"}, unreadPaths)
 }
+
+func TestWholeBackupWithoutASnapshotNeedsNoBase(t *testing.T) {
+	old := backuptest.NewCluster(3)
+	options := old.NewRestoreOptions(t, old.WriteBackup(t))
+	options.BaseStore = backuptest.NewStore(t)
+	report, err := backuptest.RunRestore(t.Context(), options)
+	require.NoError(t, err)
+	require.Zero(t, report.FromSnapshotTimestamp)
+}

@@ -148,7 +148,7 @@ func openSource(ctx context.Context, options VerifyOptions, workDirectory string
 	}
 	s.report.IsAttested, s.report.IsManifestAttested = s.attested.Timestamp != 0, s.attested.Manifest.FieldsDigest != ""
 	s.manifest.IsFork = s.manifest.IsFork || s.attested.IsFork
-	if s.storedStatus, s.highestTimestamp = s.manifest.GetStatus(), max(timestamp, s.manifest.Clock.Timestamp, s.manifest.ReleaseLimit); s.IsSealedOnly {
+	if s.storedStatus, s.highestTimestamp = s.manifest.GetStatus(), max(timestamp, s.manifest.Clock.Timestamp); s.IsSealedOnly {
 		s.manifest.Unsealed = backupformat.UnsealedOutcomes{}
 	}
 	return s, nil

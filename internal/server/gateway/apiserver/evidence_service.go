@@ -168,6 +168,9 @@ func (s *evidenceService) RevokeSigningKey(ctx context.Context, request *kaldenv
 	}
 	identity := authentication.GetCaller(ctx).Identity
 	result, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
+		if err := s.core.Sealer.RecordCertificate(task, request.Certificate, revocation, deadline); err != nil {
+			return txn.Result{}, err
+		}
 		return s.core.Sealer.RevokeKey(task, revocation, identity, deadline)
 	})
 	if err != nil {
