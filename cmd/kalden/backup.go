@@ -147,7 +147,10 @@ func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(locati
 	fromSnapshot := command.Flags().Bool("from-snapshot", false, "start at a state snapshot; after a restore, \"kalden restore-history\" attaches the earlier outcomes")
 	readVerifiedSnapshots := addVerifiedSnapshotsFlag(command)
 	allowsUnattested, openBase := addUnattestedFlag(command), addBaseBackupFlag(command, openStore)
+	var acceptsRepeatedKeys bool
+	addRepeatedKeysFlag(command, &acceptsRepeatedKeys)
 	return func(location string) (options restore.VerifyOptions, err error) {
+		options.AcceptsRepeatedKeys = acceptsRepeatedKeys
 		for _, transferID := range *omittedIDs {
 			options.OmittedTransferIDs = append(options.OmittedTransferIDs, uint64(transferID))
 		}

@@ -210,6 +210,7 @@ func (a *historyAttacher) attachInterval(ctx context.Context, numbers historyInt
 		return err
 	}
 	defer func() { err = errors.Join(err, staged.CloseEngine(), os.RemoveAll(directory)) }()
+	staged.AcceptsRepeatedKeys = true // So has the snapshot from which the cluster was restored.
 	start, end, err := a.openBoundaries(ctx, numbers)
 	if err == nil {
 		err = a.replayInterval(ctx, numbers.startNumber, start, end, staged)

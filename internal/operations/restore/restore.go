@@ -161,6 +161,7 @@ func buildCluster(ctx context.Context, backup *source, options Options, target T
 		return err
 	}
 	defer func() { err = errors.Join(err, staged.CloseEngine()) }()
+	staged.AcceptsRepeatedKeys = options.AcceptsRepeatedKeys
 	// The replay does not wait for the verifier, whose error is the more precise of the two.
 	var replayErr error
 	group, groupCtx := errgroup.WithContext(ctx)

@@ -37,6 +37,8 @@ type VerifyOptions struct {
 	IsSealedOnly bool
 	// AllowsUnattested ignores the attestation, and its absence.
 	AllowsUnattested bool
+	// AcceptsRepeatedKeys accepts several outcomes of one request key. A restored key keeps its first commit, or else its first outcome.
+	AcceptsRepeatedKeys bool
 	// OmittedTransferIDs names records after the backup's checkpoint that are ignored.
 	OmittedTransferIDs []uint64
 	// ReportProgress receives the progress of each stage. It must not be nil.
@@ -231,7 +233,7 @@ func (s *source) verifyRecords(ctx context.Context, options verifier.Options) (*
 
 // verifyExport adds the keys and the directory of s to options.
 func (s *source) verifyExport(ctx context.Context, options verifier.Options) error {
-	options.RootKey, options.TemporaryDirectory = s.RootKey, s.workDirectory
+	options.RootKey, options.TemporaryDirectory, options.AcceptsRepeatedKeys = s.RootKey, s.workDirectory, s.AcceptsRepeatedKeys
 	options.EarlierCheckpoint, options.OriginalCheckpoint = s.ReleasedCheckpoint, s.storedCheckpoint
 	verified, err := s.verifyRecords(ctx, options)
 	if err != nil {
