@@ -7,10 +7,10 @@
 - **Test:** `TestSnapshotDoesNotSpreadSilentlyLostRow`, `TestSnapshotDoesNotTakeRowFromLaggingFollower`, `TestRepairBesideDeadNodeNeedsTwoEqualReplicas`.
 - **Cost:** per snapshot, one log entry and one scan of the range on each live replica, charged at a quarter of the snapshot. The scans of the next snapshots overlap the current transfers. A range whose two live replicas differ is not repaired without an operator.
 
-## What cannot be fixed
+## What remains
 
 With one voter down and another behind the leader's log, only the leader has rows at any index that it could send. Nothing can be compared, and an intact leader looks the same.
-Refusing would stop every such range for one dead node. `TestKnownBugOnlyCurrentReplicaSpreadsItsLostRow` shows it.
+Refusing would stop every such range for one dead node. The receiver now [protects the rows that it has](unconfirmed-snapshot-took-rows.md). `TestKnownBugOnlyCurrentReplicaSpreadsItsLostRow` shows the loss of one that it had not applied.
 
 ## Rejected options and wrong guesses
 

@@ -103,20 +103,7 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 		host: host, rows: host.GetRows(), span: span, tableID: keyspace.GetTable(span.StartKey),
 		cache: c, id: host.GetRows().GetLineage(), startPrefix: keyspace.GetKeyPrefix(span.StartKey), endPrefix: keyspace.GetKeyPrefix(span.EndKey),
 	}
-	hasLocks, archiveState, watermarks := false, []byte(nil), []byte(nil)
-	if len(state) > 0 {
-		reader := codec.NewReader(state)
-		if version := reader.ReadUint8(); version != formatVersion {
-			panic(fmt.Sprintf("range %d has row format version %d; this binary reads version %d", span.ID, version, formatVersion))
-		}
-		fields := reader.BeginFields()
-		m.missing, watermarks = decodeMissingHistory(fields.ReadString(tagMissingHistory), span), fields.ReadString(tagWatermarks)
-		reader.EndFields(&fields)
-		m.lastArrival, m.closedBound, m.highestEvidence = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-		m.highestUncommitted = reader.ReadUvarint()
-		hasLocks, archiveState = reader.ReadBool(), reader.ReadRest()
-		assertRowDecoded(reader.Finish(), span.StartKey)
-	}
+	hasLocks, archiveState, watermarks := m.readState(state)
 	m.table = newTable(m)
 	if m.restoreArchiveState(archiveState, watermarks); hasLocks {
 		m.predecessor = c.closed
@@ -124,6 +111,24 @@ func (c *Cache) Open(host multiraft.Host, state []byte) multiraft.StateMachine {
 	}
 	m.openKeyIndex()
 	return m
+}
+
+// readState sets the fields of a Save state that all tables have, and returns the others.
+func (m *Machine) readState(state []byte) (hasLocks bool, archiveState, watermarks []byte) {
+	if len(state) > 0 {
+		reader := codec.NewReader(state)
+		if version := reader.ReadUint8(); version != formatVersion {
+			panic(fmt.Sprintf("range %d has row format version %d; this binary reads version %d", m.span.ID, version, formatVersion))
+		}
+		fields := reader.BeginFields()
+		m.missing, watermarks = decodeMissingHistory(fields.ReadString(tagMissingHistory), m.span), fields.ReadString(tagWatermarks)
+		reader.EndFields(&fields)
+		m.lastArrival, m.closedBound, m.highestEvidence = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+		m.highestUncommitted = reader.ReadUvarint()
+		hasLocks, archiveState = reader.ReadBool(), reader.ReadRest()
+		assertRowDecoded(reader.Finish(), m.span.StartKey)
+	}
+	return hasLocks, archiveState, watermarks
 }
 
 // Save implements multiraft.StateMachine.

@@ -29,7 +29,9 @@ type replica struct {
 	raft    *raft.RawNode
 	rows    *storage.Range
 	machine StateMachine
-	applied position
+	// hasRefusedSnapshot is set once a snapshot has lacked a permanent row of this replica.
+	hasRefusedSnapshot bool
+	applied            position
 
 	listBits uint16
 	// isOverwritten is set on a stopped replica once a snapshot has replaced its stored rows.

@@ -94,7 +94,9 @@ func (ss *snapshots) startSnapshots() {
 		jobs := ss.environment.ChooseQueue(o.weight)
 		o.index, weight = metadata.applied.Index, weight+o.weight
 		o.startBacklog(jobs)
-		o.transfer = ss.sender.StartTransfer(snapshot.Offer{Recipient: o, Metadata: metadata.encodeValue(), Rows: o.replica.rows.NewSnapshot(), Weight: o.weight, Jobs: jobs})
+		o.transfer = ss.sender.StartTransfer(snapshot.Offer{
+			Recipient: o, Metadata: metadata.encodeValue(), Rows: o.replica.rows.NewSnapshot(), IsUnconfirmed: !o.member.isSourceVerified, Weight: o.weight, Jobs: jobs,
+		})
 		return true
 	})
 }

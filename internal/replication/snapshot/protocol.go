@@ -41,6 +41,8 @@ const (
 	partIsLast byte = 1 << iota
 	// partIsUrgent exempts the part from the pacers of both stores.
 	partIsUrgent
+	// partIsUnconfirmed marks all parts of an Offer with IsUnconfirmed. Earlier releases ignore it.
+	partIsUnconfirmed
 )
 
 const (

@@ -33,6 +33,9 @@ type Incoming struct {
 	acceptedSequence, stagedSequence uint64
 	hasLastPart                      bool
 	progressTick                     int
+	// checker may be nil. The jobs own it and missingErr until the last part is checked.
+	checker    *storage.RowChecker
+	missingErr error
 }
 
 // GetProgressTick returns the tick of the last reply that has reset the sender's timeout.
@@ -82,19 +85,29 @@ func (r *Receiver) HandlePart(destination Destination, body []byte) {
 	case sequence == in.acceptedSequence+1 && sequence <= in.stagedSequence+windowPartCount && !in.hasLastPart && reader.Len() > 0:
 		chunk, flags := reader.ReadFixed(reader.Len()-1), reader.ReadUint8()
 		isLast := flags&partIsLast != 0
+		finishTransfer := func(status Status) {
+			r.discardSnapshot(in)
+			reply(status)
+		}
+		if sequence == 1 && flags&partIsUnconfirmed != 0 && !in.beginCheck() {
+			finishTransfer(StatusRejected)
+			return
+		}
 		in.acceptedSequence, in.hasLastPart = sequence, isLast
 		reply(statusDelivered)
-		r.stageChunk(in, chunk, flags&partIsUrgent != 0, func() {
-			if isLast {
-				in.destination.InstallSnapshot(in, func(status Status) {
-					r.discardSnapshot(in)
-					reply(status)
-				})
-			} else {
+		finishPart := func() {
+			switch {
+			case !isLast:
 				in.stagedSequence, in.progressTick = sequence, r.environment.GetTick()
 				reply(StatusContinue)
+			case in.missingErr != nil:
+				in.destination.(CheckingDestination).ReportMissingRow(in.missingErr)
+				finishTransfer(StatusRejected)
+			default:
+				in.destination.InstallSnapshot(in, finishTransfer)
 			}
-		})
+		}
+		r.checkChunk(in, chunk, flags, func() { r.stageChunk(in, chunk, flags&partIsUrgent != 0, finishPart) })
 	}
 }
 
@@ -145,6 +158,9 @@ func (r *Receiver) stageChunk(in *Incoming, chunk []byte, isUrgent bool, done fu
 func (r *Receiver) discardSnapshot(in *Incoming) {
 	if r.incoming = slices.DeleteFunc(r.incoming, func(other *Incoming) bool { return other == in }); in.ingestion != nil {
 		r.environment.Loop.Go(in.ingestion.Abort, func() {})
+	}
+	if in.checker != nil {
+		in.checker.Close()
 	}
 }
 

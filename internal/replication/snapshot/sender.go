@@ -37,6 +37,8 @@ type Offer struct {
 	Recipient Recipient
 	Metadata  []byte
 	Rows      Rows
+	// IsUnconfirmed means that no other replica is known to have equal rows.
+	IsUnconfirmed bool
 	// Weight and Jobs come from the Environment.
 	Weight int
 	Jobs   *background.JobQueue
@@ -140,6 +142,9 @@ func (s *Sender) readNextPart(t *Transfer) {
 		}
 		if isUrgent {
 			flags |= partIsUrgent
+		}
+		if t.offer.IsUnconfirmed {
+			flags |= partIsUnconfirmed
 		}
 		t.unsent = append(t.unsent, append(part, flags))
 		s.FillWindow()
