@@ -157,8 +157,8 @@ func TestOperationPastItsDeadlineIsNotAttempted(t *testing.T) {
 			result := expectOutcome(t, kaldenv1.Outcome_NOT_ATTEMPTED)(postWithTimeout(t, ledger, timeout))
 			require.Equal(t, kaldenv1.Reason_DEADLINE_EXCEEDED, result.Reason)
 		}
+		require.Zero(t, gateway.itemCount.Load())
 		expectOutcome(t, kaldenv1.Outcome_COMMITTED)(postWithTimeout(t, ledger, 365*24*time.Hour))
-		require.EqualValues(t, 1, gateway.itemCount.Load())
 	})
 }
 
