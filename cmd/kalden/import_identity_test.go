@@ -126,6 +126,7 @@ func TestImportJoinsRowsOnlyWithItsFlag(t *testing.T) {
 	const firstDay, secondDay = "1,EUR,,bank,shop,500,2019-03-01,\n1,EUR,,shop,bank,20,2019-03-01,\n2,EUR,,bank,shop,3,2019-03-01,\n", "1,EUR,,bank,shop,4000,2019-03-02,\n"
 	requireKaldenFailure(t, "written nothing:\nline 5: line 4 also has id=\"1\"", buildArgs(firstDay)...)
 	// Releases that always joined rows gave the file this identity, on which the resumption of their imports depends.
+	runKalden(t, buildArgs(firstDay, "--join-rows", "--import-id=dbc4a50019bd49635274782bf94774c5")...)
 	require.Equal(t, "dbc4a50019bd49635274782bf94774c5", runKaldenJSON(t, buildArgs(firstDay, "--join-rows")...)["import_id"])
 	requireKaldenFailure(t, "already has an entry at this time", buildArgs(firstDay+secondDay, "--allow-repeated-ids")...)
 	requireKaldenFailure(t, `line 7: line 4 also has id="1"`, buildArgs(firstDay+secondDay, "--join-rows")...)
@@ -149,4 +150,19 @@ func TestImportRefusesAValueDateInYearZeroByLine(t *testing.T) {
 	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
 	content := strings.Replace(importHeader, "reference", "value_date", 1) + "bank,EUR,true,,,,,\nshop,EUR,,,,,,\n,EUR,,bank,shop,5,2019-03-01T00:00:00Z,0000-01-01"
 	requireKaldenFailure(t, "written nothing:\nline 4: value_date=\"0000-01-01\"", "import", clusterFlag, writeTemporaryFile(t, content))
+}
+
+func TestImportDoesNotSkipAnEqualFirstRowWithAnotherID(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(timeZone, rows string, flags ...string) []string {
+		return append([]string{"import", clusterFlag, "--time-zone", timeZone, writeTemporaryFile(t, importHeader+"bank,EUR,true,,,,,\nshop,EUR,,,,,,\n"+rows)}, flags...)
+	}
+	const fee, salary = ",EUR,,bank,shop,1,2019-03-01,Fee\n", "TX-3,EUR,,bank,shop,20,2019-03-01,\n"
+	runKalden(t, buildArgs("Europe/Berlin", "TX-1"+fee)...)
+	requireKaldenFailure(t, "already has an entry at this time", buildArgs("Europe/Berlin", "TX-2"+fee+salary)...)
+	requireKaldenFailure(t, "an earlier import starts with this transfer", buildArgs("UTC", "TX-1"+fee)...)
+	require.EqualValues(t, 1, runKaldenJSON(t, buildArgs("Europe/Berlin", "tx-1"+fee)...)["existing_transfer_count"])
+	runKalden(t, buildArgs("Europe/Berlin", "TX-2"+fee+salary, "--import-id=evening", "--allow-equal-rows")...)
+	require.Equal(t, "22", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 }

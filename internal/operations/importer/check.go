@@ -122,7 +122,7 @@ func (i *importer) addOpening(next record) error {
 func (i *importer) addTransfer(next record) error {
 	body := convertTransfer(next.transfer)
 	if i.report.TransferCount++; i.report.TransferCount == 1 {
-		i.firstTransfer, i.report.ImportID = next, cmp.Or(i.ImportID, computeImportID(next.transfer))
+		i.firstTransfer, i.report.ImportID = next, cmp.Or(i.ImportID, next.listImportIDs()[0])
 	}
 	i.lastTransferLine = next.line
 	if next.transfer.ExternalId != "" {

@@ -22,9 +22,32 @@ const (
 	zoneOffsetStep = 15 * time.Minute
 )
 
-// computeImportID returns the default identity of a file that starts with transfer.
-func computeImportID(transfer *kaldenv1.ImportedTransfer) string {
-	return fmt.Sprintf("%.16x", sha256.Sum256(convertTransfer(transfer).AppendBody(nil)))
+// listImportIDs returns the default identity of a file that starts with r. If that covers the id of r, it is followed by the
+// identity without the id, which earlier releases gave the file.
+func (r *record) listImportIDs() []string {
+	content := convertTransfer(r.transfer).AppendBody(nil)
+	contentID := fmt.Sprintf("%.16x", sha256.Sum256(content))
+	if !r.hasUsableID() {
+		return []string{contentID}
+	}
+	return []string{fmt.Sprintf("%.16x", sha256.Sum256([]byte(contentID+normalizeText(r.id)))), contentID}
+}
+
+// selectIdentity continues an import that began without the id of the first transfer, unless the default identity has begun too.
+func (i *importer) selectIdentity(ctx context.Context) error {
+	if i.ImportID != "" || i.report.TransferCount == 0 || !i.firstTransfer.hasUsableID() {
+		return nil
+	}
+	for _, importID := range i.firstTransfer.listImportIDs() {
+		isCommitted, err := i.isIndexCommitted(ctx, importID, 0)
+		if isCommitted {
+			i.report.ImportID = importID
+		}
+		if isCommitted || err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkIdentity refuses AllowEqualRows under the default identity. A change of the first transfer gives the file another, and
@@ -96,11 +119,15 @@ func (i *importer) checkOtherFormats(ctx context.Context) error {
 		for _, dateOrder := range [...]string{"dmy", "mdy"} {
 			format, other := Format{Location: time.FixedZone("", int(offset.Seconds())), DateOrder: dateOrder}, i.firstTransfer
 			if other.transfer = proto.CloneOf(other.transfer); format.parseDates(&other) == nil {
-				originalTimes[computeImportID(other.transfer)] = other.transfer.OriginalTime
+				for _, importID := range other.listImportIDs() {
+					originalTimes[importID] = other.transfer.OriginalTime
+				}
 			}
 		}
 	}
-	delete(originalTimes, i.report.ImportID)
+	for _, importID := range i.firstTransfer.listImportIDs() {
+		delete(originalTimes, importID)
+	}
 	calls, ctx := errgroup.WithContext(ctx)
 	for importID, originalTime := range originalTimes {
 		calls.Go(func() error {
