@@ -19,6 +19,8 @@ const (
 	// maxItemBytes exceeds every valid transfer and read. A larger item fails in the client, because
 	// an oversized message would end the stream that it shares with other calls.
 	maxItemBytes = 1 << 20
+	// A gateway refuses a message above maxRequestBytes with the status of an overload, which would be retried.
+	maxRequestBytes = 32 << 20
 	// runLength consecutive calls go to one stream, so that batches do not thin out as gateways are added.
 	runLength = 64
 	// One of unskippedRotationPeriod rotations skips no stream, so that a gateway that fails quickly cannot attract all calls.

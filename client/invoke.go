@@ -70,6 +70,9 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 	attemptCount, lastGatewayIndex := 0, -1
 	lastErr := errNoResponse
 	requestBytes, adminCallCount := int64(1+proto.Size(request.(proto.Message))), int64(0)
+	if requestBytes-1 > maxRequestBytes {
+		return status.Errorf(codes.InvalidArgument, "the request has %d bytes; the limit is %d", requestBytes-1, maxRequestBytes)
+	}
 	if strings.HasPrefix(method, "/"+kaldenv1.Admin_ServiceDesc.ServiceName+"/") {
 		requestBytes, adminCallCount = 0, 1 // These calls repair outages, so they stay at a gateway that is not ready.
 	}

@@ -1,11 +1,11 @@
-# Small reads waited behind large ones in the Go client
+# Balance reads waited behind statement pages
 
-**Found by** the independent client test, a model.
+**Found by** the independent test of the connectors, a model. While a Java or TypeScript client read thousands of large pages, its reads of single balances timed out.
 
-**Symptom.** With 1,000 `ReadBalances` of 10,000 accounts pending, half of the `GetAccount` calls timed out.
+**Cause.** A gateway pauses a stream whose unfinished reads have large results, and these clients had one stream for all reads.
 
-**Cause.** Both shared one stream, which the gateway pauses while its unfinished reads are large.
+**Fix.** As in Go, reads of more than 128 rows have their own streams.
 
-**Fix.** Reads of over 128 accounts or entries have their own streams, as bulk transfers do. They first opened on demand, and then waited if unary calls had taken all 1,024 streams of the connection.
+**Cost.** One more connection to each gateway, from the first such read on.
 
-**Test.** `TestReadDoesNotWaitBehindALargeOne`.
+**Test.** `TestSmallReadDoesNotWaitBehindALargeOne`.

@@ -45,8 +45,9 @@ type mockGateway struct {
 	resultDelay        time.Duration
 	isUnreadyAfterItem bool
 	// While isDown, a stream ends at once. While isHung, a connection gets no handshake.
-	isDown, isHung atomic.Bool
-	streamCount    atomic.Int64
+	isDown, isHung               atomic.Bool
+	streamCount, connectionCount atomic.Int64
+	uploadDelay                  time.Duration
 }
 
 func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServer) error {
@@ -96,6 +97,7 @@ func startMockGateways(t *testing.T, gateways ...*mockGateway) *config.Cluster {
 		grpc_health_v1.RegisterHealthServer(handler, health.NewServer())
 		server := httptest.NewUnstartedServer(handler)
 		server.EnableHTTP2, server.Listener = true, &hangingListener{Listener: server.Listener, isHung: &gateway.isHung}
+		server.Listener = delayingListener{Listener: server.Listener, uploadDelay: gateway.uploadDelay, connectionCount: &gateway.connectionCount}
 		server.StartTLS()
 		t.Cleanup(server.Close)
 		require.NoError(t, os.WriteFile(cluster.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))

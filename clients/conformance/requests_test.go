@@ -5,15 +5,18 @@ package conformance
 import (
 	"context"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/server/config"
@@ -77,18 +80,68 @@ func TestTransientItemErrorsOfAnAccountBatchAreRetried(t *testing.T) {
 	}
 }
 
-// StreamReads sends only heartbeats, without which a client makes no unary call, and denies any read.
-func (*mockGateway) StreamReads(stream kaldenv1.Ledger_StreamReadsServer) error {
-	var hasRead atomic.Bool
+// StreamReads sends heartbeats, without which a client makes no unary call. It answers GetHold, reads nothing after
+// a ListEntries or ReadBalances, as a gateway does behind large results, and denies any other read.
+func (g *mockGateway) StreamReads(stream kaldenv1.Ledger_StreamReadsServer) error {
+	items := make(chan *kaldenv1.ReadItem, maxPendingCalls)
 	go func() {
-		_, err := stream.Recv()
-		hasRead.Store(err == nil)
+		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
+			for _, item := range message.Items {
+				if item.GetListEntries() != nil || item.GetReadBalances() != nil {
+					g.itemCount.Add(1)
+					return
+				}
+				items <- item
+			}
+		}
 	}()
-	for !hasRead.Load() {
-		if err := stream.Send(new(kaldenv1.StreamReadsResponse)); err != nil {
+	for {
+		response := new(kaldenv1.StreamReadsResponse)
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case item := <-items:
+			if item.GetGetHold() == nil {
+				return status.Error(codes.PermissionDenied, "injected")
+			}
+			response.Results = []*kaldenv1.ReadItemResult{{ItemId: item.ItemId, Response: &kaldenv1.ReadItemResult_Hold{Hold: new(kaldenv1.Hold)}}}
+		}
+		if err := stream.Send(response); err != nil {
 			return err
 		}
-		time.Sleep(50 * time.Millisecond)
 	}
-	return status.Error(codes.PermissionDenied, "injected")
+}
+
+func TestSmallReadDoesNotWaitBehindALargeOne(t *testing.T) {
+	for method, request := range map[string]proto.Message{
+		kaldenv1.Ledger_ListEntries_FullMethodName:  &kaldenv1.ListEntriesRequest{PageSize: 1000},
+		kaldenv1.Ledger_ReadBalances_FullMethodName: &kaldenv1.ReadBalancesRequest{AccountIds: slices.Repeat([]string{"a"}, 1000)},
+	} {
+		t.Run(path.Base(method), func(t *testing.T) {
+			t.Parallel()
+			runForEachClient(t, func(t *testing.T, open openFunc) {
+				gateway := new(mockGateway)
+				connection := open(startMockGateways(t, gateway))
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				go func() { _ = connection.Invoke(ctx, method, request, new(emptypb.Empty)) }()
+				require.Eventually(t, func() bool { return gateway.itemCount.Load() > 0 }, defaultTimeout, time.Millisecond)
+				// Enough reads to reach each stream of a client.
+				for range 200 {
+					_, err := kaldenv1.NewLedgerClient(connection).GetHold(t.Context(), new(kaldenv1.GetHoldRequest))
+					require.NoError(t, err)
+				}
+			})
+		})
+	}
+}
+
+func TestOversizedUnaryRequestIsInvalid(t *testing.T) {
+	t.Parallel()
+	runForEachClient(t, func(t *testing.T, open openFunc) {
+		ledger := kaldenv1.NewLedgerClient(open(startMockGateways(t, new(mockGateway))))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := ledger.OpenAccount(ctx, &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 32<<20)})
+		require.Equal(t, codes.InvalidArgument, status.Code(err), err)
+	})
 }

@@ -23,8 +23,11 @@ import { getLimits, loadOptions, type Options } from "./options.js";
 import { convertFailure, createTransferProtocol, READ_PROTOCOL } from "./protocol.js";
 
 const MAX_ONLINE_POSTING_COUNT = 128;
+const MAX_ONLINE_ROW_COUNT = 128;
 /** No valid item is larger. A far larger one would end the stream that it shares with other calls. */
 const MAX_ITEM_BYTES = 1 << 20;
+/** A gateway refuses a larger message with the status of an overload, which would be retried. */
+const MAX_REQUEST_BYTES = 32 << 20;
 
 export interface CallOptions {
   /** Replaces the client's timeoutMs. With 0 or less, the call ends without an attempt. */
@@ -53,6 +56,11 @@ export type Service<Definition extends ServiceDefinition, Methods extends Servic
 
 type Invoker = (request: object, timeoutMs: number) => Promise<unknown>;
 
+/** Large reads get streams of their own: a gateway pauses a stream whose unfinished reads have large results. */
+function isBulkRead(request?: { accountIds?: string[]; pageSize?: number }): boolean {
+  return [request?.accountIds?.length, request?.pageSize].some((rowCount) => typeof rowCount === "number" && rowCount > MAX_ONLINE_ROW_COUNT);
+}
+
 function throwError({ code, message }: Failure): never {
   throw new KaldenError(code, message);
 }
@@ -65,8 +73,9 @@ function submitMessage(dispatcher: Dispatcher, codec: Codec, message: object, ti
       throw new TypeError(`timeoutMs=${inspect(timeoutMs)} must be a number`);
     }
     body = unaryMethod ? encodeRequest(codec, message) : encodeItem(codec, message);
-    if (!unaryMethod && body.length > MAX_ITEM_BYTES) {
-      throw new RangeError(`the request has ${body.length} bytes, expected at most ${MAX_ITEM_BYTES}`);
+    const maxBytes = unaryMethod ? MAX_REQUEST_BYTES : MAX_ITEM_BYTES;
+    if (body.length > maxBytes) {
+      throw new RangeError(`the request has ${body.length} bytes, expected at most ${maxBytes}`);
     }
   } catch (error) {
     return Promise.reject({ code: status.INVALID_ARGUMENT, message: (error as Error).message, isAmbiguous: false });
@@ -93,6 +102,7 @@ export class Client {
   readonly #transfers: Dispatcher;
   readonly #bulkTransfers: Dispatcher;
   readonly #reads: Dispatcher;
+  readonly #bulkReads: Dispatcher;
 
   /** Creates a client from a cluster.json. */
   static open(clusterFile: string): Client {
@@ -103,10 +113,11 @@ export class Client {
     const limits = getLimits(options);
     this.#timeoutMs = limits.timeoutMs;
     // Streams of one connection share its flow control, so each has its own.
-    const createGateways = (): Gateway[] => options.urls.map((url) => new Gateway(url, options));
+    const createGateways = (): Gateway[] => options.urls.map((url) => new Gateway(url, options, limits.silenceTimeoutMs));
     this.#transfers = new Dispatcher(createGateways(), createTransferProtocol(false), limits);
     this.#bulkTransfers = new Dispatcher(createGateways(), createTransferProtocol(true), limits);
     this.#reads = new Dispatcher(createGateways(), READ_PROTOCOL, limits);
+    this.#bulkReads = new Dispatcher(createGateways(), READ_PROTOCOL, limits);
     this.ledger = this.#bindService(LedgerDefinition);
     this.evidence = this.#bindService(EvidenceDefinition);
     this.feed = this.#bindService(FeedDefinition);
@@ -121,7 +132,7 @@ export class Client {
 
   /** Ends the unfinished calls, and lets the process exit. Operations in flight end with UNKNOWN. */
   close(): void {
-    [this.#transfers, this.#bulkTransfers, this.#reads].forEach((dispatcher) => dispatcher.close());
+    [this.#transfers, this.#bulkTransfers, this.#reads, this.#bulkReads].forEach((dispatcher) => dispatcher.close());
   }
 
   #bindService<Definition extends ServiceDefinition>(service: Definition): Service<Definition> {
@@ -144,7 +155,7 @@ export class Client {
       return (request, timeoutMs) => postOperation(this.#transfers, field, request, timeoutMs);
     }
     if (field in ReadItem.create()) {
-      return (request, timeoutMs) => submitMessage(this.#reads, ReadItem, { [field]: request }, timeoutMs).catch(throwError);
+      return (request, timeoutMs) => submitMessage(isBulkRead(request) ? this.#bulkReads : this.#reads, ReadItem, { [field]: request }, timeoutMs).catch(throwError);
     }
     return methodName === "batchPostTransfers" ? this.#postBatch.bind(this) : undefined;
   }

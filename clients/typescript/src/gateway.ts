@@ -8,8 +8,7 @@ import { Client, type ClientDuplexStream, type ClientUnaryCall, connectivityStat
 import type { Options } from "./options.js";
 import { type AbortableAddress, ADDRESS_OPTION, SCHEME } from "./resolver.js";
 
-/** A connection that is not ready at this age is replaced, because grpc-js has no timeout for a handshake. */
-const CONNECT_TIMEOUT_MS = 10_000;
+const MIN_CONNECTION_TIMEOUT_MS = 10_000;
 
 interface Connection {
   client: Client;
@@ -24,11 +23,14 @@ const readOptionalFile = (path?: string): Buffer | null => (path ? readFileSync(
 
 /** The authenticated connection to one gateway. It sends requests that are already encoded. */
 export class Gateway {
+  /** A ping may wait this long behind an upload. A connection that is not ready at this age is replaced, because grpc-js has no timeout for a handshake. */
+  readonly #timeoutMs: number;
   readonly #connect: () => Connection;
   #connection: Connection;
   readonly #metadata = new Metadata();
 
-  constructor(readonly url: string, options: Options) {
+  constructor(readonly url: string, options: Options, silenceTimeoutMs: number) {
+    this.#timeoutMs = Math.max(MIN_CONNECTION_TIMEOUT_MS, silenceTimeoutMs);
     const { protocol, hostname, port, pathname } = new URL(url);
     if (protocol !== "https:" || pathname !== "/") {
       throw new RangeError(`option urls: "${url}" must have the form https://host:port`);
@@ -44,7 +46,7 @@ export class Gateway {
       "grpc.initial_reconnect_backoff_ms": 100,
       "grpc.max_reconnect_backoff_ms": 1000,
       "grpc.keepalive_time_ms": 2000,
-      "grpc.keepalive_timeout_ms": 10_000,
+      "grpc.keepalive_timeout_ms": this.#timeoutMs,
       "grpc.keepalive_permit_without_calls": 1,
       "grpc-node.flow_control_window": 4 << 20,
       // TLS does not permit an IP address as the server name. The certificate is still checked against host.
@@ -65,7 +67,7 @@ export class Gateway {
 
   openStream<Response>(path: string, decode: (bytes: Buffer) => Response): ClientDuplexStream<Uint8Array, Response> {
     const { client, startTime } = this.#connection;
-    if (client.getChannel().getConnectivityState(false) !== connectivityState.READY && performance.now() - startTime > CONNECT_TIMEOUT_MS) {
+    if (client.getChannel().getConnectivityState(false) !== connectivityState.READY && performance.now() - startTime > this.#timeoutMs) {
       this.close();
       this.#connection = this.#connect();
     }

@@ -14,7 +14,7 @@ export interface Options {
   timeoutMs?: number;
   /** The silence after which the calls of a gateway move to another; by default 300. Raise it on a slow network. */
   silenceTimeoutMs?: number;
-  /** The limit of unfinished operations, and separately of bulk transfers and of other calls; by default 262,144. */
+  /** The limit of unfinished operations, and separately of bulk transfers, of large reads and of other calls; by default 262,144. */
   maxPendingCalls?: number;
 }
 

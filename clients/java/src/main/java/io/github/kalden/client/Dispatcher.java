@@ -27,6 +27,8 @@ final class Dispatcher {
   private static final int MAX_TOKEN_COUNT = 20_000 * RETRY_TOKEN_COUNT;
   /** No valid item is larger. A far larger one would end the stream that it shares with other calls. */
   private static final int MAX_ITEM_BYTES = 1 << 20;
+  /** A gateway refuses a larger message with the status of an overload, which would be retried. */
+  private static final int MAX_REQUEST_BYTES = 32 << 20;
   private static final Status CLOSED = Status.CANCELLED.withDescription("the client is closed");
 
   private final ScheduledExecutorService executor;
@@ -61,12 +63,13 @@ final class Dispatcher {
 
   private synchronized CompletableFuture<Attempt> admitCall(Call call) {
     Status refusal = overloaded;
+    int maxBytes = call.unaryMethod == null ? MAX_ITEM_BYTES : MAX_REQUEST_BYTES;
     if (isClosed) {
       refusal = CLOSED;
     } else if (call.getRemainingNanos(System.nanoTime()) <= 0) {
       refusal = Status.DEADLINE_EXCEEDED.withDescription("the timeout has passed");
-    } else if (call.unaryMethod == null && call.request.getSerializedSize() > MAX_ITEM_BYTES) {
-      refusal = Status.INVALID_ARGUMENT.withDescription("the request has " + call.request.getSerializedSize() + " bytes, expected at most " + MAX_ITEM_BYTES);
+    } else if (call.request.getSerializedSize() > maxBytes) {
+      refusal = Status.INVALID_ARGUMENT.withDescription("the request has " + call.request.getSerializedSize() + " bytes, expected at most " + maxBytes);
     } else if (callLimit.tryAcquire()) {
       if (ticker == null) {
         ticker = executor.scheduleWithFixedDelay(this::handleTick, 0, Stream.TICK_MS, TimeUnit.MILLISECONDS);

@@ -4,6 +4,8 @@ import com.google.protobuf.Message;
 import io.github.kalden.v1.BatchPostTransfersRequest;
 import io.github.kalden.v1.BatchPostTransfersResponse;
 import io.github.kalden.v1.LedgerGrpc;
+import io.github.kalden.v1.ListEntriesRequest;
+import io.github.kalden.v1.ReadBalancesRequest;
 import io.github.kalden.v1.TransferRequest;
 import io.github.kalden.v1.TransferResult;
 import io.grpc.MethodDescriptor;
@@ -23,6 +25,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class KaldenClient implements AutoCloseable {
   private static final int MAX_ONLINE_POSTING_COUNT = 128;
+  private static final int MAX_ONLINE_ROW_COUNT = 128;
 
   private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(1, task -> {
     Thread thread = new Thread(task, "kalden-client");
@@ -33,6 +36,7 @@ public final class KaldenClient implements AutoCloseable {
   private final Dispatcher transfers;
   private final Dispatcher bulkTransfers;
   private final Dispatcher reads;
+  private final Dispatcher bulkReads;
 
   /** Creates a client from a cluster.json. */
   public static KaldenClient open(Path clusterFile) throws IOException {
@@ -51,6 +55,7 @@ public final class KaldenClient implements AutoCloseable {
     transfers = new Dispatcher(new TransferProtocol(false), options, executor);
     bulkTransfers = new Dispatcher(new TransferProtocol(true), options, executor);
     reads = new Dispatcher(new ReadProtocol(), options, executor);
+    bulkReads = new Dispatcher(new ReadProtocol(), options, executor);
   }
 
   /** Posts a transfer. The future never fails: the outcome says what happened. */
@@ -79,7 +84,7 @@ public final class KaldenClient implements AutoCloseable {
   /** Ends the unfinished calls, and closes the connections. Operations in flight end with UNKNOWN. */
   @Override
   public void close() {
-    List.of(transfers, bulkTransfers, reads).forEach(Dispatcher::close);
+    List.of(transfers, bulkTransfers, reads, bulkReads).forEach(Dispatcher::close);
   }
 
   private CompletableFuture<? extends Message> routeCall(MethodDescriptor<Message, Message> method, Message request, Duration timeout) {
@@ -91,12 +96,18 @@ public final class KaldenClient implements AutoCloseable {
       return postOperation(transfers, request, timeout);
     }
     boolean isItem = isLedger && ReadProtocol.FIELDS.containsKey(request.getDescriptorForType());
-    return reads.submitCall(new Call(request, isItem ? null : method, timeout)).thenApply(attempt -> {
+    return (isBulkRead(request) ? bulkReads : reads).submitCall(new Call(request, isItem ? null : method, timeout)).thenApply(attempt -> {
       if (attempt.response() == null) {
         throw attempt.status().asRuntimeException();
       }
       return attempt.response();
     });
+  }
+
+  /** Large reads get streams of their own: a gateway pauses a stream whose unfinished reads have large results. */
+  private static boolean isBulkRead(Message request) {
+    return request instanceof ReadBalancesRequest balances && balances.getAccountIdsCount() > MAX_ONLINE_ROW_COUNT
+        || request instanceof ListEntriesRequest entries && entries.getPageSize() > MAX_ONLINE_ROW_COUNT;
   }
 
   private CompletableFuture<BatchPostTransfersResponse> postBatch(List<TransferRequest> batch, Duration timeout) {

@@ -88,7 +88,7 @@ public final class Options {
     return this;
   }
 
-  /** Sets the limit of unfinished operations, and separately of bulk transfers and of other calls; by default 262,144. */
+  /** Sets the limit of unfinished operations, and separately of bulk transfers, of large reads and of other calls; by default 262,144. */
   public Options setMaxPendingCalls(int maxPendingCalls) {
     if (maxPendingCalls <= 0) {
       throw new IllegalArgumentException("maxPendingCalls=" + maxPendingCalls + " must be positive");
