@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -57,7 +56,7 @@ type Client struct {
 	reads       *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
 	bulkReads   *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
 	// unaryLimits, transportCredentials and slowUploadEndTimes have one element for each of connections.
-	unaryLimits          []*semaphore.Weighted
+	unaryLimits          []*unaryLimit
 	transportCredentials []*rotatingCredentials
 	slowUploadEndTimes   []atomic.Int64
 	// ctx ends when Close calls stop.

@@ -139,18 +139,19 @@ const (
 )
 
 // newUnaryLimit keeps waiting unary calls from taking the part of a connection that its streams need to open.
-func newUnaryLimit(streamCount int) *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(max(maxConnectionCallCount-reservedCallCount*streamCount, maxConnectionCallCount/8)))
+func newUnaryLimit(streamCount int) *unaryLimit {
+	maxCount := int64(max(maxConnectionCallCount-reservedCallCount*streamCount, maxConnectionCallCount/8))
+	return &unaryLimit{permits: semaphore.NewWeighted(maxCount), maxCount: maxCount}
 }
 
 func (c *Client) invokeInSession(ctx context.Context, current *session, gatewayIndex int, method string, request, response any) error {
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
-	err := status.FromContextError(c.unaryLimits[gatewayIndex].Acquire(attemptCtx, 1)).Err()
+	err := status.FromContextError(c.unaryLimits[gatewayIndex].acquirePermit(attemptCtx)).Err()
 	if err == nil {
-		defer c.unaryLimits[gatewayIndex].Release(1)
 		err = c.connections[gatewayIndex].Invoke(attemptCtx, method, request, response)
+		c.unaryLimits[gatewayIndex].releasePermit(status.Code(err) == codes.Canceled && ctx.Err() == nil)
 	}
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
 		return status.Error(codes.Unavailable, status.Convert(context.Cause(current.ctx)).Message())

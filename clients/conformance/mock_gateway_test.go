@@ -47,7 +47,9 @@ type mockGateway struct {
 	// While isDown, a stream ends at once. While isHung, a connection gets no handshake.
 	isDown, isHung               atomic.Bool
 	streamCount, connectionCount atomic.Int64
-	uploadDelay                  time.Duration
+	// cancellationCount counts the calls of CancelRequest in flight.
+	cancellationCount atomic.Int64
+	uploadDelay       time.Duration
 }
 
 func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServer) error {

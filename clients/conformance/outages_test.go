@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -173,5 +174,36 @@ func TestProxyForPlainHTTPIsNotUsed(t *testing.T) {
 	runForEachClient(t, func(t *testing.T, open openFunc) {
 		ledger := kaldenv1.NewLedgerClient(open(startMockGateways(t, &mockGateway{reactions: []any{committed}})))
 		expectOutcome(t, kaldenv1.Outcome_COMMITTED)(postWithTimeout(t, ledger, defaultTimeout))
+	})
+}
+
+// isCongested stands for a proxy that passes nothing while it opens connections for too many unary calls.
+func (g *mockGateway) isCongested() bool { return g.cancellationCount.Load() > 200 }
+
+// CancelRequest answers after 200 ms, unless the gateway is congested.
+func (g *mockGateway) CancelRequest(ctx context.Context, _ *kaldenv1.CancelRequestRequest) (*kaldenv1.TransferResult, error) {
+	g.cancellationCount.Add(1)
+	defer g.cancellationCount.Add(-1)
+	for {
+		if time.Sleep(200 * time.Millisecond); ctx.Err() != nil || !g.isCongested() {
+			return committed, ctx.Err()
+		}
+	}
+}
+
+func TestBurstOfUnaryCallsEndsBehindACongestedProxy(t *testing.T) {
+	t.Parallel()
+	runForEachClient(t, func(t *testing.T, open openFunc) {
+		ledger := kaldenv1.NewLedgerClient(open(startMockGateways(t, new(mockGateway))))
+		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+		defer cancel()
+		var calls errgroup.Group
+		for range 900 {
+			calls.Go(func() error {
+				_, err := ledger.CancelRequest(ctx, &kaldenv1.CancelRequestRequest{RequestKey: "key"})
+				return err
+			})
+		}
+		require.NoError(t, calls.Wait())
 	})
 }

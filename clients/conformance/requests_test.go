@@ -99,6 +99,9 @@ func (g *mockGateway) StreamReads(stream kaldenv1.Ledger_StreamReadsServer) erro
 		response := new(kaldenv1.StreamReadsResponse)
 		select {
 		case <-time.After(50 * time.Millisecond):
+			if g.isCongested() && stream.Context().Err() == nil {
+				continue
+			}
 		case item := <-items:
 			if item.GetGetHold() == nil {
 				return status.Error(codes.PermissionDenied, "injected")

@@ -11,6 +11,13 @@ const REOPEN_DELAY_MS = 100;
 const MIN_OPEN_TIMEOUT_MS = 2000;
 const MAX_MESSAGE_ITEM_COUNT = 1000;
 const MAX_MESSAGE_BYTES = 1 << 20;
+/** A gateway admits 1,024 calls on a connection, and the stream must still open. */
+const MAX_UNARY_CALL_COUNT = 1000;
+/**
+ * A proxy that ends TLS opens a connection for each unary call, so a burst can delay the heartbeats until the stream ends, which
+ * repeats the burst. Such an end reduces the limit to this, from which it grows by one per tick.
+ */
+const REDUCED_UNARY_CALL_COUNT = 64;
 /** A gateway ends a stream with these codes only after it has answered every item that it started. */
 const DRAINED_CODES = [status.ABORTED, status.UNAUTHENTICATED, status.PERMISSION_DENIED];
 
@@ -25,6 +32,9 @@ const ITEMS_FIELD = 1, ITEM_ID_FIELD = 1, TIMEOUT_FIELD = 2;
 /** A proxy resets the stream of a call if its gateway fails. gRPC has no error type for that. */
 const isStreamReset = ({ code, details }: StatusObject): boolean => code === status.CANCELLED || details.startsWith("Received RST_STREAM");
 
+/** The gateway times out first, so that its result arrives by the deadline. */
+const getAttemptTimeoutMs = (call: Call, now: number): number => Math.ceil(Math.max((call.deadline - now) * 0.9, call.deadline - now - 100, 1));
+
 /** One stream to one gateway, which is reopened whenever it ends, and the calls in flight that depend on it. */
 export class Stream {
   /** The newest message. It is undefined until the first heartbeat, before which the stream takes no call. */
@@ -33,6 +43,9 @@ export class Stream {
   failure?: Failure;
   readonly callsByItemId = new Map<number, Call>();
   readonly #unaryCalls = new Set<ClientUnaryCall>();
+  /** The unary calls that wait for #unaryLimit, by item ID and oldest first. */
+  readonly #waitingCalls = new Map<number, { call: Call } & NonNullable<Call["request"]["unaryMethod"]>>();
+  #unaryLimit = MAX_UNARY_CALL_COUNT;
   #rpc?: ClientDuplexStream<Uint8Array, StreamResponse>;
   #nextItemId = 0;
   /** The items from this ID on were sent after the newest result had arrived. */
@@ -86,6 +99,9 @@ export class Stream {
     }
     rpc?.cancel();
     if (!isRejected) {
+      if (this.#unaryCalls.size > REDUCED_UNARY_CALL_COUNT) {
+        this.#unaryLimit = REDUCED_UNARY_CALL_COUNT;
+      }
       this.#unaryCalls.forEach((unaryCall) => unaryCall.cancel());
     }
   }
@@ -94,6 +110,7 @@ export class Stream {
     const call = this.callsByItemId.get(itemId);
     if (call) {
       this.callsByItemId.delete(itemId);
+      this.#waitingCalls.delete(itemId);
       this.onAttempt(call, attempt);
     }
   }
@@ -121,22 +138,16 @@ export class Stream {
     for (const call of calls) {
       const { body, unaryMethod } = call.request;
       const itemId = this.#nextItemId++;
-      // The gateway times out first, so that its result arrives by the deadline.
-      const timeoutMs = Math.ceil(Math.max((call.deadline - now) * 0.9, call.deadline - now - 100));
       call.attemptCount++;
       call.lastStream = this;
       call.sendTime = now;
       this.callsByItemId.set(itemId, call);
       if (unaryMethod) {
-        const unaryCall = this.gateway.callUnary(unaryMethod.path, body, unaryMethod.decode, timeoutMs, (error, response) => {
-          this.#unaryCalls.delete(unaryCall);
-          this.#endAttempt(itemId, error ? { code: isStreamReset(error) ? status.UNAVAILABLE : error.code, message: error.details, isAmbiguous: false } : { response });
-        });
-        this.#unaryCalls.add(unaryCall);
+        this.#waitingCalls.set(itemId, { call, ...unaryMethod });
         continue;
       }
       writer.tag(ITEMS_FIELD, WireType.LengthDelimited).fork();
-      writer.tag(ITEM_ID_FIELD, WireType.Varint).uint64(itemId).tag(TIMEOUT_FIELD, WireType.Varint).uint32(timeoutMs).raw(body).join();
+      writer.tag(ITEM_ID_FIELD, WireType.Varint).uint64(itemId).tag(TIMEOUT_FIELD, WireType.Varint).uint32(getAttemptTimeoutMs(call, now)).raw(body).join();
       byteCount += body.length;
       if (++itemCount === MAX_MESSAGE_ITEM_COUNT || byteCount >= MAX_MESSAGE_BYTES) {
         sendMessage();
@@ -144,6 +155,22 @@ export class Stream {
     }
     if (itemCount > 0) {
       sendMessage();
+    }
+    this.#startUnaryCalls();
+  }
+
+  #startUnaryCalls(): void {
+    for (const [itemId, { call, path, decode }] of this.#waitingCalls) {
+      if (this.#unaryCalls.size >= this.#unaryLimit) {
+        return;
+      }
+      this.#waitingCalls.delete(itemId);
+      const unaryCall = this.gateway.callUnary(path, call.request.body, decode, getAttemptTimeoutMs(call, performance.now()), (error, response) => {
+        this.#unaryCalls.delete(unaryCall);
+        this.#endAttempt(itemId, error ? { code: isStreamReset(error) ? status.UNAVAILABLE : error.code, message: error.details, isAmbiguous: false } : { response });
+        this.#startUnaryCalls();
+      });
+      this.#unaryCalls.add(unaryCall);
     }
   }
 
@@ -163,6 +190,8 @@ export class Stream {
       }
       this.#endAttempt(itemId, { code: status.DEADLINE_EXCEEDED, message: `gateway ${this.gateway.url} has not answered`, isAmbiguous: this.protocol.isWriting });
     }
+    this.#unaryLimit = Math.min(this.#unaryLimit + 1, MAX_UNARY_CALL_COUNT);
+    this.#startUnaryCalls();
     this.#silenceMs += TICK_MS;
     this.#stuckMs = hasMovableCall && this.lastResponse?.isGatewayUnready ? this.#stuckMs + TICK_MS : 0;
     if (!this.#rpc) {

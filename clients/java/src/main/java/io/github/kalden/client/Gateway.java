@@ -10,8 +10,8 @@ import java.net.URI;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** The authenticated connection to one gateway. */
-record Gateway(String url, ManagedChannel channel) {
+/** The authenticated connection to one gateway. Its callbacks run on executor. */
+record Gateway(String url, ManagedChannel channel, Executor executor) {
   static Gateway connect(String url, Options options, Executor executor) throws IOException {
     URI uri = URI.create(url);
     if (!"https".equals(uri.getScheme()) || uri.getHost() == null || uri.getPath().length() > 1) {
@@ -35,6 +35,6 @@ record Gateway(String url, ManagedChannel channel) {
         .keepAliveTime(10, TimeUnit.SECONDS)
         .keepAliveTimeout(10, TimeUnit.SECONDS)
         .keepAliveWithoutCalls(true)
-        .build());
+        .build(), executor);
   }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,15 @@ final class Stream<RequestT, ResponseT> {
   private static final int MIN_OPEN_TIMEOUT_MS = 2000;
   private static final int MAX_MESSAGE_ITEM_COUNT = 1000;
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
+  /** A gateway admits 1,024 calls on a connection, and the stream must still open. */
+  private static final int MAX_UNARY_CALL_COUNT = 1000;
+  /**
+   * A proxy that ends TLS opens a connection for each unary call, so a burst can delay the heartbeats until the stream ends, which
+   * repeats the burst. Such an end reduces the limit to this, from which it grows by one per tick.
+   */
+  private static final int REDUCED_UNARY_CALL_COUNT = 64;
+  /** The client's thread decodes at most this many responses of one stream before its other tasks run. */
+  private static final int MAX_REQUESTED_MESSAGE_COUNT = 4;
   private static final long NO_TIMEOUT = Long.MAX_VALUE;
   private static final Pattern RESET_PATTERN = Pattern.compile("RST_STREAM closed stream|Received Rst Stream");
 
@@ -37,6 +47,9 @@ final class Stream<RequestT, ResponseT> {
   private final BiConsumer<Call, Attempt> onAttempt;
   private final Map<Long, Call> callsByItemId = new HashMap<>();
   private final Set<ClientCall<?, ?>> unaryCalls = new HashSet<>();
+  /** The item IDs of the unary calls that wait for unaryLimit, oldest first. */
+  private final Set<Long> waitingItemIds = new LinkedHashSet<>();
+  private int unaryLimit = MAX_UNARY_CALL_COUNT;
   private ClientCall<RequestT, ResponseT> rpc;
   /** It is null until the first heartbeat, before which the stream takes no call. */
   private ResponseT lastResponse;
@@ -89,6 +102,7 @@ final class Stream<RequestT, ResponseT> {
       public void onMessage(ResponseT response) {
         if (rpc == opened) {
           handleResponse(response);
+          gateway.executor().execute(() -> opened.request(1));
         }
       }
 
@@ -99,11 +113,10 @@ final class Stream<RequestT, ResponseT> {
         }
       }
     }, new Metadata());
-    opened.request(Integer.MAX_VALUE);
+    opened.request(MAX_REQUESTED_MESSAGE_COUNT);
   }
 
   private void handleResponse(ResponseT response) {
-    rpc.request(1);
     lastResponse = response;
     failure = Status.OK;
     silenceMs = 0;
@@ -136,6 +149,9 @@ final class Stream<RequestT, ResponseT> {
     // With these codes a gateway rejects only the stream. It still answers the unary calls, which may need other roles.
     boolean isRejected = status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
     if (!isRejected) {
+      if (unaryCalls.size() > REDUCED_UNARY_CALL_COUNT) {
+        unaryLimit = REDUCED_UNARY_CALL_COUNT;
+      }
       unaryCalls.forEach(unaryCall -> unaryCall.cancel("the stream has ended", null));
     }
     String cause = status.getCause() == null ? "" : ": " + status.getCause();
@@ -155,6 +171,7 @@ final class Stream<RequestT, ResponseT> {
   private void endAttempt(long itemId, Function<Call, Attempt> getAttempt) {
     Call call = callsByItemId.remove(itemId);
     if (call != null) {
+      waitingItemIds.remove(itemId);
       onAttempt.accept(call, getAttempt.apply(call));
     }
   }
@@ -163,15 +180,13 @@ final class Stream<RequestT, ResponseT> {
     List<Protocol.Item> items = new ArrayList<>();
     int byteCount = 0;
     for (Call call : calls) {
-      long remainingMs = TimeUnit.NANOSECONDS.toMillis(call.getRemainingNanos(nowNanos));
-      // The gateway times out first, so that its result arrives by the deadline.
-      var item = new Protocol.Item(nextItemId++, (int) Math.max(1, remainingMs - Math.min(remainingMs / 10, 100)), call.request);
+      var item = createItem(nextItemId++, call, nowNanos);
       call.attemptCount++;
       call.lastStream = this;
       call.sendNanos = nowNanos;
       callsByItemId.put(item.id(), call);
       if (call.unaryMethod != null) {
-        sendUnary(call, item);
+        waitingItemIds.add(item.id());
         continue;
       }
       items.add(item);
@@ -184,6 +199,22 @@ final class Stream<RequestT, ResponseT> {
     }
     if (!items.isEmpty()) {
       rpc.sendMessage(protocol.buildMessage(items));
+    }
+    startUnaryCalls();
+  }
+
+  private static Protocol.Item createItem(long itemId, Call call, long nowNanos) {
+    long remainingMs = TimeUnit.NANOSECONDS.toMillis(call.getRemainingNanos(nowNanos));
+    // The gateway times out first, so that its result arrives by the deadline.
+    return new Protocol.Item(itemId, (int) Math.max(1, remainingMs - Math.min(remainingMs / 10, 100)), call.request);
+  }
+
+  private void startUnaryCalls() {
+    while (!waitingItemIds.isEmpty() && unaryCalls.size() < unaryLimit) {
+      long itemId = waitingItemIds.iterator().next();
+      waitingItemIds.remove(itemId);
+      Call call = callsByItemId.get(itemId);
+      sendUnary(call, createItem(itemId, call, System.nanoTime()));
     }
   }
 
@@ -205,6 +236,7 @@ final class Stream<RequestT, ResponseT> {
       @Override
       public void onCompleted() {
         unaryCalls.remove(unaryCall);
+        startUnaryCalls();
       }
     });
   }
@@ -233,6 +265,8 @@ final class Stream<RequestT, ResponseT> {
       Status status = Status.DEADLINE_EXCEEDED.withDescription("gateway " + gateway.url() + " has not answered");
       endAttempt(itemId, call -> Attempt.createFailure(status, protocol.isWriting()));
     }
+    unaryLimit = Math.min(unaryLimit + 1, MAX_UNARY_CALL_COUNT);
+    startUnaryCalls();
     silenceMs += TICK_MS;
     stuckMs = isOpen() && !isReady() && callsByItemId.values().stream().anyMatch(Stream::isMovable) ? stuckMs + TICK_MS : 0;
     if (rpc == null) {
