@@ -12,8 +12,12 @@ import (
 // The errors of GetDecimalPlaces. Each continues a sentence that starts with the currency.
 var (
 	ErrNotISO               = errors.New("is not in ISO 4217")
+	ErrNoMinorUnit          = errors.New("has no minor unit in ISO 4217")
 	ErrUnknownDecimalPlaces = errors.New("is a withdrawn code of ISO 4217 whose decimal places are unknown")
 )
+
+// withoutMinorUnit has the codes whose minor unit is "N.A." in the standard, such as those of metals. Package iso4217 gives 0 for that.
+var withoutMinorUnit = strings.Fields("XAG XAU XBA XBB XBC XBD XDR XFO XFU XPD XPT XSU XTS XUA XXX")
 
 // These are the withdrawn codes that package iso4217 lacks. The standard's list of them has no decimal places, so those
 // come from java.util.Currency of OpenJDK 17.
@@ -23,7 +27,7 @@ var (
 		YUM ZMK ZWD ZWN ZWR
 	`)
 	withdrawnWithoutPlaces = strings.Fields(`
-		ADP BEF BYB BYR ESP GRD ITL LUF MGF PTE ROL TPE TRL XFO XFU
+		ADP BEF BYB BYR ESP GRD ITL LUF MGF PTE ROL TPE TRL
 	`)
 	withdrawnWithUnknownPlaces = strings.Fields(`
 		ALK AOK AON AOR ARA ARP ARY BAD BEC BEL BGJ BGK BOP BRB BRC BRE BRN BRR BUK CHC CNX CSJ CSK DDM ECS ECV EQE ESA ESB GEK
@@ -36,6 +40,8 @@ var (
 func GetDecimalPlaces(code string) (int, error) {
 	current, isCurrent := iso4217.Lookup(code)
 	switch {
+	case slices.Contains(withoutMinorUnit, code):
+		return 0, ErrNoMinorUnit
 	case isCurrent:
 		return int(current.DecimalPlaces), nil
 	case slices.Contains(withdrawnWithTwoPlaces, code):

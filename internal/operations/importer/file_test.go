@@ -175,4 +175,6 @@ func TestMajorUnitsOfAWithdrawnCurrency(t *testing.T) {
 	require.EqualValues(t, 1250, amount)
 	_, err = format.parseAmount(columnAmount, "12", "DDM")
 	require.ErrorContains(t, err, `currency="DDM" is a withdrawn code`)
+	_, err = format.parseAmount(columnAmount, "12", "XAU")
+	require.ErrorContains(t, err, `currency="XAU" has no minor unit`)
 }

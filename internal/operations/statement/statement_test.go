@@ -252,6 +252,8 @@ func TestUnknownDecimalPlacesMustBeGiven(t *testing.T) {
 	}
 	require.Contains(t, formatBalance("DDM", nil), `currency="DDM" is a withdrawn code`)
 	require.Equal(t, "-1000.05", formatBalance("DDM", new(2)))
+	require.Equal(t, "-100.005", formatBalance("XAU", new(3)))
+	require.Equal(t, "-100005", formatBalance("XAU", nil))
 	require.Equal(t, "-0.00100005", formatBalance("BTC", new(8)))
 	require.Contains(t, formatBalance("BTC", new(19)), "decimal-places=19 must be")
 	require.Contains(t, formatBalance("EUR", new(3)), "contradicts ISO 4217")
