@@ -24,6 +24,9 @@ func printAccount(command *cobra.Command, account *kaldenv1.Account) error {
 		fmt.Fprintf(output, "Balance\t%d\nHeld\t%d\n", account.Balance, account.Held)
 		printIfSet(output, "Blocked", account.BlockedAmount)
 		fmt.Fprintf(output, "Available\t%d\nAs of\t%s\n", account.Available, formatTimestamp(account.Timestamp))
+		if account.GetIsOutdated() {
+			fmt.Fprint(output, "Outdated\tthe account existed already, and its status or limits have changed; see `kalden account show`\n")
+		}
 	})
 }
 

@@ -507,6 +507,9 @@ type Account struct {
 	// balance - held - blocked_amount + overdraft_limit. A forced posting, a lowered limit or a blocked amount can make it negative.
 	Available     int64 `protobuf:"varint,9,opt,name=available,proto3" json:"available,omitempty"`
 	BlockedAmount int64 `protobuf:"varint,10,opt,name=blocked_amount,json=blockedAmount,proto3" json:"blocked_amount,omitempty"`
+	// Set only in the response to a repeated opening, which shows the account as it was opened: its status, its
+	// limit or its blocked amount differs now.
+	IsOutdated    *bool `protobuf:"varint,11,opt,name=is_outdated,json=isOutdated,proto3,oneof" json:"is_outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +612,13 @@ func (x *Account) GetBlockedAmount() int64 {
 		return x.BlockedAmount
 	}
 	return 0
+}
+
+func (x *Account) GetIsOutdated() bool {
+	if x != nil && x.IsOutdated != nil {
+		return *x.IsOutdated
+	}
+	return false
 }
 
 // At least one of overdraft_limit, status and blocked_amount is required; an omitted one is unchanged.
@@ -3620,7 +3630,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x0eallow_negative\x18\x03 \x01(\bR\rallowNegative\x12'\n" +
 	"\x0foverdraft_limit\x18\x04 \x01(\x03R\x0eoverdraftLimit\x12#\n" +
 	"\roriginal_time\x18\x05 \x01(\tR\foriginalTime\x12\x19\n" +
-	"\bowner_id\x18\x06 \x01(\tR\aownerId\"\xa0\x03\n" +
+	"\bowner_id\x18\x06 \x01(\tR\aownerId\"\xd6\x03\n" +
 	"\aAccount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12%\n" +
@@ -3632,7 +3642,9 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x04held\x18\b \x01(\x03R\x04held\x12\x1c\n" +
 	"\tavailable\x18\t \x01(\x03R\tavailable\x12%\n" +
 	"\x0eblocked_amount\x18\n" +
-	" \x01(\x03R\rblockedAmount\"U\n" +
+	" \x01(\x03R\rblockedAmount\x12$\n" +
+	"\vis_outdated\x18\v \x01(\bH\x00R\n" +
+	"isOutdated\x88\x01\x01\"U\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\x11\n" +
@@ -3640,7 +3652,8 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x06FROZEN\x10\x03\x12\n" +
 	"\n" +
-	"\x06CLOSED\x10\x04\"\x99\x02\n" +
+	"\x06CLOSED\x10\x04B\x0e\n" +
+	"\f_is_outdated\"\x99\x02\n" +
 	"\x14UpdateAccountRequest\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x12\x0e\n" +
@@ -4143,6 +4156,7 @@ func file_kalden_v1_ledger_proto_init() {
 	if File_kalden_v1_ledger_proto != nil {
 		return
 	}
+	file_kalden_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{}
 	file_kalden_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
 	file_kalden_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_kalden_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}

@@ -169,6 +169,16 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOutdated != nil {
+		i--
+		if *m.IsOutdated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.BlockedAmount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockedAmount))
 		i--
@@ -3074,6 +3084,9 @@ func (m *Account) SizeVT() (n int) {
 	if m.BlockedAmount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockedAmount))
 	}
+	if m.IsOutdated != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4839,6 +4852,27 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutdated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IsOutdated = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

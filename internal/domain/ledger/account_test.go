@@ -80,6 +80,7 @@ func TestClosedAccountCannotBeOpenedAgain(t *testing.T) {
 		require.Equal(t, kaldenv1.Outcome_COMMITTED, requireResponse(f, ledger.NewUpdateAccountCall(caller, request)).Outcome)
 	}
 	setStatus(kaldenv1.Account_FROZEN)
+	opened.IsOutdated = new(true)
 	requireEqualMessages(t, opened, f.openAccount("carol", "EUR", false))
 	setStatus(kaldenv1.Account_CLOSED)
 	requireError(f, ledger.NewOpenAccountCall(caller, &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"}), codes.AlreadyExists, "status=CLOSED")

@@ -20,6 +20,8 @@ type openingCall struct {
 	put  txn.Put
 	// isClosed reports that the call repeats the opening of an account that has been closed since.
 	isClosed bool
+	// isOutdated reports that it repeats the opening of an account whose status or terms have changed since.
+	isOutdated bool
 }
 
 // NewPut returns the write that creates the account of opening.
@@ -86,13 +88,16 @@ func (c *openingCall) Start(ledger *Ledger, deadline time.Duration, done func())
 	})
 }
 
-// readAccountStatus sets isClosed at a fresh timestamp. If the read fails, so does the call.
+// readAccountStatus sets isClosed and isOutdated at a fresh timestamp. If the read fails, so does the call.
 func (c *openingCall) readAccountStatus(ledger *Ledger, deadline time.Duration, done func()) {
 	ledger.transactions.ReadAccounts([]string{c.body.AccountID}, 0, deadline, func(snapshot txn.Snapshot, err error) {
 		if err != nil {
 			c.result = txn.Result{Outcome: txn.OutcomeUnknown, Err: err}
 		} else {
-			c.isClosed = convertAccount(&snapshot.Accounts[0], snapshot.Timestamp).Status == kaldenv1.Account_CLOSED
+			present := convertAccount(&snapshot.Accounts[0], snapshot.Timestamp)
+			c.isClosed = present.Status == kaldenv1.Account_CLOSED
+			c.isOutdated = present.Status != kaldenv1.Account_OPEN || present.BlockedAmount != 0 ||
+				present.AllowNegative != c.body.AllowNegative || present.OverdraftLimit != c.body.OverdraftLimit
 		}
 		done()
 	})
@@ -109,7 +114,11 @@ func (c *openingCall) GetResult() (*kaldenv1.Account, error) {
 	}
 	switch c.result.Outcome {
 	case txn.OutcomeCommitted:
-		return convertAccount(&txn.Account{ID: body.AccountID, Guard: body.Currency, Minimum: c.put.Minimum}, c.result.Timestamp), nil
+		opened := convertAccount(&txn.Account{ID: body.AccountID, Guard: body.Currency, Minimum: c.put.Minimum}, c.result.Timestamp)
+		if c.isOutdated {
+			opened.IsOutdated = new(true)
+		}
+		return opened, nil
 	case txn.OutcomeKeyReused, txn.OutcomeRefused:
 		return nil, status.Errorf(codes.AlreadyExists, "account id=%q exists with settings other than currency=%q and allow_negative=%t, with overdraft_limit=%d, owner_id=%q and original_time=%q",
 			body.AccountID, body.Currency, body.AllowNegative, body.OverdraftLimit, body.OwnerID, body.OriginalTime)
