@@ -104,6 +104,7 @@ func (x *ImportedTransfer) GetExternalId() string {
 type ImportTransfersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names the import, for all client identities, with the syntax of a request key.
+	// A credential with prefixes cannot use an import whose first transfer another identity has posted.
 	ImportId string `protobuf:"bytes,1,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	// The position of the first of transfers in the import, from 0.
 	StartIndex uint64 `protobuf:"varint,2,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`

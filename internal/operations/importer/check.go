@@ -41,7 +41,7 @@ type account struct {
 	lowestLine, highestLine             int
 	// The last entry that an earlier run has imported is at committedLine, and at committedIndex of the import.
 	committedLine, committedIndex int
-	exists                        bool
+	exists, isDebited, isCredited bool
 	// entryCount covers the entries that the checks have seen, and those that this run has posted since.
 	entryCount uint64
 	// committedEntryCount covers the entries up to committedLine.
@@ -150,6 +150,7 @@ func (i *importer) addTransfer(next record) error {
 		changed.lastLine, changed.lastTime = next.line, next.time
 		changed.addChange(entry.Amount, next.line)
 	}
+	i.addAccountPairs(next.transfer)
 	return nil
 }
 

@@ -66,6 +66,8 @@ type importer struct {
 	lastTransferLine int
 	// hasInvalidValueYear spares other files the pass of checkValueYears.
 	hasInvalidValueYear bool
+	// accountPairs has a posting's debit and credit account, at least once for each account and side.
+	accountPairs [][2]*account
 	// externalIDLine is that of the first transfer with an external ID, or 0.
 	externalIDLine int
 	// mutex guards faults and laterEntries.
@@ -124,7 +126,7 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 func runChecks(ctx context.Context, input *source, options Options) (*importer, error) {
 	i := &importer{Options: options, source: input, accounts: map[string]*account{}, laterEntries: map[entryHash][]uint64{}}
 	i.report.ImportID = options.ImportID
-	for _, check := range []func(context.Context) error{i.checkFile, i.checkClusterVersion, i.selectIdentity, i.checkIdentity, i.checkLedger, i.checkValueYears, i.checkEnd, i.checkOtherFormats} {
+	for _, check := range []func(context.Context) error{i.checkFile, i.checkClusterVersion, i.selectIdentity, i.checkIdentity, i.checkLedger, i.checkValueYears, i.checkEnd, i.checkOtherFormats, i.checkPermissions} {
 		if err := cmp.Or(check(ctx), ctx.Err()); err != nil || len(i.faults) > 0 {
 			return i, errors.Join(i.joinFaults(), err)
 		}

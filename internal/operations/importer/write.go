@@ -57,14 +57,18 @@ func (i *importer) retryCall(ctx context.Context, call func(context.Context) err
 	return err
 }
 
-func (i *importer) openAccounts(ctx context.Context) error {
-	var missing []*account
+func (i *importer) listMissingAccounts() (missing []*account) {
 	for _, candidate := range i.accounts {
 		if !candidate.exists {
 			missing = append(missing, candidate)
 		}
 	}
 	slices.SortFunc(missing, func(left, right *account) int { return cmp.Compare(left.openingLine, right.openingLine) })
+	return missing
+}
+
+func (i *importer) openAccounts(ctx context.Context) error {
+	missing := i.listMissingAccounts()
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxCallCount)
 	var openedCount atomic.Int64

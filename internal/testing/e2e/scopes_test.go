@@ -60,6 +60,8 @@ func (f *fixture) testAccountPrefixes(t *testing.T) {
 	t.Run("own accounts", s.testOwnAccounts)
 	t.Run("partial reversal", s.testPartialReversal)
 	t.Run("import without the role post", s.testImportNeedsRolePost)
+	t.Run("import of another identity", s.testImportOfAnotherIdentity)
+	t.Run("denied file", s.testDeniedFileWritesNothing)
 	t.Run("long text", s.testLongTextIsRefusedEarly)
 }
 

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"fmt"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
@@ -32,7 +33,13 @@ func (s *importService) ImportTransfers(ctx context.Context, request *kaldenv1.I
 	if request.CompareOnly {
 		queue = s.reads
 	}
-	items := []item{{cost: min(max(ledger.CountImportPostings(request), 1), ledger.MaxImportPostingCount), call: ledger.NewImportCall(caller.Identity, request)}}
+	call := ledger.NewImportCall(caller.Identity, request)
+	if credential.IsLimited() {
+		call = ledger.GuardImport(caller.Identity, request, call, func() error {
+			return newScopeDenial(credential, fmt.Errorf("another identity has begun the import with import_id=%q", request.ImportId))
+		})
+	}
+	items := []item{{cost: min(max(ledger.CountImportPostings(request), 1), ledger.MaxImportPostingCount), call: call}}
 	s.executeItems(ctx, queue, items)
 	return takeResult[*kaldenv1.ImportTransfersResponse](&items[0])
 }
