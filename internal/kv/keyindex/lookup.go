@@ -21,19 +21,18 @@ type blockRead struct {
 // IsResident reports whether lookups currently read nothing from disk.
 func (x *Index) IsResident() bool { return !x.hasRunsOnDisk.Load() }
 
-// RunLookups searches all periods that the index has. It reads one block at most for each lookup, all at once.
+// RunLookups searches all periods that the index has. It reads one block for a lookup, or those that share its fence, all at once.
 func (x *Index) RunLookups(lookups []Lookup) {
 	var reads []blockRead
 	partitions := x.getPartitions()
 	for index := range lookups {
-		if read := x.searchMemory(&lookups[index], partitions); read.file != nil {
-			if reads = append(reads, read); len(reads) > 1 {
-				read.file.prefetchBlocks(read.blockIndex, 1)
-			}
-		}
+		reads = x.searchMemory(&lookups[index], partitions, reads)
 	}
 	if len(reads) == 0 {
 		return
+	}
+	for _, read := range reads[1:] {
+		read.file.prefetchBlocks(read.blockIndex, 1)
 	}
 	x.readCount.Add(uint64(len(reads)))
 	buffer := new(block)
@@ -41,30 +40,31 @@ func (x *Index) RunLookups(lookups []Lookup) {
 		if err := read.file.readBlock(read.blockIndex, buffer); err != nil {
 			read.lookup.periodID = 0
 			x.options.Loop.Post(x.scheduleWork)
-		} else {
+		} else if !read.lookup.isMatch {
 			read.lookup.isMatch = buffer.containsPrefix(read.lookup.prefix)
 		}
 	}
 }
 
-// searchMemory returns the read that remains, if any.
-func (x *Index) searchMemory(l *Lookup, partitions partitionList) (read blockRead) {
+// searchMemory appends the reads that remain to reads.
+func (x *Index) searchMemory(l *Lookup, partitions partitionList, reads []blockRead) []blockRead {
 	runs := partitions.findPartition(l.prefix)
 	if runs == nil || x.isOutdated(runs) {
-		return read
+		return reads
 	}
 	l.periodID = runs.getPeriodID()
+	earlierCount := len(reads)
 	for _, member := range runs {
-		index, isAmbiguous := member.findBlock(l.prefix)
-		if isAmbiguous || index >= 0 && member.isResident() && member.blocks[index].containsPrefix(l.prefix) {
-			l.isMatch = true
-			return blockRead{}
-		}
-		if index >= 0 && !member.isResident() {
-			read = blockRead{l, member.file, index}
+		for index, end := member.findBlocks(l.prefix); index < end; index++ {
+			if !member.isResident() {
+				reads = append(reads, blockRead{l, member.file, index})
+			} else if member.blocks[index].containsPrefix(l.prefix) {
+				l.isMatch = true
+				return reads[:earlierCount]
+			}
 		}
 	}
-	return read
+	return reads
 }
 
 // ProveAbsence reports whether lookup has shown that the periods of r up to purgedID lack its key. Otherwise

@@ -41,11 +41,20 @@ func (r *run) getFenceShift() int { return max(0, bits.Len64(r.end-r.start)-32) 
 // getFence returns the 32 most significant bits of the offset of prefix in the run's span.
 func (r *run) getFence(prefix uint64) uint32 { return uint32((prefix - r.start) >> r.getFenceShift()) }
 
-// findBlock returns the index of the only block that can hold prefix, or -1. If prefix has the fence
-// of a block, it can be in that block too, and isAmbiguous is set.
-func (r *run) findBlock(prefix uint64) (index int, isAmbiguous bool) {
-	index, isAmbiguous = slices.BinarySearch(r.fences, r.getFence(prefix))
-	return index - 1, isAmbiguous
+// findBlock returns the index of the last block whose fence is below that of prefix, or -1.
+func (r *run) findBlock(prefix uint64) int {
+	index, _ := slices.BinarySearch(r.fences, r.getFence(prefix))
+	return index - 1
+}
+
+// findBlocks returns the indexes [start, end) of the blocks that can hold prefix: that of findBlock, and those with the fence of prefix.
+func (r *run) findBlocks(prefix uint64) (start, end int) {
+	end = r.findBlock(prefix) + 1
+	start = max(end-1, 0)
+	for fence := r.getFence(prefix); end < len(r.fences) && r.fences[end] == fence; {
+		end++
+	}
+	return start, end
 }
 
 // loadBlock returns a resident block, or reads it into buffer.
@@ -58,7 +67,7 @@ func (r *run) loadBlock(index int, buffer *block) (*block, error) {
 
 // findPageEnd returns the prefix, above start, that is about pageBlockCount blocks after it.
 func (r *run) findPageEnd(start uint64) uint64 {
-	index, _ := r.findBlock(start)
+	index := r.findBlock(start)
 	for index += pageBlockCount; index < len(r.fences); index++ {
 		if end := r.start + uint64(r.fences[index])<<r.getFenceShift(); end > start {
 			return end
@@ -68,7 +77,7 @@ func (r *run) findPageEnd(start uint64) uint64 {
 }
 
 func (r *run) appendPrefixes(prefixes []uint64, selected span) ([]uint64, error) {
-	first, _ := r.findBlock(selected.start)
+	first := r.findBlock(selected.start)
 	buffer := new(block)
 	if !r.isResident() {
 		r.file.prefetchBlocks(max(first, 0), 2*pageBlockCount)
