@@ -47,11 +47,10 @@ func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []by
 		return policy.finishResult(appendStatus(result, StatusNotFound), target)
 	}
 	state, held, isInMemory := target.findHead(timestamp)
-	terms := target.terms
+	terms, needsHistory := target.terms, false
 	if terms.Held = held; !isInMemory {
-		state, terms = t.findStoredHead(key, timestamp)
+		state, terms, needsHistory = t.findStoredHead(key, timestamp)
 	}
-	needsHistory := !isInMemory && state.commitTimestamp == 0 && (getHistorySplit(t.span.EndKey, key) != 0 || t.periods.PurgedCount > 0)
 	result = binary.AppendVarint(codec.AppendBool(appendStatus(result, StatusOK), needsHistory), state.balance)
 	result = append(codec.AppendUvarint(result, state.sequenceNumber), target.row[:target.profileSize]...)
 	return policy.finishResult(terms.appendTo(result), target)

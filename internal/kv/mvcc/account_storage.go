@@ -114,21 +114,25 @@ func (t *accountTable) loadAccountRow(rows *storage.Range, target *account) (exi
 }
 
 // findStoredHead returns the newest entry of an account at timestamp, or the zero head if the range has none.
-func (t *accountTable) findStoredHead(accountKey []byte, timestamp uint64) (newest head, terms Terms) {
+// With needsHistory, another range may have one.
+func (t *accountTable) findStoredHead(accountKey []byte, timestamp uint64) (newest head, terms Terms, needsHistory bool) {
 	t.scanEntries(t.rows, accountKey, 0, timestamp, true, func(entry Entry, tail []byte) bool {
 		newest, terms = entry.getHead(), decodeTail(accountKey, tail)
 		return false
 	})
+	splitTimestamp := getHistorySplit(t.span.EndKey, accountKey)
 	if newest.commitTimestamp > 0 || t.periods.PurgedCount == 0 {
-		return newest, terms
+		return newest, terms, newest.commitTimestamp == 0 && splitTimestamp != 0
 	}
-	state, _ := t.rows.Get(storage.ColumnRetained, accountKey)
+	state, isRetained := t.rows.Get(storage.ColumnRetained, accountKey)
 	reader := codec.NewReader(state)
 	// The entries that follow the retained one can be in the next range.
-	if retained := readHead(&reader); getHistorySplit(t.span.EndKey, accountKey) < retained.commitTimestamp && retained.commitTimestamp <= timestamp {
-		return retained, decodeTail(accountKey, reader.ReadRest())
+	retained := readHead(&reader)
+	if splitTimestamp < retained.commitTimestamp && retained.commitTimestamp <= timestamp {
+		return retained, decodeTail(accountKey, reader.ReadRest()), false
 	}
-	return head{}, Terms{}
+	// A retained row without a head shows that no purged period has an entry.
+	return head{}, Terms{}, !isRetained || retained.commitTimestamp != 0 || splitTimestamp != 0
 }
 
 // getArchivedRow implements archivedTable. It omits account rows, and the profiles of entries.

@@ -25,8 +25,8 @@ func init() {
 		},
 		{
 			"account_past_balance_ignores_archive", "internal/kv/mvcc", "",
-			"(getHistorySplit(t.span.EndKey, key) != 0 || t.periods.PurgedCount > 0)",
-			"getHistorySplit(t.span.EndKey, key) != 0",
+			"!isRetained || retained.commitTimestamp != 0 || splitTimestamp != 0",
+			"isRetained && splitTimestamp != 0",
 		},
 		{
 			"account_statement_overlaps_archive", "internal/kv/mvcc", "",
