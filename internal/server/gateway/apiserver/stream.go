@@ -51,6 +51,9 @@ type itemStream struct {
 	identity      string
 	reservation   *admission.Reservation
 
+	// These belong to the receiver. hasBulkItems is set from the first such item on.
+	hasBulkItems, isBacklogStuck bool
+
 	// finishedOnLoop belongs to the loop.
 	finishedOnLoop                              []*item
 	encoderWakeup, writerWakeup, receiverWakeup chan struct{}

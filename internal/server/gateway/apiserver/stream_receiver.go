@@ -3,10 +3,14 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
@@ -18,7 +22,11 @@ const (
 	// Items are refused while less than refusalHeadroomBytes remain for their identity. That memory
 	// receives and answers further messages, so overload does not end the stream.
 	refusalHeadroomBytes = 16 << 20
+	// A backlog of online reads that is full for stuckBacklogTimeout consists of reads that wait for a lock or a range.
+	stuckBacklogTimeout = 500 * time.Millisecond
 )
+
+var errBacklogStuck = status.Error(codes.Unavailable, "too many earlier reads of this stream wait for a lock or an unavailable range")
 
 // receiveJobs submits the items of the stream until it fails or the client has closed it.
 func (t *itemStream) receiveJobs(ctx context.Context) error {
@@ -55,9 +63,11 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 		partBytes := decodedBytes / max(1, len(items))
 		t.reservation.AdjustBytes(partBytes*len(items) - decodedBytes)
 		for len(items) > 0 {
+			t.refuseBehindStuckBacklog(items)
 			reserved := t.reserveJob(items, partBytes)
 			items = items[len(reserved):]
 			online, bulk := t.separateBulk(reserved)
+			t.hasBulkItems = t.hasBulkItems || len(bulk) > 0
 			submitItems(online, false)
 			submitItems(bulk, true)
 			if len(items) == 0 && t.isShedding() {
@@ -128,9 +138,16 @@ func (t *itemStream) submitJob(submitted *admission.Job[*item]) {
 	t.handOverItems(submitted.Items)
 }
 
-// waitForBacklog returns once the stream may start more items.
+// waitForBacklog returns once the stream may start more items. A stuck backlog leaves room for small reads and refusals.
 func (t *itemStream) waitForBacklog(ctx context.Context) error {
-	if !t.isBacklogged(maxBacklogBytes) {
+	t.isBacklogStuck = t.isBacklogStuck && t.isBacklogged(maxBacklogBytes/2)
+	mustWait := func() bool {
+		if t.isBacklogStuck {
+			return t.isBacklogged(maxBacklogBytes + 2*maxJobResultBytes)
+		}
+		return t.isBacklogged(maxBacklogBytes)
+	}
+	if !mustWait() {
 		return nil
 	}
 	// While the stream is not read, gRPC buffers its flow-control window.
@@ -138,14 +155,34 @@ func (t *itemStream) waitForBacklog(ctx context.Context) error {
 		return err
 	}
 	defer t.reservation.AdjustBytes(-getMaxUnreadBytes(ctx))
-	for t.isBacklogged(maxBacklogBytes) {
+	timeouts := time.Tick(stuckBacklogTimeout)
+	for mustWait() {
 		select {
 		case <-t.receiverWakeup:
+		case <-timeouts:
+			// Bulk reads wait for capacity, and unsent responses for the client. One response can be a heartbeat.
+			t.mutex.Lock()
+			t.isBacklogStuck = t.isBacklogStuck || t.queue == t.server.reads && !t.hasBulkItems && len(t.responses) <= 1
+			t.mutex.Unlock()
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		}
 	}
 	return nil
+}
+
+// refuseBehindStuckBacklog refuses the reads of entries and records among items that a stuck backlog has no room for, so that the others need not wait.
+func (t *itemStream) refuseBehindStuckBacklog(items []item) {
+	if !t.isBacklogStuck || !t.isBacklogged(maxBacklogBytes) {
+		return
+	}
+	for index := range items {
+		refused := &items[index]
+		if _, isBalanceRead := refused.call.(ledger.Call[*kaldenv1.ReadBalancesResponse]); refused.resultBytes > 0 && !isBalanceRead {
+			refused.setRefusal(errBacklogStuck)
+			refused.call, refused.reservedBytes, refused.resultBytes = nil, 0, 0
+		}
+	}
 }
 
 // getRefusal returns the error for items that arrive now, or nil if they may be admitted.
