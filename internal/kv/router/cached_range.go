@@ -115,6 +115,23 @@ func (c *cachedRange) getUnansweredDuration() time.Duration {
 	return c.lastUnansweredTime - c.firstUnansweredTime
 }
 
+// measuresAvailability reports whether an unanswered operation of kind shows that the range is unavailable.
+// Any replica of a final range answers reads, while other operations need a leader.
+func (c *cachedRange) measuresAvailability(kind protocol.Kind) bool {
+	kind &^= protocol.KindBackground
+	return !c.route.Descriptor.IsFinal || kind == protocol.KindRead || kind == protocol.KindProvisionalRead
+}
+
+// recordQueued calls recordUnanswered if a queued operation measures availability.
+func (c *cachedRange) recordQueued(now, maxGap time.Duration) {
+	for index := range c.queues {
+		if len(c.queues[index].operations) > 0 && c.measuresAvailability(getQueueKind(index)) {
+			c.recordUnanswered(now, maxGap)
+			return
+		}
+	}
+}
+
 // recordUnanswered notes that an operation is outstanding at now. A gap of at least maxGap since
 // the last call starts a new interval.
 func (c *cachedRange) recordUnanswered(now, maxGap time.Duration) {

@@ -84,7 +84,7 @@ func (r *Router) flushRange(entry *cachedRange, now time.Duration) {
 		return
 	}
 	r.scheduleSweep()
-	entry.recordUnanswered(now, r.timing.Apply(unavailableAfter))
+	entry.recordQueued(now, r.timing.Apply(unavailableAfter))
 	if !entry.hasLiveLeader() {
 		r.searchLeader(entry, now)
 		return
@@ -152,13 +152,16 @@ func (r *Router) chooseReplica(entry *cachedRange) (target *node, liveCount int)
 	return target, liveCount
 }
 
+// sendOneOperation sends one per queue of a final range, whose reads must not wait behind an operation that needs a leader.
 func (r *Router) sendOneOperation(entry *cachedRange, target *node, now time.Duration) {
 	for index := range entry.queues {
 		if queue := &entry.queues[index]; len(queue.operations) > 0 {
 			r.startRequest(entry, target, getQueueKind(index), queue.operations[:1], now)
 			queue.operations[0] = pendingOperation{}
 			queue.operations = queue.operations[1:]
-			return
+			if !entry.route.Descriptor.IsFinal {
+				return
+			}
 		}
 	}
 }

@@ -44,7 +44,7 @@ func (r *Router) sweepOperations() {
 			queue.operations = r.removeExpired(queue.operations, now)
 		}
 		if entry.isBlocked = entry.findQueuedKey() != nil; entry.isBlocked {
-			entry.recordUnanswered(now, r.timing.Apply(unavailableAfter))
+			entry.recordQueued(now, r.timing.Apply(unavailableAfter))
 		}
 		return !entry.isBlocked
 	})
@@ -113,8 +113,11 @@ func (r *Router) sweepRequest(batch *request, now time.Duration) {
 	case r.isConfirmationLate(batch, now):
 		r.fallBackToLeader(batch, now)
 	case !batch.isAcknowledged:
-		entry.recordUnanswered(now, r.timing.Apply(unavailableAfter))
-		unansweredDuration := min(age, entry.getUnansweredDuration())
+		unansweredDuration := age
+		if entry.measuresAvailability(batch.kind) {
+			entry.recordUnanswered(now, r.timing.Apply(unavailableAfter))
+			unansweredDuration = min(age, entry.getUnansweredDuration())
+		}
 		if unansweredDuration >= r.timing.Apply(leaderPollInterval) {
 			r.pollLateLeader(batch, unansweredDuration, now)
 		}
