@@ -115,12 +115,17 @@ func (s *store) newPlacementClient() placement.Client {
 
 // createFirstRange separates the index from the journals and the archive, unless it is separate already.
 func (s *store) createFirstRange() error {
-	client, startKey, endKey := s.newPlacementClient(), keyspace.AppendIndexKey(nil, nil), keyspace.GetArchiveStartKey()
-	// A split at endKey, even a completed one, needs the first range of the archive, which may lack its majority.
-	if first, err := client.DescribeRange(startKey); err != nil || bytes.Equal(first.Descriptor.StartKey, startKey) && bytes.Compare(first.Descriptor.EndKey, endKey) <= 0 {
-		return err
+	client := s.newPlacementClient()
+	// The end of the index shows whether the archive is separate. The first range of the archive may have no leader.
+	last, err := client.DescribeRange(keyspace.AppendIndexKey(nil, []byte{0xff}))
+	if err != nil {
+		return fmt.Errorf("create the first index range: %w", err)
 	}
-	for _, key := range [][]byte{endKey, startKey} {
+	splitKeys := [][]byte{keyspace.GetArchiveStartKey(), keyspace.AppendIndexKey(nil, nil)}
+	if !last.Descriptor.ContainsKey(splitKeys[0]) {
+		splitKeys = splitKeys[1:]
+	}
+	for _, key := range splitKeys {
 		if _, err := client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: key}); err != nil {
 			return fmt.Errorf("create the first index range: %w", err)
 		}

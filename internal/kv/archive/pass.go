@@ -81,11 +81,23 @@ func (p *pass) copyPeriod() error {
 	return nil
 }
 
+// createColdRange asks the range of the pass's own rows, because the first cold range may have no leader.
 func (p *pass) createColdRange() error {
-	for deadline := p.getDeadline(); !p.hasColdRange; {
-		response, err := eventloop.Await(p.task, func(done func(protocol.AdminResponse, error)) {
-			protocol.SendAdmin(p.Sender, deadline, protocol.AdminRequest{Action: protocol.ActionSplit, Key: keyspace.GetArchiveStartKey()}, done)
+	deadline := p.getDeadline()
+	sendAdmin := func(action protocol.AdminAction, key []byte) (protocol.AdminResponse, error) {
+		return eventloop.Await(p.task, func(done func(protocol.AdminResponse, error)) {
+			protocol.SendAdmin(p.Sender, deadline, protocol.AdminRequest{Action: action, Key: key}, done)
 		})
+	}
+	if !p.hasColdRange {
+		response, err := sendAdmin(protocol.ActionDescribe, keyspace.AppendArchiveKey(nil, p.span.StartKey))
+		if err != nil {
+			return err
+		}
+		p.hasColdRange = keyspace.IsArchiveKey(response.Status.Descriptor.StartKey)
+	}
+	for !p.hasColdRange {
+		response, err := sendAdmin(protocol.ActionSplit, keyspace.GetArchiveStartKey())
 		if err != nil {
 			return err
 		}

@@ -75,7 +75,7 @@ func (r *replicatedRange) Send(kind protocol.Kind, _ time.Duration, operation pr
 	r.clock.Post(func() {
 		switch key, payload := operation.GetKey(), operation.AppendTo(nil); kind {
 		case protocol.KindAdmin:
-			operation.Complete(protocol.EncodeJSON(protocol.AdminResponse{IsDone: true}), nil)
+			operation.Complete(protocol.EncodeJSON(protocol.AdminResponse{IsDone: true, Status: protocol.RangeStatus{Route: protocol.Route{Descriptor: &protocol.Descriptor{}}}}), nil)
 		case protocol.KindWrite | protocol.KindBackground:
 			r.coldWriteCode, r.coldWriteCount = payload[0], r.coldWriteCount+1
 			result := keyspace.AppendArchiveKey([]byte{byte(mvcc.StatusOK)}, []byte{0xff})

@@ -27,8 +27,11 @@ func (s archiverSender) Send(kind protocol.Kind, deadline time.Duration, operati
 	}
 	var request protocol.AdminRequest
 	require.NoError(s.cluster.t, json.Unmarshal(operation.AppendTo(nil), &request))
-	s.cluster.splitRange(request.Key)
-	s.process.Post(func() { operation.Complete(protocol.EncodeJSON(protocol.AdminResponse{IsDone: true}), nil) })
+	if request.Action == protocol.ActionSplit {
+		s.cluster.splitRange(request.Key)
+	}
+	response := protocol.AdminResponse{IsDone: true, Status: protocol.RangeStatus{Route: protocol.Route{Descriptor: &protocol.Descriptor{}}}}
+	s.process.Post(func() { operation.Complete(protocol.EncodeJSON(response), nil) })
 }
 
 // startArchiver starts an archiver of all hot ranges, for which each has one voter.
