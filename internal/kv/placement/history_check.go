@@ -42,7 +42,7 @@ func (a *Agent) startHistoryChecks() {
 	eventloop.Spawn(a.loop, func(task *eventloop.Task) {
 		lostStores := a.feedback.LostStores
 		for _, check := range a.store.BeginHistoryChecks(lostStores) {
-			checker := historyChecker{a.newClient(task, requestTimeout), a.options.ReplicaSender, lostStores}
+			checker := historyChecker{func() Client { return a.newClient(task, requestTimeout) }, a.options.ReplicaSender, lostStores}
 			if complete, err := checker.findCompleteVoter(check.RangeID); err == nil {
 				a.logger.Info("history range resumes without its lost voter", "range_id", check.RangeID, "complete_replica", complete.Address)
 				a.store.FinishHistoryCheck(check, complete.ID)
@@ -56,7 +56,8 @@ func (a *Agent) startHistoryChecks() {
 }
 
 type historyChecker struct {
-	Client
+	// newClient starts the timeout of one call. A check has none, because it makes two calls per hot range.
+	newClient  func() Client
 	replicas   ReplicaSender
 	lostStores []protocol.StoreID
 }
@@ -69,7 +70,7 @@ type requiredPeriod struct {
 
 // findCompleteVoter returns a voter that has applied the directory's descriptor of the range, and every row that anything relies on.
 func (c historyChecker) findCompleteVoter(rangeID protocol.RangeID) (protocol.Replica, error) {
-	descriptor, err := c.FindRange(rangeID)
+	descriptor, err := c.newClient().FindRange(rangeID)
 	if err != nil {
 		return protocol.Replica{}, err
 	}
@@ -99,11 +100,12 @@ func (c historyChecker) findCompleteVoter(rangeID protocol.RangeID) (protocol.Re
 // appendRequiredPeriods asks the hot ranges whose rows belong in cold. A period counts once it is copied completely,
 // because its purge may be under way. A purge that starts later first reads the coverage again.
 func (c historyChecker) appendRequiredPeriods(periods []requiredPeriod, cold *protocol.Descriptor) ([]requiredPeriod, error) {
-	sendToLeader := func(operation protocol.Operation) { c.Sender.Send(protocol.KindRead, c.Deadline, operation) }
 	for _, table := range hashedTables {
 		key := slices.MaxFunc([][]byte{cold.StartKey, keyspace.AppendArchiveKey(nil, table.GetStartKey())}, bytes.Compare)
 		for cold.ContainsKey(key) && keyspace.GetTable(keyspace.GetHotKey(key)) == table {
-			hot, err := c.surveyRange(sendToLeader, keyspace.GetHotKey(key), nil)
+			client := c.newClient()
+			sendToLeader := func(operation protocol.Operation) { client.Sender.Send(protocol.KindRead, client.Deadline, operation) }
+			hot, err := client.surveyRange(sendToLeader, keyspace.GetHotKey(key), nil)
 			if err != nil {
 				return nil, err
 			}
@@ -118,9 +120,12 @@ func (c historyChecker) appendRequiredPeriods(periods []requiredPeriod, cold *pr
 }
 
 func (c historyChecker) checkVoter(voter protocol.Replica, generation uint64, periods []requiredPeriod) error {
-	sendToVoter := func(operation protocol.Operation) { c.replicas.SendToReplica(voter.Address, c.Deadline, operation) }
 	for _, period := range periods {
-		switch survey, err := c.surveyRange(sendToVoter, period.startKey, period.endKey); {
+		client := c.newClient()
+		sendToVoter := func(operation protocol.Operation) {
+			c.replicas.SendToReplica(voter.Address, client.Deadline, operation)
+		}
+		switch survey, err := client.surveyRange(sendToVoter, period.startKey, period.endKey); {
 		case err != nil:
 			return err
 		case survey.Generation < generation:
