@@ -27,6 +27,7 @@ type LocalStore interface {
 	IsRecovering() bool
 	CountRecoveringReplicas() int
 	ListStoppedRanges() []protocol.Descriptor
+	ListWaitingRanges() []*protocol.Descriptor
 	ListSilentPeers() []string
 	IsTrusted() bool
 	NeedsRangeList() bool
@@ -196,6 +197,12 @@ func (a *Agent) sendReport() {
 	nodeReport.NeedsRangeList = a.store.NeedsRangeList() && a.ranges.changed.Len() == 0
 	for _, descriptor := range a.store.ListStoppedRanges() {
 		nodeReport.StoppedRanges = append(nodeReport.StoppedRanges, stoppedRange{descriptor.ID, descriptor.StartKey})
+	}
+	if nodeReport.RecoveringCount > 0 {
+		nodeReport.WaitingKeys = [][]byte{}
+	}
+	for _, descriptor := range a.store.ListWaitingRanges() {
+		nodeReport.WaitingKeys = append(nodeReport.WaitingKeys, descriptor.StartKey)
 	}
 	nodeReport.ServerGeneration, nodeReport.ProcessID, nodeReport.SilentPeers = a.options.ServerGeneration, a.processID, a.store.ListSilentPeers()
 	nodeReport.NewTails, a.newTails = a.newTails, nil

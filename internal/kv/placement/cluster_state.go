@@ -39,6 +39,8 @@ type clusterState struct {
 	storesByID   map[protocol.StoreID]*storeState
 	copysets     []*copysetState
 	copysetsByID map[copysetID]*copysetState
+	// isWaiting holds the IDs of all copysetState.waitingRanges.
+	isWaiting map[protocol.RangeID]bool
 }
 
 type storeState struct {
@@ -94,6 +96,8 @@ type copysetState struct {
 	stores []*storeState
 	// isSettled is false during a membership change.
 	isSettled bool
+	// waitingRanges can have no leader although a quorum of the stores is live.
+	waitingRanges []*protocol.Descriptor
 	// isSurplus is set by the scheduler on a copyset that it is emptying.
 	isSurplus bool
 }

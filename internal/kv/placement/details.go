@@ -19,6 +19,8 @@ type Details struct {
 	UnderReplicatedRanges []protocol.RangeStatus `json:"under_replicated_ranges"`
 	// ColdUnavailableCount counts the unavailable ranges, listed or not, that no transfer writes.
 	ColdUnavailableCount int `json:"cold_unavailable_count,omitempty"`
+	// WaitingHistoryCount counts those of them that are history ranges and wait for an absent voter. They answer reads.
+	WaitingHistoryCount int `json:"waiting_history_count,omitempty"`
 	// HotAccountRanges are the busiest account ranges, in descending order of load.
 	HotAccountRanges []HotRange `json:"hot_account_ranges"`
 	// BusiestRanges are the busiest ranges of any table, in descending order of load.
@@ -81,8 +83,9 @@ func (s *clusterState) collectDetails() *Details {
 			}
 		}
 	})
+	s.addWaitingRanges(details)
 	details.UnderReplicatedRanges = slices.DeleteFunc(details.UnderReplicatedRanges, func(listed protocol.RangeStatus) bool {
-		return slices.ContainsFunc(stopped, func(other protocol.RangeStatus) bool { return other.Descriptor.ID == listed.Descriptor.ID })
+		return s.isWaiting[listed.Descriptor.ID] || slices.ContainsFunc(stopped, func(other protocol.RangeStatus) bool { return other.Descriptor.ID == listed.Descriptor.ID })
 	})
 	return details
 }

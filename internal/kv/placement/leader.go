@@ -258,6 +258,7 @@ func (l *leader) getClusterState() *clusterState {
 	})
 	state.nodeCount = countFunc(state.stores, (*storeState).isMember)
 	l.addFailedCopies(state)
+	state.findWaitingRanges()
 	state.assignRoles()
 	return state
 }

@@ -108,7 +108,7 @@ type stoppedRange struct {
 	StartKey []byte           `json:"start_key"`
 }
 
-// report is the periodic message of a node. Its size does not depend on the node's range count.
+// report is the periodic message of a node. Except for the ranges that are stopped or wait, its size does not depend on the node's range count.
 type report struct {
 	// StartTime is the node's wall clock when it started, in nanoseconds. It reveals a restart.
 	StartTime uint64 `json:"start_time,omitempty"`
@@ -119,6 +119,9 @@ type report struct {
 	RecoveringCount int `json:"recovering_count,omitempty"`
 	// StoppedRanges have a local replica that has stopped on a violated invariant.
 	StoppedRanges []stoppedRange `json:"stopped_ranges,omitempty"`
+	// WaitingKeys are the start keys of the replicas that wait for an absent voter. If RecoveringCount is
+	// positive, it is nil only in the report of an earlier release.
+	WaitingKeys [][]byte `json:"waiting_keys,omitzero"`
 	// IsUntrusted is set if the store may be an old copy. NeedsRangeList asks for reportFeedback.StoreRanges.
 	IsUntrusted    bool `json:"is_untrusted,omitempty"`
 	NeedsRangeList bool `json:"needs_range_list,omitempty"`
@@ -238,9 +241,11 @@ type Summary struct {
 	RangeCount    int `json:"range_count"`
 	// MinTailCount is three per hot copyset while the hot set spans the cluster, and otherwise zero.
 	MinTailCount int `json:"min_tail_count,omitempty"`
-	// UnavailableRangeCount counts ranges without a live quorum, plus one if part of the key space
-	// has not been reported.
+	// UnavailableRangeCount counts ranges without a quorum of live replicas that neither wait nor have stopped,
+	// plus one if part of the key space has not been reported.
 	UnavailableRangeCount int `json:"unavailable_range_count"`
+	// CountsWaits is set if no node withholds its waiting replicas from that count, as one of an earlier release does.
+	CountsWaits bool `json:"counts_waits,omitempty"`
 	// UnderReplicatedRangeCount is zero only if any node or rack may be lost.
 	UnderReplicatedRangeCount int `json:"under_replicated_range_count"`
 	// RackDependentRangeCount counts the under-replicated ranges that survive the loss of any node, but not of any rack.

@@ -171,7 +171,8 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 			check.HasLiveNode = check.HasLiveNode || isNamed[store.Name] && store.isLive
 		case store.State == StateDecommissioning && store.isMember():
 			stoppedNames = append(stoppedNames, store.Name)
-		case store.isHealthy() && store.State == StateActive:
+		case store.isReporting() && store.State == StateActive:
+			// An untrusted store counts, because it may be waiting for a history range that only this change resumes.
 			remainingCount++
 		}
 	}

@@ -20,8 +20,11 @@ import (
 
 // isHealthy reports whether the replicas of the store may count toward a quorum.
 func (s *storeState) isHealthy() bool {
-	return s.isLive && s.isReportCurrent && s.Name != "" && !s.report.IsUntrusted
+	return s.isReporting() && !s.report.IsUntrusted
 }
+
+// isReporting reports whether the store is registered, and its latest report is current.
+func (s *storeState) isReporting() bool { return s.isLive && s.isReportCurrent && s.Name != "" }
 
 // countUnconfirmedRanges returns the number of ranges on which the report of a live store and the
 // directory disagree, or that have yet to catch up. A surplus counts too, because it could offset a missing replica.
@@ -85,6 +88,9 @@ func (s *clusterState) buildSummary() *Summary {
 		summary.LockCount += store.report.Locks.Count
 		summary.OldestLockAge = max(summary.OldestLockAge, store.report.Locks.OldestAge)
 	}
+	summary.CountsWaits = !slices.ContainsFunc(s.stores, func(store *storeState) bool {
+		return store.report.RecoveringCount > 0 && store.report.WaitingKeys == nil
+	})
 	summary.PreferredRacks, summary.LeadingRack = s.preferredRacks, cmp.Or(s.listLiveRacks()...)
 	if s.hotSet.SpansCluster {
 		summary.MinTailCount = copysetCapacity * len(s.hotCopysets)
@@ -97,6 +103,7 @@ func (s *clusterState) buildSummary() *Summary {
 		if !s.hasQuorum(set) {
 			summary.UnavailableRangeCount += set.rangeCount
 		}
+		summary.UnavailableRangeCount += len(set.waitingRanges)
 		count := min(set.rangeCount, degradedCounts[set])
 		if s.lacksHealthyVoters(set.template) {
 			count = set.rangeCount

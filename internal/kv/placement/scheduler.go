@@ -305,13 +305,14 @@ func (s *scheduler) hasCapacity(source *copysetState, voters []*storeState) bool
 // moveRange plans to give voters to one range of source for which isEligible, if not nil, returns
 // true. It returns false if there is none, a per-store limit has been reached, or one rack would gain the majority.
 func (s *scheduler) moveRange(reason moveReason, source *copysetState, voters []*storeState, isEligible func(*protocol.Descriptor) bool) bool {
-	if source.rangeCount <= 0 || !s.hasCapacity(source, voters) || s.createsMajorityRack(source, voters, len(voters)) {
+	// The move of a waiting range would only hold the capacity of its stores until its timeout.
+	if source.rangeCount <= len(source.waitingRanges) || !s.hasCapacity(source, voters) || s.createsMajorityRack(source, voters, len(voters)) {
 		return false
 	}
-	for _, descriptor := range s.directory.listRanges(source.id, 2*s.settings.MovesPerNode+hotRangeCount) {
+	for _, descriptor := range s.directory.listRanges(source.id, 2*s.settings.MovesPerNode+hotRangeCount+len(source.waitingRanges)) {
 		// A range cannot be partitioned during a move, and its parts are quicker to copy.
 		awaitsPartition := reason != reasonRepair && len(s.getWeightLimits().listPartitionKeys(descriptor)) > 0
-		if !s.isMoving[descriptor.ID] && !awaitsPartition && (isEligible == nil || isEligible(descriptor)) {
+		if !s.isMoving[descriptor.ID] && !s.isWaiting[descriptor.ID] && !awaitsPartition && (isEligible == nil || isEligible(descriptor)) {
 			s.addMove(&move{reason: reason, descriptor: descriptor, voters: getLocations(voters)})
 			return true
 		}

@@ -88,6 +88,24 @@ func (s *Store) tickRejoiningReplicas() {
 	})
 }
 
+// ListWaitingRanges returns the ranges whose replica reports protocol.CauseAbsentVoter.
+func (s *Store) ListWaitingRanges() (descriptors []*protocol.Descriptor) {
+	addIfWaiting := func(descriptor *protocol.Descriptor, waits []protocol.Wait) {
+		if slices.ContainsFunc(waits, func(wait protocol.Wait) bool { return wait.Cause == protocol.CauseAbsentVoter }) {
+			descriptors = append(descriptors, descriptor)
+		}
+	}
+	for _, r := range s.rejoining {
+		if r.isRunning() && r.election.leaderID == 0 {
+			addIfWaiting(r.descriptor, collectWaits(r.visitWaits))
+		}
+	}
+	for _, damaged := range s.surveyDamagedReplicas() {
+		addIfWaiting(damaged.Descriptor, damaged.Waits)
+	}
+	return descriptors
+}
+
 func (r *replica) restartRejoinRound() {
 	r.performRejoinEffects(r.rejoin.RestartRound(r.getRejoinView()))
 }

@@ -91,6 +91,12 @@ func (d *diagnosis) checkWaits() {
 					"Start "+awaited+" with its original directory, on any server at that address. If `kalden init replace` has moved that directory, it is in `retired`.")
 				continue
 			}
+			if d.isOnlyHistoryWaiting {
+				d.addProblem(cause, warning, describeWaits("wait for")+". They hold history and answer reads, so only archiving into them pauses.",
+					"Start "+awaited+" with the disk that it had. If it will not return, run `kalden node decommission "+awaited+"`, or wait for `replace_after`. "+
+						"If they still wait then, and no disk was restored from a copy, run `kalden node trust-disks`.")
+				continue
+			}
 			d.addProblem(cause, critical, describeWaits("wait for")+", which may have acknowledged entries that their disk lacks.",
 				"Start "+awaited+" with the disk that it had. Or, if no disk was restored from a copy, except those whose stores are retired, run `kalden node trust-disks`, which loses nothing. Otherwise "+lastResort)
 		case causeNames[protocol.CauseLostEntries]:
@@ -135,6 +141,7 @@ func (d *diagnosis) checkRanges() {
 		d.addProblem("ranges_unavailable", critical, "Unavailable: "+count+", including the evidence tail, which every transfer writes.", action)
 	case d.hasUnavailableHotRange || d.isTailDown():
 		d.addProblem("ranges_unavailable", critical, "Unavailable: "+count+". Transfers and reads fail for the accounts and request keys there.", action)
+	case d.isOnlyHistoryWaiting: // checkWaits reports them.
 	case slices.ContainsFunc(d.unavailableRanges, func(info *kaldenv1.RangeInfo) bool { return isDataTable(info.Table) }):
 		d.addProblem("history_unavailable", warning, "Unavailable: "+count+", none of which transfers write. Sealing, archiving and reads of history can wait.", action)
 	}
@@ -194,7 +201,7 @@ func (d *diagnosis) checkNodes() {
 	}
 	action := "Restart the process. Its log says if a full or failing disk, or a wrong certificate, has stopped it."
 	// Placement cannot rebuild a range without its majority, and needs three live nodes.
-	if d.status.UnavailableRangeCount == 0 && d.status.LiveNodeCount >= quorum.MinVoterCount {
+	if (d.status.UnavailableRangeCount == 0 || d.isOnlyHistoryWaiting) && d.status.LiveNodeCount >= quorum.MinVoterCount {
 		action += " If the server will not return, `kalden node decommission NAME` rebuilds its replicas at once."
 	}
 	d.addProblem("nodes_down", warning, fmt.Sprintf("%s down: %s.", formatCount(len(names), "node"), joinNames(names)), action)

@@ -65,7 +65,7 @@ func (d *diagnosis) isIsolated() bool { return d.status.IsPartial && d.status.Li
 // nodes, replicas that wait despite a majority, or failing transfers confirm the outage.
 func (d *diagnosis) isRangeDown(probed *kaldenv1.RangeLeader) bool {
 	return probed.GetLeader() == "" &&
-		(d.isConfirmedDown[probed.GetRangeId()] || countRangesWaitingWithMajority(d.status.WaitingRanges) > 0 || d.areTransfersFailing())
+		(d.isConfirmedDown[probed.GetRangeId()] || !d.isOnlyHistoryWaiting && countRangesWaitingWithMajority(d.status.WaitingRanges) > 0 || d.areTransfersFailing())
 }
 
 func (d *diagnosis) canIssueTimestamps() bool {

@@ -104,6 +104,12 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 			s.status.UnavailableRangeCount, s.hasUnavailableHotRange = 2, true
 			s.status.WaitingRanges = []*kaldenv1.WaitingRanges{{Node: "node-1", AwaitedNode: "node-2", RangeCount: 2, Cause: "absent_voter"}}
 		}, partlyMoving, []string{"absent_voter", "ranges_unavailable"}, "Start node-2 with the disk that it had.*run `kalden node trust-disks`.*run `kalden node accept-data-loss node-2`"},
+		"waiting history": {func(s *survey) {
+			s.stopNodes(2)
+			s.status.UnavailableRangeCount, s.isOnlyHistoryWaiting = 1, true
+			s.unavailableRanges = []*kaldenv1.RangeInfo{{Table: "archive", UnhealthyReplicas: []string{"node-2"}}}
+			s.status.WaitingRanges = []*kaldenv1.WaitingRanges{{Node: "node-1", AwaitedNode: "node-2", RangeCount: 1, Cause: "absent_voter"}}
+		}, moving, []string{"absent_voter", "nodes_down"}, "answer reads.*`kalden node decommission node-2`.*`kalden node trust-disks`. 1 node down.*decommission NAME"},
 		"silent gateway": {func(s *survey) { s.gateways[1] = placement.Gateway{Name: "gateway-2", IsDown: true} }, moving, []string{"gateways_down"}, "500 transfers/s.*silent: gateway-2"},
 		"slow gateway":   {func(s *survey) { s.gateways[1].Problem = "it is slow" }, moving, []string{"gateways_not_ready"}, "gateway-2, because it is slow"},
 		"no ready gateway": {func(s *survey) { s.gateways = []placement.Gateway{{Name: "gateway-1", Problem: "its key is revoked"}} },

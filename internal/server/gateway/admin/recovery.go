@@ -90,8 +90,8 @@ func buildWaits(answer protocol.RecoveryAnswer, surveys map[string]protocol.Reco
 	return waits
 }
 
-// countRangesWaitingWithMajority returns a lower bound of the unavailable ranges that placement takes
-// for available, because most of their stores are live.
+// countRangesWaitingWithMajority returns a lower bound of the ranges that are unavailable
+// although most of their stores are live.
 func countRangesWaitingWithMajority(waits []*kaldenv1.WaitingRanges) (rangeCount int) {
 	for _, wait := range waits {
 		if wait.Cause != causeNames[protocol.CauseNoMajority] {

@@ -53,7 +53,11 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 	} else {
 		summary = s.estimateSummary(answered)
 	}
-	unavailableCount := max(summary.UnavailableRangeCount, len(probes)-len(answered), countRangesWaitingWithMajority(probed.waits))
+	// Placement's count is more recent, and omits a range that has a leader without its waiting replica.
+	uncountedWaits := filterItems(probed.waits, func(wait *kaldenv1.WaitingRanges) bool {
+		return !summary.CountsWaits || wait.Cause != causeNames[protocol.CauseAbsentVoter]
+	})
+	unavailableCount := max(summary.UnavailableRangeCount, len(probes)-len(answered), countRangesWaitingWithMajority(uncountedWaits))
 	damagedCount := max(summary.UnderReplicatedRangeCount-summary.RackDependentRangeCount, unavailableCount)
 	underReplicatedCount := max(summary.UnderReplicatedRangeCount, damagedCount)
 	head := s.core.Sealer.GetLastHead()

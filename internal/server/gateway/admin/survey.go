@@ -35,6 +35,8 @@ type survey struct {
 	unavailableRanges, underReplicatedRanges []*kaldenv1.RangeInfo
 	// hasUnavailableHotRange is set if transfers write to an unavailable range, or may do so to one that is not listed.
 	hasUnavailableHotRange bool
+	// isOnlyHistoryWaiting is set if all unavailable ranges are history ranges that wait for an absent voter.
+	isOnlyHistoryWaiting bool
 	// isConfirmedDown holds the IDs of the ranges that placement or the state of their nodes shows to be unavailable.
 	isConfirmedDown map[uint64]bool
 	// details is nil if status.IsPartial is set.
@@ -73,6 +75,7 @@ func (s *Service) surveyCluster(client placement.Client) *survey {
 	result.isConfirmedDown = s.findConfirmedOutages(result, unavailable)
 	result.hasUnavailableHotRange = slices.ContainsFunc(unavailable, s.isHotRange) ||
 		!status.IsPartial && int(status.UnavailableRangeCount) > max(len(unavailable), result.details.ColdUnavailableCount)
+	result.isOnlyHistoryWaiting = !status.IsPartial && status.UnavailableRangeCount > 0 && int(status.UnavailableRangeCount) <= result.details.WaitingHistoryCount
 	result.unavailableRanges, result.underReplicatedRanges = s.convertRanges(limitRanges(unavailable)), s.convertRanges(limitRanges(underReplicated))
 
 	result.ownGateway = s.describeGateway()
