@@ -10,6 +10,10 @@ With both sides named as lost, `range recover` continued the third's history, wh
 **Tried.** A stopped replica sent its conflict to every member with each position query. The recovery was then refused. But two replicas of the same history each named the other as their conflict,
 and stayed stopped after the store with the other history was excluded. Without the change they served again. Nodes learn of an exclusion with a delay, so a returning excluded disk might thus stop a recovered range forever.
 
-**Not fixed.** No message helps if the third replica returns after both sides have stopped: its disk is then that of a cluster whose absent voter never came back.
+**Second attempt, kept.** Each store already reports its waits to the oracle's hosts, which forgot a report after 3 s. They now keep each report of a conflict, and the recovery is refused
+if it would exclude both sides of one. No replica stops because of such a report, so the danger of the first attempt does not arise, and no message changes.
 
-**Test.** `TestKnownBugRecoveryFromThirdReplicaMissesConflict`.
+**Not fixed.** The hosts keep the reports in memory, so the bug remains if each surviving host has restarted since both sides stopped. Storing them needs a new kind of metadata row, and so a new storage format.
+Nothing helps if no survivor ran beside either side: its disk is then that of a cluster whose absent voter never came back.
+
+**Tests.** `TestRecoveryFromThirdReplicaIsRefusedAfterReportOfConflict`, and `TestKnownBugRecoveryFromThirdReplicaMissesConflict` for the remaining case.

@@ -39,6 +39,8 @@ type CounterObserverGroup struct {
 	gateways map[string]bool
 	// statuses holds the latest report from each address.
 	statuses map[string]reportedStatus
+	// conflicts holds the latest report with a conflict of each store. Unlike a status, it outlasts the store's process and disk.
+	conflicts map[protocol.StoreID]protocol.WaitReport
 	// reportTick is the tick of the latest report, or zero.
 	tick, reportTick int
 }
@@ -55,6 +57,7 @@ func NewCounterObserverGroup(monitor *Monitor, seeds []string, send func(address
 	return &CounterObserverGroup{
 		monitor: monitor, seeds: seeds, send: send, getStatus: getStatus,
 		answeredStores: make(map[string]protocol.StoreID), gateways: make(map[string]bool), statuses: make(map[string]reportedStatus),
+		conflicts: make(map[protocol.StoreID]protocol.WaitReport),
 	}
 }
 
@@ -238,6 +241,7 @@ func (g *CounterObserverGroup) handleReport(address string, report *counterMessa
 	m := g.monitor
 	m.observeIncarnation(report.sender, report.incarnation)
 	g.statuses[address] = reportedStatus{report.status, report.sender, report.incarnation, g.tick}
+	g.recordConflicts(address, report)
 	isRecipient := report.recipient == m.options.Store
 	if isRecipient && report.sender != m.options.Store {
 		m.options.ObservedCounters.raiseCounter(report.sender, report.counter)

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/kalden/kalden/internal/server/gateway/recovery"
-	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
@@ -48,21 +46,7 @@ func TestKnownBugGatewayThatMissedRecoveryServesExcludedStores(t *testing.T) {
 }
 
 func TestKnownBugRecoveryFromThirdReplicaMissesConflict(t *testing.T) {
-	knownbug.ExpectFailure(t, "a replica that was down while the two others found their conflict does not store it, so a recovery from it is not refused", `the recovery has started`, func(t *testing.T) {
-		c := newOldCopyTest(t, faults.CopyOfMachine)
-		c.restartGateways()
-		c.startNodes(c.restored, c.lagging)
-		c.postTransfers(false)
-		c.stopNodes(c.restored)
-		c.startNodes(c.absent)
-		c.stopNodes(c.absent)
-		c.startNodes(c.restored)
-		require.Contains(t, c.listWaits(), "node-3 conflict node-1")
-		c.stopNodes(c.lagging)
-		c.World.RunFor(3 * time.Second)
-		loss := &rangeLossTest{run: c.run, t: t, isIdle: true, victims: []*Node{c.absent, c.lagging}, command: recovery.Command{IsWithoutBackup: true}}
-		_, err := loss.runCommand()
-		require.Empty(t, c.restored.GetStore().ListAbandonedStores(), "the recovery has started")
-		require.ErrorContains(t, err, "conflicts with its replica")
+	knownbug.ExpectFailure(t, "a replica that was down while the two others found their conflict, and has restarted since both stopped, does not know of it, so a recovery from it is not refused", `the recovery has started`, func(t *testing.T) {
+		checkRecoveryFromThirdReplica(t, true)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
+	"github.com/kalden/kalden/internal/testing/faults"
 )
 
 // requireRefusalWithoutExclusion runs the command with and without --dry-run.
@@ -93,4 +94,40 @@ func TestPlanDeniesNoWaitThatIsStillToBeReported(t *testing.T) {
 			require.NotEmpty(t, plan.Ranges)
 		}
 	}
+}
+
+// checkRecoveryFromThirdReplica names both sides of a conflict as lost. The survivor was down while they found it, and then ran beside one of them.
+func checkRecoveryFromThirdReplica(t *testing.T, restartsSurvivor bool) {
+	c := newOldCopyTest(t, faults.CopyOfMachine)
+	c.restartGateways()
+	c.startNodes(c.restored, c.lagging)
+	c.postTransfers(false)
+	c.stopNodes(c.restored)
+	c.startNodes(c.absent)
+	c.stopNodes(c.absent)
+	c.startNodes(c.restored)
+	require.Contains(t, c.listWaits(), "node-3 conflict node-1")
+	c.stopNodes(c.lagging)
+	if c.World.RunFor(3 * time.Second); restartsSurvivor {
+		c.stopNodes(c.restored)
+		c.startNodes(c.restored)
+	}
+	loss := &rangeLossTest{run: c.run, t: t, isIdle: true, victims: []*Node{c.absent, c.lagging}, command: recovery.Command{IsWithoutBackup: true}}
+	_, err := loss.runCommand()
+	require.Empty(t, c.restored.GetStore().ListAbandonedStores(), "the recovery has started")
+	require.ErrorContains(t, err, "conflicts with its replica")
+}
+
+func TestRecoveryFromThirdReplicaIsRefusedAfterReportOfConflict(t *testing.T) {
+	t.Parallel()
+	checkRecoveryFromThirdReplica(t, false)
+}
+
+func TestRecoveryOfPlacementNamesTheSettingsThatItMayLack(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.loseDisks()
+	command, printed := c.newCommand(), ""
+	command.PrintProgress, command.HandleReport = func(message string) { printed += message }, func(*kaldenv1.RecoverRangesResponse) error { return nil }
+	require.NoError(t, command.Run())
+	require.Contains(t, printed, "repeat each `kalden rack prefer`")
 }

@@ -12,6 +12,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -89,6 +90,10 @@ func (c *Command) Run() error {
 		return err
 	}
 	started, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: c.LostNames})
+	if slices.ContainsFunc(started.GetRanges(), mayLackSettings) {
+		c.PrintProgress("WARNING: placement continues from a survivor that may have missed changes. Afterwards check `kalden status` and `kalden node list`, " +
+			"and repeat each `kalden rack prefer`, drain or decommission that they lack.")
+	}
 	if err == nil {
 		err = c.supplyOutcomes(started)
 	}
@@ -107,6 +112,10 @@ func (c *Command) Run() error {
 	c.PrintProgress("Each range serves once it has a second replica. Start another node if only one is left.")
 	_, err = c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
 	return err
+}
+
+func mayLackSettings(recovered *kaldenv1.RecoveredRange) bool {
+	return keyspace.GetTable(recovered.StartKey) == keyspace.TablePlacement && !recovered.IsLossless
 }
 
 func (c *Command) sendStep(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {

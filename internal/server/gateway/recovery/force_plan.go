@@ -195,7 +195,22 @@ func (p *planner) requireNoConflict() error {
 				ErrRefused, replica.Descriptor.ID, p.getName(replica.Address), p.getName(replica.Waits[index].Awaited.Address))
 		}
 	}
+	// A side that answers has reported its conflict itself. If both are lost, the survivor may have either history.
+	for _, address := range slices.Sorted(maps.Keys(p.answers)) {
+		for _, report := range p.answers[address].Conflicts {
+			for _, wait := range report.Waits {
+				if p.isAboutToBeExcluded(report.Store) && p.isAboutToBeExcluded(wait.Awaited.Store) {
+					return fmt.Errorf("%w: %s has reported that a range conflicts with its replica on %s, and clients have had answers of both histories; restore a backup",
+						ErrRefused, p.getName(report.Address), p.getName(wait.Awaited.Address))
+				}
+			}
+		}
+	}
 	return nil
+}
+
+func (p *planner) isAboutToBeExcluded(store protocol.StoreID) bool {
+	return slices.Contains(p.lostStores, store) && !slices.Contains(p.abandoned, store)
 }
 
 // requireSurveyedRanges fails if two silent nodes can hold the majority of an unknown range that has split off a survivor's.
