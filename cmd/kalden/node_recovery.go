@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,6 +74,9 @@ func newAcceptDataLossCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if arguments, err = replaceAddresses(status.WaitingRanges, arguments, func() (*kaldenv1.RecoverRangesResponse, error) { return r.requestPlan(cluster, arguments) }); err != nil {
+			return err
+		}
 		if servesWithoutNode(command.Context(), cluster, status, arguments[0]) {
 			if err := r.requireNoLostRange(cluster, arguments); err != nil {
 				return err
@@ -91,9 +97,30 @@ func newAcceptDataLossCommand() *cobra.Command {
 	})
 }
 
+func (r rangeRecovery) requestPlan(cluster *client.Client, lostNames []string) (*kaldenv1.RecoverRangesResponse, error) {
+	return r.runStep(cluster, gatewayStepTimeout, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: lostNames})
+}
+
+// replaceAddresses gives each node of arguments the form that it has in waits. Those have an address only until a replica of placement knows the name.
+func replaceAddresses(waits []*kaldenv1.WaitingRanges, arguments []string, requestPlan func() (*kaldenv1.RecoverRangesResponse, error)) ([]string, error) {
+	replaced, requestPlan := slices.Clone(arguments), sync.OnceValues(requestPlan)
+	for index, argument := range arguments {
+		isAwaited := slices.ContainsFunc(waits, func(wait *kaldenv1.WaitingRanges) bool { return wait.AwaitedNode == argument })
+		if _, _, err := net.SplitHostPort(argument); err != nil || isAwaited || strings.Contains(argument, "://") {
+			continue
+		}
+		plan, err := requestPlan()
+		if err != nil {
+			return nil, err
+		}
+		replaced[index] = cmp.Or(plan.NodeNames[argument], argument)
+	}
+	return replaced, nil
+}
+
 // requireNoLostRange asks the nodes themselves, because the status shows a wait only some seconds after their start.
 func (r rangeRecovery) requireNoLostRange(cluster *client.Client, lostNames []string) error {
-	plan, err := r.runStep(cluster, gatewayStepTimeout, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_PLAN, LostNodes: lostNames})
+	plan, err := r.requestPlan(cluster, lostNames)
 	if err == nil && len(plan.Ranges) > 0 {
 		return fmt.Errorf("%d ranges wait for %s, which `kalden status` does not show yet; nothing was changed; repeat the command in a few seconds", len(plan.Ranges), strings.Join(lostNames, ", "))
 	}

@@ -215,6 +215,8 @@ type RecoverRangesResponse struct {
 	GatewayUrls map[string]string `protobuf:"bytes,8,rep,name=gateway_urls,json=gatewayUrls,proto3" json:"gateway_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Of PLAN.
 	ClusterId string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// PLAN: the names of the nodes by address, as far as the running nodes know them.
+	NodeNames map[string]string `protobuf:"bytes,16,rep,name=node_names,json=nodeNames,proto3" json:"node_names,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Of DESCRIBE_GATEWAY and SUPPLY_RECENT: what the gateway remembers.
 	GatewayState []byte `protobuf:"bytes,9,opt,name=gateway_state,json=gatewayState,proto3" json:"gateway_state,omitempty"`
 	// The other fields are those of REPLAY. This one counts the outcomes that it has read.
@@ -296,6 +298,13 @@ func (x *RecoverRangesResponse) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *RecoverRangesResponse) GetNodeNames() map[string]string {
+	if x != nil {
+		return x.NodeNames
+	}
+	return nil
 }
 
 func (x *RecoverRangesResponse) GetGatewayState() []byte {
@@ -592,13 +601,15 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\x06REPLAY\x10\x03\x12\v\n" +
 	"\aRELEASE\x10\x04\x12\x11\n" +
 	"\rSUPPLY_RECENT\x10\x05\x12\x14\n" +
-	"\x10DESCRIBE_GATEWAY\x10\x06\"\xa1\x06\n" +
+	"\x10DESCRIBE_GATEWAY\x10\x06\"\xaf\a\n" +
 	"\x15RecoverRangesResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RecoveredRangeR\x06ranges\x12)\n" +
 	"\x10supply_timestamp\x18\x02 \x01(\x04R\x0fsupplyTimestamp\x12T\n" +
 	"\fgateway_urls\x18\b \x03(\v21.kalden.v1.RecoverRangesResponse.GatewayUrlsEntryR\vgatewayUrls\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12#\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12N\n" +
+	"\n" +
+	"node_names\x18\x10 \x03(\v2/.kalden.v1.RecoverRangesResponse.NodeNamesEntryR\tnodeNames\x12#\n" +
 	"\rgateway_state\x18\t \x01(\fR\fgatewayState\x12#\n" +
 	"\routcome_count\x18\x03 \x01(\x04R\foutcomeCount\x12I\n" +
 	"\x0fmissing_records\x18\x04 \x03(\v2 .kalden.v1.UnestablishedTransferR\x0emissingRecords\x120\n" +
@@ -612,6 +623,9 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\fwas_replayed\x18\r \x01(\bR\vwasReplayed\x12!\n" +
 	"\fis_completed\x18\x0e \x01(\bR\visCompleted\x1a>\n" +
 	"\x10GatewayUrlsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
+	"\x0eNodeNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9b\x01\n" +
 	"\x0eRecoveredRange\x12\x19\n" +
@@ -650,7 +664,7 @@ func file_kalden_v1_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_kalden_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_kalden_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_kalden_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_kalden_v1_recovery_proto_goTypes = []any{
 	(RecoverRangesRequest_Step)(0), // 0: kalden.v1.RecoverRangesRequest.Step
 	(*RecoverRangesRequest)(nil),   // 1: kalden.v1.RecoverRangesRequest
@@ -658,26 +672,28 @@ var file_kalden_v1_recovery_proto_goTypes = []any{
 	(*RecoveredRange)(nil),         // 3: kalden.v1.RecoveredRange
 	(*UnestablishedTransfer)(nil),  // 4: kalden.v1.UnestablishedTransfer
 	nil,                            // 5: kalden.v1.RecoverRangesResponse.GatewayUrlsEntry
-	nil,                            // 6: kalden.v1.UnestablishedTransfer.AccountAmountsEntry
-	(*UncommittedRequest)(nil),     // 7: kalden.v1.UncommittedRequest
-	(*Posting)(nil),                // 8: kalden.v1.Posting
-	(Outcome)(0),                   // 9: kalden.v1.Outcome
+	nil,                            // 6: kalden.v1.RecoverRangesResponse.NodeNamesEntry
+	nil,                            // 7: kalden.v1.UnestablishedTransfer.AccountAmountsEntry
+	(*UncommittedRequest)(nil),     // 8: kalden.v1.UncommittedRequest
+	(*Posting)(nil),                // 9: kalden.v1.Posting
+	(Outcome)(0),                   // 10: kalden.v1.Outcome
 }
 var file_kalden_v1_recovery_proto_depIdxs = []int32{
-	0, // 0: kalden.v1.RecoverRangesRequest.step:type_name -> kalden.v1.RecoverRangesRequest.Step
-	7, // 1: kalden.v1.RecoverRangesRequest.requests:type_name -> kalden.v1.UncommittedRequest
-	3, // 2: kalden.v1.RecoverRangesResponse.ranges:type_name -> kalden.v1.RecoveredRange
-	5, // 3: kalden.v1.RecoverRangesResponse.gateway_urls:type_name -> kalden.v1.RecoverRangesResponse.GatewayUrlsEntry
-	4, // 4: kalden.v1.RecoverRangesResponse.missing_records:type_name -> kalden.v1.UnestablishedTransfer
-	4, // 5: kalden.v1.RecoverRangesResponse.undecided_attempts:type_name -> kalden.v1.UnestablishedTransfer
-	8, // 6: kalden.v1.UnestablishedTransfer.postings:type_name -> kalden.v1.Posting
-	6, // 7: kalden.v1.UnestablishedTransfer.account_amounts:type_name -> kalden.v1.UnestablishedTransfer.AccountAmountsEntry
-	9, // 8: kalden.v1.UnestablishedTransfer.assumed_outcome:type_name -> kalden.v1.Outcome
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: kalden.v1.RecoverRangesRequest.step:type_name -> kalden.v1.RecoverRangesRequest.Step
+	8,  // 1: kalden.v1.RecoverRangesRequest.requests:type_name -> kalden.v1.UncommittedRequest
+	3,  // 2: kalden.v1.RecoverRangesResponse.ranges:type_name -> kalden.v1.RecoveredRange
+	5,  // 3: kalden.v1.RecoverRangesResponse.gateway_urls:type_name -> kalden.v1.RecoverRangesResponse.GatewayUrlsEntry
+	6,  // 4: kalden.v1.RecoverRangesResponse.node_names:type_name -> kalden.v1.RecoverRangesResponse.NodeNamesEntry
+	4,  // 5: kalden.v1.RecoverRangesResponse.missing_records:type_name -> kalden.v1.UnestablishedTransfer
+	4,  // 6: kalden.v1.RecoverRangesResponse.undecided_attempts:type_name -> kalden.v1.UnestablishedTransfer
+	9,  // 7: kalden.v1.UnestablishedTransfer.postings:type_name -> kalden.v1.Posting
+	7,  // 8: kalden.v1.UnestablishedTransfer.account_amounts:type_name -> kalden.v1.UnestablishedTransfer.AccountAmountsEntry
+	10, // 9: kalden.v1.UnestablishedTransfer.assumed_outcome:type_name -> kalden.v1.Outcome
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_recovery_proto_init() }
@@ -693,7 +709,7 @@ func file_kalden_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_recovery_proto_rawDesc), len(file_kalden_v1_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,7 @@ func (r *recoveryRequest) planRecovery(lostNames []string) (*kaldenv1.RecoverRan
 	if err != nil {
 		return nil, err
 	}
-	return &kaldenv1.RecoverRangesResponse{Ranges: p.ranges, GatewayUrls: r.surveyor.gateways.urls}, nil
+	return &kaldenv1.RecoverRangesResponse{Ranges: p.ranges, GatewayUrls: r.surveyor.gateways.urls, NodeNames: p.names}, nil
 }
 
 func (r *recoveryRequest) startRecovery(lostNames []string) (*kaldenv1.RecoverRangesResponse, error) {
