@@ -219,7 +219,7 @@ after(async () => {
 test("only the role monitor signs in, until its credential is revoked", async (context) => {
   const page = await openConsole(context);
   await saveScreenshot(page, "sign-in");
-  const rejections = { "": "is missing", "é€": "only ASCII", wrong: "unknown or revoked", [await createToken("reader", "read")]: "lacks the role monitor" };
+  const rejections = { "": "is missing", "é€": "only ASCII", wrong: "unknown or revoked", [await createToken("reader", "read")]: 'needs the role "monitor"' };
   for (const [token, expected] of Object.entries(rejections)) {
     await signIn(page, token);
     await waitForText(page, "#sign-in-error", expected);
@@ -248,7 +248,7 @@ test("support staff look up a request key, a transfer and an account", async (co
     ["Request key", MARKUP, `“${MARKUP}” is not a valid request key`, "admin"],
     ["Request key", "invoice-42/+=", "not a valid client identity", MARKUP],
     ["Transfer or hold ID", "1.79922E+18", "not a valid transfer or hold ID"],
-    ["Transfer or hold ID", "1799224100205000000", "No transfer or hold has the ID 1799224100205000000, under any identity. Voids, expiries and account updates"],
+    ["Transfer or hold ID", "1799224100205000000", "No record has the ID 1799224100205000000, under any identity. A spreadsheet"],
     ["Account", "..", "not a valid account ID"],
     ["Account", "Bank", "No account has the ID “Bank”"],
     ["Request key", "invoice-42/+=", 'identity="another-client" has no outcome for request_key="invoice-42/+="', "another-client"],
@@ -396,6 +396,57 @@ test("the trial balance sums each currency, at present and at the end of a day",
   await checkDate("", `The gateway has rejected the call: ${MARKUP}`);
 });
 
+test("other records, imported times, spaces and credited holds are not misreported", async (context) => {
+  runKalden("account", "open", "legacy", "--currency", "EUR", "--allow-negative");
+  runKalden("account", "open", "merchant", "--currency", "EUR");
+  const { transfer_id: importedID } = runKalden("transfer", "legacy", "merchant", "5", "EUR", "--original-time", "2019-03-01T10:00:00Z", "--external-id", "a   b");
+  runKalden("hold", "create", "legacy", "merchant", "5", "EUR", "--expires-in", "1h");
+  const { transfer_id: freezeID } = runKalden("account", "update", "merchant", "--status", "debits_frozen");
+  const page = await openConsole(context);
+  const limited = runKalden("credential", "create", "limited", "--roles", "monitor,read", "--read-prefixes", "merchant", "--directory", directory);
+  await sleep(1100);
+  await signIn(page, JSON.parse(readFileSync(limited.cluster_file, "utf8")).token);
+  await waitForText(page, "#sign-in-error", "is limited to some accounts");
+  await signIn(page, cluster.token);
+
+  await checkLookup(page, "Transfer or hold ID", importedID, "Original time2019-03-01 10:00:00");
+  assert.match(await page.locator("#lookup-result").innerText(), /a {3}b/);
+  await checkLookup(page, "Transfer or hold ID", freezeID, `^Record ID${freezeID}.*Posted byadminThis record moved no money`);
+  await checkLookup(page, "Pending holds of an account", "merchant", "No pending hold debits the account “merchant”. Holds that credit it are not searched");
+  await page.getByLabel("end of this day").fill("2000-12-31");
+  await page.getByRole("button", { name: "Sum postings" }).click();
+  await waitForText(page, "#trial-balance-result", "timestamps start after 2000-12-31");
+});
+
+test("a long list keeps the focus, and a clicked row opens in view", async (context) => {
+  const page = await openConsole(context);
+  await page.setViewportSize(PHONE_VIEWPORT);
+  await signIn(page, cluster.token);
+  const accounts = Array.from({ length: 20 }, () => ({ id: "bank", status: "OPEN", currency: "EUR", balance: "0", held: "0", blocked_amount: "0", available: "0" }));
+  await page.route("**/v1/accounts?*", (route) => route.fulfill({ json: { accounts, next_page_token: "next", timestamp: "1" } }));
+  await checkLookup(page, "Accounts of an owner", "anyone", "Showing the first 20");
+  await page.getByRole("button", { name: "Show more" }).press("Enter");
+  await waitForText(page, "#lookup-result", "Showing the first 40");
+  assert.equal(await page.locator(":focus").textContent(), "Show more");
+  await page.getByRole("button", { name: "bank" }).last().click();
+  await waitForText(page, "#lookup-result", /^Accountbank/);
+  await page.waitForFunction(() => {
+    const top = document.getElementById("lookup-result")?.getBoundingClientRect().top ?? -1;
+    return top >= 0 && top < window.innerHeight;
+  });
+});
+
+test("a slow sign-in shows its progress, and an unknown range count is not 0", async (context) => {
+  const page = await openConsole(context);
+  const overview = createOverview(1);
+  Object.assign(overview.status, { range_count: 0, unavailable_range_count: 3, is_partial: true });
+  await page.route("**/v1/status", (route) => route.fulfill({ json: overview.status }));
+  await page.route("**/v1/overview", (route) => route.fulfill({ json: overview }));
+  await page.route("**/v1/overview", (route) => page.getByText("Waiting for the gateway").waitFor().then(() => route.fallback()), { times: 1 });
+  await signIn(page, cluster.token);
+  await waitForText(page, "#tiles", "Unavailable ranges≥ 3of an unknown number");
+});
+
 test("an index that is behind or silent never reads as an empty result", async (context) => {
   const page = await openConsole(context);
   await signIn(page, cluster.token);
@@ -469,7 +520,7 @@ test("1,000 nodes are usable, and markup stays text", async (context) => {
   await page.route("**/v1/status", (route) => route.fulfill({ json: createOverview(step).status }));
   await signIn(page, "mock");
   await waitForText(page, "#throughput", "sealed 300KThis gateway: committed 100Ktold to retry 3K");
-  await waitForText(page, "#latency", "p50 7.5p99 25");
+  await waitForText(page, "#latency", "p50 5 to 10p99 10 to 25");
   await waitForText(page, "#nodes", "Showing 10 of 1,000 nodes");
   await waitForText(page, "#under-replicated-ranges", "Showing 20 of 3,000");
   assert.equal(await page.locator(".rack .node").count(), 1000);

@@ -34,6 +34,7 @@
  * @typedef {{
  *   transfer_id: string, postings: Posting[], reference: string, value_date: string, commit_timestamp: string, identity: string,
  *   reverses: string, reversed_by: string, reversed_amounts: string[], previous_reversal_id: string, hold_id: string, force: boolean, external_id: string,
+ *   original_time: string,
  * }} Transfer
  * @typedef {Posting & {
  *   hold_id: string, state: "PENDING" | "CAPTURED" | "VOIDED" | "EXPIRED", reference: string, captured_amount: string, expire_time: string,
@@ -136,6 +137,15 @@ export function lookUpRequest(token, identity, requestKey) {
  */
 export function getTransfer(token, transferID) {
   return fetchJSON(token, `transfers/${encodeURIComponent(transferID)}`);
+}
+
+/**
+ * @param {string} token
+ * @param {string} recordID
+ * @returns {Promise<{caller: string, commit_timestamp: string}>}
+ */
+export function getEvidence(token, recordID) {
+  return fetchJSON(token, `transfers/${encodeURIComponent(recordID)}/evidence`);
 }
 
 /**

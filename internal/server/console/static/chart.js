@@ -1,8 +1,11 @@
 import { createElement, getElement, setChildren } from "./elements.js";
 import { formatCompact, formatTimeOfDay } from "./format.js";
 
-/** @import { Sample } from "./samples.js" */
-/** @typedef {{label: string, field: keyof Sample, className: string}} Series */
+/** @import { Sample, SampleValues } from "./samples.js" */
+/**
+ * The legend shows bucketField, if there is one, instead of the estimate that the line draws.
+ * @typedef {{label: string, field: keyof SampleValues, className: string, bucketField?: "p50Bucket" | "p99Bucket"}} Series
+ */
 
 const HEIGHT = 150;
 const MARGIN = { left: 40, right: 4, top: 10, bottom: 20 };
@@ -59,7 +62,7 @@ export function renderChart(id, samples, allSeries) {
     chart.append(createShape("text", { x: getX(time), y: HEIGHT - 3, "text-anchor": anchor }, formatTimeOfDay(time)));
   }
   const legend = createElement("div", "legend");
-  for (const { label, field, className } of allSeries) {
+  for (const { label, field, className, bucketField } of allSeries) {
     const commands = samples.map((sample, index) => {
       if (Number.isNaN(sample[field])) return "";
       const point = `${getX(sample.time).toFixed(1)} ${getY(sample[field]).toFixed(1)}`;
@@ -68,7 +71,7 @@ export function renderChart(id, samples, allSeries) {
     chart.append(createShape("path", { class: className, d: commands.join("") }));
     const latest = samples.at(-1)?.[field] ?? NaN;
     legend.append(createElement("span", "",
-      createElement("i", `swatch ${className}`), `${label} `, createElement("b", className, Number.isNaN(latest) ? "–" : formatCompact(latest))));
+      createElement("i", `swatch ${className}`), `${label} `, createElement("b", className, Number.isNaN(latest) ? "–" : (bucketField && samples.at(-1)?.[bucketField]) || formatCompact(latest))));
   }
   setChildren(id, legend, chart);
 }

@@ -2,7 +2,7 @@
 
 import { CallError } from "./api.js";
 import { createElement, getElement, getInput, setChildren } from "./elements.js";
-import { describeAccount, describeRecord, describeRequest } from "./records.js";
+import { describeAccount, describeOtherRecord, describeRecord, describeRequest } from "./records.js";
 import { createWarning, explainError, showResult } from "./results.js";
 import { describeAccounts, describePendingHolds, describeTransfers } from "./searches.js";
 
@@ -28,8 +28,8 @@ const KINDS = {
   },
   record: {
     label: "transfer or hold ID", format: "a number of 19 digits", isValid: (value) => /^[1-9]\d*$/.test(value) && BigInt(value) <= MAX_RECORD_ID,
-    describe: async (token, value) => (await describeRecord(token, value)) ?? [createWarning(
-      `No transfer or hold has the ID ${value}, under any identity. Voids, expiries and account updates are not shown here. A spreadsheet may have rounded its last digits. ` +
+    describe: async (token, value) => (await describeRecord(token, value)) ?? (await describeOtherRecord(token, value)) ?? [createWarning(
+      `No record has the ID ${value}, under any identity. A spreadsheet may have rounded its last digits. ` +
       "A refused or unfinished transfer has no ID: look up its request key.")],
   },
   external: {
@@ -109,6 +109,7 @@ export function startLookupForm(getToken) {
     if (!kind || !value) return;
     [getInput("lookup-kind").value, getInput("lookup-value").value] = [kind, value];
     updateFields();
-    void runLookup(getToken());
+    // The clicked row of a long list can be far below the place of its result.
+    void runLookup(getToken()).then(() => getElement("lookup").scrollIntoView({ block: "start" }));
   });
 }

@@ -50,14 +50,15 @@ function renderOverview() {
     { label: "told to retry", field: "retryRate", className: "warning" },
   ]);
   renderChart("latency", samples, [
-    { label: "p50", field: "p50", className: "accent" },
-    { label: "p99", field: "p99", className: "warning" },
+    { label: "p50", field: "p50", className: "accent", bucketField: "p50Bucket" },
+    { label: "p99", field: "p99", className: "warning", bucketField: "p99Bucket" },
   ]);
 }
 
 /** @param {string} signInError */
 function showView(signInError) {
   getElement("sign-in-error").textContent = signInError;
+  getElement("sign-in-progress").hidden = true;
   getElement("sign-in").hidden = Boolean(session);
   for (const id of ["dashboard", "source", "sign-out"]) getElement(id).hidden = !session;
   renderStatus();
@@ -83,7 +84,7 @@ function signOut(signInError) {
  */
 function explainRejection(error) {
   const httpStatus = error instanceof CallError ? error.httpStatus : 0;
-  if (httpStatus === 403) return "This credential lacks the role monitor.";
+  if (error instanceof CallError && httpStatus === 403) return `The console needs the role monitor, without read prefixes. The gateway reports: ${error.detail}`;
   return httpStatus === 401 ? "The credential is missing, unknown or revoked." : "";
 }
 
@@ -135,6 +136,7 @@ getElement("sign-in").addEventListener("submit", async (event) => {
     showView("A token has only ASCII characters. Copy it again.");
     return;
   }
+  getElement("sign-in-progress").hidden = false;
   try {
     const overview = await getOverview(token);
     session = { token, status: overview.status, overview, samples: [], failedPolls: new Set() };

@@ -38,9 +38,10 @@ export function renderTiles(status) {
   const degradedCount = status.degraded_nodes.length;
   const nodeDetail = `${formatCount(downCount)} down${degradedCount ? `, ${formatCount(degradedCount)} degraded` : ""}`;
   const [rangeCount, lowerBoundSign] = [formatCount(status.range_count), status.is_partial ? "≥ " : ""];
+  const isTotalKnown = status.range_count >= Math.max(status.unavailable_range_count, status.under_replicated_range_count);
   const rangeTile =
-    status.unavailable_range_count ? createTile("Unavailable ranges", lowerBoundSign + formatCount(status.unavailable_range_count), `of ${rangeCount}`, "critical")
-    : status.under_replicated_range_count ? createTile("Under-replicated", lowerBoundSign + formatCount(status.under_replicated_range_count), `of ${rangeCount} ranges`, "warning")
+    status.unavailable_range_count ? createTile("Unavailable ranges", lowerBoundSign + formatCount(status.unavailable_range_count), isTotalKnown ? `of ${rangeCount}` : "of an unknown number", "critical")
+    : status.under_replicated_range_count ? createTile("Under-replicated", lowerBoundSign + formatCount(status.under_replicated_range_count), isTotalKnown ? `of ${rangeCount} ranges` : "of an unknown number", "warning")
     : createTile("Ranges", rangeCount, `${formatCount(status.moving_range_count)} moving`, "");
   setChildren("tiles",
     createTile("Live nodes", `${formatCount(status.live_node_count)} / ${formatCount(status.node_count)}`, nodeDetail, downCount || degradedCount ? "warning" : ""),

@@ -1,6 +1,6 @@
 // Reads and describes a request, a transfer, a hold or an account.
 
-import { CallError, getAccount, getHold, getTransfer, listNewestEntries, lookUpRequest } from "./api.js";
+import { CallError, getAccount, getEvidence, getHold, getTransfer, listNewestEntries, lookUpRequest } from "./api.js";
 import { createElement, createFieldList, createNote, createTable } from "./elements.js";
 import { formatAmount, formatCount, formatMoney, formatTime, formatTimestamp } from "./format.js";
 import { createLookupButton, createWarning } from "./results.js";
@@ -80,6 +80,7 @@ function describeTransfer(transfer) {
       ...(transfer.hold_id !== NO_ID && { "Capture of hold": createLookupButton("record", transfer.hold_id) }),
       ...(transfer.force && { Forced: "yes, without the check of funds" }),
       "Committed at": formatTimestamp(transfer.commit_timestamp), "Posted by": transfer.identity,
+      ...(transfer.original_time && { "Original time": `${formatTime(Date.parse(transfer.original_time))}, in the ledger that it was imported from` }),
       "Value date": transfer.value_date || "none", "Reference": createElement("bdi", "", transfer.reference || "none"),
       ...(transfer.external_id && { "External ID": createElement("bdi", "", transfer.external_id) }),
     }),
@@ -131,6 +132,19 @@ export async function describeRecord(token, id) {
   if (transfer) return describeTransfer(transfer);
   const hold = await allowNotFound(getHold(token, id));
   return hold && describeHold(hold);
+}
+
+/**
+ * Takes an id that is neither a transfer's nor a hold's, and returns undefined if no record has it.
+ * @param {string} token
+ * @param {string} id
+ */
+export async function describeOtherRecord(token, id) {
+  const record = await allowNotFound(getEvidence(token, id));
+  return record && [
+    createFieldList({ "Record ID": createElement("code", "", id), "Committed at": formatTimestamp(record.commit_timestamp), "Posted by": record.caller }),
+    createNote(`This record moved no money: it is neither a transfer nor a hold, but for example a void, an expiry or an update. “kalden evidence receipt ${id}” and “kalden verify” show its content.`),
+  ];
 }
 
 /**

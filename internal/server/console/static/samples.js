@@ -5,8 +5,9 @@ import { convertToMilliseconds } from "./format.js";
 /** @import { Overview, OutcomeStatistics } from "./api.js" */
 
 /**
- * A value is NaN if it is unknown.
- * @typedef {{time: number, sealedRate: number, committedRate: number, retryRate: number, p50: number, p99: number}} Sample
+ * A value is NaN if it is unknown. A bucket is the interval in which its quantile lies, or empty.
+ * @typedef {{time: number, sealedRate: number, committedRate: number, retryRate: number, p50: number, p99: number}} SampleValues
+ * @typedef {SampleValues & {p50Bucket: string, p99Bucket: string}} Sample
  */
 
 /** The client repeats a transfer after these outcomes, so they are not failures. */
@@ -25,18 +26,19 @@ function findStatistics(overview, outcome) {
  * @param {number} quantile
  * @param {OutcomeStatistics} before
  * @param {OutcomeStatistics} after
+ * @returns {[estimate: number, bucket: string]}
  */
 function estimateQuantile(quantile, before, after) {
   const rank = quantile * (Number(after.transfer_count) - Number(before.transfer_count));
-  if (rank <= 0) return NaN;
+  if (rank <= 0) return [NaN, ""];
   let lowerBound = 0;
   let lowerCount = 0;
   for (const [index, bucket] of after.latency_buckets.entries()) {
     const count = Number(bucket.cumulative_count) - Number(before.latency_buckets[index].cumulative_count);
-    if (count >= rank) return lowerBound + ((bucket.upper_bound_ms - lowerBound) * (rank - lowerCount)) / (count - lowerCount);
+    if (count >= rank) return [lowerBound + ((bucket.upper_bound_ms - lowerBound) * (rank - lowerCount)) / (count - lowerCount), `${lowerBound} to ${bucket.upper_bound_ms}`];
     [lowerBound, lowerCount] = [bucket.upper_bound_ms, count];
   }
-  return lowerBound;
+  return [lowerBound, `${lowerBound} or more`];
 }
 
 /**
@@ -63,13 +65,13 @@ export function computeSample(before, after) {
     return before.gateway === after.gateway ? computeRate(countChange, before.gateway_time, after.gateway_time) : NaN;
   };
   const committedRate = computeOutcomeRate("COMMITTED");
-  const [p50, p99] = [0.5, 0.99].map((quantile) =>
-    committedRate > 0 ? estimateQuantile(quantile, findStatistics(before, "COMMITTED"), findStatistics(after, "COMMITTED")) : NaN);
+  const [[p50, p50Bucket], [p99, p99Bucket]] = [0.5, 0.99].map((quantile) =>
+    committedRate > 0 ? estimateQuantile(quantile, findStatistics(before, "COMMITTED"), findStatistics(after, "COMMITTED")) : /** @type {const} */ ([NaN, ""]));
   const sealedCount = Number(after.status.sealed_record_count) - Number(before.status.sealed_record_count);
   return {
     time: convertToMilliseconds(after.gateway_time),
     sealedRate: computeRate(sealedCount, before.status.sealed_timestamp, after.status.sealed_timestamp),
     retryRate: RETRY_OUTCOMES.reduce((sum, outcome) => sum + computeOutcomeRate(outcome), 0),
-    committedRate, p50, p99,
+    committedRate, p50, p99, p50Bucket, p99Bucket,
   };
 }

@@ -51,6 +51,7 @@ async function describeList(list) {
   if (list.createRows(firstPage).length === 0) return [note, createWarning(isStale ? "Nothing matched at that time." : list.emptyMessage)];
 
   const container = createElement("div", "list");
+  container.tabIndex = -1;
   /** @type {(rows: Content[][], pageToken: string, ...warnings: HTMLElement[]) => void} */
   const showRows = (rows, pageToken, ...warnings) => {
     const button = createElement("button", "", "Show more");
@@ -62,6 +63,8 @@ async function describeList(list) {
     });
     container.replaceChildren(createTable(list.headings, list.textColumnCount, rows),
       createNote(pageToken ? `Showing the first ${formatCount(rows.length)}.` : `${formatCount(rows.length)} in total.`), ...warnings, ...(pageToken ? [button] : []));
+    // The button that had the focus is gone.
+    if (container.isConnected) (pageToken ? button : container).focus({ preventScroll: true });
   };
   showRows(list.createRows(firstPage), firstPage.next_page_token);
   return [note, ...(list.summarize ? [createElement("p", "", list.summarize(firstPage))] : []), container];
@@ -115,7 +118,7 @@ export async function describePendingHolds(token, accountID) {
       isStale = options.allow_stale === "true";
       return listHolds(token, accountID, options);
     },
-    emptyMessage: `The account “${accountID}” has no pending hold.`,
+    emptyMessage: `No pending hold debits the account “${accountID}”. Holds that credit it are not searched.`,
     headings: ["Hold ID", "Credit", "Capture deadline", "Amount", "Still held"], textColumnCount: 3,
     summarize: (page) => `All pending holds of “${accountID}” reserve ${formatMoney(page.held, page.holds[0].currency)}.`,
     createRows: (page) => page.holds.map((hold) => [

@@ -9,6 +9,7 @@ import { readSnapshot } from "./searches.js";
 /** @import { TrialBalanceRow } from "./api.js" */
 
 const DAY_MS = 86_400_000;
+const MIN_TIME_MS = 1e12;
 const SUM_FIELDS = /** @type {const} */ (["debits", "credits", "balance"]);
 
 /**
@@ -31,6 +32,8 @@ async function describeTrialBalance(token, date) {
   const endMs = Date.parse(date) + DAY_MS;
   // The gateway's own message would name a timestamp. It still refuses a future one if this browser's clock is ahead.
   if (endMs > Date.now()) return [createWarning(`The day ${date} has not ended in UTC. Choose an earlier one, or leave the date empty for the present.`)];
+  // The gateway takes a lower timestamp for one in another unit.
+  if (endMs < MIN_TIME_MS) return [createNote(`The ledger's timestamps start after ${date}. An imported posting counts from its import.`)];
   const timestamp = date ? String(BigInt(endMs) * 1_000_000n - 1n) : "0";
   const { response, note } = await readSnapshot(async (allowsStale) => {
     // A call for the present waits until the index has every import.
