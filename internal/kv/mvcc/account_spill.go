@@ -31,6 +31,18 @@ const minSpilledEntryCount = 16384
 // maxUnspilledEntryCount bounds the sum of those entries over all ranges that a store leads.
 const maxUnspilledEntryCount = 1 << 17
 
+// entryMemoryBytes is about the memory of an unnumbered entry without details. Each further such amount counts as another entry.
+const entryMemoryBytes = 80
+
+// weighUnnumbered returns the memory of the unnumbered entries, in entries without details.
+func (a *account) weighUnnumbered() int {
+	entries, detailBytes := a.getUnnumbered(), 0
+	for index := range entries {
+		detailBytes += len(entries[index].Details)
+	}
+	return len(entries) + detailBytes/entryMemoryBytes
+}
+
 // SpillBudget applies maxUnspilledEntryCount and maxPassEntryCount to the calls of CollectOrphans between two calls of EndPass.
 type SpillBudget struct {
 	entryCount, accountCount, numberedCount int
@@ -207,7 +219,7 @@ func findSpillWrite(held *lock, budget *SpillBudget) []byte {
 	case held.kind == lockSpill && held.numberingBound > target.head.commitTimestamp && budget.addStep(target):
 		return AppendNumberSpilledEntries(nil, held.key)
 	// A lock that outlasts one check is in doubt.
-	case target != nil && target.locks.oldest == held && held.checkCount > 1 && budget.addAccount(target.countUnnumbered()):
+	case target != nil && target.locks.oldest == held && held.checkCount > 1 && budget.addAccount(target.weighUnnumbered()):
 		return AppendSpillEntries(nil, held.key)
 	default:
 		return nil

@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"testing"
@@ -229,4 +230,18 @@ func TestReadOfSpilledAccountWaitsForEachEarlierCommit(t *testing.T) {
 		require.Equal(t, 1, f.applySpillWrites(time.Minute))
 		f.requireBalance(101, read)
 	}
+}
+
+func TestEntriesWithLongDetailsAreSpilledEarlier(t *testing.T) {
+	f := newFundedFixture(t, 100)
+	f.prewriteAdd(mvcc.StatusOK, inDoubtStart, 7)
+	for index := range 2000 {
+		start := getSpilledStart(index)
+		f.requireStatus(mvcc.StatusOK, accountKey, mvcc.AppendPrewriteWithDetails(nil, accountKey, newAttempt(start), 1, testGuard, 0, nil, bytes.Repeat([]byte{1}, 800)))
+		f.resolveLock(accountKey, start, start+1)
+	}
+	for second := range 10 {
+		f.applySpillWrites(time.Duration(second) * time.Second)
+	}
+	require.Zero(t, f.GetMachine(accountKey).CountUnnumberedInMemory(accountKey))
 }

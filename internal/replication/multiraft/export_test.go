@@ -152,3 +152,10 @@ func (s *Store) DeliverApplyLagReport(rangeID protocol.RangeID, replicaID protoc
 	r := s.replicas[rangeID]
 	r.replicator.handleApplyLag(r.membership.findMember(replicaID), codec.AppendUvarint(nil, appliedIndex))
 }
+
+func (s *Store) MeasureUnappliedBytes() (byteCount int) {
+	for _, r := range s.replicas {
+		byteCount += r.log.measureAfter(r.applied.Index)
+	}
+	return byteCount
+}

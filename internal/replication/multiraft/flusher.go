@@ -10,6 +10,13 @@ import (
 // flushTickCount bounds how long applied changes stay unflushed, and with it the replay at restart.
 const flushTickCount = 600
 
+// minBacklogLimitBytes is the least limit on the unapplied entries of all replicas together. Once they exceed it, each
+// replica still accepts 1/backlogShareCount of that limit, so that a slow range does not stop the others.
+const (
+	minBacklogLimitBytes = 16 << 20
+	backlogShareCount    = 256
+)
+
 // flusher writes the buffers of all dirty replicas to storage, and runs the jobs that replace or
 // delete a span. Jobs run together after a flush, which includes the replicas only if they are due
 // or one has split. The stored spans are thus always those that the store once had, and never overlap.
@@ -25,6 +32,8 @@ type flusher struct {
 	bufferedBytes     int
 	unflushedLogBytes int
 	lastTick          int
+	// backlogBytes estimates the unapplied entries of all replicas at the last tick.
+	backlogBytes int
 	// earlyBytes advances the next flush at random. Replicas apply the same entries, and would
 	// otherwise all flush and compact at once, leaving no fast quorum.
 	earlyBytes int
@@ -106,8 +115,19 @@ func (f *flusher) isApplyBehind(r *replica) bool {
 		return false
 	}
 	limit := f.store.options.BufferBytes
+	backlogLimit := max(limit, minBacklogLimitBytes)
 	return r.log.entryBytes >= limit && r.log.measureAfter(r.applied.Index) >= limit ||
-		f.isBufferFull() && f.unflushedLogBytes >= 4*limit
+		f.isBufferFull() && f.unflushedLogBytes >= 4*limit ||
+		f.backlogBytes >= backlogLimit && r.log.estimateBytesAfter(r.applied.Index) >= backlogLimit/backlogShareCount
+}
+
+func (f *flusher) measureBacklog() {
+	f.backlogBytes = 0
+	for _, r := range f.store.replicas {
+		if len(r.applier.committed) > 0 {
+			f.backlogBytes += r.log.estimateBytesAfter(r.applied.Index)
+		}
+	}
 }
 
 // enqueueStorageJob writes job outside the loop after a flush, and then calls job.done on the loop.

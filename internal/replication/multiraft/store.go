@@ -194,6 +194,7 @@ func (s *Store) handleTick() {
 	s.now = s.options.Loop.Now()
 	s.logWriter.detectStall()
 	s.flusher.detectStall()
+	s.flusher.measureBacklog()
 	s.diskWatchdog.detectStall(s)
 	s.executor.detectStall()
 	s.logWriter.recordCommitIndexes()
