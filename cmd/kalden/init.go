@@ -52,7 +52,7 @@ func addTopologyFlags(command *cobra.Command) func() (provision.Topology, error)
 	var topology provision.Topology
 	addMemberFlags(command, &topology)
 	flags := command.Flags()
-	flags.Int64Var(&topology.Settings.MemoryMiB, "memory-mib", provision.DefaultMemoryMiB, "memory of each node's caches and buffers")
+	flags.Int64Var(&topology.Settings.MemoryMiB, "memory-mib", provision.DefaultMemoryMiB, "bound of each node's resident memory; below 512, overload can exceed it")
 	flags.Float64Var(&topology.Settings.TimeoutScale, "timeout-scale", 1, "factor on all failure-detection intervals")
 	flags.IntVar(&topology.EvidenceTailCount, "evidence-tails", 1, "initial number of evidence tails")
 	topologyFile := flags.String("topology", "", "JSON `FILE` with the nodes, gateways and settings, instead of the flags")

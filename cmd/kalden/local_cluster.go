@@ -19,8 +19,8 @@ func newLocalClusterFlags(options *devcluster.Options) *pflag.FlagSet {
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
 	flags.DurationVar((*time.Duration)(&options.Placement.ReplaceAfter), "replace-after", time.Duration(options.Placement.ReplaceAfter),
 		"how long a node may be down before its replicas are rebuilt (0: 5m)")
-	flags.IntVar(&options.Placement.HotVoterCount, "hot-voters", options.Placement.HotVoterCount, "voters of the ranges that still change, 3 or 6 (0: 6 from six nodes on)")
-	flags.Int64Var(&options.MemoryMiB, "memory-mib", options.MemoryMiB, "memory of each node's caches and buffers (0: fit the machine)")
+	flags.IntVar(&options.Placement.HotVoterCount, "hot-voters", options.Placement.HotVoterCount, "voters of the ranges that still change, 3 or 6 (0: 6 if the racks hold six nodes, at most two each)")
+	flags.Int64Var(&options.MemoryMiB, "memory-mib", options.MemoryMiB, "bound of each node's resident memory (0: fit the machine)")
 	flags.IntVar(&options.NodeCPUCount, "node-cpus", 0, "GOMAXPROCS of each node (0: fit the machine)")
 	flags.IntVar(&options.GatewayCPUCount, "gateway-cpus", 0, "GOMAXPROCS of each gateway (0: fit the machine)")
 	flags.Float64Var(&options.TimeoutScale, "timeout-scale", 0, "factor on all failure-detection intervals (0: fit the machine)")
