@@ -42,8 +42,8 @@ type streamProtocol[Request, Result any] interface {
 	// getMaxPreferringCallCount returns the calls per tick that one gateway keeps up with, or 0 if none is to be preferred.
 	getMaxPreferringCallCount() int64
 	getSize(request Request) int
-	// buildMessage returns the request message for calls, whose item IDs count up from firstID.
-	buildMessage(calls []*call[Request, Result], firstID uint64, now time.Duration) any
+	// buildMessage returns the request message for calls, whose item IDs count up from firstID. heartbeat is the stream's first message.
+	buildMessage(calls []*call[Request, Result], firstID uint64, now time.Duration, heartbeat gatewayState) any
 	// receiveMessage appends the results of the stream's next message.
 	receiveMessage(stream grpc.ClientStream, results []itemResult[Result]) (_ []itemResult[Result], _ gatewayState, err error)
 	// classifyResult takes whether an earlier attempt of the call may have had an effect.

@@ -108,7 +108,7 @@ func (readProtocol) getMethod() string { return kaldenv1.Ledger_StreamReads_Full
 
 func (readProtocol) getSize(item *kaldenv1.ReadItem) int { return item.SizeVT() }
 
-func (readProtocol) buildMessage(calls []*readCall, firstID uint64, now time.Duration) any {
+func (readProtocol) buildMessage(calls []*readCall, firstID uint64, now time.Duration, _ gatewayState) any {
 	message := &kaldenv1.StreamReadsRequest{Items: make([]*kaldenv1.ReadItem, len(calls))}
 	for index, c := range calls {
 		c.request.ItemId, c.request.TimeoutMs = firstID+uint64(index), c.getTimeoutMilliseconds(now)

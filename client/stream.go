@@ -184,7 +184,7 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	d.dispatchDelayed()
 
 	var sender sync.WaitGroup
-	sender.Go(func() { s.sendCalls(ctx, cancel, rpc) })
+	sender.Go(func() { s.sendCalls(ctx, cancel, rpc, state) })
 	err = s.receiveResults(rpc)
 	// A gateway ends a stream with these codes only after it has answered every item that it started.
 	isDrained := isCredentialError(err) || status.Code(err) == codes.Aborted
@@ -206,7 +206,7 @@ func (s *stream[Request, Result]) describeError(err error) error {
 	return status.Errorf(codes.Unavailable, "gateway %s: %s", s.getURL(), status.Convert(err).Message())
 }
 
-func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.CancelCauseFunc, rpc grpc.ClientStream) {
+func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.CancelCauseFunc, rpc grpc.ClientStream, heartbeat gatewayState) {
 	var batch []*call[Request, Result]
 	for ctx.Err() == nil {
 		if s.session.Load().isEnding.Load() && s.unaryBytes.Load() == 0 && s.adminCallCount.Load() == 0 {
@@ -222,7 +222,7 @@ func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.
 		var err error
 		s.encodeMutex.Lock()
 		if batch, firstID, lingerDelay = s.takeBatch(batch[:0]); len(batch) > 0 {
-			err = message.Encode(rpc, s.dispatcher.protocol.buildMessage(batch, firstID, s.dispatcher.client.getTime()))
+			err = message.Encode(rpc, s.dispatcher.protocol.buildMessage(batch, firstID, s.dispatcher.client.getTime(), heartbeat))
 		}
 		s.encodeMutex.Unlock()
 		if len(batch) == 0 {

@@ -166,13 +166,17 @@ func (transferProtocol) getMethod() string { return kaldenv1.Ledger_StreamTransf
 
 func (transferProtocol) getSize(operation kaldenv1.Operation) int { return operation.SizeVT() }
 
-func (p transferProtocol) buildMessage(calls []*transferCall, firstID uint64, now time.Duration) any {
+func (p transferProtocol) buildMessage(calls []*transferCall, firstID uint64, now time.Duration, heartbeat gatewayState) any {
 	items := make([]kaldenv1.TransferItem, len(calls))
 	message := &kaldenv1.StreamTransfersRequest{Items: make([]*kaldenv1.TransferItem, len(calls)), IsBulk: p.isBulk}
 	for index, c := range calls {
 		item := &items[index]
 		item.ItemId, item.TimeoutMs = firstID+uint64(index), c.getTimeoutMilliseconds(now)
 		item.SetOperation(c.request)
+		if reversal := item.ReverseTransfer; reversal.GetAllRemaining() && len(reversal.Amounts) == 0 && !heartbeat.(*kaldenv1.StreamTransfersResponse).AcceptsAllRemaining {
+			item.ReverseTransfer = proto.CloneOf(reversal)
+			item.ReverseTransfer.AllRemaining = false
+		}
 		message.Items[index] = item
 	}
 	return message

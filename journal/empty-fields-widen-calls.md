@@ -18,7 +18,7 @@ request key (`ledger.RestrictToReplay`). It runs only if the key has a final out
 | Wrap the list in a message | It breaks partial reversals too, and the old field would still have to mean something. |
 | Refuse in the libraries | Plain gRPC stays unsafe, and an old key could not replay. |
 
-**Cost.** A whole reversal over gRPC, or from Go or Java, must set `all_remaining`, which older gateways refuse as an unknown field. Explicit `amounts` work with both.
+**Cost.** A whole reversal over gRPC, or from Go or Java, must set `all_remaining`. Older gateways refuse that as unknown, so a caller of plain gRPC needs explicit `amounts`, or HTTP, during the upgrade.
 A JSON body that does not take the fast path for transfers is walked once more.
 
 **Tests.** `TestAPI/empty_fields`, `TestEveryKindOfOperationAndRead` for the three clients, and `TestOnlyALabelMayBeNull` and `TestUnknownFieldIsRefusedAtEveryDepth`, which visit every field of the API.

@@ -2,7 +2,8 @@
 import assert from "node:assert/strict";
 import { argv } from "node:process";
 
-import { Outcome } from "../typescript/dist/generated/kalden/v1/ledger.js";
+import { encodeItem } from "../typescript/dist/encoding.js";
+import { Outcome, TransferItem } from "../typescript/dist/generated/kalden/v1/ledger.js";
 import { Client } from "../typescript/dist/index.js";
 
 const client = Client.open(argv[2]);
@@ -39,6 +40,11 @@ for (const [request, expected] of [
 }
 await assert.rejects(client.ledger.readBalances({ accountIds: new Array(1) }), { code: 3, message: /accountIds\[0\]=undefined/ });
 await assert.rejects(client.ledger.batchPostTransfers(createInstance("transfer", [])), { code: 3, message: /is an unknown field/ });
+const isWholeReversal = (reverseTransfer) => TransferItem.decode(encodeItem(TransferItem, { reverseTransfer }).body).reverseTransfer.allRemaining;
+assert.ok(isWholeReversal({ requestKey: "key" }));
+for (const request of [{ amounts: undefined }, { allRemaining: false }, createInstance("amounts", []), new Proxy({}, { get: (_, name) => (name === "amounts" ? [] : undefined) })]) {
+  assert.ok(!isWholeReversal(request));
+}
 for (const method of ["getAccount", "openAccount", "batchPostTransfers"]) {
   await assert.rejects(client.ledger[method]({ misspelled: 1 }), { code: 3, message: /misspelled=1/ });
 }

@@ -49,7 +49,10 @@ type mockGateway struct {
 	streamCount, connectionCount atomic.Int64
 	// cancellationCount counts the calls of CancelRequest in flight.
 	cancellationCount atomic.Int64
-	uploadDelay       time.Duration
+	// allRemainingCount counts the items with all_remaining.
+	allRemainingCount   atomic.Int64
+	acceptsAllRemaining bool
+	uploadDelay         time.Duration
 }
 
 func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServer) error {
@@ -74,10 +77,13 @@ func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 		}
 	}()
 	for {
-		response := &kaldenv1.StreamTransfersResponse{IsGatewayUnready: g.isUnready || g.isUnreadyAfterItem && g.itemCount.Load() > 0, GatewayRank: g.rank}
+		response := &kaldenv1.StreamTransfersResponse{IsGatewayUnready: g.isUnready || g.isUnreadyAfterItem && g.itemCount.Load() > 0, GatewayRank: g.rank, AcceptsAllRemaining: g.acceptsAllRemaining}
 		select {
 		case <-time.After(50 * time.Millisecond):
 		case item := <-items:
+			if item.ReverseTransfer.GetAllRemaining() {
+				g.allRemainingCount.Add(1)
+			}
 			switch reaction := g.reactions[min(int(g.itemCount.Add(1)), len(g.reactions))-1].(type) {
 			case error:
 				return reaction

@@ -148,3 +148,20 @@ func TestOversizedUnaryRequestIsInvalid(t *testing.T) {
 		require.Equal(t, codes.InvalidArgument, status.Code(err), err)
 	})
 }
+
+func TestAllRemainingIsOmittedOnlyForAGatewayThatImpliesIt(t *testing.T) {
+	for _, acceptsAllRemaining := range []bool{false, true} {
+		runForEachClient(t, func(t *testing.T, open openFunc) {
+			gateway := &mockGateway{reactions: []any{committed}, acceptsAllRemaining: acceptsAllRemaining}
+			ledger := kaldenv1.NewLedgerClient(open(startMockGateways(t, gateway)))
+			hasSentField := func(request *kaldenv1.ReverseTransferRequest) bool {
+				gateway.allRemainingCount.Store(0)
+				expectOutcome(t, kaldenv1.Outcome_COMMITTED)(ledger.ReverseTransfer(t.Context(), request))
+				return gateway.allRemainingCount.Load() > 0
+			}
+			require.False(t, hasSentField(&kaldenv1.ReverseTransferRequest{Amounts: []int64{}}))
+			require.Equal(t, acceptsAllRemaining, hasSentField(&kaldenv1.ReverseTransferRequest{AllRemaining: true}))
+			require.True(t, hasSentField(&kaldenv1.ReverseTransferRequest{AllRemaining: true, Amounts: []int64{1}}), "a gateway must see the contradiction")
+		})
+	}
+}

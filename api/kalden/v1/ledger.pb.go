@@ -3071,9 +3071,12 @@ type StreamTransfersResponse struct {
 	ReceivedBytes uint64 `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// The position of the rack of this gateway among the preferred racks; 0 is the most preferred, and the rank of every gateway if no rack is preferred.
 	// It can change with any response. A client should send new items to the ready gateways of the lowest rank.
-	GatewayRank   uint32 `protobuf:"varint,4,opt,name=gateway_rank,json=gatewayRank,proto3" json:"gateway_rank,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GatewayRank uint32 `protobuf:"varint,4,opt,name=gateway_rank,json=gatewayRank,proto3" json:"gateway_rank,omitempty"`
+	// Always set, except by the older gateways of a rolling upgrade. Those refuse ReverseTransferRequest.all_remaining
+	// as unknown, and reverse all that remains without it.
+	AcceptsAllRemaining bool `protobuf:"varint,5,opt,name=accepts_all_remaining,json=acceptsAllRemaining,proto3" json:"accepts_all_remaining,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StreamTransfersResponse) Reset() {
@@ -3132,6 +3135,13 @@ func (x *StreamTransfersResponse) GetGatewayRank() uint32 {
 		return x.GatewayRank
 	}
 	return 0
+}
+
+func (x *StreamTransfersResponse) GetAcceptsAllRemaining() bool {
+	if x != nil {
+		return x.AcceptsAllRemaining
+	}
+	return false
 }
 
 type ReadItem struct {
@@ -3896,12 +3906,13 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"`\n" +
 	"\x16StreamTransfersRequest\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.kalden.v1.TransferItemR\x05items\x12\x17\n" +
-	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\xca\x01\n" +
+	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\xfe\x01\n" +
 	"\x17StreamTransfersResponse\x127\n" +
 	"\aresults\x18\x01 \x03(\v2\x1d.kalden.v1.TransferItemResultR\aresults\x12,\n" +
 	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\x12%\n" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12!\n" +
-	"\fgateway_rank\x18\x04 \x01(\rR\vgatewayRank\"\x9a\x04\n" +
+	"\fgateway_rank\x18\x04 \x01(\rR\vgatewayRank\x122\n" +
+	"\x15accepts_all_remaining\x18\x05 \x01(\bR\x13acceptsAllRemaining\"\x9a\x04\n" +
 	"\bReadItem\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\n" +

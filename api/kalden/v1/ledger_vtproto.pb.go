@@ -2408,6 +2408,16 @@ func (m *StreamTransfersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsAllRemaining {
+		i--
+		if m.AcceptsAllRemaining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.GatewayRank != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayRank))
 		i--
@@ -3995,6 +4005,9 @@ func (m *StreamTransfersResponse) SizeVT() (n int) {
 	}
 	if m.GatewayRank != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayRank))
+	}
+	if m.AcceptsAllRemaining {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10780,6 +10793,26 @@ func (m *StreamTransfersResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsAllRemaining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsAllRemaining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -67,20 +67,20 @@ function throwError({ code, message }: Failure): never {
 
 /** Encodes message at once, so that later changes to it have no effect. The promise is rejected with a Failure. */
 function submitMessage(dispatcher: Dispatcher, codec: Codec, message: object, timeoutMs: number, unaryMethod?: Request["unaryMethod"]): Promise<unknown> {
-  let body: Uint8Array;
+  let request: Request;
   try {
     if (typeof timeoutMs !== "number" || Number.isNaN(timeoutMs)) {
       throw new TypeError(`timeoutMs=${inspect(timeoutMs)} must be a number`);
     }
-    body = unaryMethod ? encodeRequest(codec, message) : encodeItem(codec, message);
+    request = unaryMethod ? { body: encodeRequest(codec, message), unaryMethod } : encodeItem(codec, message);
     const maxBytes = unaryMethod ? MAX_REQUEST_BYTES : MAX_ITEM_BYTES;
-    if (body.length > maxBytes) {
-      throw new RangeError(`the request has ${body.length} bytes, expected at most ${maxBytes}`);
+    if (request.body.length > maxBytes) {
+      throw new RangeError(`the request has ${request.body.length} bytes, expected at most ${maxBytes}`);
     }
   } catch (error) {
     return Promise.reject({ code: status.INVALID_ARGUMENT, message: (error as Error).message, isAmbiguous: false });
   }
-  return dispatcher.submitCall({ body, unaryMethod }, timeoutMs);
+  return dispatcher.submitCall(request, timeoutMs);
 }
 
 /**

@@ -1,6 +1,7 @@
 import { inspect } from "node:util";
 
-import type { MessageFns } from "./generated/kalden/v1/ledger.js";
+import type { Request } from "./call.js";
+import type { MessageFns, ReverseTransferRequest } from "./generated/kalden/v1/ledger.js";
 
 export type Codec = Pick<MessageFns<object>, "encode" | "decode" | "fromPartial">;
 
@@ -27,12 +28,18 @@ export function encodeRequest(codec: Codec, message: object): Uint8Array {
  * Is encodeRequest for an item of a stream. Unlike protobuf, an object can tell an absent list from an empty one,
  * so a reversal that has neither property reverses all that remains, as over HTTP.
  */
-export function encodeItem(codec: Codec, item: { reverseTransfer?: object }): Uint8Array {
-  const body = encodeRequest(codec, item);
-  if (!item.reverseTransfer || "amounts" in item.reverseTransfer || "allRemaining" in item.reverseTransfer) {
-    return body;
+export function encodeItem(codec: Codec, item: { reverseTransfer?: Partial<ReverseTransferRequest> }): Pick<Request, "body" | "bodyWithoutAllRemaining"> {
+  const body = encodeRequest(codec, item), given = item.reverseTransfer;
+  if (!given) {
+    return { body };
   }
-  return codec.encode(codec.fromPartial({ reverseTransfer: { ...(codec.decode(body) as typeof item).reverseTransfer, allRemaining: true } })).finish();
+  const { reverseTransfer: encoded } = codec.decode(body) as typeof item;
+  const isAbsent = (name: keyof ReverseTransferRequest): boolean => !(name in given) && given[name] === undefined;
+  if (encoded?.amounts?.length || !(encoded?.allRemaining || (isAbsent("amounts") && isAbsent("allRemaining")))) {
+    return { body };
+  }
+  const encodeReversal = (allRemaining: boolean): Uint8Array => codec.encode(codec.fromPartial({ reverseTransfer: { ...encoded, allRemaining } })).finish();
+  return { body: encodeReversal(true), bodyWithoutAllRemaining: encodeReversal(false) };
 }
 
 /** The errors of the codecs name no field, so after one, each child of value is encoded alone. */

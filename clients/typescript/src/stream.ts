@@ -4,6 +4,7 @@ import { type ClientDuplexStream, type ClientUnaryCall, status, type StatusObjec
 import type { Attempt, Call } from "./call.js";
 import type { Failure } from "./error.js";
 import type { Gateway } from "./gateway.js";
+import type { StreamTransfersResponse } from "./generated/kalden/v1/ledger.js";
 import type { Protocol, StreamResponse } from "./protocol.js";
 
 export const TICK_MS = 20;
@@ -136,7 +137,8 @@ export class Stream {
       itemCount = byteCount = 0;
     };
     for (const call of calls) {
-      const { body, unaryMethod } = call.request;
+      const { unaryMethod, bodyWithoutAllRemaining } = call.request;
+      const body = bodyWithoutAllRemaining && !(this.lastResponse as StreamTransfersResponse).acceptsAllRemaining ? bodyWithoutAllRemaining : call.request.body;
       const itemId = this.#nextItemId++;
       call.attemptCount++;
       call.lastStream = this;

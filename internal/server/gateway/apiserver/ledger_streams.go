@@ -37,7 +37,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		now := l.core.Loop.Now()
 		results := make([]kaldenv1.TransferItemResult, len(items))
 		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items)), IsGatewayUnready: l.isUnready.Load(), GatewayRank: l.gatewayRank.Load()}
-		message.ReceivedBytes = getConnection(rpc.Context()).receivedBytes.Load()
+		message.ReceivedBytes, message.AcceptsAllRemaining = getConnection(rpc.Context()).receivedBytes.Load(), true
 		for index, finished := range items {
 			result, err := getResult[*kaldenv1.TransferResult](finished)
 			if err != nil {

@@ -19,7 +19,8 @@ interface Protocol<RequestT, ResponseT> {
   /** Reports whether an item without a result may have had an effect. */
   boolean isWriting();
 
-  RequestT buildMessage(List<Item> items);
+  /** Takes the newest response of the stream. */
+  RequestT buildMessage(List<Item> items, ResponseT response);
 
   /** Ends the attempts that response answers. */
   void deliverResults(ResponseT response, Stream<?, ?> stream);

@@ -30,7 +30,7 @@ final class ReadProtocol implements Protocol<StreamReadsRequest, StreamReadsResp
   }
 
   @Override
-  public StreamReadsRequest buildMessage(List<Item> items) {
+  public StreamReadsRequest buildMessage(List<Item> items, StreamReadsResponse response) {
     var message = StreamReadsRequest.newBuilder();
     for (Item item : items) {
       message.addItems(ReadItem.newBuilder().setItemId(item.id()).setTimeoutMs(item.timeoutMs())

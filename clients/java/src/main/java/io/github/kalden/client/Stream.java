@@ -192,13 +192,13 @@ final class Stream<RequestT, ResponseT> {
       items.add(item);
       byteCount += call.request.getSerializedSize();
       if (items.size() == MAX_MESSAGE_ITEM_COUNT || byteCount >= MAX_MESSAGE_BYTES) {
-        rpc.sendMessage(protocol.buildMessage(items));
+        rpc.sendMessage(protocol.buildMessage(items, lastResponse));
         items.clear();
         byteCount = 0;
       }
     }
     if (!items.isEmpty()) {
-      rpc.sendMessage(protocol.buildMessage(items));
+      rpc.sendMessage(protocol.buildMessage(items, lastResponse));
     }
     startUnaryCalls();
   }

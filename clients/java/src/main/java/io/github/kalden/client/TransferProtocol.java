@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import io.github.kalden.v1.LedgerGrpc;
 import io.github.kalden.v1.Outcome;
 import io.github.kalden.v1.Reason;
+import io.github.kalden.v1.ReverseTransferRequest;
 import io.github.kalden.v1.StreamTransfersRequest;
 import io.github.kalden.v1.StreamTransfersResponse;
 import io.github.kalden.v1.TransferItem;
@@ -36,11 +37,15 @@ record TransferProtocol(boolean isBulk) implements Protocol<StreamTransfersReque
   }
 
   @Override
-  public StreamTransfersRequest buildMessage(List<Item> items) {
+  public StreamTransfersRequest buildMessage(List<Item> items, StreamTransfersResponse response) {
     var message = StreamTransfersRequest.newBuilder().setIsBulk(isBulk);
     for (Item item : items) {
+      Message request = item.request();
+      if (request instanceof ReverseTransferRequest reversal && reversal.getAmountsCount() == 0 && !response.getAcceptsAllRemaining()) {
+        request = reversal.toBuilder().clearAllRemaining().build();
+      }
       message.addItems(TransferItem.newBuilder().setItemId(item.id()).setTimeoutMs(item.timeoutMs())
-          .setField(FIELDS.get(item.request().getDescriptorForType()), item.request()));
+          .setField(FIELDS.get(request.getDescriptorForType()), request));
     }
     return message.build();
   }
