@@ -19,6 +19,7 @@ It uses only operations that 9867983 knows, so it needs no cluster version and n
 |---|---|
 | Refuse for good a key that the index has and the archive lacks | The index has 50 bits of each digest, so it would refuse 0.01% of new keys per year of age. It also misses an index that was built from damaged replicas. |
 | Trust the key index during the repair by default | That was the first version. A node builds its index from two cold replicas, which may both lack a row, and no file records that it did. The setting remains for ledgers that cannot wait. |
+| Post once every key has been looked up | That was the second version. The independent upgrade test, a model, showed that those lookups reach only the leader's index: with a voter down, a follower with a bad one became leader, and 195 to 898 of 1,200 keys paid again. If two replicas may have lacked a row, gateways now wait until the nodes have dropped their indexes, even while a dead voter holds the repair up. |
 | Refuse on the cold replica instead of the gateway | It would protect old gateways too, but needs replicated state, and thus a cluster version. |
 | Write the restored rows to the hot range, whose next period would add them to the index | No operation of b2df62df stores a row with old timestamps in a complete range. |
 | Read the sealed log | Sealing needs the gateway's certificate, whose request key the repair blocks. The evidence table also has the refusals and cancellations. |

@@ -4,7 +4,7 @@
 // Invariants:
 //
 //  1. Until a gateway knows that the archive is complete, the absence of an archived row proves no key to be new.
-//     Nor does its absence from a key index, until the indexes are checked, unless Options.TrustsKeyIndex is set.
+//     Nor does its absence from a key index, while an index may lack a key, unless Options.TrustsKeyIndex is set.
 //  2. A step only adds rows of final outcomes, and raises no coverage. It may be repeated, also concurrently.
 //  3. A repair completes only if no node of b2df62df has been a member since it began.
 //  4. The head requires the rebuild of the key indexes before a write removes the evidence for that.
@@ -173,7 +173,8 @@ func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
 // restrictClient applies a head that is not complete.
 func (r *repairer) restrictClient(current head) {
 	state := txn.ArchiveUnchecked
-	if !current.RequiresIndexRebuild && (current.IsIndexChecked || r.TrustsKeyIndex) {
+	// The lookups of stageEvidence reach only the leaders' indexes. Any other can lack a row that two cold replicas have lacked.
+	if !current.RequiresIndexRebuild && (r.TrustsKeyIndex || current.IsIndexChecked && !current.DefersIndexRebuild) {
 		state = txn.ArchiveUnderRepair
 	}
 	r.Transactions.SetArchiveState(state)
@@ -230,8 +231,14 @@ func (r *repairer) continueRepair(next head) (isIdle bool, err error) {
 		next.Stage = stageWait
 	case next.RecheckKey != nil:
 		next.Cursor, next.RecheckKey, isIdle = next.RecheckKey, nil, true
+	case next.DefersIndexRebuild && !next.RequiresIndexRebuild:
+		next.RequiresIndexRebuild, next.Cursor = true, getEndKey()
+	case next.RequiresIndexRebuild:
+		// By then each node has read the flag, or has stopped using its index.
+		r.task.Sleep(r.Timing.Apply(txn.ArchiveRepairStatusLifetime))
+		next.IsComplete = true
 	default:
-		next.IsComplete, next.RequiresIndexRebuild = true, next.RequiresIndexRebuild || next.DefersIndexRebuild
+		next.IsComplete = true
 	}
 	if err = r.writeHead(next); err == nil && next.IsComplete {
 		r.Logger.Warn("the archive repair is complete", "restored_row_count", next.RestoredRowCount,

@@ -192,12 +192,25 @@ func TestRepairCompletesOnlyWithoutANodeThatDeletesRows(t *testing.T) {
 	f.startRepair(f.gateway, false)
 	f.World.RunFor(10 * time.Second)
 	require.False(t, f.readStatus().IsComplete)
-	f.requireReplays()
-	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+	// All replicas have lacked rows, so the index of a follower may lack them too.
+	require.Equal(t, kaldenv1.Outcome_NOT_ATTEMPTED, f.postTransfer("new").Outcome)
 
 	f.processes = newProcessList(newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute, placement.DirectUpgradeAttribute))
 	f.World.RunFor(5 * time.Second)
 	require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true, RequiresIndexRebuild: true}, f.readStatus())
+	f.requireReplays()
+}
+
+func TestNodesLearnOfTheIndexRebuildBeforeTheRepairCompletes(t *testing.T) {
+	f := newFixture(t)
+	f.startRepair(f.gateway, false)
+	for startTime := f.gateway.Process.Now(); !f.readStatus().RequiresIndexRebuild; {
+		require.Less(t, f.gateway.Process.Now()-startTime, 10*time.Second)
+	}
+	f.World.RunFor(txn.ArchiveRepairStatusLifetime * 3 / 4)
+	require.False(t, f.readStatus().IsComplete)
+	f.World.RunFor(time.Second)
+	require.True(t, f.readStatus().IsComplete)
 }
 
 func TestAnotherGatewayContinuesTheRepair(t *testing.T) {

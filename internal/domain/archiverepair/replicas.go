@@ -26,6 +26,10 @@ func (r *repairer) uniteReplicas(next *head) error {
 	if startKey == nil {
 		startKey = keyspace.AppendArchiveKey(nil, keyspace.TableRequest.GetStartKey())
 	}
+	if bytes.Equal(startKey, getEndKey()) {
+		next.Cursor = nil
+		return nil
+	}
 	status, err := r.newPlacementClient().DescribeRange(startKey)
 	if err != nil {
 		return err

@@ -73,6 +73,7 @@ type Index struct {
 	isLoaded      bool
 	// requiresRebuild excludes the partitions whose base is not rebuilt.
 	requiresRebuild atomic.Bool
+	isSuspended     atomic.Bool
 	// maxPartitionBlockCount is the size above which a merge halves a partition.
 	maxPartitionBlockCount int
 	baseLimitBytes         int64
@@ -154,6 +155,9 @@ func (x *Index) RequireRebuild() {
 		x.scheduleWork()
 	}
 }
+
+// SuspendLookups sets whether the partitions that are not rebuilt prove nothing. Unlike RequireRebuild, it keeps them.
+func (x *Index) SuspendLookups(isSuspended bool) { x.isSuspended.Store(isSuspended) }
 
 // isOutdated is safe on any goroutine.
 func (x *Index) isOutdated(member partition) bool {

@@ -49,7 +49,7 @@ func (x *Index) RunLookups(lookups []Lookup) {
 // searchMemory appends the reads that remain to reads.
 func (x *Index) searchMemory(l *Lookup, partitions partitionList, reads []blockRead) []blockRead {
 	runs := partitions.findPartition(l.prefix)
-	if runs == nil || x.isOutdated(runs) {
+	if runs == nil || x.isOutdated(runs) || x.isSuspended.Load() && !runs[0].isRebuilt {
 		return reads
 	}
 	l.periodID = runs.getPeriodID()

@@ -22,6 +22,9 @@ func TestRebuildReplacesPartitionsFromAnIncompleteArchiveOnce(t *testing.T) {
 	// The peers of the first node still lack the keys, and those of the last one can serve it.
 	for _, n := range c.nodes {
 		require.True(t, n.isAbsent(archived, lostKeys[0], archived.purgedCount))
+		n.index.SuspendLookups(true)
+		c.requireNoFalseAbsence(n, 1)
+		n.index.SuspendLookups(false)
 		n.index.RequireRebuild()
 		c.requireNoFalseAbsence(n, 1)
 		c.world.RunFor(time.Minute)

@@ -15,6 +15,9 @@ import (
 // ArchiveRepairJournalID is the journal whose head is JSON with the fields of ArchiveRepairStatus.
 const ArchiveRepairJournalID = 0xfb
 
+// ArchiveRepairStatusLifetime bounds the time, before scaling, for which a node relies on a status that is not complete.
+const ArchiveRepairStatusLifetime = 2 * time.Second
+
 // ArchiveRepairStatus is the replicated result of the archive repair (docs/operations/archive-repair.md).
 type ArchiveRepairStatus struct {
 	// IsComplete means that every replica of the archive has the row of each purged request.
@@ -45,7 +48,7 @@ func (c *Client) SetArchiveState(state ArchiveState) { c.options.archiveState.St
 
 func (c *Client) getArchiveState() ArchiveState { return ArchiveState(c.options.archiveState.Load()) }
 
-var errIndexUnchecked = fmt.Errorf("the key index is not yet checked against the evidence, and the gateway does not set trust_key_index: %w", ErrArchiveUnderRepair)
+var errIndexUnchecked = fmt.Errorf("a key index may lack request keys (see trust_key_index): %w", ErrArchiveUnderRepair)
 
 // CheckArchiveState returns an error if the state of the archive allows no transaction.
 func (c *Client) CheckArchiveState() error {

@@ -18,16 +18,20 @@ var errArchiveUnderRepair = errors.New("no gateway has confirmed yet that the ar
 // watchArchiveRepair keeps the key index from being built from the archive until that is complete.
 func (n *Node) watchArchiveRepair(options Options) {
 	n.mayLackArchivedRows = true
+	// An index that b2df62df has built is used only while the status is known not to require its rebuild.
+	isNew, isUpgraded := multiraft.ReadOrigin(options.FS, options.DataDirectory)
+	isExposed := !isNew && !isUpgraded
+	n.KeyIndex.SuspendLookups(isExposed)
 	options.Loop.Post(func() {
 		eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
 			for ; ; task.Sleep(options.Timing.Apply(repairPollInterval)) {
 				status, err := eventloop.Await(task, func(done func(txn.ArchiveRepairStatus, error)) {
-					txn.ReadArchiveRepairStatus(n.router, options.Loop.Now()+options.Timing.Apply(archiveScanTimeout), done)
+					txn.ReadArchiveRepairStatus(n.router, options.Loop.Now()+options.Timing.Apply(txn.ArchiveRepairStatusLifetime/2), done)
 				})
 				if err == nil && status.RequiresIndexRebuild {
 					n.KeyIndex.RequireRebuild()
 				}
-				if err == nil && status.IsComplete {
+				if n.KeyIndex.SuspendLookups(isExposed && err != nil); err == nil && status.IsComplete {
 					n.mayLackArchivedRows = false
 					return
 				}
