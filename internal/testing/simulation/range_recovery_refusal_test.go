@@ -24,8 +24,12 @@ func (c *rangeLossTest) requireRefusalWithoutExclusion(expectedMessage string) {
 	require.Empty(c.t, c.survivor.GetStore().ListAbandonedStores())
 }
 
-// The survivor has missed two splits of the request range. The middle part is only on the victims, which also hold placement's majority.
 func TestStaleReplicaHidesNoRangeWithoutSurvivor(t *testing.T) {
+	loseRangeBesideStaleReplica(t).requireRefusalWithoutExclusion("the request range at key=0540 has no surviving replica")
+}
+
+// loseRangeBesideStaleReplica makes the survivor miss two splits of the request range. The middle part is only on the victims, which also hold placement's majority.
+func loseRangeBesideStaleReplica(t *testing.T) *rangeLossTest {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 7}, 1)
 	c.killNode(c.survivor, true)
 	nodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == c.survivor })
@@ -52,7 +56,7 @@ func TestStaleReplicaHidesNoRangeWithoutSurvivor(t *testing.T) {
 	c.killVictims()
 	c.startNode(c.survivor)
 	c.World.RunFor(3 * time.Second)
-	c.requireRefusalWithoutExclusion("the request range at key=0540 has no surviving replica")
+	return c
 }
 
 func TestRecoveryWithoutAGatewayNeedsErasedDisks(t *testing.T) {
