@@ -16,6 +16,9 @@ A rack with one node was dropped after `replace_after`, whatever `replace_rack_a
 
 The first rule also holds until the rack has been back for `replace_after`. Otherwise its first node to return would have received the replicas of all others, whose downtime is long overdue.
 
+**What the first version broke,** as the independent test of this fix, a model, showed. A node that had long been replaced counted as remaining again when the last node of its rack restarted, so the oracle grew to four voters and no longer survived a rack.
+Only stores with replicas are now retained. A retained store also still counts as lost for history ranges that wait for it.
+
 **Rejected.** Four voters in two racks give neither a majority, but tolerate no more failures than four live voters of six.
 The second rule alone refuses each shrink, but would leave the hot set planned for three voters while the ranges keep six.
 
@@ -23,4 +26,5 @@ The second rule alone refuses each shrink, but would leave the hot set planned f
 With one node in a rack, as in a cluster of four or five, that node is no longer replaced unaided. In both cases `node decommission` ends the wait, and makes a cluster of two racks.
 
 **Tests.** `TestLongRackOutageGivesNoRackAMajority`, `TestRackWithoutDiskSpaceGivesNoRackAMajority`, `TestRandomOutagesGiveNoRackAMajority` and `TestFirstNodeOfAReturningRackGetsNoReplicasOfTheOthers`.
-Four earlier tests required the move into two racks. They now require that nothing moves, decommission the rack, and then assert what they did before.
+Four earlier tests required the move into two racks. They now decommission the rack, and then assert what they did before; three first require that nothing moves.
+The second reader found that the edit of `TestOracleKeepsFiveVotersWhileARangeMayNeedAFence` had weakened it, because the new rule alone then kept the five voters. It now stops nodes of the two larger racks.

@@ -26,7 +26,7 @@ type ReplicaSender interface {
 // listLostStores returns the stores that are down, hold replicas, and are due for replacement.
 func (s *clusterState) listLostStores() (storeIDs []protocol.StoreID) {
 	for _, store := range s.stores {
-		if store.needsReplacement && !store.isLive && len(store.copysets) > 0 {
+		if (store.needsReplacement || store.isRetained) && !store.isLive && len(store.copysets) > 0 {
 			storeIDs = append(storeIDs, store.Store)
 		}
 	}

@@ -78,6 +78,8 @@ type newTail struct {
 type storePlan struct {
 	// needsReplacement is set if the replicas of the store have to be rebuilt elsewhere.
 	needsReplacement bool
+	// isRetained is set instead if the store is overdue, but no other rack can take its replicas.
+	isRetained bool
 	// keepsHistory exempts history from that. The whole site of the store is down, and holds a third of all data.
 	keepsHistory bool
 	// isLost is set if needsReplacement holds for the ranges that transfers write.
@@ -200,8 +202,9 @@ func (s *scheduler) classifyStores() {
 			replaceAfter = s.settings.ReplaceRackAfter
 			store.keepsHistory = len(s.preferredRacks) > 0 && !store.IsSuperseded && store.State != StateDecommissioning
 		}
-		isOverdue := !store.isLive && store.outage.Downtime >= replaceAfter && (!isRackDown || !s.clusterRacks.isIrreplaceable(store.Rack))
-		store.needsReplacement = store.IsSuperseded || store.State == StateDecommissioning || isOverdue
+		isOverdue := !store.isLive && store.outage.Downtime >= replaceAfter
+		store.isRetained = isOverdue && isRackDown && len(store.copysets) > 0 && s.clusterRacks.isIrreplaceable(store.Rack)
+		store.needsReplacement = store.IsSuperseded || store.State == StateDecommissioning || isOverdue && !store.isRetained
 		if store.needsReplacement {
 			continue
 		}

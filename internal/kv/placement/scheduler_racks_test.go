@@ -118,3 +118,21 @@ func TestFourthRackTakesOverAfterReplaceRackAfter(t *testing.T) {
 	m.runUntilIdle()
 	m.requireHealthy(3)
 }
+
+func TestRestartBesideAReplacedNodeKeepsTheVotersOfTheOracle(t *testing.T) {
+	m := newRackModel(t, "abcab", 3)
+	m.nodes[0].isDown = true
+	m.runFor(2 * m.machine.settings.ReplaceRackAfter)
+	for _, isDown := range []bool{true, false} {
+		m.nodes[3].isDown = isDown
+		m.runFor(time.Minute)
+		require.Len(t, m.machine.directory.findRange(keyspace.TableOracle.GetStartKey()).Replicas, 3)
+	}
+}
+
+func TestHistoryMayResumeBesideARetainedRack(t *testing.T) {
+	m := newRackModel(t, "abcabc", 6)
+	m.setRackDown("c", true)
+	m.runFor(m.machine.settings.ReplaceRackAfter + time.Minute)
+	require.ElementsMatch(t, []protocol.StoreID{3, 6}, m.machine.leader.lostStores)
+}

@@ -146,10 +146,9 @@ func TestOracleKeepsFiveVotersWhileARangeMayNeedAFence(t *testing.T) {
 		return m.machine.directory.findRange(keyspace.TableOracle.GetStartKey()).Replicas
 	}
 	members := m.machine.directory.findRange(keyspace.TableRequest.GetStartKey()).Replicas
+	// The only node of the third rack would stay a voter in any case.
+	members = slices.DeleteFunc(slices.Clone(members), func(member protocol.Replica) bool { return m.nodes[member.Store-1].Rack == "c" })
 	rebooted, dead := m.nodes[members[0].Store-1], m.nodes[members[1].Store-1]
-	if dead.Rack == "c" { // The only node of the third rack stays a voter.
-		rebooted, dead = dead, rebooted
-	}
 	rebooted.isDown, dead.isDown = true, true
 	m.runFor(2 * m.machine.settings.ReplaceAfter)
 	require.Len(t, listHosts(), quorum.MaxSystemVoterCount)
