@@ -8,4 +8,7 @@
 
 **Fix.** `checkArguments` checks the command line of every command, without a list. A repetition with the same value is harmless, and stays allowed.
 
-**Test.** `TestEveryFlagRefusesEmptyAndConflictingValues`.
+The independent test of this fix, a model, found two faults. The check also refused the empty word that shell completion passes.
+And an unset variable without quotes made the next flag the value, so `--import-id $UNSET --dry-run` imported. A separate value that names a flag is now refused.
+
+**Test.** `TestEveryFlagRefusesEmptyAndConflictingValues`, `TestFlagIsNotTheValueOfAnother` and `TestShellCompletionTakesEmptyAndPartialWords`.

@@ -7,5 +7,6 @@
 **Cause.** Only `create` checked the identity, and it took any existing identity for one that owns request keys.
 
 **Fix.** `checkPostingIdentity` runs for `create` and `grant`, whenever an identity gains its first credential with `post`.
+The first version exempted identities whose credentials were all revoked. The independent test of this fix, a model, paid twice through one that had never had `post`, so those must be named too.
 
-**Test.** `TestGrantOfRolePostNeedsTheIdentity`.
+**Tests.** `TestGrantOfRolePostNeedsTheIdentity` and `TestNewPostingIdentityMustBeExplicit`.

@@ -79,7 +79,7 @@ func newCredentialGrantCommand() *cobra.Command {
 			if slices.Contains(getRoles(), config.RolePost) {
 				err = checkPostingIdentity(grant, file, *identity != "", *isNewIdentity)
 			}
-			if err := cmp.Or(err, refuseUnlimitedRoles(&grant, getRoles())); err != nil {
+			if err := cmp.Or(err, refuseUnlimitedRoles(&grant, file, getRoles())); err != nil {
 				return err
 			}
 			return directory.GrantRoles(args[0], getRoles())
@@ -132,7 +132,7 @@ func checkPostingIdentity(grant config.Grant, file *config.CredentialsFile, isNa
 	canPost := func(credential config.Credential) bool {
 		return credential.Identity == grant.Identity && credential.HasRole(config.RolePost)
 	}
-	if isNewIdentity || slices.ContainsFunc(file.Credentials, canPost) || slices.Contains(file.RetiredIdentities, grant.Identity) {
+	if isNewIdentity || slices.ContainsFunc(file.Credentials, canPost) || isNamed && slices.Contains(file.RetiredIdentities, grant.Identity) {
 		return nil
 	}
 	knownIdentities := slices.DeleteFunc(file.ListIdentities(), func(known string) bool { return known == grant.Identity })

@@ -39,7 +39,7 @@ func addPrefixFlags(command *cobra.Command) func(*config.Grant) error {
 	for _, list := range getPrefixLists(&config.Scope{}) {
 		usage := "comma-separated prefixes of the account IDs that the credential may " + list.verb + ", or '" + anyAccount + "' for every account"
 		if list.verb != "debit" {
-			usage += " (default: the debit prefixes)"
+			usage += " (default: the list of a limited credential that is rotated, or else the debit prefixes)"
 		}
 		valuesByVerb[list.verb] = command.Flags().StringSlice(list.getFlagName(), nil, usage)
 	}
@@ -76,11 +76,12 @@ func refuseDroppedPrefixes(file *config.CredentialsFile, identity string) error 
 	return nil
 }
 
-// refuseUnlimitedRoles fails if grant has prefixes, but none in a list that one of the added roles would begin to use.
-func refuseUnlimitedRoles(grant *config.Grant, addedRoles []config.Role) error {
+// refuseUnlimitedRoles fails if the identity of grant has prefixes, but grant has none in a list that one of the added roles would begin to use.
+func refuseUnlimitedRoles(grant *config.Grant, file *config.CredentialsFile, addedRoles []config.Role) error {
+	isLimited := refuseDroppedPrefixes(file, grant.Identity) != nil
 	for _, list := range getPrefixLists(&grant.Scope) {
-		if grant.IsLimited() && *list.prefixes == nil && slices.Contains(addedRoles, list.role) && !slices.Contains(grant.Roles, list.role) {
-			return fmt.Errorf("credential name=%q has prefixes, but with the role %s it could %s every account: run `kalden credential create` with --identity=%s, all roles and --%s",
+		if isLimited && *list.prefixes == nil && slices.Contains(addedRoles, list.role) && !slices.Contains(grant.Roles, list.role) {
+			return fmt.Errorf("the identity of credential name=%q has prefixes, but with the role %s it could %s every account: run `kalden credential create` with --identity=%s, all roles and --%s",
 				grant.Name, list.role, list.verb, grant.Identity, list.getFlagName())
 		}
 	}

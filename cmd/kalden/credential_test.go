@@ -34,7 +34,8 @@ func TestNewPostingIdentityMustBeExplicit(t *testing.T) {
 	runKalden(t, "credential", "revoke", "cards-1", directory)
 	runKalden(t, "credential", "revoke", "cards-2", directory)
 	require.Regexp(t, `- +card-payments +none`, runKalden(t, "credential", "list", directory))
-	require.Equal(t, false, runKaldenJSON(t, "credential", "create", "card-payments", directory, "--roles=post")["is_new_identity"])
+	requireKaldenFailure(t, "so it needs --identity", "credential", "create", "card-payments", directory, "--roles=post")
+	require.Equal(t, false, runKaldenJSON(t, "credential", "create", "card-payments", directory, "--roles=post", "--identity=card-payments")["is_new_identity"])
 }
 
 func TestPrefixesAreValidatedAndSurviveRotation(t *testing.T) {
@@ -95,7 +96,10 @@ func TestUnlimitedAccessMustBeAskedForBesidePrefixes(t *testing.T) {
 	requireKaldenFailure(t, "so it needs --debit-prefixes", "credential", "rotate", "cards-2", "cards-3", directory, "--read-prefixes=cards:")
 
 	runKalden(t, append(create, "cards-3", "--roles=read", "--read-prefixes=cards:")...)
-	requireKaldenFailure(t, "it could debit every account", "credential", "grant", "cards-3", directory, "--roles=post")
+	runKalden(t, append(create, "cards-4", "--roles=read", "--read-prefixes=*")...)
+	for _, name := range []string{"cards-3", "cards-4"} {
+		requireKaldenFailure(t, "it could debit every account", "credential", "grant", name, directory, "--roles=post")
+	}
 }
 
 func TestNullPrefixesAreRefused(t *testing.T) {

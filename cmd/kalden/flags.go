@@ -70,12 +70,21 @@ func requireDecimalFlags(command *cobra.Command) {
 // checkArguments refuses an ambiguous command line, and sets no flag. An empty value, as from an unset
 // shell variable, would select the default. A repeated flag would lose all its values but the last.
 func checkArguments(command *cobra.Command, arguments []string) error {
+	if command.DisableFlagParsing {
+		return nil // The command that completes a line for the shell takes empty and partial words.
+	}
 	flags, values := pflag.NewFlagSet(command.Name(), pflag.ContinueOnError), make(map[string]string)
 	flags.SetOutput(io.Discard)
 	flags.AddFlagSet(command.Flags())
 	err := flags.ParseAll(arguments, func(flag *pflag.Flag, value string) error {
 		if value == "" {
 			return fmt.Errorf(`--%s="" must have a value; omit the flag for its default`, flag.Name)
+		}
+		// Without quotes, an unset variable leaves no word, and the next flag becomes the value.
+		if word, isFlag := strings.CutPrefix(value, "--"); isFlag && !slices.Contains(arguments, "--"+flag.Name+"="+value) {
+			if name, _, _ := strings.Cut(word, "="); flags.Lookup(name) != nil {
+				return fmt.Errorf("--%s lacks its value before --%s; to pass that text, write --%[1]s=%[3]s", flag.Name, name, value)
+			}
 		}
 		if previous, isRepeated := values[flag.Name]; isRepeated && previous != value && !isRepeatable(flag) {
 			return fmt.Errorf("--%s takes one value, but has %q and %q", flag.Name, previous, value)

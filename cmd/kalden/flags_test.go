@@ -41,3 +41,16 @@ func TestAmountWithALeadingZeroIsRefused(t *testing.T) {
 		requireKaldenFailure(t, "without a separator or a leading zero", "transfer", "reverse", "1", "--amounts", amounts)
 	}
 }
+
+func TestFlagIsNotTheValueOfAnother(t *testing.T) {
+	t.Parallel()
+	requireKaldenFailure(t, "--import-id lacks its value before --dry-run", "import", "file.csv", "--import-id", "--dry-run")
+	requireKaldenFailure(t, "--reference lacks its value before --request-key", "transfer", "--reference", "--request-key=invoice-17")
+	requireKaldenFailure(t, "no cluster file", "transfer", "--reference=--request-key", "--external-id", "--unrelated")
+}
+
+func TestShellCompletionTakesEmptyAndPartialWords(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, runKalden(t, "__complete", "hold", ""), "capture")
+	require.Contains(t, runKalden(t, "__complete", "transfer", "--ref"), "--reference")
+}
