@@ -3,6 +3,7 @@ package simulation
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -62,8 +63,9 @@ func TestRecordThatIsAddedToTheHistoryIsRefusedOrCounted(t *testing.T) {
 			signTransfer(oldCheckpointSigner, oldCheckpointSigner.GetKeyID(), transferID), signTransfer(oldSigner, oldSigner.GetKeyID(), transferID+1),
 		} {
 			_, err := c.callHistoryService(addRecord(page, stored), c.World.RunFor)
-			require.ErrorIs(t, err, sealer.ErrInvalidArgument, "index=%d", index)
-			require.ErrorContains(t, err, "is no record of this log", "index=%d", index)
+			if !assert.ErrorIs(t, err, sealer.ErrInvalidArgument, "index=%d", index) || !assert.ErrorContains(t, err, "is no record of this log", "index=%d", index) {
+				return nil, assert.AnError
+			}
 		}
 		return c.callHistoryService(addRecord(page, signTransfer(oldSigner, oldSigner.GetKeyID(), transferID)), c.World.RunFor)
 	}))
@@ -91,8 +93,9 @@ func TestHistoryWithoutItsRequestsIsRefused(t *testing.T) {
 		if page, isPage := request.(*kaldenv1.AttachHistoryRequest); isPage && len(removeRequestRows(page).Rows) < len(page.Rows) {
 			forged := removeRequestRows(page)
 			for _, forged.Signature = range [][]byte{nil, page.Signature, sealer.SignHistoryPage(evidence.DeriveKey("admin"), forged)} {
-				_, err := c.callHistoryService(forged, c.World.RunFor)
-				require.ErrorContains(t, err, "history key")
+				if _, err := c.callHistoryService(forged, c.World.RunFor); !assert.ErrorContains(t, err, "history key") {
+					return nil, assert.AnError
+				}
 				refusalCount++
 			}
 		}
