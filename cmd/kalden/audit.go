@@ -12,7 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/operations/audit"
 )
 
@@ -24,7 +26,8 @@ func newAuditCommand() *cobra.Command {
 		Short: "Check zero-sum, entries against evidence, and replicas against each other",
 		Args:  cobra.NoArgs,
 	}
-	runAudit := addAuditFlags(command, addIncrementalFlags(command))
+	allowsUncheckedIndex := command.Flags().Bool("allow-unchecked-index", false, "pass also if the search index cannot be read, as while it is being built")
+	runAudit := addAuditFlags(command, addIncrementalFlags(command), allowsUncheckedIndex)
 	return newClientCommand(command, func(_ *cobra.Command, _ []string, cluster *client.Client) error { return runAudit(cluster) })
 }
 
@@ -53,7 +56,7 @@ func addIncrementalFlags(command *cobra.Command) auditFunction {
 }
 
 // addAuditFlags returns the function that runs an audit with those flags, and prints its report.
-func addAuditFlags(command *cobra.Command, runAudit auditFunction) func(*client.Client) error {
+func addAuditFlags(command *cobra.Command, runAudit auditFunction, allowsUncheckedIndex *bool) func(*client.Client) error {
 	addKeyFlag(addNoWaitFlag(command))
 	rowsPerSecond := command.Flags().Int("rate", 200_000, "rows to read per second, at most")
 	// The default disturbs transfers least. Raise it, with --rate, on many nodes: journal/scale.md has the gain.
@@ -69,10 +72,16 @@ func addAuditFlags(command *cobra.Command, runAudit auditFunction) func(*client.
 		if err != nil {
 			return err
 		}
+		status, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{})
+		if err != nil {
+			return err
+		}
 		var progress stageProgress
 		var doneCount int64
 		report, err := runAudit(command.Context(), audit.Options{
 			Client: cluster.Evidence, Search: cluster.Search, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
+			// An earlier cluster version has no index, and only a cluster that was restored from a snapshot has an attached history.
+			AllowsUncheckedIndex: *allowsUncheckedIndex || status.ClusterVersion < uint32(versions.Extensions), AllowsUncheckedHistory: status.History == nil,
 			AcceptsRepeatedKeys: acceptsRepeatedKeys, Concurrency: *concurrency, ReportProgress: func(rowCount int) {
 				doneCount += int64(rowCount)
 				progress.showProgress("auditing rows", doneCount, -1)

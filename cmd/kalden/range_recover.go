@@ -58,7 +58,8 @@ func newRangeRecoverCommand() *cobra.Command {
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "check the plan, list the ranges and their survivors, and change nothing")
 	skipsAudit := command.Flags().Bool("no-audit", false, "end once the ranges serve, without the audit")
-	r, runAudit := addRecoveryFlags(command), addAuditFlags(command, audit.Run)
+	// A recovery can make the gateways build the index again, which takes as long as reading the whole log.
+	r, runAudit := addRecoveryFlags(command), addAuditFlags(command, audit.Run, new(true))
 	return newClientCommand(command, func(command *cobra.Command, lostNodes []string, cluster *client.Client) error {
 		// A step has no deadline, so it would wait forever for a gateway that is down.
 		if _, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{}); err != nil {

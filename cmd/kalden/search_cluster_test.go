@@ -110,16 +110,21 @@ func testAuditOfIndex(t *testing.T, api *client.Client, cluster *devcluster.Clus
 	require.NoError(t, err)
 	rootKey, err := evidence.ReadPublicKey(settings.EvidenceKeyFile)
 	require.NoError(t, err)
+	allowsUncheckedIndex := false
 	runAudit := func(alterPage func(*kaldenv1.ScanIndexResponse) error) *audit.Report {
 		report, err := audit.Run(t.Context(), audit.Options{
 			Client: api.Evidence, Search: alteredIndex{api.Search, alterPage}, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: 10_000_000, Concurrency: 2,
+			AllowsUncheckedIndex: allowsUncheckedIndex,
 		})
 		require.NoError(t, err)
 		return report
 	}
 	require.Empty(t, runAudit(func(*kaldenv1.ScanIndexResponse) error { return nil }).Problems)
 	unchecked := runAudit(func(*kaldenv1.ScanIndexResponse) error { return status.Error(codes.FailedPrecondition, "no index") })
-	require.Equal(t, []any{true, "no index"}, []any{unchecked.IsConsistent, unchecked.IndexError})
+	require.Equal(t, []any{false, "no index"}, []any{unchecked.IsConsistent, unchecked.IndexError})
+	require.Len(t, unchecked.Problems, 1)
+	allowsUncheckedIndex = true
+	require.True(t, runAudit(func(*kaldenv1.ScanIndexResponse) error { return status.Error(codes.Unavailable, "it is being built") }).IsConsistent)
 
 	missing := runAudit(func(page *kaldenv1.ScanIndexResponse) error {
 		page.Rows = slices.DeleteFunc(page.Rows, func(row *kaldenv1.IndexRow) bool {

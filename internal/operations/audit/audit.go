@@ -42,6 +42,8 @@ type Options struct {
 	Concurrency int
 	// AcceptsRepeatedKeys keeps Report.RepeatedKeys out of Report.Problems.
 	AcceptsRepeatedKeys bool
+	// AllowsUncheckedIndex keeps Report.IndexError out of Report.Problems, and AllowsUncheckedHistory Report.IsHistoryUnchecked.
+	AllowsUncheckedIndex, AllowsUncheckedHistory bool
 	// ReportProgress, if not nil, receives the number of rows in each page read. Calls do not overlap.
 	ReportProgress func(rowCount int)
 }

@@ -18,7 +18,9 @@ func (a *auditor) countHistoryRecords(ctx context.Context, report *Report) error
 	})
 	switch {
 	case status.Code(err) == codes.Unimplemented:
-		report.IsHistoryUnchecked = true
+		if report.IsHistoryUnchecked = true; !a.AllowsUncheckedHistory {
+			report.addProblem("the attached history was not checked, because a gateway is of an earlier release. Repeat the audit after the upgrade")
+		}
 	case err != nil:
 		return fmt.Errorf("count the records of the history: %w", err)
 	case storedCount != expectedCount:

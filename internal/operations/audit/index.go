@@ -95,6 +95,8 @@ func (a *auditor) scanIndex(ctx context.Context, report *Report, visit func(fact
 		if err != nil && request.PageToken == nil && ctx.Err() == nil {
 			if report.IndexError = status.Convert(err).Message(); status.Code(err) == codes.DataLoss {
 				report.addProblem("%s", report.IndexError)
+			} else if !a.AllowsUncheckedIndex {
+				report.addProblem("the search index was not checked: %s. Repeat the audit once it has caught up, or pass --allow-unchecked-index", report.IndexError)
 			}
 			return nil
 		}
