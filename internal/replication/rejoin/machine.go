@@ -29,6 +29,8 @@ type Machine struct {
 	queryTick, queryTickCount int
 	// The replica has lacked answers since silentSinceTick, and a leader since leaderlessSinceTick.
 	silentSinceTick, leaderlessSinceTick int
+	// hasStalled is set from a stalled round until the next complete one.
+	hasStalled bool
 	// leaderID is the last leader that has contacted the passive replica, or zero.
 	leaderID protocol.ReplicaID
 	// conflict, unless it is zero, is a store whose committed entries differ.
@@ -85,6 +87,7 @@ func (m *Machine) HandleTick(view *View) (effects Effects) {
 	if view.HasLeader {
 		m.leaderlessSinceTick = view.Tick
 	}
+	m.hasStalled = m.needsAnswers(view) && (m.hasStalled || m.round.isStalled(view))
 	if m.round.id != 0 && m.round.partial.minTerm == 0 && (partialRule{}).appliesTo(m.getMembers(view)) {
 		m.discardRound()
 	}

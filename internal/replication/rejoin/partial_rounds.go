@@ -42,12 +42,13 @@ func (s *termSkip) advanceTerm(lowestTerm, highestTerm uint64) (needsRound bool)
 	return true
 }
 
-// partialRule needs five answers of six including the replica's own, or three trusted ones.
+// partialRule needs five answers of six including the replica's own, or three trusted ones. Its safety does not
+// depend on why the others are missing, so appliesTo only avoids its election while all voters are about to answer.
 type partialRule struct{}
 
 func (partialRule) appliesTo(ms members) bool {
 	isDown := func(listed protocol.Replica) bool { return listed.Role.CanVote() && !ms.isUp(listed) }
-	return ms.hasWaited && !ms.view.IsTrusted && ms.descriptor.ToleratesImages() && ms.hasMember(isDown) && ms.descriptor.HasQuorum(ms.isUp)
+	return ms.hasWaited && !ms.view.IsTrusted && ms.descriptor.ToleratesImages() && (ms.hasStalled || ms.hasMember(isDown)) && ms.descriptor.HasQuorum(ms.isUp)
 }
 
 func (partialRule) acceptsAnswer(Answer) bool { return true }

@@ -13,9 +13,13 @@ const (
 	maxQueryTickCount = 40
 )
 
+// stallTickCount is the age from which a round is stalled. A voter can be up and still not answer, as one whose store cannot join does.
+const stallTickCount = 3 * AnswerTickCount
+
 type round struct {
 	// id is zero until the first query.
-	id uint64
+	id        uint64
+	startTick int
 	// rules applied at that time. A round without any only finds newer descriptors and conflicts.
 	rules    []rule
 	answered []protocol.ReplicaID
@@ -27,6 +31,10 @@ type round struct {
 
 func (r *round) hasAnswer(replicaID protocol.ReplicaID) bool {
 	return slices.Contains(r.answered, replicaID)
+}
+
+func (r *round) isStalled(view *View) bool {
+	return r.id != 0 && view.Tick-r.startTick >= stallTickCount
 }
 
 func (m *Machine) discardRound() { m.round, m.queryTick, m.queryTickCount = round{}, 0, 0 }
@@ -49,7 +57,7 @@ func (m *Machine) startRound(view *View) Effects {
 func (m *Machine) sendQueries(view *View) Effects {
 	isPending := func(replicaID protocol.ReplicaID) bool { return !m.round.hasAnswer(replicaID) }
 	if m.round.id == 0 || !slices.ContainsFunc(view.LiveMembers, isPending) || m.queryTickCount == maxQueryTickCount && len(m.round.rules) == 0 {
-		m.round = round{id: m.random.Uint64() | 1, rules: selectRules(m.getMembers(view))}
+		m.round = round{id: m.random.Uint64() | 1, startTick: view.Tick, rules: selectRules(m.getMembers(view))}
 		if slices.Contains(m.round.rules, rule(partialRule{})) {
 			m.round.partial.minTerm = max(m.skip.requestedTerm, 1)
 		}
@@ -114,7 +122,7 @@ func (m *Machine) finishRoundIfComplete(view *View, effects Effects) Effects {
 	if isPartial && m.skip.advanceTerm(min(m.round.partial.lowestTerm, view.Term), activation.VotedTerm) {
 		return m.RestartRound(view)
 	}
-	m.highest, m.silentSinceTick = m.round.highest, view.Tick
+	m.highest, m.silentSinceTick, m.hasStalled = m.round.highest, view.Tick, false
 	m.discardRound()
 	m.queryTick = view.Tick + AnswerTickCount/2
 	if m.isPassive || m.highest.IsBefore(m.floor) {

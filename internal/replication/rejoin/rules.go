@@ -67,12 +67,14 @@ type members struct {
 	view       *View
 	// hasWaited is set once the replica has lacked answers for partialDelayTickCount.
 	hasWaited bool
+	// hasStalled is that of the Machine.
+	hasStalled bool
 	// completeID is that of the historyCheck.
 	completeID protocol.ReplicaID
 }
 
 func (m *Machine) getMembers(view *View) members {
-	return members{m.replicaID, m.descriptor, view, view.Tick-m.silentSinceTick >= partialDelayTickCount, m.history.completeID}
+	return members{m.replicaID, m.descriptor, view, view.Tick-m.silentSinceTick >= partialDelayTickCount, m.hasStalled, m.history.completeID}
 }
 
 func (ms members) hasMember(matches func(protocol.Replica) bool) bool {

@@ -17,7 +17,8 @@ func (m *Machine) VisitWaits(view *View, visit func(protocol.Location, protocol.
 		visit(self.Location, protocol.CauseLostEntries)
 	case !view.IsTrusted || view.Last.IsBefore(view.DurableFloor):
 		for _, listed := range m.descriptor.Replicas {
-			if members.isAbsent(listed) {
+			isSilent := m.round.isStalled(view) && members.isAwaited(listed) && !m.round.hasAnswer(listed.ID)
+			if members.isAbsent(listed) || isSilent {
 				visit(listed.Location, protocol.CauseAbsentVoter)
 			}
 		}
