@@ -7,6 +7,8 @@ restart of the gateway, every search and trial balance failed. Hot ranges whose 
 
 **Fix.** Each asks a range that it needs anyway, and splits only if that range still spans the boundary: the indexer the last range of the index, and the archiver the range of its own rows.
 
+The indexer's case was also [found separately](many-index-ranges-stop-indexer.md); this form also covers an index that does not exist yet.
+
 **Cost.** One more request per start.
 
 **Tests.** `TestSearchesContinueWhileTheArchiveWaits` and `TestArchivingContinuesWhileTheFirstColdRangeWaits`.

@@ -19,6 +19,7 @@ import (
 // The thresholds of deploy/prometheus/alerts.yml.
 const (
 	maxSealingLagMs    = 30_000
+	maxIndexLagMs      = 30_000
 	maxBackupLagMs     = 30_000
 	maxLockAgeMs       = 10_000
 	maxArchivePassMs   = 25 * 60_000
@@ -98,7 +99,8 @@ func (d *diagnosis) checkWaits() {
 				continue
 			}
 			d.addProblem(cause, critical, describeWaits("wait for")+", which may have acknowledged entries that their disk lacks.",
-				"Start "+awaited+" with the disk that it had. Or, if no disk was restored from a copy, except those whose stores are retired, run `kalden node trust-disks`, which loses nothing. Otherwise "+lastResort)
+				"Start "+awaited+" with the disk that it had. Or, if no disk was restored from a copy, except those whose stores are retired, run `kalden node trust-disks`, which loses nothing. "+
+					"It refuses a node without a valid anchor, as after an upgrade from storage format 1. As a last resort, "+lastResort)
 		case causeNames[protocol.CauseLostEntries]:
 			d.addProblem(cause, critical, describeWaits("lack entries that were lost by the disk of")+".", "Restore a backup, or "+lastResort)
 		case causeNames[protocol.CauseIncomplete]:
@@ -287,6 +289,10 @@ func (d *diagnosis) checkBackgroundWork() {
 	if lagMs := d.status.SealingLagMs; lagMs > maxSealingLagMs {
 		d.addProblem("sealing_behind", warning, "The newest checkpoint is "+formatAge(lagMs)+" old, so new transfers have no receipt yet.",
 			"Restore any unavailable range, and look for `sealing round failed` in the gateways' logs.")
+	}
+	if lagMs := d.status.IndexLagMs; lagMs > maxIndexLagMs {
+		d.addProblem("index_behind", warning, "The search index is "+formatAge(lagMs)+" behind, so searches and trial balances wait or fail.",
+			"After `kalden search rebuild`, wait until it has caught up. Otherwise correct any delay of sealing or the backup, and look for `indexing failed` in the gateways' logs.")
 	}
 	if lagMs := d.status.BackupLagMs; lagMs > maxBackupLagMs {
 		d.addProblem("backup_behind", warning, "The backup is "+formatAge(lagMs)+" behind.", "Read the log of `kalden backup run`, and restart or detach it.")

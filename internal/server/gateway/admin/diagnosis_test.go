@@ -103,7 +103,7 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 		"old copy": {func(s *survey) {
 			s.status.UnavailableRangeCount, s.hasUnavailableHotRange = 2, true
 			s.status.WaitingRanges = []*kaldenv1.WaitingRanges{{Node: "node-1", AwaitedNode: "node-2", RangeCount: 2, Cause: "absent_voter"}}
-		}, partlyMoving, []string{"absent_voter", "ranges_unavailable"}, "Start node-2 with the disk that it had.*run `kalden node trust-disks`.*run `kalden node accept-data-loss node-2`"},
+		}, partlyMoving, []string{"absent_voter", "ranges_unavailable"}, "Start node-2 with the disk that it had.*run `kalden node trust-disks`.*refuses a node without a valid anchor.*run `kalden node accept-data-loss node-2`"},
 		"waiting history": {func(s *survey) {
 			s.stopNodes(2)
 			s.status.UnavailableRangeCount, s.isOnlyHistoryWaiting = 1, true
@@ -156,6 +156,7 @@ func TestDiagnosisOfEachFailure(t *testing.T) {
 		"background work": {func(s *survey) {
 			s.status.OldestLockAgeMs, s.status.SealingLagMs, s.status.BackupLagMs, s.status.ArchivePassAgeMs = 11_000, 31_000, 31_000, 26*60_000
 		}, moving, []string{"lock_stuck", "sealing_behind", "backup_behind", "archive_stalled"}, ""},
+		"index": {func(s *survey) { s.status.IndexLagMs = 31_000 }, moving, []string{"index_behind"}, "search index is 31s behind"},
 		"one witness": {func(s *survey) {
 			s.status.Cosigning = &kaldenv1.CosigningStatus{LagMs: 3000, Witnesses: []*kaldenv1.WitnessStatus{{Name: "first", LagMs: 3000}, {Name: "second", LagMs: 31_000}}}
 		}, moving, []string{"witnesses_behind"}, `without second\.`},

@@ -103,6 +103,46 @@ func TestSummaryTimeoutLeavesTimeForTheProbes(t *testing.T) {
 	require.Equal(t, kaldenv1.Diagnosis_MOVING, status.Diagnosis.MoneyState)
 }
 
+// oracleTimeoutSender lets no request to the oracle's range end before its deadline.
+type oracleTimeoutSender struct {
+	protocol.Sender
+	loop eventloop.Loop
+}
+
+func (s oracleTimeoutSender) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	if keyspace.GetTable(operation.GetKey()) == keyspace.TableOracle {
+		s.loop.After(deadline-s.loop.Now(), func() { operation.Complete(nil, protocol.ErrDeadlineExceeded) })
+		return
+	}
+	s.Sender.Send(kind, deadline, operation)
+}
+
+func TestProbeTimeoutLeavesTimeForTheSummary(t *testing.T) {
+	cluster := testcluster.Start(t, 1)
+	cluster.World.RunFor(10 * time.Second)
+	var status *kaldenv1.ClusterStatus
+	// A short deadline stands for a large timeout_scale.
+	runTask(t, cluster, time.Second, func(client placement.Client) {
+		client.Sender = oracleTimeoutSender{client.Sender, client.Loop}
+		status = admin.SurveyCluster(cluster.Gateways[0].Core, client)
+	})
+	require.Empty(t, status.Oracle.Leader)
+	require.False(t, status.IsPartial)
+}
+
+func TestRangeCountCoversTheUnavailableRanges(t *testing.T) {
+	cluster := testcluster.Start(t, 1)
+	for _, node := range cluster.Nodes {
+		node.SetPaused(true)
+	}
+	started := cluster.StartGateway()
+	cluster.Gateways[0] = started
+	var status *kaldenv1.ClusterStatus
+	runTask(t, cluster, 5*time.Second, func(client placement.Client) { status = admin.SurveyCluster(cluster.Gateways[0].Core, client) })
+	require.Positive(t, status.UnavailableRangeCount)
+	require.GreaterOrEqual(t, status.RangeCount, status.UnavailableRangeCount)
+}
+
 // silentSender lets no range answer, while the nodes answer pings.
 type silentSender struct{ protocol.Sender }
 

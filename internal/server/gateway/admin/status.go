@@ -34,7 +34,8 @@ func (s *Service) GetStatus(ctx context.Context, _ *kaldenv1.GetStatusRequest) (
 // collectStatus asks the oracle, placement and tail ranges for their leaders directly, so that it
 // reports them also while placement is down.
 func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus {
-	probed := s.probeStatus(client)
+	// A probe of a range that is down must leave time for the summary, whatever the timeout scale.
+	probed := s.probeStatus(shortenDeadline(client, 0.5))
 	summary, err := (*placement.Summary)(nil), protocol.ErrDeadlineExceeded
 	if probed.placement.IsLeader {
 		startTime := s.core.Loop.Now()

@@ -72,6 +72,8 @@ func (s *Service) surveyCluster(client placement.Client) *survey {
 		result.nodes, result.details = s.lists.nodes, s.lists.details
 		unavailable, underReplicated = result.details.UnavailableRanges, result.details.UnderReplicatedRanges
 	}
+	// Without placement, the nodes can report more waiting ranges than this gateway has used.
+	status.RangeCount = max(status.RangeCount, status.UnderReplicatedRangeCount)
 	result.isConfirmedDown = s.findConfirmedOutages(result, unavailable)
 	result.hasUnavailableHotRange = slices.ContainsFunc(unavailable, s.isHotRange) ||
 		!status.IsPartial && int(status.UnavailableRangeCount) > max(len(unavailable), result.details.ColdUnavailableCount)
