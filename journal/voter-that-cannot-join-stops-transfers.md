@@ -14,6 +14,9 @@ The five others had intact disks and did not resume, although they do if the six
 **Why it is safe.** The answers that complete a round have not changed, only when a partial one begins. The model in `internal/testing/quorummodel` has no notion of a
 voter being down: `visitRoundSteps` may begin a partial round in every state, so its search already covers this.
 
+On real processes, one rack returned on old images after a power cut, beside a lagging rack and one or two hung anchors. In all three runs the peers detected the images,
+no balance was served until `trust-disks`, and nothing was lost. Images that stay undetected were tested only in the simulation.
+
 **Cost.** If a voter is merely so slow that it does not answer within 3 s, each range of the rebooted node has one more election. History ranges beside such a voter still wait, until it joins, or is stopped and replaced.
 
 **Tests.** `TestSixVotersResumeBesideVoterThatCannotJoin`, `TestImagesLoseNoEntryBesideVotersThatCannotJoin` and `rejoin/testdata/silent_voter`.
