@@ -11,8 +11,10 @@ A damaged hash tile or catalog did the same, although every record was intact.
 Each shard that owns a part of a joined interval attaches all of it, so the shards need not agree on the damage. After any other failure to read the log, the hash tiles are computed
 from the records once, and checked against the checkpoint. The catalog is no longer read, because the cluster has the hashes of the snapshots.
 
+The independent test of this fix, a model, then forged an older entry of the catalog, which the restore stored in the cluster. An entry that is out of order, or that its snapshot or the log contradicts, now counts as lost too.
+
 **Rejected.** A refusal by the restore would have to read all snapshots first, and would not help against later damage.
 
-**Test.** `TestHistoryIsAttachedDespiteDamagedDerivedFiles`.
+**Test.** `TestHistoryIsAttachedDespiteDamagedDerivedFiles` and `TestHistoryIsAttachedDespiteForgedEntriesOfTheCatalog`.
 
 **Cost.** None without damage. A joined interval needs the temporary space of both. A damaged record is reported only after the other intervals and one more read of the log.

@@ -143,6 +143,7 @@ func (a *historyAttacher) openBackup(encodedOrigin []byte) (err error) {
 	if err := cmp.Or(json.Unmarshal(encodedOrigin, &a.origin), a.backup.readManifest()); err != nil {
 		return err
 	}
+	a.origin.omitUnorderedSnapshots()
 	// The origin names the snapshots by their hashes, so no catalog is read. Those that this copy of the backup does not keep count as lost.
 	if a.snapshots, _, err = a.backup.openSnapshots(); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/statesnapshot"
 )
 
@@ -31,6 +32,18 @@ var errNextPass = errors.New("the interval needs another pass")
 
 // historyInterval lies between the boundaries with two numbers, and joins the intervals from startNumber to endNumber-1.
 type historyInterval struct{ startNumber, endNumber int }
+
+// omitUnorderedSnapshots keeps the entries that lie between the previous one and End. Only a forged catalog has others.
+func (o *historyOrigin) omitUnorderedSnapshots() {
+	var ordered []statesnapshot.Entry
+	var previous statesnapshot.Entry
+	for _, entry := range o.Snapshots {
+		if previous.CutoffTimestamp < entry.CutoffTimestamp && entry.CutoffTimestamp < o.End.Timestamp && previous.TreeSize < entry.TreeSize && entry.TreeSize < o.End.TreeSize {
+			ordered, previous = append(ordered, entry), entry
+		}
+	}
+	o.Snapshots = ordered
+}
 
 // listIntervals returns those of this shard, oldest first. Each shard that owns a part of a joined interval attaches all of it.
 func (a *historyAttacher) listIntervals() (intervals []historyInterval) {
@@ -55,8 +68,8 @@ func (a *historyAttacher) recordReadError(ctx context.Context, boundaryNumber in
 	a.damage.mutex.Lock()
 	defer a.damage.mutex.Unlock()
 	switch {
-	case errors.Is(err, statesnapshot.ErrFileLost):
-		a.Logger.Warn("a state snapshot is missing or damaged, so the intervals before and after it are joined", "cutoff_timestamp", a.getBoundary(boundaryNumber).Timestamp, "error", err)
+	case errors.Is(err, statesnapshot.ErrFileLost), errors.Is(err, statesnapshot.ErrInvalid), errors.Is(err, backupformat.ErrDamaged):
+		a.Logger.Warn("a state snapshot is missing, damaged or invalid, so the intervals before and after it are joined", "cutoff_timestamp", a.getBoundary(boundaryNumber).Timestamp, "error", err)
 		a.damage.lostBoundaries[boundaryNumber] = true
 	case a.damage.hasRebuiltTiles:
 		return err

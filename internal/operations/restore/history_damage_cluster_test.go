@@ -4,16 +4,21 @@ package restore_test
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"log/slog"
+	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/wait"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/operations/audit"
 	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 	"github.com/kalden/kalden/internal/operations/devcluster"
@@ -36,12 +41,43 @@ func TestHistoryIsAttachedDespiteDamagedDerivedFiles(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			testHistoryAfterDamage(t, isDamaged)
+			testHistoryAfterDamage(t, isDamaged, func(entries []statesnapshot.Entry) []statesnapshot.Entry { return entries })
 		})
 	}
 }
 
-func testHistoryAfterDamage(t *testing.T, isDamaged func(path string, content []byte) bool) {
+func TestHistoryIsAttachedDespiteForgedEntriesOfTheCatalog(t *testing.T) {
+	t.Parallel()
+	testHistoryAfterDamage(t, func(string, []byte) bool { return false }, func(entries []statesnapshot.Entry) []statesnapshot.Entry {
+		entries[0].AccountCount++
+		return append(entries, entries[0], statesnapshot.Entry{CutoffTimestamp: math.MaxInt64, TreeSize: math.MaxInt64})
+	})
+}
+
+// forgedOriginClient changes the snapshots that the restore has stored in the cluster.
+type forgedOriginClient struct {
+	kaldenv1.HistoryClient
+	forgeEntries func([]statesnapshot.Entry) []statesnapshot.Entry
+}
+
+func (c forgedOriginClient) GetHistory(ctx context.Context, request *kaldenv1.GetHistoryRequest, _ ...grpc.CallOption) (*kaldenv1.GetHistoryResponse, error) {
+	response, err := c.HistoryClient.GetHistory(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	var fields map[string]json.RawMessage
+	var entries []statesnapshot.Entry
+	if err = json.Unmarshal(response.Origin, &fields); err == nil {
+		err = json.Unmarshal(fields["snapshots"], &entries)
+	}
+	if err == nil {
+		fields["snapshots"] = protocol.EncodeJSON(c.forgeEntries(entries))
+		response.Origin = protocol.EncodeJSON(fields)
+	}
+	return response, err
+}
+
+func testHistoryAfterDamage(t *testing.T, isDamaged func(path string, content []byte) bool, forgeEntries func([]statesnapshot.Entry) []statesnapshot.Entry) {
 	old := backuptest.NewCluster(10)
 	for range 3 {
 		old.AddTransfers(400)
@@ -68,7 +104,7 @@ func testHistoryAfterDamage(t *testing.T, isDamaged func(path string, content []
 	// The first shard has only the middle interval, which no range can serve before the second has run.
 	for _, shardIndex := range []int{1, 0} {
 		progress, err = restore.AttachHistory(t.Context(), restore.HistoryOptions{
-			VerifyOptions: old.NewVerifyOptions(options.Store), Service: kaldenv1.NewHistoryClient(cluster), TemporaryDirectory: t.TempDir(), WorkerCount: 2,
+			VerifyOptions: old.NewVerifyOptions(options.Store), Service: forgedOriginClient{kaldenv1.NewHistoryClient(cluster), forgeEntries}, TemporaryDirectory: t.TempDir(), WorkerCount: 2,
 			ShardIndex: shardIndex, ShardCount: 2, MemoryBytes: 32 << 20, BytesPerSecond: 1 << 30, RetryTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
