@@ -1073,8 +1073,10 @@ type AttestManifestRequest struct {
 	AttachedBackupId uint64 `protobuf:"varint,3,opt,name=attached_backup_id,json=attachedBackupId,proto3" json:"attached_backup_id,omitempty"`
 	// The SHA-256 hash of the identities in the manifest.
 	IdentitiesDigest []byte `protobuf:"bytes,4,opt,name=identities_digest,json=identitiesDigest,proto3" json:"identities_digest,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The SHA-256 hash of the manifest's clock sample.
+	ClockDigest   []byte `protobuf:"bytes,5,opt,name=clock_digest,json=clockDigest,proto3" json:"clock_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttestManifestRequest) Reset() {
@@ -1131,6 +1133,13 @@ func (x *AttestManifestRequest) GetAttachedBackupId() uint64 {
 func (x *AttestManifestRequest) GetIdentitiesDigest() []byte {
 	if x != nil {
 		return x.IdentitiesDigest
+	}
+	return nil
+}
+
+func (x *AttestManifestRequest) GetClockDigest() []byte {
+	if x != nil {
+		return x.ClockDigest
 	}
 	return nil
 }
@@ -1463,12 +1472,13 @@ const file_kalden_v1_backup_proto_rawDesc = "" +
 	"\x1aSignSnapshotCatalogRequest\x12!\n" +
 	"\fcatalog_hash\x18\x01 \x01(\fR\vcatalogHash\";\n" +
 	"\x1bSignSnapshotCatalogResponse\x12\x1c\n" +
-	"\tsignature\x18\x01 \x01(\fR\tsignature\"\xb9\x01\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\"\xdc\x01\n" +
 	"\x15AttestManifestRequest\x12 \n" +
 	"\vattestation\x18\x01 \x01(\fR\vattestation\x12#\n" +
 	"\rfields_digest\x18\x02 \x01(\fR\ffieldsDigest\x12,\n" +
 	"\x12attached_backup_id\x18\x03 \x01(\x04R\x10attachedBackupId\x12+\n" +
-	"\x11identities_digest\x18\x04 \x01(\fR\x10identitiesDigest\"Z\n" +
+	"\x11identities_digest\x18\x04 \x01(\fR\x10identitiesDigest\x12!\n" +
+	"\fclock_digest\x18\x05 \x01(\fR\vclockDigest\"Z\n" +
 	"\x16AttestManifestResponse\x12 \n" +
 	"\vattestation\x18\x01 \x01(\fR\vattestation\x12\x1e\n" +
 	"\n" +

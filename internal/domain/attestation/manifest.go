@@ -12,6 +12,8 @@ import (
 type Manifest struct {
 	// FieldsDigest covers the fields that only the writer knows.
 	FieldsDigest string `json:"fields"`
+	// ClockDigest covers the clock sample, which a writer of an earlier release replaces without a new attestation.
+	ClockDigest string `json:"clock,omitempty"`
 	// IdentitiesDigest covers the signer's own client identities. It is empty if the signer could not read them.
 	IdentitiesDigest string `json:"identities,omitempty"`
 	// IsAttached reports that both the writer and the signer took the backup for the attached one.
@@ -26,6 +28,7 @@ func (a *Attester) AttestManifest(request *kaldenv1.AttestManifestRequest, attac
 		return response, nil
 	}
 	state.Manifest = Manifest{FieldsDigest: hex.EncodeToString(request.FieldsDigest), IsAttached: attachedBackupID != 0 && attachedBackupID == request.AttachedBackupId}
+	state.Manifest.ClockDigest = hex.EncodeToString(request.ClockDigest)
 	if len(identities) > 0 {
 		digest := sha256.Sum256(identities)
 		if state.Manifest.IdentitiesDigest = hex.EncodeToString(digest[:]); !bytes.Equal(digest[:], request.IdentitiesDigest) {

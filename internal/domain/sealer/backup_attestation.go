@@ -51,8 +51,8 @@ func (s *Sealer) attestUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnse
 
 // AttestManifest implements the call of that name in backup.proto. identities is the gateway's result of config.ReadIdentities, or nil.
 func (s *Sealer) AttestManifest(task *eventloop.Task, request *kaldenv1.AttestManifestRequest, identities []byte, deadline time.Duration) (*kaldenv1.AttestManifestResponse, error) {
-	if len(request.FieldsDigest) != sha256.Size {
-		return nil, fmt.Errorf("%w: fields_digest has %d bytes, expected %d", ErrInvalidArgument, len(request.FieldsDigest), sha256.Size)
+	if len(request.FieldsDigest) != sha256.Size || len(request.ClockDigest) != sha256.Size {
+		return nil, fmt.Errorf("%w: fields_digest has %d bytes and clock_digest %d, expected %d", ErrInvalidArgument, len(request.FieldsDigest), len(request.ClockDigest), sha256.Size)
 	}
 	current, err := s.readStoredAttachment(task, deadline)
 	if err == nil {

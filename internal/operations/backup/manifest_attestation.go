@@ -20,7 +20,7 @@ func (w *Writer) attestManifest(ctx context.Context, next *backupformat.Manifest
 	}
 	identitiesDigest := sha256.Sum256(next.Identities)
 	request := &kaldenv1.AttestManifestRequest{Attestation: next.Attestation, FieldsDigest: next.ComputeFieldsDigest(), IdentitiesDigest: identitiesDigest[:]}
-	if next.IsAttached {
+	if request.ClockDigest = next.Clock.ComputeDigest(); next.IsAttached {
 		request.AttachedBackupId = next.BackupID
 	}
 	switch response, err := w.Service.AttestManifest(ctx, request); {

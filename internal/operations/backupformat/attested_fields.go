@@ -13,7 +13,7 @@ import (
 // A new field must be omitted from the JSON encoding while it is zero, or it changes the digest of every stored manifest.
 func (m Manifest) ComputeFieldsDigest() []byte {
 	// attestation.State has these by themselves.
-	m.Attestation, m.Identities, m.IsAttached = nil, nil, false
+	m.Attestation, m.Identities, m.IsAttached, m.Clock = nil, nil, false, ClockSample{}
 	m.Unsealed = UnsealedOutcomes{UndecidedImports: m.Unsealed.UndecidedImports}
 	// The catalog has its own signature, and a restore checks the snapshots against the log.
 	m.Snapshots, m.SnapshotTimestamp = nil, 0
@@ -23,6 +23,17 @@ func (m Manifest) ComputeFieldsDigest() []byte {
 	m.Scan, m.Revision = ScanProgress{}, 0
 	digest := sha256.Sum256(protocol.EncodeJSON(&m))
 	return digest[:]
+}
+
+// ComputeDigest returns the hash for attestation.Manifest.ClockDigest.
+func (c ClockSample) ComputeDigest() []byte {
+	digest := sha256.Sum256(protocol.EncodeJSON(c))
+	return digest[:]
+}
+
+// IsAttestedBy reports whether attested covers the sample.
+func (c ClockSample) IsAttestedBy(attested attestation.Manifest) bool {
+	return attested.ClockDigest == hex.EncodeToString(c.ComputeDigest())
 }
 
 // CheckAttestedFields compares the manifest with attested, which is zero in the attestation of an earlier release.

@@ -11,8 +11,9 @@ import (
 
 // Description is what a cluster's directory says about its gateways and clients.
 type Description struct {
-	GatewayURLs []string
-	Grants      []config.Grant
+	GatewayURLs       []string
+	Grants            []config.Grant
+	RetiredIdentities []string
 }
 
 // DescribeCluster reads the directory whose GetRootKeyFile is rootKeyPath. It returns nil if the file is in no such directory, or if no
@@ -36,9 +37,13 @@ func DescribeCluster(rootKeyPath string, checkpointKeyID evidence.KeyID) (*Descr
 	if err != nil || !hasKey {
 		return nil, err
 	}
-	credentials, err := layout.ListCredentials()
-	for _, credential := range credentials {
+	file, err := layout.ReadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	description.RetiredIdentities = file.RetiredIdentities
+	for _, credential := range file.Credentials {
 		description.Grants = append(description.Grants, credential.GetGrant())
 	}
-	return description, err
+	return description, nil
 }

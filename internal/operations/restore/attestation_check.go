@@ -14,6 +14,10 @@ import (
 // noOlderList is the minTimestamp at which CheckPreviousLists reads none.
 const noOlderList = math.MaxUint64
 
+// restoreKeyName is the name in the certificate of the checkpoint key of a restore. Each rehearsal serves such a checkpoint, so it does
+// not show that a backup predates attestations.
+const restoreKeyName = "restore"
+
 // isBeforeFirstSeal reports whether the manifest covers nothing, and a signed checkpoint confirms that.
 func isBeforeFirstSeal(current *backupformat.Manifest, rootKey ed25519.PublicKey, stored evidence.Checkpoint) bool {
 	checkpoint, err := evidence.OpenCheckpoint([]byte(current.SignedCheckpoint), rootKey)
@@ -28,7 +32,7 @@ func checkAttestation(current *backupformat.Manifest, options *VerifyOptions, st
 	}
 	if len(current.Attestation) == 0 {
 		released, err := evidence.OpenCheckpoint(options.ReleasedCheckpoint, options.RootKey)
-		if stored.Certificate.Name == evidence.AttestingKeyName || err == nil && released.Certificate.Name == evidence.AttestingKeyName {
+		if name := stored.Certificate.Name; name == evidence.AttestingKeyName || name == restoreKeyName || err == nil && released.Certificate.Name == evidence.AttestingKeyName {
 			return attestation.State{}, backupformat.NewAttestationError("the cluster attests its backups, but the manifest has no attestation: a writer of an earlier release " +
 				"has dropped it, a later one has not yet replaced it, or someone has removed it")
 		}

@@ -1,6 +1,7 @@
 package restore_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -23,13 +24,14 @@ import (
 	"github.com/kalden/kalden/internal/server/config"
 )
 
-// exemptFields gives the reason for each field of the manifest that no attestation covers.
+// exemptFields gives the reason for each field of the manifest whose change does not invalidate the attestation.
 var exemptFields = map[string]string{
 	"LocationID":        "it reveals an accidental copy, and a forger can put an earlier state into the original location anyway",
 	"LocationTimes":     "it is a part of LocationID",
 	"WriteTime":         "as for LocationID",
 	"Snapshots":         "it is a signature, and a restore checks the snapshots against the log",
 	"SnapshotTimestamp": "it only repeats Snapshots for the status",
+	"Clock":             "it has its own digest, without which a restore accepts no lead (TestEditedClockSampleConfirmsNoLead)",
 	"Scan":              "only a writer reads it",
 	"Revision":          "only a writer reads it",
 }
@@ -128,7 +130,7 @@ func TestDigestOfStoredManifestsDoesNotChange(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(`{"format":3,"backup_id":"1","timestamp":"2","segments":["a"],"intervals":[{"min":"1","max":"2"}],"previous":"b",
 		"previous_digest":"c","tree_size":"3","checkpoint":"d","min_unsealed":"4","release_limit":"5","clock":{"timestamp":"6","wall_time":"2027-01-01T00:00:00Z",
 		"call_duration_ns":7},"unsealed":{"undecided_imports":{"8":"AA=="}},"base":{"timestamp":"9","tree_size":"10"},"is_fork":true,"cluster_id":"e","gateway_urls":["f"]}`), &manifest))
-	require.Equal(t, "1f768ba621a558f40912e866dfe3af7bb260335475e6fdd910ebb709d323d6ac", backupformat.ComputeHash(append(manifest.ComputeFieldsDigest(), backupformat.Manifest{}.ComputeFieldsDigest()...)))
+	require.Equal(t, "bf49d1c950f4dbfad921219c300349e4abb53f19b917028baf266bca5ec5a9c2", backupformat.ComputeHash(append(manifest.ComputeFieldsDigest(), backupformat.Manifest{}.ComputeFieldsDigest()...)))
 }
 
 func replaceIdentities(t *testing.T, store objectstore.Store, identities []byte, signed []byte) objectstore.Store {
@@ -208,7 +210,7 @@ func TestIdentitiesOfAnEarlierReleaseAreRestoredOnceAccepted(t *testing.T) {
 
 func TestDirectoryOfTheOldClusterConfirmsIdentitiesAndGateways(t *testing.T) {
 	c := backuptest.NewAttestingCluster(t)
-	c.Identities, c.LacksManifestAttestation = encodeIdentities(postGrant), true
+	c.Identities, c.LacksManifestAttestation = protocol.EncodeJSON(config.Identities{Grants: []config.Grant{postGrant}, Retired: []string{provision.AdminCredential}}), true
 	c.StartWriter(t)
 	options, old := newOptionsWithStartTime(t, c, c.Store), provision.Layout(t.TempDir())
 	address, listen := reserveAddress(t)
@@ -216,13 +218,20 @@ func TestDirectoryOfTheOldClusterConfirmsIdentitiesAndGateways(t *testing.T) {
 	topology.Gateways = []provision.Member{{Name: "old", Address: address.String()}}
 	require.NoError(t, old.Create(topology))
 	require.NoError(t, old.Update(func(directory *provision.Directory) error { return directory.IssueCredential(postGrant) }))
+	require.NoError(t, old.Update(func(directory *provision.Directory) error {
+		return directory.RevokeCredential(provision.AdminCredential)
+	}))
 	options.RootKeyPath, options.AssumesStopped, options.IsMoved = old.GetRootKeyFile(), false, true
 	// The directory is that of another cluster until it has the key of the backup's checkpoint.
 	backuptest.RequireRefusal(t.Context(), t, options, "--accept-identities")
 	require.NoError(t, os.WriteFile(filepath.Join(old.GetGatewayDirectory("old"), "checkpoint.key"), evidence.EncodeSigner(c.CheckpointSigner), 0o600))
 	edited, later := options, options
-	edited.Store, later.Store = replaceIdentities(t, c.Store, encodeIdentities(forceGrant), nil), backuptest.CopyBackup(t, c.Store)
-	backuptest.RequireRefusal(t.Context(), t, edited, "--accept-identities")
+	edited.AcceptedIdentitiesID, later.Store = "", backuptest.CopyBackup(t, c.Store)
+	// These have a wider grant, no retired identity, no grant, and nothing.
+	for _, identities := range [][]byte{bytes.Replace(c.Identities, []byte(`"post"`), []byte(`"post","force"`), 1), encodeIdentities(postGrant), []byte(`{"retired":["admin"]}`), nil} {
+		edited.Store = replaceIdentities(t, c.Store, identities, nil)
+		backuptest.RequireRefusal(t.Context(), t, edited, "--accept-identities")
+	}
 	requireRestoredGrant(t, options, postGrant)
 	listen(16)
 	later.Layout = edited.Layout + "-2"
@@ -272,6 +281,7 @@ func TestRoundThroughAnEarlierGatewayLeavesNoStaleAttestation(t *testing.T) {
 	c.LacksManifestAttestation = true
 	writer := c.NewWriter(c.Store)
 	writer.Service = c
+	writer.ReadGatewayURLs = func() ([]string, error) { return []string{"https://added.invalid"}, nil }
 	_, err := writer.RunRound(t.Context(), backup.RoundOptions{})
 	require.ErrorContains(t, err, "cannot attest the manifest")
 	require.True(t, c.RequireAttested(t).IsManifestAttested)
@@ -279,4 +289,30 @@ func TestRoundThroughAnEarlierGatewayLeavesNoStaleAttestation(t *testing.T) {
 	_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
 	require.NoError(t, err)
 	require.False(t, c.RequireAttested(t).IsManifestAttested)
+}
+
+func TestEditedClockSampleConfirmsNoLead(t *testing.T) {
+	c := backuptest.NewAttestingCluster(t)
+	c.StartWriter(t)
+	now := backupformat.ConvertTimestamp(c.Timestamp)
+	// A writer of an earlier release replaces the sample in this way.
+	replaced := backuptest.ForgeManifest(t, c.Store, func(_ objectstore.Store, fields backuptest.JSONObject) {
+		fields["clock"].(backuptest.JSONObject)["wall_time"] = now.Add(-time.Minute)
+	})
+	for _, store := range []objectstore.Store{replaced, removeField(t, c.Store, "clock")} {
+		options := c.NewRestoreOptions(t, store)
+		options.AllowsFork, options.GetWallTime = true, func() time.Time { return now.Add(-time.Minute) }
+		backuptest.RequireRefusal(t.Context(), t, options, "--start-time")
+		options.StartTime = now
+		_, err := backuptest.RunRestore(t.Context(), options)
+		require.NoError(t, err)
+	}
+}
+
+func TestCheckpointOfARestoreDoesNotReplaceAnAttestation(t *testing.T) {
+	c := backuptest.NewAttestingCluster(t)
+	c.StartWriter(t)
+	forged, signer := removeField(t, c.Store, "attestation"), evidence.CertifyKey(c.RootKey, evidence.DeriveKey("rehearsal"), evidence.PurposeCheckpoints, "restore")
+	require.NoError(t, forged.WriteFile("checkpoint", signer.SignCheckpoint(c.Tree.Size, c.Tree.ComputeRoot(nil), c.Timestamp)))
+	backuptest.RequireUnattested(t, c, forged, "checkpoint")
 }

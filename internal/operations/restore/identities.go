@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
-// checkIdentities refuses to issue a credential that only the manifest vouches for.
+// checkIdentities refuses identities that only the manifest vouches for. Without any, a restore issues the credential admin.
 func (s *source) checkIdentities(acceptedID string) error {
 	identitiesID := backupformat.ComputeHash(s.manifest.Identities)
 	if s.attested.Manifest.IdentitiesDigest == identitiesID || acceptedID == identitiesID {
@@ -20,18 +21,18 @@ func (s *source) checkIdentities(acceptedID string) error {
 	if err != nil {
 		return err
 	}
-	unconfirmed := slices.Concat(identities.Grants, identities.LimitedGrants)
-	if s.oldCluster != nil {
-		known := map[string][]byte{}
-		for _, grant := range s.oldCluster.Grants {
-			known[grant.Name] = protocol.EncodeJSON(grant)
-		}
-		unconfirmed = slices.DeleteFunc(unconfirmed, func(grant config.Grant) bool { return bytes.Equal(known[grant.Name], protocol.EncodeJSON(grant)) })
-	}
-	if len(unconfirmed) == 0 {
+	grants := sortGrants(slices.Concat(identities.Grants, identities.LimitedGrants))
+	// A backup that predates attestations may have no identities.
+	predatesIdentities := len(s.manifest.Identities) == 0 && !s.report.IsAttested && !s.AllowsUnattested && (s.oldCluster == nil || s.manifest.Format == 1)
+	if predatesIdentities || s.oldCluster != nil && slices.Equal(identities.Retired, s.oldCluster.RetiredIdentities) &&
+		bytes.Equal(protocol.EncodeJSON(grants), protocol.EncodeJSON(sortGrants(s.oldCluster.Grants))) {
 		return nil
 	}
-	return fmt.Errorf("no attestation covers the identities of the manifest, so whoever can write to the backup may have changed grants=%s; "+
-		"give --root-key the file in the old cluster's directory if that has the same grants, or check each identity, role and prefix and add --accept-identities %s",
-		protocol.EncodeJSON(unconfirmed), identitiesID)
+	return fmt.Errorf("no attestation covers the identities of the manifest, so whoever can write to the backup may have changed or removed some of grants=%s and retired=%q; "+
+		"give --root-key the file in the old cluster's directory if that has the same ones, or check each identity, role and prefix and add --accept-identities %s",
+		protocol.EncodeJSON(grants), identities.Retired, identitiesID)
+}
+
+func sortGrants(grants []config.Grant) []config.Grant {
+	return slices.SortedFunc(slices.Values(grants), func(left, right config.Grant) int { return strings.Compare(left.Name, right.Name) })
 }

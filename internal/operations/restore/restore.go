@@ -212,7 +212,7 @@ func (o *Options) archiveRows(ctx context.Context, backup *source, staged *logap
 func selectHotTables(startKey []byte, _ uint64) bool { return isHotKey(startKey) }
 
 func (o *Options) newSigner() *evidence.Signer {
-	return evidence.CertifyKey(o.RootPrivateKey, o.CheckpointKey, evidence.PurposeCheckpoints, "restore")
+	return evidence.CertifyKey(o.RootPrivateKey, o.CheckpointKey, evidence.PurposeCheckpoints, restoreKeyName)
 }
 
 // signExport signs a checkpoint that alignExport has changed, or that is older than a released one of the same tree.

@@ -92,9 +92,9 @@ func (s *source) getSnapshotPosition() sealer.SnapshotPosition {
 }
 
 // getCatalogKeyID returns the key whose revocation invalidates s.catalog, or zero. No writer signs the base of a partial
-// backup again after the new cluster has revoked the old one's keys, so the attestation takes over.
+// backup again after the new cluster has revoked the old one's keys, so the attestation takes over (checkSelectedSnapshots).
 func (s *source) getCatalogKeyID() evidence.KeyID {
-	if s.manifest.Base.Timestamp != 0 && (s.AllowsUnattested || s.attested.BaseCatalogDigest == s.getSnapshotPosition().CatalogDigest) {
+	if s.manifest.Base.Timestamp != 0 {
 		return 0
 	}
 	return s.catalog.KeyID

@@ -16,26 +16,53 @@ import (
 	"github.com/kalden/kalden/internal/operations/statesnapshot"
 )
 
-// removeRequestKeys returns a copy of store in which the snapshot at index has no request keys, with a signed catalog.
-func removeRequestKeys(t *testing.T, c *backuptest.Cluster, store objectstore.Store, index int) objectstore.Store {
+// forgeCatalog returns a copy of store with a changed and signed catalog.
+func forgeCatalog(t *testing.T, c *backuptest.Cluster, store objectstore.Store, change func(forged objectstore.Store, entries []statesnapshot.Entry)) objectstore.Store {
 	forged := backuptest.CopyBackup(t, store)
 	snapshots := &statesnapshot.Backup{Store: forged, RootKey: evidence.GetPublicKey(c.RootKey)}
 	manifest, err := backupformat.ReadManifest(forged)
 	require.NoError(t, err)
 	catalog, err := snapshots.OpenCatalog(manifest.Snapshots)
 	require.NoError(t, err)
-	var snapshot statesnapshot.Snapshot
-	content, err := forged.ReadFile(statesnapshot.GetFilePath(catalog.Entries[index].Hash))
-	require.NoError(t, errors.Join(err, json.Unmarshal(content, &snapshot)))
-	for runIndex, run := range snapshot.KeyRuns {
-		snapshot.KeyRuns[runIndex] = statesnapshot.KeyRun{CutoffTimestamp: run.CutoffTimestamp}
-	}
-	catalog.Entries[index] = snapshot.GetEntry()
-	require.NoError(t, forged.WriteFile(statesnapshot.GetFilePath(snapshot.GetEntry().Hash), protocol.EncodeJSON(&snapshot)))
+	change(forged, catalog.Entries)
 	hash, err := snapshots.WriteCatalog(catalog)
 	manifest.Snapshots = c.CheckpointSigner.SignSnapshotCatalog(hash)
 	require.NoError(t, errors.Join(err, manifest.WriteToStore(forged)))
 	return forged
+}
+
+// removeRequestKeys returns a copy of store in which the snapshot at index has no request keys.
+func removeRequestKeys(t *testing.T, c *backuptest.Cluster, store objectstore.Store, index int) objectstore.Store {
+	return forgeCatalog(t, c, store, func(forged objectstore.Store, entries []statesnapshot.Entry) {
+		var snapshot statesnapshot.Snapshot
+		content, err := forged.ReadFile(statesnapshot.GetFilePath(entries[index].Hash))
+		require.NoError(t, errors.Join(err, json.Unmarshal(content, &snapshot)))
+		for runIndex, run := range snapshot.KeyRuns {
+			snapshot.KeyRuns[runIndex] = statesnapshot.KeyRun{CutoffTimestamp: run.CutoffTimestamp}
+		}
+		entries[index] = snapshot.GetEntry()
+		require.NoError(t, forged.WriteFile(statesnapshot.GetFilePath(snapshot.GetEntry().Hash), protocol.EncodeJSON(&snapshot)))
+	})
+}
+
+func TestChangedEntryOfAVerifiedSnapshotIsRefused(t *testing.T) {
+	t.Parallel()
+	old := backuptest.NewCluster(3)
+	store := old.WriteBackup(t)
+	old.AddDistantRoots(2)
+	writeSnapshots(t, old, store)
+	verified, err := restore.Verify(t.Context(), old.NewVerifyOptions(store), t.TempDir())
+	require.NoError(t, err)
+	for _, change := range []func(objectstore.Store, []statesnapshot.Entry){
+		func(_ objectstore.Store, entries []statesnapshot.Entry) { entries[0].AccountCount++ },
+		func(_ objectstore.Store, entries []statesnapshot.Entry) {
+			entries[0], entries[1] = entries[1], entries[0]
+		},
+	} {
+		options := old.NewRestoreOptions(t, forgeCatalog(t, old, store, change))
+		options.FromSnapshot, options.IsMoved, options.VerifiedSnapshots = true, true, verified.VerifiedSnapshots
+		backuptest.RequireRefusal(t.Context(), t, options, statesnapshot.ErrInvalid.Error())
+	}
 }
 
 func TestRestoreRefusesASignedSnapshotThatTheLogDoesNotYield(t *testing.T) {

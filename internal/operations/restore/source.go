@@ -59,7 +59,7 @@ type Report struct {
 	StartTimestamp uint64 `json:"start_timestamp,string,omitempty"`
 	// FromSnapshotTimestamp is the cutoff of the state snapshot at which the reading began, or zero.
 	FromSnapshotTimestamp uint64 `json:"from_snapshot_timestamp,string,omitempty"`
-	// VerifiedSnapshots has the hashes of the state snapshots that follow from the log.
+	// VerifiedSnapshots has the statesnapshot.Entry.ComputeDigest of each state snapshot that follows from the log.
 	VerifiedSnapshots []string `json:"verified_snapshots,omitempty"`
 }
 

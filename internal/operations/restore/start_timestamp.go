@@ -31,7 +31,7 @@ func computeStartTime(sample backupformat.ClockSample, now time.Time) time.Time 
 	return sample.WallTime.Add(max(now.Sub(sample.WallTime), 0) + sample.GetLead() + startMargin)
 }
 
-// checkStartTime is checkClocks for a backup whose clock sample may be forged: by the writer or, in the manifest of an earlier release, by anyone.
+// checkStartTime is checkClocks for a backup whose clock sample may be forged: by the writer or, unless it is attested, by anyone.
 func (s *source) checkStartTime(startTime, now time.Time) (time.Time, error) {
 	startTime, err := checkClocks(&s.manifest, startTime, now)
 	if err != nil || !s.report.IsAttested {
@@ -44,13 +44,13 @@ func (s *source) checkStartTime(startTime, now time.Time) (time.Time, error) {
 	}
 	// The start exceeds the sampled timestamp by the age of the sample, which only the writer vouches for. The signed lead bounds that age.
 	signedLead := backupformat.ConvertTimestamp(attestedTimestamp).Sub(now)
-	isLeadConfirmed := s.report.IsManifestAttested && signedLead >= startMargin && now.Sub(clock.WallTime) <= min(signedLead, maxUnconfirmedAge)
+	isLeadConfirmed := clock.IsAttestedBy(s.attested.Manifest) && signedLead >= startMargin && now.Sub(clock.WallTime) <= min(signedLead, maxUnconfirmedAge)
 	switch {
 	case clock.Timestamp > knownTimestamp+uint64(backupformat.MaxUnconfirmedLead):
 		err = fmt.Errorf("the manifest has clock.timestamp=%d (%s), more than %s after both its attestation and this machine's clock; "+
 			"if the old ledger's time really was that far ahead, give --start-time a time after its last timestamp",
 			clock.Timestamp, backupformat.FormatTime(backupformat.ConvertTimestamp(clock.Timestamp)), backupformat.MaxUnconfirmedLead)
-	case startTime.IsZero() && clock.Timestamp != 0 && clock.GetLead() > backupformat.MaxUnconfirmedLead && !isLeadConfirmed:
+	case startTime.IsZero() && max(clock.GetLead(), signedLead) > backupformat.MaxUnconfirmedLead && !isLeadConfirmed:
 		err = fmt.Errorf("the manifest has clock.wall_time=%s, which would start the ledger at %s, but its attestation ends at %s and this machine's clock shows %s; "+
 			"give --start-time a time after the old cluster's last timestamp",
 			backupformat.FormatTime(clock.WallTime), backupformat.FormatTime(computeStartTime(clock, now)), backupformat.FormatTime(backupformat.ConvertTimestamp(attestedTimestamp)), backupformat.FormatTime(now))

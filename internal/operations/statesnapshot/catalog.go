@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 )
 
 // currentFormat covers the catalog and all files that it names.
@@ -66,6 +67,9 @@ type Entry struct {
 	// Hash is that of the JSON encoding of its Snapshot.
 	Hash string `json:"hash"`
 }
+
+// ComputeDigest returns a hash of all fields of the entry.
+func (e Entry) ComputeDigest() string { return backupformat.ComputeHash(protocol.EncodeJSON(e)) }
 
 // OpenCatalog reads the catalog of backupformat.Manifest.Snapshots, which has no entries if signed is empty.
 // Only Snapshot.VerifyLaterRecords checks that its key is not revoked.

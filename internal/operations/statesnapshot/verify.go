@@ -87,7 +87,7 @@ func (b *Backup) CheckFiles(ctx context.Context, entries []Entry) error {
 }
 
 // RecomputeSnapshots builds the snapshots of entries from the first record, in temporary files. It thus
-// finds what a signature cannot: a false one from a holder of the role backup. It reads those with verifiedHashes instead.
+// finds what a signature cannot: a false one from a holder of the role backup. It reads those whose Entry.ComputeDigest is in verifiedHashes instead.
 func (b *Backup) RecomputeSnapshots(ctx context.Context, manifest *backupformat.Manifest, entries []Entry, reportProgress func(recordCount uint64), verifiedHashes ...string) error {
 	directory, err := os.MkdirTemp(b.TemporaryDirectory, "kalden-snapshots-")
 	if err != nil {
@@ -98,7 +98,10 @@ func (b *Backup) RecomputeSnapshots(ctx context.Context, manifest *backupformat.
 	local.Store = localSnapshotStore{tiles.Directory(directory), b.Store}
 	previous := local.NewEmptySnapshot()
 	for index, entry := range entries {
-		if slices.Contains(verifiedHashes, entry.Hash) {
+		if index > 0 && entry.CutoffTimestamp <= entries[index-1].CutoffTimestamp {
+			return fmt.Errorf("%w: cutoff_timestamp=%d is out of order in the catalog", ErrInvalid, entry.CutoffTimestamp)
+		}
+		if slices.Contains(verifiedHashes, entry.ComputeDigest()) {
 			continue
 		}
 		if index > 0 && previous.CutoffTimestamp != entries[index-1].CutoffTimestamp {

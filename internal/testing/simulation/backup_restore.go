@@ -18,6 +18,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/restore"
 	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -265,6 +266,7 @@ func (r *run) restoreCluster(c *command, restoreID string) (restored restoredClu
 		VerifyOptions:  restore.VerifyOptions{Store: c, ReportProgress: func(string, int64, int64) {}},
 		RootPrivateKey: r.RootKey, CheckpointKey: evidence.DeriveKey(restoreID), MemoryBytes: 16 << 20, GetWallTime: c.process.GetWallTime,
 		RangeBytes: faults.DrawElement(r.random, 0, 8<<10), AcceptedLossID: r.backup.getStatus().LossID, AssumesStopped: true,
+		AcceptedIdentitiesID: backupformat.ComputeHash(nil),
 	}, restore.Target{
 		RestoreID: restoreID, WorkDirectory: workDirectory, RowsFS: vfs.NewMem(), TailCount: scenario.Cluster.Bootstrap.TailCount,
 		WriteCluster: func(content restore.Content) (err error) {

@@ -274,7 +274,7 @@ func (c *restoreStepTest) checkRevocationOfCatalogKey(original *location) {
 	require.NoError(c.t, verifyWithBase(original))
 	forged := c.newLocation(maps.Clone(original.files))
 	c.writeSnapshots(forged, 1)
-	require.ErrorContains(c.t, verifyWithBase(forged), "which the log revokes")
+	require.ErrorContains(c.t, verifyWithBase(forged), "does not have the attested list of snapshots")
 }
 
 // completeBackupUnderKills kills one writer after its first change of a file, the next after its second, and so on.

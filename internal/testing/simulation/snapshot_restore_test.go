@@ -93,7 +93,8 @@ func (c *snapshotRestoreTest) replaceCluster(base *location) {
 	c.World.RunFor(time.Second)
 	options := restore.Options{
 		VerifyOptions: c.newVerifyOptions(c.backup.primary), RootPrivateKey: c.RootKey, CheckpointKey: evidence.DeriveKey("restore"), MemoryBytes: 16 << 20,
-		GetWallTime: c.World.GetTrueTime, RangeBytes: faults.DrawElement(c.random, 0, 16<<10), AssumesStopped: true, HistoryKey: c.historyKey,
+		GetWallTime: c.World.GetTrueTime, RangeBytes: faults.DrawElement(c.random, 0, 16<<10), AssumesStopped: true,
+		AcceptedIdentitiesID: backupformat.ComputeHash(nil), HistoryKey: c.historyKey,
 	}
 	if options.FromSnapshot = true; base == nil {
 		c.writeSnapshots(c.backup.primary, 0)

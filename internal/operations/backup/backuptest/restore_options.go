@@ -12,6 +12,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/operations/restore"
@@ -34,12 +35,12 @@ func RunRestore(ctx context.Context, options RestoreOptions) (*restore.Report, e
 	return restore.CreateDirectory(ctx, options.Options, options.Layout, options.Topology)
 }
 
-// NewRestoreOptions has addresses that nothing listens on or connects to. It assumes that c, which has no gateway, is stopped.
+// NewRestoreOptions has addresses that nothing listens on or connects to. It assumes that c, which has no gateway, is stopped, and accepts a backup without identities.
 func (c *Cluster) NewRestoreOptions(t testing.TB, store objectstore.Store) RestoreOptions {
 	options := RestoreOptions{
 		Options: restore.Options{
 			VerifyOptions: c.NewVerifyOptions(store), RootPrivateKey: c.RootKey, MemoryBytes: 16 << 20, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
-			AssumesStopped: true,
+			AssumesStopped: true, AcceptedIdentitiesID: backupformat.ComputeHash(nil),
 		},
 		Layout:   provision.Layout(filepath.Join(t.TempDir(), "cluster")),
 		Topology: provision.Topology{Gateways: []provision.Member{{Name: "gateway-1", Address: "127.0.0.1:7400"}}},
