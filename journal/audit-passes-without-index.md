@@ -11,4 +11,4 @@ The audit that ends `range recover` waives the index, which a recovery can make 
 
 A replica whose node is down is still only counted in the report. The audit promises to compare the replicas that answer, and must work during a repair.
 
-**Test.** `TestSearchesAndTheirAudit`, whose assertion of the pass is inverted.
+**Test.** `TestSearchesAndTheirAudit`, whose assertion of the pass is inverted, and `TestUncheckedHistoryFailsUnlessItIsAllowed`.

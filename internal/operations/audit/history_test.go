@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
@@ -34,5 +36,21 @@ func TestRecordOfTheHistoryThatTheLogLacksIsReported(t *testing.T) {
 		report, err := Run(t.Context(), options)
 		require.NoError(t, err)
 		require.Equal(t, expected, report.Problems)
+	}
+}
+
+type earlierGateway struct{ *fakeCluster }
+
+func (earlierGateway) CountHistoryRecords(context.Context, *kaldenv1.AuditScanRequest, ...grpc.CallOption) (*kaldenv1.CountHistoryRecordsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "unknown method")
+}
+
+func TestUncheckedHistoryFailsUnlessItIsAllowed(t *testing.T) {
+	for _, isAllowed := range []bool{false, true} {
+		cluster, options := newFakeCluster()
+		options.Client, options.AllowsUncheckedHistory = earlierGateway{cluster}, isAllowed
+		report, err := Run(t.Context(), options)
+		require.NoError(t, err)
+		require.Equal(t, []bool{true, isAllowed}, []bool{report.IsHistoryUnchecked, report.IsConsistent})
 	}
 }
