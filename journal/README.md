@@ -34,6 +34,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Transfers that compete for money](contention.md)
 - [A delayed copy of a prewrite blocked an account's reads for 2 s](delayed-duplicate-prewrite.md)
 - [The end of an outage numbered all spilled accounts at once](end-of-outage-numbers-all-accounts.md)
+- [Entries behind a lock in doubt exceeded `memory_mib`](entries-behind-lock-exceed-memory.md)
 - [Holds expired ever later while clients created them at a high rate](expiry-fell-behind-holds.md)
 - [No hold expired while the sealing gateway could not commit](expiry-takeover.md)
 - [Holds, account updates and reversals](holds.md)
@@ -48,6 +49,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Reads in two round trips](read-round-trips.md)
 - [A refusal stored a reason of lower precedence](refusal-precedence.md)
 - [Refused voids kept a hold from expiring](refusals-block-expiry.md)
+- [A repeated opening showed a frozen account as open](repeated-opening-of-changed-account.md)
 - [One primary per transfer, or one for several](shared-primary.md)
 - [A spilled account blocked reads from before its lock in doubt](spilled-account-blocks-earlier-reads.md)
 - [Transactions: escrow, numbering and the account cache](transactions.md)
@@ -64,8 +66,10 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Encoding the public API](api-encoding.md)
 - [gRPC and HTTP on one port](api-port.md)
 - [A backward step of a gateway's wall clock closes its gRPC connections](clock-step-closes-grpc-connections.md)
+- [An empty or null field moved the whole amount](empty-fields-widen-calls.md)
 - [An escaped slash in an ID selected another account](escaped-slash.md)
 - [Sharing a gateway between identities](fair-admission.md)
+- [A few calls with a field of 30 MiB took a gateway to 3 GiB](long-text-exhausts-gateway.md)
 - [Reads beside transfers](reads-beside-transfers.md)
 - [Bounding a gateway's memory](gateway-memory.md)
 - [A build with Go 1.27 deadlocked gRPC streams](go-1-27-deadlock.md)
@@ -81,6 +85,8 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A shutdown dropped the answer to a started batch](shutdown-drops-batch.md)
 - [Transfers that waited for one range caused refusals of others](stalled-transfers-refuse-others.md)
 - [Stream items and query parameters skipped documented checks](stream-item-checks.md)
+- [Waiting statement pages held the other reads of their stream](waiting-pages-hold-stream.md)
+- [No client could reverse a whole transfer at both gateways of an upgrade](whole-reversal-during-upgrade.md)
 
 ## Archive and key index
 
@@ -88,16 +94,21 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A later period hid a lost one](archive-gap.md)
 - [Archiving history to cold ranges](archive.md)
 - [The size, spread and repair of cold ranges](cold-ranges.md)
+- [A recent import could not resume without the history](key-index-shared-fence.md)
 - [Checking that a request key is new](key-index.md)
 - [One replica's lost rows spread through the archive and the key index](lost-rows-spread-through-archive.md)
 - [A read error stops the key index for good](read-error-stops-key-index.md)
+- [The upgrade from storage format 3 deleted archived request rows](upgrade-deleted-archived-requests.md)
 
 ## Backup and restore
 
+- [The role `admin` forged the history, and the audit passed](admin-forges-history.md)
 - [A block-level clone confirmed for the attached backup](backup-clone-confirms.md)
 - [An old copy of a backup passed for the original](backup-copy-with-reused-inode.md)
 - [A delayed or paused writer undid a detach](backup-detach-undone.md)
+- [The backup fell behind a sustained load without bound](backup-falls-behind-sustained-load.md)
 - [A restarted writer released receipts beside a lost file](backup-forgets-lost-file.md)
+- [The role `backup` forged a snapshot](backup-role-forges-snapshot.md)
 - [The backup's writer fell behind on separate machines](backup-throughput.md)
 - [A hung read stopped a new backup writer](backup-hangs-on-a-read.md)
 - [Two clusters could write one backup](backup-of-two-clusters.md)
@@ -109,19 +120,36 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A backup had an opening that never committed](backup-stores-uncommitted-opening.md)
 - [A damaged bundle of a failed round stopped the backup](backup-stuck-on-damaged-bundle.md)
 - [Backup and restore](backup.md)
+- [`--base-backup` refused a backup that had just become whole](base-backup-of-whole-backup.md)
 - [A restored cluster's first checkpoint was older than a released one](checkpoint-goes-back-after-restore.md)
 - [A damaged manifest and checkpoint were never repaired together](damaged-manifest-and-checkpoint.md)
+- [One damaged old snapshot made all history unreachable](damaged-old-snapshot-blocks-history.md)
 - [A delayed call of the backup started a restored ledger ahead](delayed-backup-call-misdates-restore.md)
+- [A deleted S3 lock ended `backup run`](deleted-s3-lock-ends-writer.md)
+- [A rehearsal's cluster file detached the real backup](detach-through-another-cluster.md)
+- [An edited manifest took over the restored cluster](edited-manifest.md)
 - [A writer's first manifest passed for an old copy](first-manifest-has-the-writers-time.md)
+- [A forged wall time added a day to the lead of a ledger](forged-wall-time-adds-to-lead.md)
+- [A fork of an idle ledger started in the future](fork-of-idle-ledger-starts-ahead.md)
 - [A hung read outside a round stops sealing, audits and repairs](hung-background-read.md)
+- [A live copy of a backup of format 1 was restored](live-copy-of-format-1.md)
+- [Many prefixes stopped the backup](many-prefixes-stop-backup.md)
+- [Many reversals or captures stopped all snapshots](many-reversals-stop-snapshots.md)
+- [A new manifest took a partial export for a whole one](new-manifest-trusts-existing-export.md)
+- [A new writer converted the backup of a running cluster of the first release](new-writer-converts-first-release-backup.md)
 - [The old cluster acknowledged transfers after a restore](old-cluster-posts-after-restore.md)
 - [Parallel restore](parallel-restore.md)
+- [A partial backup could not repair a hash tile](partial-backup-cannot-repair-hash-tile.md)
+- [A partial backup never started on S3](partial-backup-never-starts-on-s3.md)
+- [A past balance of 0 needed the history](past-balance-of-unused-account.md)
 - [A receipt was released over an unsynced manifest](receipt-before-manifest-sync.md)
 - [A backup that was renamed in a round lacked a receipt](renamed-backup-lacks-receipt.md)
 - [A restore accepted a start time nine minutes ahead](restore-accepts-future-start.md)
 - [A parallel restore took a damaged output for an empty one](restore-accepts-truncated-stream.md)
 - [A restore fenced a running cluster](restore-beside-live-writer.md)
+- [A restore took an unreachable cluster for a stopped one](restore-beside-unreachable-cluster.md)
 - [A parallel restore ended although a node had lost its store](restore-ends-without-lost-disk.md)
+- [A restore issued a revoked `admin` credential again](restore-issues-revoked-admin.md)
 - [A new cluster kept the seeds of another cluster's topology](restore-keeps-old-seeds.md)
 - [A parallel restore kept the output of a damaged file](restore-keeps-unverified-task.md)
 - [A parallel restore destroyed stores](restore-node-destroys-store.md)
@@ -130,7 +158,9 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A repeated parallel restore restored another backup](restore-reuses-stale-plan.md)
 - [A restore with slow clocks can issue timestamps again](restore-with-slow-clocks.md)
 - [A restored import had gaps](restored-import-has-gaps.md)
+- [`s3:/bucket` was a local directory](s3-location-opens-directory.md)
 - [Ordinary faults of S3 ended restores and stopped receipts](s3-transient-faults.md)
+- [A server that was lost after a parallel restore blocked the cluster](server-lost-after-parallel-restore.md)
 - [`backup run --once` exited with 1 after a successful repair](single-backup-fails-after-repair.md)
 - [`backup run --once` succeeded with a backup that a restore refused](single-backup-lacks-attestation.md)
 - [`backup run --once` stored nothing beside a lost request range](single-backup-waits-for-sealer.md)
@@ -138,31 +168,52 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [State snapshots in the backup](state-snapshots.md)
 - [A restore from a snapshot posts before it has its history](restore-from-snapshot.md)
 - [A changed manifest started a restored ledger three years ahead](unattested-release-limit.md)
+- [An unreadable manifest on S3 stopped the receipts](unreadable-s3-manifest-stops-receipts.md)
+- [An unsealed revocation made the snapshots invalid](unsealed-revocation-refuses-snapshot-restore.md)
+- [A writer on a missing mount said only "backup is current"](writer-silent-beside-attached-backup.md)
 - [A manifest with the timestamp 0 needed no attestation](zeroed-manifest-skips-attestation.md)
 
 ## Changing servers and credentials
 
 - [Credentials that are limited to some accounts](account-prefixes.md)
+- [`kalden bench` posted to the bank's ledger](bench-posts-to-ledger-of-environment.md)
 - [Changing servers](changing-servers.md)
 - [Directory commands skipped their checks if the cluster did not answer](checks-skipped-without-an-answer.md)
 - [Commands were denied to their documented roles](documented-roles-denied.md)
+- [An empty or repeated flag widened a command](empty-or-repeated-flag.md)
 - [A failed `init add` could not be repeated](failed-init-add-not-repeatable.md)
 - [Revocation, expiry and leaked connections](failing-closed.md)
+- [`credential grant` gave the role `post` to an identity that nobody had named](grant-gives-post-to-unnamed-identity.md)
+- [The key of a gateway that had never started could not be revoked](key-of-unstarted-gateway.md)
+- [A killed `kalden transfer` had not printed its request key](killed-command-hides-request-key.md)
+- [An omitted prefix list allowed every account](omitted-prefixes-allow-every-account.md)
+- [A copy of the operator directory could not revoke a credential](operator-directory-alone.md)
 - [The removal of a node that never started left its replicas](removal-of-unstarted-node.md)
 - [A repeated command took existing names for durable ones](repeated-command-not-durable.md)
 - [A replaced gateway ran again, and committed for a revoked credential](replaced-gateway-ran-again.md)
+- [A replaced node made the ranges grow to six voters](replaced-node-forgets-three-voters.md)
 - [A replaced server took its name back](replaced-server-took-its-name-back.md)
 - [Ranges kept waiting after the replacement of a node that never started](replacement-of-unstarted-node.md)
 - [A rolling restart cancelled a decommissioning](restart-cancelled-decommissioning.md)
 - [A rolling restart stopped the only gateway that served](restart-stopped-only-serving-gateway.md)
+- [`rolling-restart` stopped a second voter, and the only running gateway](rolling-restart-stops-second-voter.md)
 - [`rotate-ca drop` could not be repeated](rotate-ca-drop-not-repeatable.md)
+- [The outage runbook settled a service's key under the operator's identity](runbook-settles-key-under-wrong-identity.md)
+- [`--amounts 1,000` refunded one cent](thousands-separator-refunds-one-cent.md)
 - [A node needs a readable parent directory](unreadable-parent-directory.md)
 
 ## Evidence, audits and witnesses
 
 - [Administrative actions in the signed log](admin-actions.md)
+- [Some administrative calls got no record](admin-call-without-record.md)
 - [The audit printed no report for a missing sealed record](audit-missing-sealed-record.md)
+- [`kalden audit` passed without having read the search index](audit-passes-without-index.md)
+- [After ordinary batch payments, `kalden audit` could never pass again](batch-payments-stop-audit.md)
 - [One signature per record, or one per Merkle batch](batch-signatures.md)
+- [An export reported all records despite a lost file](export-ignores-lost-files.md)
+- [The log recorded actions that the gateway had not accepted](false-admin-record.md)
+- [A hung or full disk of a gateway refused its administrative calls](gateway-disk-blocks-admin-calls.md)
+- [The receipt of a partial reversal showed the amounts of denied postings](partial-reversal-reveals-postings.md)
 - [One evidence row for 16 records](record-groups.md)
 - [A checksum round took the index of a round that had timed out](checksum-round-takes-earlier-index.md)
 - [Cosigned calls ignored a change of a witness's key](cosigned-receipt-ignores-changed-policy.md)
@@ -188,6 +239,9 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 ## Go client and load balancers
 
 - [Answers that a client cannot misread](client-answers.md)
+- [Calls stayed at a site that was cut off](client-calls-at-unready-gateway.md)
+- [One denied read failed permitted calls](client-denied-stream.md)
+- [An operation threw an exception if its deadline had passed](client-expired-timeout.md)
 - [Clients in Java and TypeScript](client-in-java-and-typescript.md)
 - [A Go client's first batch waited behind its own receipts](client-batch-waits-behind-receipts.md)
 - [Small reads waited behind large ones in the Go client](client-bulk-reads.md)
@@ -195,6 +249,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A new client's first call went to a gateway that was not ready](client-first-call-at-unready-gateway.md)
 - [The Go client returned INVALID for a committed transfer](client-invalid-after-commit.md)
 - [The Go client merged the responses of two attempts](client-merged-responses.md)
+- [An oversized request was retried as an overload](client-oversized-request.md)
 - [The Java and TypeScript clients sent requests that encoding had altered](client-request-altered-by-encoding.md)
 - [A call that nginx reset was not repeated](client-reset-by-proxy-was-final.md)
 - [The Go client kept presenting a revoked certificate](client-revoked-certificate.md)
@@ -204,33 +259,47 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A busy client stayed at a failed gateway behind nginx](client-stays-at-failed-gateway-behind-nginx.md)
 - [The Go client never left a hung gateway behind nginx](client-stays-at-hung-gateway-behind-nginx.md)
 - [The client kept its calls on a degraded link to one gateway](client-stays-on-degraded-link.md)
+- [The Java and TypeScript clients never recovered from an outage](client-stream-reset-livelock.md)
 - [Unary calls stayed at an isolated gateway](client-unary-at-unready-gateway.md)
+- [A burst of unary calls never ended behind nginx](client-unary-burst.md)
+- [The Java client could not use a gateway that `init` had accepted](java-host-with-underscore.md)
 - [nginx kept sending calls to a gateway that hung](nginx-keeps-connections-to-hung-gateway.md)
 - [nginx kept a restarted gateway marked as failed](nginx-keeps-gateway-failed.md)
 - [nginx that ends TLS never left a gateway that was not ready](nginx-never-leaves-unready-gateway.md)
 - [`status` said `STOPPED` while transfers committed](status-of-isolated-gateway-behind-nginx.md)
+- [The TypeScript client did not check a class instance](typescript-getters-unchecked.md)
+- [The TypeScript client sent its calls to the proxy for plain HTTP](typescript-http-proxy.md)
+- [The TypeScript client dropped its connection during a slow upload](typescript-ping-behind-upload.md)
+- [The TypeScript client waited forever for a handshake](typescript-unfinished-handshake.md)
 - [Unary calls: one connection for both protocols, and their CPU time](unary-calls.md)
 
 ## Import
 
 - [A batch with one original time on one account timed out](batch-with-original-time-times-out.md)
 - [Concurrent imports posted the same rows twice](concurrent-imports-post-rows-twice.md)
+- [A statement could not show thousandths of an ounce](currency-without-minor-unit.md)
 - [`import` and `feed --follow=false` failed at 1 Mbit/s](import-and-feed-on-slow-link.md)
 - [With `--allow-equal-rows`, a corrected first row posted the whole file again](import-changed-first-row.md)
 - [An import ignored a changed time of an opening](import-changed-opening-time.md)
 - [A cumulative file posted a day twice](import-cumulative-file.md)
 - [An import call and an account update waited for each other for 2 s](import-deadlocks-with-account-update.md)
+- [A denied import committed its first 4,096 rows](import-denied-after-first-rows.md)
+- [An import skipped a row that equalled the whole of an earlier file](import-equal-first-row.md)
+- [An import during an upgrade dropped its external IDs](import-external-ids-during-upgrade.md)
 - [An unquoted thousands separator changed an amount](import-extra-field.md)
 - [Ignoring one column dropped another](import-ignored-column.md)
 - [Separate JSON lines became one transfer](import-merged-transfers.md)
 - [Overlapping runs mixed two versions of a file](import-mixed-versions.md)
 - [A JSON line's amount was posted once for each element of its postings](import-multiplies-amount-by-postings.md)
+- [A limited credential took over another's import](import-of-another-identity.md)
 - [Imports before the year 1426 were not ordered](import-order-before-1426.md)
 - [Importing in order on a busy account](import-order.md)
 - [A rerun with another time zone posted rows twice](import-other-time-zone.md)
 - [An import found an overflow only after it had written](import-overflow-of-existing-balance.md)
+- [A transfer whose posting had only nulls opened an account](import-posting-of-nulls.md)
 - [An import reported a refusal for a transfer that had committed](import-refusal-after-commit.md)
 - [A rerun accepted a file without its last committed row](import-removed-row.md)
+- [An import posted a payment twice despite its external ID](import-repeated-external-ids.md)
 - [An ID names one imported transfer](import-repeated-ids.md)
 - [A cumulative file repeated another file's row behind a later entry](import-repeats-row-behind-later-entry.md)
 - [A cumulative file repeated another file's rows behind its own entry](import-repeats-row-behind-own-entry.md)
@@ -239,6 +308,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Transfers with rounded IDs became one](import-rounded-ids.md)
 - [A row above the header was dropped](import-row-above-header.md)
 - [Two stray quotes dropped a transfer](import-stray-quote.md)
+- [A credential without the role `post` moved money through an import](import-without-role-post.md)
 - [The retry of a committed import was `INVALID` after a clock step](original-time-replay.md)
 
 ## Monitoring and the console
@@ -246,21 +316,26 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Cancelled admin reads ran until their deadline](abandoned-admin-reads.md)
 - [Testing alerts on their causes](alert-tests.md)
 - [The console linked a committed hold's ID, and then denied it](console-denies-committed-hold.md)
+- [The console misreported records, holds and latencies](console-misreports.md)
 - [Searches and partial reversals in the console](console-searches.md)
 - [The console rejected valid request keys](console-request-keys.md)
 - [The test of the overview waited for a lock by chance](console-test-lock.md)
 - [The console's test paused nodes that had left the oracle](console-test-paused-former-voters.md)
+- [The diagnosis called a cluster healthy while searches failed](diagnosis-omits-index-lag.md)
 - [The diagnosis said "No money is moving" while transfers committed](diagnosis-probe-timeouts.md)
 - [One diagnosis for the console and `kalden status`](diagnosis.md)
 - ["Hot accounts" listed sampling noise](hot-account-threshold.md)
 - [Monitoring without work per transfer](operations.md)
 - [The overview failed while the oldest lock was that of a hold](overview-failed-on-lock-of-hold.md)
 - [A partial status counted ranges twice](partial-status-counts-twice.md)
+- [The status blamed placement for an outage of the oracle](probes-use-up-status-deadline.md)
 - [The list of ranges had gaps without saying so](range-list-had-gaps.md)
 - [A range without a route never counted as unavailable](range-without-route-was-available.md)
 - [`/readyz` passed while the gateway could not sign](readiness-without-signing.md)
 - [Deadlines below the round trip made a healthy range unavailable](short-deadlines-marked-range-unavailable.md)
+- [The status counted more unavailable ranges than ranges](status-counts-more-unavailable-than-ranges.md)
 - [Status failed in an outage at a large timeout scale](status-missed-its-deadline.md)
+- [Waiting history was reported as stopped money](waiting-history-reported-as-stopped-money.md)
 
 ## Performance
 
@@ -291,11 +366,13 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 ## Placement
 
 - [Status and drain ignored a cut link between two voters](cut-link-reported-safe.md)
+- [The dead server of a power cut could not be decommissioned](decommission-refused-after-power-cut.md)
 - [A decommissioning made placement forget the drain](decommissioning-forgot-the-drain.md)
 - [A decommissioning took the last seed of a gateway](decommissioning-took-last-seed.md)
 - [Healing under load](healing-under-load.md)
 - [The hot set: 600 nodes as fast as nine](hot-set.md)
 - [A long split key broke the audit for good](long-split-key.md)
+- [After a long outage of one rack, another rack acknowledged transfers alone](one-rack-gets-majority.md)
 - [Placement: schedule copysets, not ranges](placement.md)
 - [One definition of quorums and voter counts](quorum-package.md)
 - [Six voters in placement, final ranges, and history that resumes](six-voter-placement.md)
@@ -309,15 +386,22 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [One cluster in three sites](sites.md)
 - [Three sites at the target rate](three-sites-at-the-target.md)
 - [The choice of a split key read the disk on the event loop](split-key-read-on-loop.md)
+- [Six nodes in uneven racks silently had three voters](uneven-racks-get-three-voters.md)
+- [Waiting ranges starved the repair of others](waiting-ranges-starve-other-repairs.md)
 
 ## Range recovery
 
+- [`accept-data-loss` reported that every range serves while some had no leader](accept-data-loss-denies-waiting-ranges.md)
 - [An interrupted `accept-data-loss` could not be repeated beside a stopped gateway](accept-data-loss-not-repeatable.md)
+- [`accept-data-loss` rejected the address of an awaited node](accept-data-loss-rejects-address.md)
 - [`accept-data-loss` let ranges serve without their lost entries](accepted-data-loss.md)
+- [Gateways kept state that a recovery of the journal had set back](caches-outlive-journal-recovery.md)
+- [A recovery of the archive renumbered the entries of an account](cold-recovery-renumbers-split-history.md)
 - [A restarted gateway served the history of excluded stores](gateway-forgot-excluded-stores.md)
 - [An orderly restart of a gateway erased the only copy of records](gateway-restart-erased-records.md)
 - [A hold stayed pending after a recovery had given up its expiry](hold-not-expired-after-recovery.md)
 - [Lookups evicted a gateway's only copy of records](lookups-evicted-records.md)
+- [A recovery of placement silently forgot `rack prefer`](placement-recovery-forgets-site-order.md)
 - [Range recovery](range-recovery.md)
 - [A gateway dropped its newest records with over 128 tails](recent-records-many-tails.md)
 - [A range recovery attached the previous cluster's backup](recovery-attaches-restored-backup.md)
@@ -331,6 +415,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A range recovery lost cancellations of storage format 1](recovery-format-1.md)
 - [A range recovery from the third replica misses a conflict](recovery-from-third-replica-misses-conflict.md)
 - [An accepted loss left purged transfers in the balances](recovery-gave-up-purged-commit.md)
+- [A range recovery in a restored cluster was refused after the exclusion](recovery-needs-unattached-history.md)
 - [Range recovery decides an unanswered commit by the state that its accounts have kept](recovery-reads-purged-state.md)
 - [A repeated range recovery ignored the backup, but reported its recovery point](recovery-late-backup.md)
 - [Many unanswered commits blocked a range recovery](recovery-many-unanswered-commits.md)
@@ -341,6 +426,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The recovery of the journal forgot the attached backup](recovery-of-attachment.md)
 - [The recovery of the oracle forgot changes of the tails, and adopted a gateway's clock](recovery-of-oracle.md)
 - [A range recovery could not name a node that was replaced at a new address](recovery-previous-address.md)
+- [A range recovery was refused after it had excluded the last intact disks](recovery-refused-after-exclusion.md)
 - [A range recovery assumed a second void of one hold](recovery-released-hold-twice.md)
 - [The report of a range recovery exceeded the message limit](recovery-report-size.md)
 - [A range recovery rolled back an unanswered commit that a read had shown](recovery-rolled-back-read-commit.md)
@@ -355,6 +441,8 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A range recovery believed uncommitted request rows, and decided each attempt alone](recovery-unconfirmed-rows.md)
 - [A recovery never ended beside a drained node](recovery-waited-beside-drained-node.md)
 - [A range recovery misjudged what its survivor lacked](recovery-watermark.md)
+- [A range without a replica of its own needs a restore](recovery-without-own-survivor.md)
+- [A second range recovery damaged the sealed log](second-recovery-repeats-journal-versions.md)
 
 ## Replication and networking
 
@@ -374,11 +462,14 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Replicas, snapshots and the shared log](multiraft.md)
 - [A node with forwarders took no detour to placement](no-detour-with-forwarders.md)
 - [Waiting that load adds to replication](pipelining.md)
+- [An operator's command failed the reads of a final range](range-listing-fails-reads-of-final-range.md)
 - [A recovered node kept a slow one from handing over](recovered-node-blocked-handover.md)
 - [Routing and transport](routing.md)
 - [A cut link moved no leader after an earlier cut](second-cut-moved-no-leader.md)
 - [Send queues can exceed a node's memory](send-queues-exceed-memory.md)
 - [When an untrusted replica of six voters may resume](six-voter-rules.md)
+- [A follower with slow reads exceeded its `memory_mib`](slow-follower-exceeds-memory.md)
+- [An unconfirmed snapshot took rows from its receiver](unconfirmed-snapshot-took-rows.md)
 - [A voter that had missed a split kept a range of six waiting](voter-missed-split.md)
 - [Confirming the disks, and recovering from three of six](trusted-disks.md)
 - [A leader that was a few milliseconds slow kept its ranges](slightly-late-sender.md)
@@ -394,6 +485,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Answers that rested on unsynced state](answers-from-unsynced-state.md)
 - [Nodes with one data directory path shared a volatile anchor](containers-share-a-volatile-anchor.md)
 - [A copied store is never synced](copied-store-is-never-synced.md)
+- [The history check never ended between sites](history-check-times-out-between-sites.md)
 - [A lost server that returned first kept its replacement out](lost-server-returned-first.md)
 - [An image of a machine is trusted](machine-image-is-trusted.md)
 - [A power loss can keep neither of Pebble's markers](marker-lost-at-power-loss.md)
@@ -401,18 +493,24 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Old copies and foreign directories](old-copies.md)
 - [A shrinking oracle voids a fence](oracle-shrink-voids-fence.md)
 - [The original of a moved node took its name during a restart](original-took-name-during-restart.md)
+- [A rack on old images needs all four other voters](rack-on-images-needs-four-voters.md)
 - [Too few hosts hold a fence (open)](reboot-beside-earlier-death-is-not-fenced.md)
 - [A reboot beside a fenced voter waits for a deleted learner](reboot-waits-for-deleted-learner.md)
 - [Two rebooted stores blocked each other's repair](rebooted-stores-block-each-others-repair.md)
+- [A restart beside waiting history stops transfers (open)](restart-beside-waiting-history.md)
 - [The original of a moved store voted with its old state](resumed-original-of-moved-store.md)
 - [A node that stopped before its first report could not give up its store](retirement-before-first-report.md)
+- [The reboot runbook recommended `trust-disks` for an old copy](runbook-trusts-old-copy.md)
 - [A second start after a reboot loses the fence](second-start-after-reboot-loses-fence.md)
+- [`trust-disks` confirmed a copy that the previous release had detected](trust-disks-confirms-copy-from-before-upgrade.md)
 - [A resumed server competed with its replacement](two-processes-at-one-address.md)
 - [An untrusted store kept a dead voter in the oracle](untrusted-store-keeps-dead-oracle-voter.md)
+- [One voter that ran but could not join stopped all transfers](voter-that-cannot-join-stops-transfers.md)
 
 ## Statements, proofs and the change feed
 
 - [The change feed](change-feed.md)
+- [A reference of NUL and `=` ran as a formula in a spreadsheet](csv-formula-after-nul.md)
 - [An earlier export gave the salts of all later proofs](export-reveals-later-salts.md)
 - [`feed --follow=false` and `statement` failed for large records at 1 Mbit/s](feed-and-statement-of-large-records-on-slow-link.md)
 - [A failed read of the feed's end stopped the gateway](feed-from-end-panic.md)
@@ -421,10 +519,18 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A page of the log used a stale checkpoint](feed-stale-head.md)
 - [`kalden feed` exited if it started during an outage](feed-start-during-outage.md)
 - [The connection limit closed an active feed stream](feed-stream-connection-use.md)
+- [A search of holds never ended on a busy account](hold-search-never-ends.md)
+- [The 1,025th class disabled the trial balance for good](many-classes-disable-trial-balance.md)
+- [The indexer stopped behind many ranges, or a waiting archive](many-index-ranges-stop-indexer.md)
+- [A past trial balance silently omitted imported history](past-trial-balance-omits-imports.md)
+- [A past trial balance timed out on large records](past-trial-balance-rereads-large-records.md)
 - [A proof without an end lacked history that was imported after its root](proof-omits-history-imported-after-cutoff.md)
 - [A revoked credential received later records](revoked-feed-stream.md)
 - [Hashes of a lost state secret were used again](rows-of-a-lost-state-secret.md)
 - [Searches and totals from the released log](search-index.md)
+- [Searches failed while the first archive range had no leader](searches-fail-while-archive-waits.md)
+- [A statement from the signed log dated an imported payment at its import](signed-statement-hides-original-time.md)
+- [A search with `allow_stale` failed at the start of a rebuild](stale-search-fails-during-rebuild.md)
 - [The state root just after an upgrade kept the old secret](state-root-after-upgrade-keeps-old-secret.md)
 - [A state root included a transfer that a recovery had lost](state-root-includes-lost-transfer.md)
 - [The details of a statement's entries](statement-details.md)
@@ -439,6 +545,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [One identity's statement pages failed those of all others](statement-window-identities.md)
 - [Unread feed streams exhausted a gateway's memory](unread-feed-streams.md)
 - [Waiting feed consumers refused transfers](waiting-feed-memory.md)
+- [Abandoned and excess searches failed the transfers of other identities](waiting-searches-fail-transfers.md)
 - [Decimal places of withdrawn currencies](withdrawn-currencies.md)
 
 ## Storage
@@ -460,6 +567,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A disk that a staged snapshot has filled never frees itself](staged-files-fill-disk.md)
 - [Storage engine: write-back buffer and flush by ingestion](storage-engine.md)
 - [A torn spare segment retires an intact store](torn-spare-segment.md)
+- [An sstable that shrank while open stopped the node](truncated-open-sstable.md)
 
 ## Testing
 
@@ -498,6 +606,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 ## Versions and upgrades
 
+- [Two releases disagreed on the checksum of a range in the span of the index](checksum-of-unwritten-index-range.md)
 - [`init remove` of a gateway failed before and during an upgrade](gateway-removal-fails-during-upgrade.md)
 - [A server that dies during the upgrade needs an upgrade of its peers, and an acceptance (open)](node-dies-during-upgrade.md)
 - [Wire version 4 is the oldest](oldest-wire-version-4.md)
@@ -505,4 +614,5 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A replaced node could not run the previous release](server-generation-blocked-rollback.md)
 - [A server that was replaced during the upgrade took its name back](server-replaced-during-upgrade.md)
 - [Tagged optional fields](tagged-optional-fields.md)
+- [`range split --evidence-tail` failed between the upgrade of the nodes and that of the gateways](tail-split-fails-during-upgrade.md)
 - [An upgrade from format 1 hangs after the oracle has moved](upgrade-hangs-after-oracle-moved.md)
