@@ -20,11 +20,14 @@ It uses only operations that 9867983 knows, so it needs no cluster version and n
 | Refuse for good a key that the index has and the archive lacks | The index has 50 bits of each digest, so it would refuse 0.01% of new keys per year of age. It also misses an index that was built from damaged replicas. |
 | Trust the key index during the repair by default | That was the first version. A node builds its index from two cold replicas, which may both lack a row, and no file records that it did. The setting remains for ledgers that cannot wait. |
 | Post once every key has been looked up | That was the second version. The independent upgrade test, a model, showed that those lookups reach only the leader's index: with a voter down, a follower with a bad one became leader, and 195 to 898 of 1,200 keys paid again. If two replicas may have lacked a row, gateways now wait until the nodes have dropped their indexes, even while a dead voter holds the repair up. |
+| Check the evidence only once | The same test paused the only intact replica during the first stage, let it answer the lookups, and then erased it. The repair completed without the rows. After a silent replica, the evidence is now checked again once all are equal. |
 | Refuse on the cold replica instead of the gateway | It would protect old gateways too, but needs replicated state, and thus a cluster version. |
 | Write the restored rows to the hot range, whose next period would add them to the index | No operation of b2df62df stores a row with old timestamps in a complete range. |
 | Read the sealed log | Sealing needs the gateway's certificate, whose request key the repair blocks. The evidence table also has the refusals and cancellations. |
 | Repair only stores that have the markers of both formats | A snapshot passes the loss to a new store, and the old one may be gone. A cluster is exempt only on evidence that it never ran b2df62df. |
 | Let the outvoted replica wait | The outvoted one may be the intact one, but all its rows except the cancellations and refusals of format 1 follow from the evidence. |
+
+A cluster that b2df62df has created begins a needless repair if a gateway is upgraded before placement's leader, because only that leader knows the first cluster version. Nothing else records it, and guessing could pay twice.
 
 **Not covered:** such a row of format 1 that all replicas have lost. The resolution of a lock that is older than the purged bound also trusts the archive, because it would otherwise stop sealing for the whole repair.
 

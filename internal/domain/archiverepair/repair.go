@@ -72,7 +72,10 @@ type head struct {
 	Timestamp uint64 `json:"timestamp,omitempty"`
 	// DefersIndexRebuild sets RequiresIndexRebuild at the end. A node cannot rebuild its index, or accept keys without it, before that.
 	DefersIndexRebuild bool `json:"defers_index_rebuild,omitempty"`
-	// IsIndexChecked is set once stageEvidence has ended.
+	// NeedsEvidenceRecheck means that a replica was silent in stageUnite. stageEvidence may then have accepted a row that
+	// only this replica has, and loses before stageConfirm.
+	NeedsEvidenceRecheck bool `json:"needs_evidence_recheck,omitempty"`
+	// IsIndexChecked is set after the first pass of stageConfirm, which sees the rows of such a replica.
 	IsIndexChecked bool `json:"is_index_checked,omitempty"`
 	// IsProvisional means that a node could delete rows at Timestamp. The repair starts again once none can.
 	IsProvisional bool `json:"is_provisional,omitempty"`
@@ -109,6 +112,21 @@ func Start(options Options) {
 			r.runSteps()
 		})
 	})
+}
+
+// RestartRepair makes an unfinished repair begin again, because the survivor of a cold range may lack the rows that it has restored.
+// transactions may reach an incomplete range.
+func RestartRepair(task *eventloop.Task, transactions *txn.Client, timing protocol.Timing) error {
+	for r := (&repairer{Options: Options{Loop: transactions.GetLoop(), Timing: timing, Transactions: transactions}, task: task}); ; {
+		current, err := r.readHead()
+		if err != nil || current.IsComplete || current.Stage == "" {
+			return err
+		}
+		current.Stage, current.Cursor, current.RecheckKey = stageUnite, nil, nil
+		if err := r.writeHead(current); !errors.Is(err, txn.ErrJournalConflict) {
+			return err
+		}
+	}
 }
 
 func (r *repairer) runSteps() {
@@ -221,16 +239,21 @@ func (r *repairer) continueRepair(next head) (isIdle bool, err error) {
 	} else if err != nil {
 		return true, err
 	}
+	if next.Stage == stageConfirm && next.Cursor == nil {
+		next.IsIndexChecked = true
+	}
 	switch {
 	case next.Cursor != nil:
 	case next.Stage == stageUnite:
 		next.Stage, next.RecheckKey = stageEvidence, nil
 	case next.Stage == stageEvidence:
-		next.Stage, next.IsIndexChecked = stageConfirm, true
+		next.Stage = stageConfirm
 	case next.IsProvisional:
 		next.Stage = stageWait
 	case next.RecheckKey != nil:
 		next.Cursor, next.RecheckKey, isIdle = next.RecheckKey, nil, true
+	case next.NeedsEvidenceRecheck:
+		next.Stage, next.NeedsEvidenceRecheck = stageEvidence, false
 	case next.DefersIndexRebuild && !next.RequiresIndexRebuild:
 		next.RequiresIndexRebuild, next.Cursor = true, getEndKey()
 	case next.RequiresIndexRebuild:

@@ -1,7 +1,8 @@
-package archiverepair
+package archiverepair_test
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/archiverepair"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
@@ -37,11 +39,11 @@ func newNode(attributes ...string) placement.Process {
 func TestOnlyNodesThatSkippedTheReleaseShowADirectUpgrade(t *testing.T) {
 	earlier, deleting, exposed := placement.Process{Version: versions.Extensions - 1}, newNode(), newNode(placement.ClipsMasksAttribute)
 	empty, direct := newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute), newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute, placement.DirectUpgradeAttribute)
-	require.True(t, isDirectUpgrade(newProcessList(earlier, earlier)))
-	require.True(t, isDirectUpgrade(newProcessList(earlier, direct, empty)))
-	require.False(t, isDirectUpgrade(newProcessList(direct, deleting)))
-	require.False(t, isDirectUpgrade(newProcessList(direct, exposed)))
-	require.False(t, isDirectUpgrade(newProcessList(empty, empty)))
+	require.True(t, archiverepair.IsDirectUpgrade(newProcessList(earlier, earlier)))
+	require.True(t, archiverepair.IsDirectUpgrade(newProcessList(earlier, direct, empty)))
+	require.False(t, archiverepair.IsDirectUpgrade(newProcessList(direct, deleting)))
+	require.False(t, archiverepair.IsDirectUpgrade(newProcessList(direct, exposed)))
+	require.False(t, archiverepair.IsDirectUpgrade(newProcessList(empty, empty)))
 }
 
 // fixture is a ledger whose archive lacks the rows of a commit, a refusal and a cancellation on all replicas.
@@ -138,7 +140,7 @@ func (s heldSender) Send(kind protocol.Kind, deadline time.Duration, operation p
 }
 
 func (f *fixture) startRepair(gateway *testcluster.Gateway, trustsKeyIndex bool) {
-	Start(Options{
+	archiverepair.Start(archiverepair.Options{
 		Loop: gateway.Process, Logger: slog.New(slog.DiscardHandler), Router: gateway.Router, Transactions: gateway.Transactions, TrustsKeyIndex: trustsKeyIndex,
 		RandomReads:   txn.NewClient(txn.Options{Loop: gateway.Process, Sender: heldSender{gateway.Router, f}, Oracle: gateway.Oracle}),
 		ListProcesses: func(placement.Client) (placement.ProcessList, error) { return f.processes, nil },
@@ -213,6 +215,41 @@ func TestNodesLearnOfTheIndexRebuildBeforeTheRepairCompletes(t *testing.T) {
 	require.True(t, f.readStatus().IsComplete)
 }
 
+// runRepairUntil returns the stages that the head has passed through when isReached holds for it.
+func (f *fixture) runRepairUntil(isReached func(archiverepair.Head) bool) (stages []archiverepair.Stage) {
+	for startTime, isDone := f.gateway.Process.Now(), false; !isDone; {
+		require.Less(f.t, f.gateway.Process.Now()-startTime, time.Minute, stages)
+		f.runTask(func(client placement.Client) {
+			if current, err := archiverepair.ReadHead(client.Task, f.gateway.Transactions); err == nil && current.Stage != "" {
+				stages, isDone = append(stages, current.Stage), isReached(current)
+			}
+		})
+	}
+	return slices.Compact(stages)
+}
+
+func TestEvidenceIsCheckedAgainOnceASilentReplicaIsEqual(t *testing.T) {
+	f := newFixture(t)
+	f.Nodes[2].SetPaused(true)
+	f.World.RunFor(5 * time.Second)
+	f.startRepair(f.gateway, false)
+	f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsIndexChecked })
+	f.Nodes[2].SetPaused(false)
+	require.Equal(t, []archiverepair.Stage{archiverepair.StageConfirm, archiverepair.StageEvidence, archiverepair.StageConfirm}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
+	f.World.RunFor(time.Second) // The gateway reads the head again.
+	f.requireReplays()
+}
+
+func TestRestartedRepairPassesAllStagesAgain(t *testing.T) {
+	f := newFixture(t)
+	f.startRepair(f.gateway, false)
+	f.runRepairUntil(func(current archiverepair.Head) bool { return current.RequiresIndexRebuild })
+	f.runTask(func(client placement.Client) {
+		require.NoError(t, archiverepair.RestartRepair(client.Task, f.gateway.Transactions, client.Timing))
+	})
+	require.Equal(t, []archiverepair.Stage{archiverepair.StageUnite, archiverepair.StageEvidence, archiverepair.StageConfirm}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
+}
+
 func TestAnotherGatewayContinuesTheRepair(t *testing.T) {
 	f := newFixture(t)
 	f.isEvidenceHeld = true
@@ -221,7 +258,7 @@ func TestAnotherGatewayContinuesTheRepair(t *testing.T) {
 	f.Gateways[1].Process.Kill(true)
 	f.isEvidenceHeld = false
 	f.startRepair(f.gateway, false)
-	f.World.RunFor(takeoverDelay + 5*time.Second)
+	f.World.RunFor(archiverepair.TakeoverDelay + 5*time.Second)
 	require.True(t, f.readStatus().IsComplete)
 	f.requireReplays()
 }
@@ -239,7 +276,7 @@ func TestLackingRowsAreThoseThatDifferBelowTheEndKey(t *testing.T) {
 		request := mvcc.Request{State: mvcc.RequestCommitted, StartTimestamp: startTimestamp, Timestamp: startTimestamp + 1}
 		return mvcc.Row{Key: []byte{key}, Value: request.EncodeRow()}
 	}
-	lacking, maxLackingCount := findLackingRows([][]mvcc.Row{
+	lacking, maxLackingCount := archiverepair.FindLackingRows([][]mvcc.Row{
 		{newRow(1, 1), newRow(3, 1), newRow(4, 1)}, {newRow(1, 1), newRow(2, 1), newRow(3, 256)}, {newRow(1, 1), newRow(3, 1)},
 	}, []byte{4})
 	require.Equal(t, []mvcc.Row{newRow(2, 1), newRow(3, 256)}, lacking)

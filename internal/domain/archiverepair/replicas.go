@@ -72,6 +72,9 @@ func (r *repairer) uniteReplicas(next *head) error {
 	if err := r.writeRows(next, lacking); err != nil {
 		return err
 	}
+	if silentCount > 0 && next.Stage == stageUnite {
+		next.NeedsEvidenceRecheck = true
+	}
 	if next.RecheckKey == nil && len(lacking)+silentCount > 0 {
 		next.RecheckKey = startKey
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/archiverepair"
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -25,11 +26,20 @@ type planApplier struct {
 
 func (a *planApplier) applyPlan() error {
 	return runPhases(
-		a.discardStateRows, a.storeDecisions, a.verifyRollbacks, func() error { return a.verifyRanges(a.ranges.listRanges(keyspace.TableRequest)) },
+		a.discardStateRows, a.restartArchiveRepair, a.storeDecisions, a.verifyRollbacks, func() error { return a.verifyRanges(a.ranges.listRanges(keyspace.TableRequest)) },
 		// From here on no source can add an outcome: the accounts could not take one before those that they have.
 		func() error { return a.markReplayed(a.ranges.listDecidingRanges()) },
 		a.replayCommits, a.restoreJournal, func() error { return a.markReplayed(a.ranges) },
 	)
+}
+
+func (a *planApplier) restartArchiveRepair() error {
+	if !slices.ContainsFunc(a.ranges, func(target *incompleteRange) bool { return keyspace.IsArchiveKey(target.StartKey) }) {
+		return nil
+	}
+	return a.completeCall(func(time.Duration) error {
+		return archiverepair.RestartRepair(a.task, a.transactions, a.gateway.Timing)
+	})
 }
 
 func (a *planApplier) markReplayed(ranges []*incompleteRange) (err error) {
