@@ -8,4 +8,4 @@
 
 **Fix.** The command warns whenever it continues placement with a possible loss, and names the settings to check. It does not restore the order: a gateway's last summary has no revision, so it could as well undo a later change.
 
-**Test.** `TestRecoveryOfPlacementNamesTheSettingsThatItMayLack`.
+**Tests.** `TestRecoveryOfPlacementNamesTheSettingsThatItMayLack`, and `TestKnownBugRecoveryOfPlacementForgetsPreferredRacks` for the lost order.
