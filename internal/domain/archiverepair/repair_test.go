@@ -59,6 +59,11 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
+	return startFixture(t, func(*fixture) {})
+}
+
+// startFixture calls addOutcomes before the rows are lost.
+func startFixture(t *testing.T, addOutcomes func(*fixture)) *fixture {
 	f := &fixture{Cluster: testcluster.Start(t, 1), t: t, processes: newProcessList(newNode(placement.ClipsMasksAttribute))}
 	f.gateway = f.Gateways[0]
 	for _, id := range []string{"bank", "alice"} {
@@ -70,6 +75,7 @@ func newFixture(t *testing.T) *fixture {
 	f.outcomes = map[string]*kaldenv1.TransferResult{"committed": f.postTransfer("committed"), "refused": f.postTransfer("refused"), "cancelled": cancelled}
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.outcomes["committed"].Outcome)
 	require.Equal(t, kaldenv1.Outcome_REFUSED, f.outcomes["refused"].Outcome)
+	addOutcomes(f)
 	f.World.RunFor(time.Second)
 	f.runTask(f.purgeWithoutRows)
 	f.World.RunFor(time.Second)
