@@ -8,6 +8,7 @@
 
 **Fix.** Later pairs share a row with the class `*` per currency, and beyond 2,048 rows later currencies share one row. Every row that names a class stays exact, and each currency still sums to zero.
 The audit assigns the log's postings to the same rows, and accepts `*` only beyond the limits. An index whose totals an earlier release has dropped needs `kalden search rebuild`, which the error names.
+The independent test of this fix, a model, found that the previous release's audit took the rows `*` for damage. Such totals now carry `exceeds_limit` too, so it skips them as before.
 
 **Rejected.** Refusing the posting would put a global count on the path of every transfer. An automatic rebuild would stop all default searches unasked, and repeat while an old gateway indexes.
 

@@ -47,6 +47,12 @@ func TestTrialBalanceWithImportedHistoryAndManyClasses(t *testing.T) {
 	require.Contains(t, runKalden(t, "trial-balance", "--csv", "--allow-stale"), "\n*,EUR,102,0,102\n")
 	require.Empty(t, runKaldenJSON(t, "trial-balance", "--date=2019-02-28")["rows"])
 	requireKaldenFailure(t, "that were imported later", "trial-balance", "--date=2019-12-31")
+	checkpoint, err := api.Evidence.GetCheckpoint(t.Context(), &kaldenv1.GetCheckpointRequest{})
+	require.NoError(t, err)
+	page, err := api.Search.ScanIndex(t.Context(), &kaldenv1.ScanIndexRequest{Timestamp: checkpoint.Timestamp})
+	require.NoError(t, err)
+	require.True(t, page.Rows[0].ExceedsLimit, "the audit of an earlier release would take the row * for damage")
+	require.Len(t, page.Rows[0].Totals, search.MaxTotalCount+1)
 	report := runKaldenJSON(t, "audit")
 	require.Equal(t, []any{true, 2.0}, []any{report["consistent"], report["index_row_count"]}, report)
 }

@@ -881,7 +881,7 @@ type IndexRow struct {
 	VersionId       uint64             `protobuf:"varint,6,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	RecordCount     uint64             `protobuf:"varint,7,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	Totals          []*TrialBalanceRow `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
-	// Set, instead of totals, if an earlier release has indexed more than 1,024 rows of them.
+	// Set if the totals have more than 1,024 rows. They are then empty if an earlier release has indexed them.
 	ExceedsLimit  bool `protobuf:"varint,9,opt,name=exceeds_limit,json=exceedsLimit,proto3" json:"exceeds_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

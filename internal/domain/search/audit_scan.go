@@ -56,7 +56,7 @@ func (s *store) beginScan(head Head, timestamp uint64) (*kaldenv1.ScanIndexRespo
 		return nil, err
 	}
 	return &kaldenv1.ScanIndexResponse{
-		Rows:          []*kaldenv1.IndexRow{{Kind: kaldenv1.IndexRow_TOTALS, Totals: totals.ConvertRows(), ExceedsLimit: totals.ExceedsLimit}},
+		Rows:          []*kaldenv1.IndexRow{{Kind: kaldenv1.IndexRow_TOTALS, Totals: totals.ConvertRows(), ExceedsLimit: totals.isBeyondLimit()}},
 		NextPageToken: protocol.EncodeJSON(scanToken{head.IndexPosition, getTotalsName(timestamp)}),
 	}, nil
 }
@@ -99,7 +99,7 @@ func decodeRow(encoded mvcc.Row) (*kaldenv1.IndexRow, error) {
 	row := &kaldenv1.IndexRow{Kind: kaldenv1.IndexRow_Kind(kind)}
 	if kind == kindTotals {
 		stored, err := decodeTotals(encoded.Value)
-		row.CommitTimestamp, row.RecordCount, row.Totals, row.ExceedsLimit = ^name.ReadUint64(), stored.RecordCount, stored.Totals.ConvertRows(), stored.Totals.ExceedsLimit
+		row.CommitTimestamp, row.RecordCount, row.Totals, row.ExceedsLimit = ^name.ReadUint64(), stored.RecordCount, stored.Totals.ConvertRows(), stored.Totals.isBeyondLimit()
 		return row, cmp.Or(err, name.Finish())
 	}
 	switch row.Subject = string(name.ReadBytes()); kind {

@@ -79,6 +79,9 @@ func (t *Totals) searchRows(class, currency string) (index int, isPresent bool) 
 	})
 }
 
+// isBeyondLimit is kaldenv1.IndexRow.ExceedsLimit. The audit of an earlier release, which does not know OtherName, then skips the totals.
+func (t *Totals) isBeyondLimit() bool { return t.ExceedsLimit || len(t.Rows) > MaxTotalCount }
+
 // ConvertRows returns the rows of the API.
 func (t *Totals) ConvertRows() (rows []*kaldenv1.TrialBalanceRow) {
 	for _, row := range t.Rows {

@@ -29,7 +29,7 @@ type indexTable struct {
 	scratchTable
 	// isScanned is set once all rows have been visited. Otherwise the log implies no fact.
 	isScanned bool
-	// totalsEnd is the first interval at whose end the totals exceed their limit.
+	// totalsEnd is the first interval at whose end an earlier release has dropped the totals.
 	totalsEnd uint64
 	// listedPairs has the class and the currency of each row of the totals, once they have more rows than maxOwnTotalCount.
 	listedPairs map[[2]string]bool
@@ -133,7 +133,7 @@ func (t *indexTable) addStoredRow(row *kaldenv1.IndexRow, checkpoint evidence.Ch
 
 // visitTotals takes the rows newest first, so it knows totalsEnd before it adds a fact of that interval.
 func (t *indexTable) visitTotals(row *kaldenv1.IndexRow, interval uint64, weight int, visit func(fact, int)) {
-	if row.ExceedsLimit {
+	if row.ExceedsLimit && len(row.Totals) == 0 {
 		t.totalsEnd = min(t.totalsEnd, interval)
 	}
 	if interval >= t.totalsEnd {
