@@ -3,6 +3,7 @@
 package main
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -165,4 +166,24 @@ func TestImportDoesNotSkipAnEqualFirstRowWithAnotherID(t *testing.T) {
 	require.EqualValues(t, 1, runKaldenJSON(t, buildArgs("Europe/Berlin", "tx-1"+fee)...)["existing_transfer_count"])
 	runKalden(t, buildArgs("Europe/Berlin", "TX-2"+fee+salary, "--import-id=evening", "--allow-equal-rows")...)
 	require.Equal(t, "22", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+}
+
+func TestImportRefusesAnotherFormatWithOtherIDs(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(timeZone, dateOrder, date string, ids ...string) []string {
+		rows := "bank,EUR,true,,,,,\nshop,EUR,,,,,,\n"
+		for index, id := range ids {
+			rows += id + ",EUR,,bank,shop,100," + date + ",Invoice " + strconv.Itoa(index) + "\n"
+		}
+		return []string{"import", clusterFlag, "--time-zone", timeZone, "--date-order", dateOrder, writeTemporaryFile(t, importHeader+rows)}
+	}
+	runKalden(t, buildArgs("Europe/Berlin", "dmy", "03/01/2019", "1", "2", "3", "4")...)
+	for _, ids := range [][]string{{"101", "102", "103", "104"}, {"", "", "", ""}} {
+		requireKaldenFailure(t, "line 4: another file has imported this row", buildArgs("UTC", "dmy", "03/01/2019", ids...)...)
+	}
+	runKalden(t, buildArgs("Europe/Berlin", "dmy", "04/01/2019", "5", "6", "7", "8")...)
+	requireKaldenFailure(t, "line 4: another file has imported this row", buildArgs("Europe/Berlin", "mdy", "03/01/2019", "101", "102")...)
+	require.Equal(t, "800", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+	runKalden(t, append(buildArgs("Europe/Berlin", "mdy", "03/01/2019", "101"), "--import-id=march")...)
 }

@@ -115,6 +115,7 @@ func (i *importer) checkOtherFormats(ctx context.Context) error {
 		return nil
 	}
 	originalTimes := map[string]string{}
+	var earlierVariants []*kaldenv1.ImportedTransfer // checkHistory has refused the file if the ledger has a later one.
 	for offset := minZoneOffset; offset <= maxZoneOffset; offset += zoneOffsetStep {
 		for _, dateOrder := range [...]string{"dmy", "mdy"} {
 			format, other := Format{Location: time.FixedZone("", int(offset.Seconds())), DateOrder: dateOrder}, i.firstTransfer
@@ -122,16 +123,19 @@ func (i *importer) checkOtherFormats(ctx context.Context) error {
 				for _, importID := range other.listImportIDs() {
 					originalTimes[importID] = other.transfer.OriginalTime
 				}
+				if other.time.Before(i.firstTransfer.time) {
+					earlierVariants = append(earlierVariants, other.transfer)
+				}
 			}
 		}
 	}
 	for _, importID := range i.firstTransfer.listImportIDs() {
 		delete(originalTimes, importID)
 	}
-	calls, ctx := errgroup.WithContext(ctx)
+	calls, callCtx := errgroup.WithContext(ctx)
 	for importID, originalTime := range originalTimes {
 		calls.Go(func() error {
-			isCommitted, err := i.isIndexCommitted(ctx, importID, 0)
+			isCommitted, err := i.isIndexCommitted(callCtx, importID, 0)
 			if isCommitted {
 				i.addFault(newLineError(i.firstTransfer.line, "an earlier import starts with this transfer at original_time=%s, as another --time-zone or --date-order reads it; "+
 					"if this row is not a copy of it, set --import-id=%s", originalTime, i.report.ImportID))
@@ -139,5 +143,8 @@ func (i *importer) checkOtherFormats(ctx context.Context) error {
 			return err
 		})
 	}
-	return calls.Wait()
+	if err := calls.Wait(); err != nil || len(i.faults) > 0 {
+		return err
+	}
+	return i.checkShiftedCopy(ctx, earlierVariants)
 }
