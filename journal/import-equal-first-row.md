@@ -4,8 +4,8 @@
 
 **Cause.** The default identity of an import was the hash of its first transfer without the `id`, so the evening's file counted as the morning's with a row added.
 
-**Fix.** The identity covers the normalized `id`. The file is then another import, and is refused until flags say that its row is no copy. If only the identity without the `id` has begun, the file continues that, so imports of earlier releases resume.
-Files without IDs, and such older imports, still cannot be told from a continuation.
+**Fix.** The identity covers the normalized `id`. The file is then another import, and is refused until flags say that its row is no copy. If only the identity without the `id` has begun, [the file is refused too](import-after-earlier-release.md).
+Files without IDs still cannot be told from a continuation.
 
 **Cost.** Two more calls. A file whose first `id` was changed or removed is refused, unless it names its `--import-id`.
 

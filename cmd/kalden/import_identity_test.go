@@ -127,11 +127,12 @@ func TestImportJoinsRowsOnlyWithItsFlag(t *testing.T) {
 	const firstDay, secondDay = "1,EUR,,bank,shop,500,2019-03-01,\n1,EUR,,shop,bank,20,2019-03-01,\n2,EUR,,bank,shop,3,2019-03-01,\n", "1,EUR,,bank,shop,4000,2019-03-02,\n"
 	requireKaldenFailure(t, "written nothing:\nline 5: line 4 also has id=\"1\"", buildArgs(firstDay)...)
 	// Releases that always joined rows gave the file this identity, on which the resumption of their imports depends.
-	runKalden(t, buildArgs(firstDay, "--join-rows", "--import-id=dbc4a50019bd49635274782bf94774c5")...)
-	require.Equal(t, "dbc4a50019bd49635274782bf94774c5", runKaldenJSON(t, buildArgs(firstDay, "--join-rows")...)["import_id"])
+	const idFlag = "--import-id=dbc4a50019bd49635274782bf94774c5"
+	runKalden(t, buildArgs(firstDay, "--join-rows", idFlag)...)
+	requireKaldenFailure(t, "to continue that import, set "+idFlag, buildArgs(firstDay, "--join-rows")...)
 	requireKaldenFailure(t, "already has an entry at this time", buildArgs(firstDay+secondDay, "--allow-repeated-ids")...)
 	requireKaldenFailure(t, `line 7: line 4 also has id="1"`, buildArgs(firstDay+secondDay, "--join-rows")...)
-	require.EqualValues(t, 2, runKaldenJSON(t, buildArgs(firstDay+secondDay, "--join-rows", "--allow-repeated-ids")...)["existing_transfer_count"])
+	require.EqualValues(t, 2, runKaldenJSON(t, buildArgs(firstDay+secondDay, "--join-rows", "--allow-repeated-ids", idFlag)...)["existing_transfer_count"])
 	require.Equal(t, "4483", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 }
 
@@ -186,4 +187,22 @@ func TestImportRefusesAnotherFormatWithOtherIDs(t *testing.T) {
 	requireKaldenFailure(t, "line 4: another file has imported this row", buildArgs("Europe/Berlin", "mdy", "03/01/2019", "101", "102")...)
 	require.Equal(t, "800", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 	runKalden(t, append(buildArgs("Europe/Berlin", "mdy", "03/01/2019", "101"), "--import-id=march")...)
+}
+
+func TestImportWithAnIDContinuesOneWithoutOnlyByItsFlag(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(rows string, flags ...string) []string {
+		return append([]string{"import", clusterFlag, "--time-zone=UTC", writeTemporaryFile(t, importHeader+"bank,EUR,true,,,,,\nshop,EUR,,,,,,\n"+rows)}, flags...)
+	}
+	const fee, salary = ",EUR,,bank,shop,1,2019-03-01,Fee\n", "TX-3,EUR,,bank,shop,20,2019-03-01,\n"
+	// A row without an id has the identity that earlier releases gave it with any id.
+	idFlag := "--import-id=" + runKaldenJSON(t, buildArgs(fee)...)["import_id"].(string)
+	for _, rows := range []string{"TX-2" + fee, "TX-2" + fee + salary} {
+		requireKaldenFailure(t, "to continue that import, set "+idFlag, buildArgs(rows)...)
+	}
+	runKalden(t, buildArgs("TX-1"+fee+salary, idFlag)...)
+	require.Equal(t, "21", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+	runKalden(t, buildArgs("TX-2"+fee, "--import-id=evening", "--allow-equal-rows")...)
+	require.Equal(t, "22", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 }

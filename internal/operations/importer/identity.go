@@ -33,15 +33,17 @@ func (r *record) listImportIDs() []string {
 	return []string{fmt.Sprintf("%.16x", sha256.Sum256([]byte(contentID+normalizeText(r.id)))), contentID}
 }
 
-// selectIdentity continues an import that began without the id of the first transfer, unless the default identity has begun too.
+// selectIdentity keeps the default identity, and refuses the file if only an import without the id of the first transfer has begun.
+// The ledger cannot tell whether that import had this row, or an equal one with another id.
 func (i *importer) selectIdentity(ctx context.Context) error {
 	if i.ImportID != "" || i.report.TransferCount == 0 || !i.firstTransfer.hasUsableID() {
 		return nil
 	}
 	for _, importID := range i.firstTransfer.listImportIDs() {
 		isCommitted, err := i.isIndexCommitted(ctx, importID, 0)
-		if isCommitted {
-			i.report.ImportID = importID
+		if isCommitted && importID != i.report.ImportID {
+			i.addFault(newLineError(i.firstTransfer.line, "an import of an earlier release, or of a file without IDs, starts with an equal transfer, which may not be id=%.60q; "+
+				"to continue that import, set --import-id=%s; if this row is not a copy, set --import-id=%s and --allow-equal-rows", i.firstTransfer.id, importID, i.report.ImportID))
 		}
 		if isCommitted || err != nil {
 			return err
