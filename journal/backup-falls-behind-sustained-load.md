@@ -32,4 +32,15 @@ The runs of 30 s alternated, and each cell lists all of them.
 The closed loop of the original script, one run each, had 36,000 transfers/s with a lag of 20 s before, and 32,500 with at most 2.3 s afterwards. Its slowest transfer then took 0.13 s.
 
 So a backup that keeps up takes about a tenth of the capacity that transfers had, and raised their p99 by about two thirds in the two pairs without an overload. A catch-up tripled it.
+
+On an otherwise idle machine of 32 vCPUs, three nodes and four gateways ran `mixed` with 200,000 accounts for 25 s, three times alternately. No call failed, and every run verified.
+The lag was sampled each second, also while the accounts were opened and funded.
+
+| Transfers/s | Version | Largest lag, s | p50 of transfers, ms | p99, ms |
+|---|---|---|---|---|
+| 25,000 | b2df62df | 11.1, 20.4, 7.2 | 14.8, 11.2, 10.8 | 77, 22, 25 |
+| | Unpaced | 4.3, 3.0, 3.0 | 14.5, 11.4, 10.8 | 52, 31, 27 |
+| 70,000 | b2df62df | 20.4, 24.0, 21.4 | 12.9, 14.5, 13.4 | 49, 54, 32 |
+| | Unpaced | 4.6, 4.4, 4.6 | 18.1, 17.7, 19.0 | 57, 71, 49 |
+
 At saturation the lag still rises, and in an overload admission control makes the backup yield, so it falls behind until the overload ends.

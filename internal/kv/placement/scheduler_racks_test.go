@@ -136,3 +136,16 @@ func TestHistoryMayResumeBesideARetainedRack(t *testing.T) {
 	m.runFor(m.machine.settings.ReplaceRackAfter + time.Minute)
 	require.ElementsMatch(t, []protocol.StoreID{3, 6}, m.machine.leader.lostStores)
 }
+
+func TestNewLeaderBesideReplacedNodesKeepsTheVotersOfTheOracle(t *testing.T) {
+	m := newRackModel(t, "abcabc", 6)
+	for _, node := range m.nodes[:2] {
+		node.isDown = true
+		m.runFor(2 * m.machine.settings.ReplaceAfter)
+	}
+	for range 2 {
+		require.Len(t, m.machine.directory.findRange(keyspace.TableOracle.GetStartKey()).Replicas, 3)
+		m.reopenMachine()
+		m.runFor(time.Minute)
+	}
+}

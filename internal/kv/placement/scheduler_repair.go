@@ -135,8 +135,7 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 			voters = append(voters, store)
 		}
 	}
-	voterCount := s.getVoterCount(set)
-	voters = s.addCandidates(set, removeSurplusVoters(set, voters, voterCount), voterCount)
+	voters, voterCount := s.resizeVoters(set, voters, s.getVoterCount(set))
 	if len(vacating) > 0 && s.mustDropDeadVoters(set, voters) {
 		vacating = slices.DeleteFunc(vacating, func(store *storeState) bool { return !store.isLive })
 	}
@@ -152,6 +151,17 @@ func (s *scheduler) chooseVoters(set *copysetState) []*storeState {
 		return set.listVoters()
 	}
 	return voters
+}
+
+// resizeVoters reduces or extends kept, which are voters of set, to at most voterCount, and returns the count that it has aimed at.
+// A system range does not change to five voters while only four are available, because one rack can hold two of those.
+func (s *scheduler) resizeVoters(set *copysetState, kept []*storeState, voterCount int) ([]*storeState, int) {
+	voters := s.addCandidates(set, removeSurplusVoters(set, slices.Clone(kept), voterCount), voterCount)
+	currentCount := len(set.listVoters())
+	if voterCount == quorum.MaxSystemVoterCount && len(voters) < voterCount && (currentCount <= quorum.MinVoterCount || currentCount > voterCount) {
+		return s.resizeVoters(set, kept, quorum.MinVoterCount)
+	}
+	return voters, voterCount
 }
 
 // removeSurplusVoters reduces voters, which are those of set, to at most voterCount.

@@ -141,8 +141,8 @@ func (s *scheduler) planShrinks() (isRepairing bool) {
 // chooseFewerVoters returns the voters that a range of set has after its shrink, if possible from remaining.
 func (s *scheduler) chooseFewerVoters(set *copysetState, remaining []*storeState) []*storeState {
 	if set.class.isSystem() {
-		voterCount := s.remainingRackSizes.GetSystemVoterCount()
-		return s.addCandidates(set, removeSurplusVoters(set, slices.Clone(remaining), voterCount), voterCount)
+		voters, _ := s.resizeVoters(set, remaining, s.remainingRackSizes.GetSystemVoterCount())
+		return voters
 	}
 	if len(remaining) <= quorum.MinVoterCount {
 		return s.addCandidates(set, slices.Clone(remaining), quorum.MinVoterCount)
