@@ -127,8 +127,10 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A delayed call of the backup started a restored ledger ahead](delayed-backup-call-misdates-restore.md)
 - [A deleted S3 lock ended `backup run`](deleted-s3-lock-ends-writer.md)
 - [A rehearsal's cluster file detached the real backup](detach-through-another-cluster.md)
+- [A writer of an earlier release made an honest backup look edited](earlier-writer-invalidates-attestation.md)
 - [An edited manifest took over the restored cluster](edited-manifest.md)
 - [A writer's first manifest passed for an old copy](first-manifest-has-the-writers-time.md)
+- [A forged base of a partial backup let a cancelled key pay](forged-base-backup.md)
 - [A forged wall time added a day to the lead of a ledger](forged-wall-time-adds-to-lead.md)
 - [A fork of an idle ledger started in the future](fork-of-idle-ledger-starts-ahead.md)
 - [A hung read outside a round stops sealing, audits and repairs](hung-background-read.md)
@@ -143,11 +145,13 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A partial backup never started on S3](partial-backup-never-starts-on-s3.md)
 - [A past balance of 0 needed the history](past-balance-of-unused-account.md)
 - [A receipt was released over an unsynced manifest](receipt-before-manifest-sync.md)
+- [Removed identities brought a revoked `admin` back](removed-identities.md)
 - [A backup that was renamed in a round lacked a receipt](renamed-backup-lacks-receipt.md)
 - [A restore accepted a start time nine minutes ahead](restore-accepts-future-start.md)
 - [A parallel restore took a damaged output for an empty one](restore-accepts-truncated-stream.md)
 - [A restore fenced a running cluster](restore-beside-live-writer.md)
 - [A restore took an unreachable cluster for a stopped one](restore-beside-unreachable-cluster.md)
+- [A rehearsal's checkpoint let a backup do without its attestation](restore-checkpoint-removes-attestation.md)
 - [A parallel restore ended although a node had lost its store](restore-ends-without-lost-disk.md)
 - [A restore issued a revoked `admin` credential again](restore-issues-revoked-admin.md)
 - [A new cluster kept the seeds of another cluster's topology](restore-keeps-old-seeds.md)
@@ -170,6 +174,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A changed manifest started a restored ledger three years ahead](unattested-release-limit.md)
 - [An unreadable manifest on S3 stopped the receipts](unreadable-s3-manifest-stops-receipts.md)
 - [An unsealed revocation made the snapshots invalid](unsealed-revocation-refuses-snapshot-restore.md)
+- [A verified snapshot hid a changed entry of the catalog](verified-snapshot-with-changed-entry.md)
 - [A writer on a missing mount said only "backup is current"](writer-silent-beside-attached-backup.md)
 - [A manifest with the timestamp 0 needed no attestation](zeroed-manifest-skips-attestation.md)
 
@@ -373,6 +378,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The hot set: 600 nodes as fast as nine](hot-set.md)
 - [A long split key broke the audit for good](long-split-key.md)
 - [After a long outage of one rack, another rack acknowledged transfers alone](one-rack-gets-majority.md)
+- [The oracle grew to four voters, and one rack's loss then stopped all transfers](oracle-grows-to-four-voters.md)
 - [Placement: schedule copysets, not ranges](placement.md)
 - [One definition of quorums and voter counts](quorum-package.md)
 - [Six voters in placement, final ranges, and history that resumes](six-voter-placement.md)
@@ -396,6 +402,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [`accept-data-loss` rejected the address of an awaited node](accept-data-loss-rejects-address.md)
 - [`accept-data-loss` let ranges serve without their lost entries](accepted-data-loss.md)
 - [Gateways kept state that a recovery of the journal had set back](caches-outlive-journal-recovery.md)
+- [A cold range with a majority and a gap needs a restore](cold-range-gap-needs-a-restore.md)
 - [A recovery of the archive renumbered the entries of an account](cold-recovery-renumbers-split-history.md)
 - [A restarted gateway served the history of excluded stores](gateway-forgot-excluded-stores.md)
 - [An orderly restart of a gateway erased the only copy of records](gateway-restart-erased-records.md)
