@@ -57,3 +57,20 @@ func TestImagesLoseNoEntryBesideVotersThatCannotJoin(t *testing.T) {
 		c.requireOneHistory(keys)
 	}
 }
+
+// The first answers of E for the new range do not count, and F stays pending in those rounds.
+func TestVoterThatMissedSplitCountsBesideVoterThatCannotJoin(t *testing.T) {
+	c := startSixVoterTest(t)
+	keys := c.splitWithout("E")
+	c.crashNodes(c.nodes...)
+	c.rebootWithHungAnchor('F')
+	startTime := c.world.Now()
+	c.rebootNodes(c.listNodes("ABCDE")...)
+	c.world.RunFor(8 * time.Second)
+	keys = append(keys, c.writeKeysWithPrefix("f", 1)...)
+	c.requireKeys(keys)
+	require.Less(t, c.world.Now()-startTime, 15*time.Second)
+	require.True(t, c.getNode('F').store.IsPassive(1))
+	c.world.RunFor(anchorHangDuration)
+	c.requireOneHistory(keys)
+}

@@ -16,10 +16,15 @@ const (
 // stallTickCount is the age from which a round is stalled. A voter can be up and still not answer, as one whose store cannot join does.
 const stallTickCount = 3 * AnswerTickCount
 
+// maxTimeoutDoublingCount bounds the timeout of a round at 8 times stallTickCount.
+const maxTimeoutDoublingCount = 3
+
 type round struct {
 	// id is zero until the first query.
 	id        uint64
 	startTick int
+	// timeoutCount is the number of consecutive rounds before this one that have timed out.
+	timeoutCount int
 	// rules applied at that time. A round without any only finds newer descriptors and conflicts.
 	rules    []rule
 	answered []protocol.ReplicaID
@@ -35,6 +40,13 @@ func (r *round) hasAnswer(replicaID protocol.ReplicaID) bool {
 
 func (r *round) isStalled(view *View) bool {
 	return r.id != 0 && view.Tick-r.startTick >= stallTickCount
+}
+
+// hasTimedOut reports whether a stalled partial round has an uncounted answer. Its sender may have received a snapshot
+// since, and only a new round asks it again. The timeout doubles, so that the answer of a slow voter can still arrive.
+func (r *round) hasTimedOut(view *View) bool {
+	return r.partial.minTerm != 0 && len(r.partial.counted) < len(r.answered) &&
+		view.Tick-r.startTick >= stallTickCount<<min(r.timeoutCount, maxTimeoutDoublingCount)
 }
 
 func (m *Machine) discardRound() { m.round, m.queryTick, m.queryTickCount = round{}, 0, 0 }
@@ -53,11 +65,15 @@ func (m *Machine) startRound(view *View) Effects {
 	return m.sendQueries(view)
 }
 
-// sendQueries asks the members that are up and have not answered. If there are none, it starts a round.
+// sendQueries asks the members that are up and have not answered. If there are none, or the round has timed out, it starts a round.
 func (m *Machine) sendQueries(view *View) Effects {
 	isPending := func(replicaID protocol.ReplicaID) bool { return !m.round.hasAnswer(replicaID) }
-	if m.round.id == 0 || !slices.ContainsFunc(view.LiveMembers, isPending) || m.queryTickCount == maxQueryTickCount && len(m.round.rules) == 0 {
-		m.round = round{id: m.random.Uint64() | 1, startTick: view.Tick, rules: selectRules(m.getMembers(view))}
+	timeoutCount := 0
+	if m.round.hasTimedOut(view) {
+		timeoutCount = m.round.timeoutCount + 1
+	}
+	if m.round.id == 0 || timeoutCount > 0 || !slices.ContainsFunc(view.LiveMembers, isPending) || m.queryTickCount == maxQueryTickCount && len(m.round.rules) == 0 {
+		m.round = round{id: m.random.Uint64() | 1, startTick: view.Tick, timeoutCount: timeoutCount, rules: selectRules(m.getMembers(view))}
 		if slices.Contains(m.round.rules, rule(partialRule{})) {
 			m.round.partial.minTerm = max(m.skip.requestedTerm, 1)
 		}
