@@ -16,6 +16,6 @@ A node of the previous release describes none, so during an upgrade that refusal
 
 **Rejected.** Refusing every such recovery early is simpler, but forces a restore for the weeks in which the history is attached. Letting `restore-history` write to incomplete ranges needs the old backup, which may be deleted by then.
 
-**Remains.** Deciding an unanswered commit of an import, or one whose entries the archive has lost, reads older rows, and is refused late if they are missing.
+**Remains.** Deciding an unanswered commit of [some imports](recovery-after-import-needs-history.md), or one whose entries the archive has lost, reads older rows, and is refused late if they are missing.
 
 **Tests.** `TestRestoredClusterRecoversWithoutItsHistory`, `TestRestoredClusterRecoversFromSurvivorThatMissedTheHistory`, `TestRestoredClusterChecksAccountsWithoutTheirHistory`, `TestRestoredClusterRegainsArchivedPeriods`, `TestGapInArchiveWithoutHistoryIsRefusedBeforeAnyExclusion`.

@@ -90,3 +90,7 @@ type LosslessForce struct {
 	KeptTerm   uint64    `json:"kept_term"`
 	LostStores []StoreID `json:"lost_stores"`
 }
+
+// ForcedCounterGap is what a force that can lose entries adds to the counters of a descriptor.
+// It exceeds the splits and membership changes that only the lost replicas can know.
+const ForcedCounterGap = 1 << 10

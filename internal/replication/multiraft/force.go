@@ -22,8 +22,8 @@ import (
 const (
 	// forcedTermGap exceeds the terms that the lost replicas can have reached, and records a termGap.
 	forcedTermGap = 1 << 10 * rejoin.TermsPerEra
-	// forcedCounterGap exceeds the splits and membership changes that only the lost replicas can know.
-	forcedCounterGap = 1 << 10
+	// forcedCounterGap applies to Generation, Epoch and NextReplicaID.
+	forcedCounterGap = protocol.ForcedCounterGap
 	// trimmedRangeMask derives the ID of the dropped side of a range.
 	trimmedRangeMask = 1<<62 | 1<<61
 )

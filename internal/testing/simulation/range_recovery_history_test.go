@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -8,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/archive"
+	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
 // restoredLossTest loses two disks of a cluster that was restored from a snapshot of original.
@@ -100,6 +103,56 @@ func TestRestoredClusterChecksAccountsWithoutTheirHistory(t *testing.T) {
 	c.loss.command.GatewayURLs = c.loss.command.LostNames
 	require.NotEmpty(t, c.requireRecovery())
 	require.EqualValues(t, 111, c.loss.readPayee().Balance)
+}
+
+func (c *restoredLossTest) importTransfers(importID string, count int) {
+	request := &kaldenv1.ImportTransfersRequest{ImportId: importID}
+	for _, accountID := range []string{importID + "-payer", importID + "-payee"} {
+		callGateway[*kaldenv1.Account](c.t, c.run, &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR", AllowNegative: true})
+	}
+	for index := range count {
+		request.Transfers = append(request.Transfers, &kaldenv1.ImportedTransfer{
+			Postings:     []*kaldenv1.Posting{{DebitAccountId: importID + "-payer", CreditAccountId: importID + "-payee", Amount: 10, Currency: "EUR"}},
+			OriginalTime: fmt.Sprintf("2020-01-%02dT00:00:00Z", index+1),
+		})
+	}
+	require.EqualValues(c.t, count, callGateway[*kaldenv1.ImportTransfersResponse](c.t, c.run, request).CommittedCount)
+}
+
+// No checkpoint has the last import, nor the second half of the first.
+func TestRestoredClusterRecoversImportsWithoutItsHistory(t *testing.T) {
+	c := startRestoredLossTest(t, 3, archive.Settings{})
+	c.importTransfers("continued", 2)
+	c.World.RunFor(3 * time.Second)
+	c.loss.openBackup(c.newLocation(maps.Clone(c.backup.primary.files)))
+	c.importTransfers("continued", 4)
+	c.importTransfers("new", 2)
+	c.loss.loseDisks()
+	c.requireRecovery()
+	for accountID, expected := range map[string]int64{"continued-payee": 40, "new-payee": 20} {
+		require.Equal(t, expected, callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: accountID}).Balance)
+	}
+}
+
+// The digest of a single transfer can look like that of an import at a later offset, whose predecessor would be in the history.
+func TestRestoredClusterRecoversSingleImportedTransferWithoutItsHistory(t *testing.T) {
+	c := startRestoredLossTest(t, 3, archive.Settings{})
+	request := &kaldenv1.TransferRequest{
+		Force: true, OriginalTime: "2020-01-01T00:00:00Z", Postings: []*kaldenv1.Posting{{DebitAccountId: "employer", CreditAccountId: "employee", Amount: 10, Currency: "EUR"}},
+	}
+	for offset := 0; offset == 0 || offset >= decision.ChainSegmentSize; {
+		request.RequestKey = c.drawKey()
+		_, offset = decision.CutChainDigest(evidence.ComputeRequestDigest(callers[0], request.RequestKey))
+	}
+	for _, accountID := range []string{"employer", "employee"} {
+		callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR"})
+	}
+	c.World.RunFor(3 * time.Second)
+	c.loss.openBackup(c.newLocation(maps.Clone(c.backup.primary.files)))
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, callGateway[*kaldenv1.TransferResult](t, c.run, request).Outcome)
+	c.loss.loseDisks()
+	c.requireRecovery()
+	require.EqualValues(t, 10, callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: "employee"}).Balance)
 }
 
 func TestRestoredClusterRegainsArchivedPeriods(t *testing.T) {

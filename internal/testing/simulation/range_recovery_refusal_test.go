@@ -82,6 +82,33 @@ func TestRecoveryWithoutAGatewayNeedsErasedDisks(t *testing.T) {
 	require.Len(t, c.survivor.GetStore().ListAbandonedStores(), 2)
 }
 
+func TestGatewayThatFailsAfterThePlanRequiresErasedDisks(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	c.killVictims()
+	c.World.RunFor(time.Second)
+	c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) bool {
+		if process := c.Gateways[1].Process; step == kaldenv1.RecoverRangesRequest_START && process.IsAlive() {
+			process.Kill(true)
+		}
+		return false
+	}
+	for _, lostNames := range [][]string{nil, {"https://" + c.Gateways[1].name}} {
+		c.command.LostNames = lostNames
+		_, err := c.runCommand()
+		require.ErrorContains(t, err, "erase the disks of the lost nodes and add --disks-erased")
+	}
+	c.command.AreDisksErased = true
+	report, err := c.runCommand()
+	require.ErrorContains(t, err, "--accept-loss "+report.GetLossId())
+
+	// One lost store is a minority.
+	c.command.AreDisksErased = false
+	c.replaceDisk(c.victims[0])
+	c.World.RunFor(time.Second)
+	report, err = c.runCommand()
+	require.ErrorContains(t, err, "--accept-loss "+report.GetLossId())
+}
+
 // After a reboot, the replicas report their waits only once they have asked the other voters.
 func TestPlanDeniesNoWaitThatIsStillToBeReported(t *testing.T) {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)

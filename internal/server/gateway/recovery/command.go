@@ -206,7 +206,7 @@ func (c *Command) supplyBackup(minTimestamp uint64) error {
 func (c *Command) replayOutcomes() (*kaldenv1.RecoverRangesResponse, error) {
 	for report := (&kaldenv1.RecoverRangesResponse{}); ; {
 		page, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{
-			Step: kaldenv1.RecoverRangesRequest_REPLAY, WithoutBackup: c.IsWithoutBackup, AcceptedLossId: c.AcceptedLossID, ListOffset: report.NextListOffset,
+			Step: kaldenv1.RecoverRangesRequest_REPLAY, LostNodes: c.LostNames, WithoutBackup: c.IsWithoutBackup, AcceptedLossId: c.AcceptedLossID, ListOffset: report.NextListOffset,
 		})
 		if err != nil {
 			return nil, err

@@ -122,6 +122,25 @@ func (c *rangeClient) isRestoredAccount(accountID string, historyBound uint64) (
 	return isRestored, err
 }
 
+// readSegmentCommits is readConfirmedCommits from the first record on. If the history is not attached, it returns the commits
+// after scope.historyBound, provided that they include offset 0, which commits first, or that isSufficient accepts them. isSufficient may be nil.
+func (c *rangeClient) readSegmentCommits(
+	prefix decision.ChainPrefix, scope *replayScope, lacksEvidenceRow func(startTimestamp uint64) bool, isSufficient func(commits map[int]uint64) bool,
+) (map[int]uint64, error) {
+	if scope.historyBound != 0 {
+		commits, err := c.readConfirmedCommits(prefix, scope.historyBound+1, scope.bound, lacksEvidenceRow)
+		if err != nil || commits[0] != 0 {
+			return commits, err
+		}
+		allCommits, err := c.readConfirmedCommits(prefix, 0, scope.bound, lacksEvidenceRow)
+		if errors.Is(err, errNeedsHistory) && isSufficient != nil && isSufficient(commits) {
+			return commits, nil
+		}
+		return allCommits, err
+	}
+	return c.readConfirmedCommits(prefix, 0, scope.bound, lacksEvidenceRow)
+}
+
 // readAccountsUnlessMissing returns no accounts if the version of one at timestamp is in history that is not attached.
 func (c *rangeClient) readAccountsUnlessMissing(accountIDs []string, timestamp uint64) ([]txn.Account, error) {
 	return awaitCall(c, func(deadline time.Duration, done func([]txn.Account, error)) {

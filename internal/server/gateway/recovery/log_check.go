@@ -208,16 +208,25 @@ func (c *logCheck) checkDependencies() error {
 		}
 	}
 	for _, prefix := range slices.SortedFunc(maps.Keys(c.chainOffsets), func(first, second decision.ChainPrefix) int { return bytes.Compare(first[:], second[:]) }) {
-		commits, err := c.readConfirmedCommits(prefix, c.scope.bound, c.lacksEvidenceRow)
+		first, last := c.chainOffsets[prefix][0], c.chainOffsets[prefix][1]
+		if first == 0 {
+			continue
+		}
+		commits, err := c.readSegmentCommits(prefix, &c.scope, c.lacksEvidenceRow, func(commits map[int]uint64) bool { return !lacksPredecessor(commits, first, last) })
 		if err != nil {
 			return err
 		}
-		first, last := c.chainOffsets[prefix][0], c.chainOffsets[prefix][1]
-		if delete(commits, first); first > 0 && commits[first-1] == 0 && (last > first || len(commits) > 0) {
+		if lacksPredecessor(commits, first, last) {
 			c.addViolation("the import whose request digests start with %x has the transfer at offset=%d, but no source has its predecessor", prefix, first)
 		}
 	}
 	return nil
+}
+
+// lacksPredecessor reports whether commits lacks the offset before first. A sole record of its prefix may be a single transfer, which has none.
+func lacksPredecessor(commits map[int]uint64, first, last int) bool {
+	_, hasFirst := commits[first]
+	return commits[first-1] == 0 && (last > first || len(commits) > 1 || len(commits) == 1 && !hasFirst)
 }
 
 // findUnrecordedTraces adds to missing each commit that has left a row in an account range or in the archive, and has no record.

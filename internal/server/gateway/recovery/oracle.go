@@ -2,8 +2,10 @@ package recovery
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -29,10 +31,7 @@ func (f *survivorForcer) checkSilentGateways(p *planner) error {
 	if index < 0 || !isLossyCommand(p.commands[index]) {
 		return nil
 	}
-	ownName := describeGateway(f.client.gateway).Name
-	silent := slices.DeleteFunc(f.sources.listSilentGateways(f.surveyor.gateways, nil), func(name string) bool {
-		return name == ownName && !slices.Contains(f.sources.SilentGateways, name)
-	})
+	silent := f.listOtherSilentGateways(f.sources)
 	if unnamed := slices.DeleteFunc(slices.Clone(silent), func(name string) bool { return slices.Contains(f.lostNames, name) }); len(unnamed) > 0 {
 		return fmt.Errorf("%w: the oracle is lost, and the gateways %q have not answered `kalden range recover`; make them reachable, or end their processes and name them as lost too",
 			ErrRefused, unnamed)
@@ -52,6 +51,56 @@ func (f *survivorForcer) checkSilentGateways(p *planner) error {
 	}
 	return fmt.Errorf("%w: the nodes %q hold the oracle's majority, and if they start again they can serve their old history to the gateways %q, which miss this recovery; "+
 		"start those gateways, or erase the disks of those nodes and add --%s", ErrRefused, names, silent, ErasureFlag)
+}
+
+// listOtherSilentGateways omits the gateway that runs the step, unless the command has found it silent.
+func (r *recoveryRequest) listOtherSilentGateways(known sources) []string {
+	ownName := describeGateway(r.client.gateway).Name
+	return slices.DeleteFunc(known.listSilentGateways(r.surveyor.gateways, nil), func(name string) bool {
+		return name == ownName && !slices.Contains(known.SilentGateways, name)
+	})
+}
+
+// checkUninformedGateways is checkSilentGateways after the force, for the gateways that have supplied no outcomes, and so have not saved the exclusions.
+// The lost voters of the oracle are no longer known, so any two nodes that may return with an excluded store count as their majority.
+func (r *recoveryRequest) checkUninformedGateways(lostNames []string) error {
+	const minMajorityCount = 2
+	if r.sources.AreDisksErased || len(r.sources.SilentGateways) == 0 {
+		return nil
+	}
+	descriptor, err := r.client.describeRange(keyspace.TableOracle.GetStartKey())
+	if err != nil || descriptor.Epoch < protocol.ForcedCounterGap {
+		return err
+	}
+	informed := sources{SilentGateways: r.sources.SilentGateways}
+	if err := r.client.addSuppliedGateways(&informed); err != nil {
+		return err
+	}
+	informed.Gateways = append(informed.Gateways, r.sources.Gateways...)
+	silent := r.listOtherSilentGateways(informed)
+	names := r.surveyor.listAbsentNodes(lostNames)
+	if len(silent) == 0 || len(names) < minMajorityCount {
+		return nil
+	}
+	return fmt.Errorf("%w: the nodes %q may have held the oracle's majority, and if they start again they can serve their old history to the gateways %q, which have missed this recovery; "+
+		"start those gateways, or erase the disks of the lost nodes and add --%s", ErrRefused, names, silent, ErasureFlag)
+}
+
+// listAbsentNodes returns the registered nodes, and those of lostNames, that do not answer or answer with an excluded store.
+func (s *nodeSurveyor) listAbsentNodes(lostNames []string) []string {
+	survey := s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}})
+	names := slices.Collect(maps.Values(survey.names))
+	for _, name := range lostNames {
+		if _, isGateway := s.gateways.urls[name]; !isGateway && !strings.Contains(name, "://") {
+			names = append(names, survey.getName(name))
+		}
+	}
+	for address, store := range survey.stores {
+		if store != 0 && !slices.Contains(survey.abandoned, store) {
+			names = slices.DeleteFunc(names, func(name string) bool { return name == survey.getName(address) })
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // buildOracleRecovery returns the write that raises the limit above the timestamps of all sources, and adds the changes of

@@ -30,7 +30,7 @@ func (r *outcomeReconciler) answerQuery(query *decision.Query) (err error) {
 		}
 	}
 	for _, prefix := range query.ChainPrefixes {
-		if r.facts.ChainCommits[prefix], err = r.client.readConfirmedCommits(prefix, r.scope.bound, r.facts.HasAttempt); err != nil {
+		if r.facts.ChainCommits[prefix], err = r.client.readSegmentCommits(prefix, &r.scope, r.facts.HasAttempt, nil); err != nil {
 			return err
 		}
 	}

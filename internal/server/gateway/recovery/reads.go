@@ -81,10 +81,10 @@ func (c *rangeClient) readArchivedRequest(digest mvcc.Digest) (mvcc.Request, err
 	})
 }
 
-// readConfirmedCommits returns, by offset, the commit timestamps of a segment that the evidence table has.
-func (c *rangeClient) readConfirmedCommits(prefix decision.ChainPrefix, bound uint64, lacksEvidenceRow func(startTimestamp uint64) bool) (map[int]uint64, error) {
+// readConfirmedCommits returns, by offset, the commit timestamps in [minTimestamp, bound] of a segment that the evidence table has.
+func (c *rangeClient) readConfirmedCommits(prefix decision.ChainPrefix, minTimestamp, bound uint64, lacksEvidenceRow func(startTimestamp uint64) bool) (map[int]uint64, error) {
 	commits, startKey := map[int]uint64{}, append(keyspace.TableRequest.GetStartKey(), prefix[:]...)
-	scan := txn.Scan{StartKey: startKey, EndKey: binary.BigEndian.AppendUint16(slices.Clone(startKey), decision.ChainSegmentSize), Timestamp: bound}
+	scan := txn.Scan{StartKey: startKey, EndKey: binary.BigEndian.AppendUint16(slices.Clone(startKey), decision.ChainSegmentSize), MinTimestamp: minTimestamp, Timestamp: bound}
 	return commits, scanPages(c, c.transactions.ScanStoredRequests, scan, func(rows []txn.UncommittedRequest) error {
 		for _, row := range rows {
 			if _, offset := decision.CutChainDigest(row.Digest); row.State == mvcc.RequestCommitted && !lacksEvidenceRow(row.StartTimestamp) {

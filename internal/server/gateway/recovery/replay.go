@@ -23,7 +23,11 @@ type outcomeReconciler struct {
 }
 
 func (r *recoveryRequest) replayOutcomes(request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
-	if err := r.loadRanges(protocol.StageMeasured); err != nil || len(r.client.ranges) == 0 {
+	err := r.loadRanges(protocol.StageMeasured)
+	if err == nil {
+		err = r.checkUninformedGateways(request.LostNodes)
+	}
+	if err != nil || len(r.client.ranges) == 0 {
 		return &kaldenv1.RecoverRangesResponse{IsCompleted: err == nil}, err
 	}
 	collector := &factCollector{rangeClient: r.client, sources: r.sources, registry: r.surveyor.gateways, isWithoutBackup: request.WithoutBackup}

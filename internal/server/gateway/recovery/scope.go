@@ -120,11 +120,13 @@ func requireHistory(cold *mvcc.Survey) error {
 	return nil
 }
 
+var errNeedsHistory = fmt.Errorf("%w: the recovery needs the history", ErrRefused)
+
 // refuseMissingHistory returns any other error unchanged.
 func refuseMissingHistory(err error) error {
 	if missing, isMissing := errors.AsType[txn.MissingHistoryError](err); isMissing {
-		return fmt.Errorf("%w: the recovery needs the history up to timestamp=%d, which is not attached; run `kalden restore-history` or, if that needs a lost range, restore a backup",
-			ErrRefused, missing.Bound)
+		return fmt.Errorf("%w up to timestamp=%d, which is not attached; run `kalden restore-history` or, if that needs a lost range, restore a backup",
+			errNeedsHistory, missing.Bound)
 	}
 	return err
 }
