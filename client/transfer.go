@@ -173,9 +173,13 @@ func (p transferProtocol) buildMessage(calls []*transferCall, firstID uint64, no
 		item := &items[index]
 		item.ItemId, item.TimeoutMs = firstID+uint64(index), c.getTimeoutMilliseconds(now)
 		item.SetOperation(c.request)
-		if reversal := item.ReverseTransfer; reversal.GetAllRemaining() && len(reversal.Amounts) == 0 && !heartbeat.(*kaldenv1.StreamTransfersResponse).AcceptsAllRemaining {
+		if reversal := item.ReverseTransfer; reversal != nil && len(reversal.Amounts) == 0 && !heartbeat.(*kaldenv1.StreamTransfersResponse).AcceptsAllRemaining {
 			item.ReverseTransfer = proto.CloneOf(reversal)
 			item.ReverseTransfer.AllRemaining = false
+			if !reversal.AllRemaining {
+				// This gateway would reverse all that remains for amounts=[], whereas amounts=[0] is invalid.
+				item.ReverseTransfer.Amounts = []int64{0}
+			}
 		}
 		message.Items[index] = item
 	}

@@ -52,6 +52,7 @@ type mockGateway struct {
 	// allRemainingCount counts the items with all_remaining.
 	allRemainingCount   atomic.Int64
 	acceptsAllRemaining bool
+	lastReversal        atomic.Pointer[kaldenv1.ReverseTransferRequest]
 	uploadDelay         time.Duration
 }
 
@@ -84,6 +85,7 @@ func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 			if item.ReverseTransfer.GetAllRemaining() {
 				g.allRemainingCount.Add(1)
 			}
+			g.lastReversal.Store(item.ReverseTransfer)
 			switch reaction := g.reactions[min(int(g.itemCount.Add(1)), len(g.reactions))-1].(type) {
 			case error:
 				return reaction

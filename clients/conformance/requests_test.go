@@ -165,3 +165,20 @@ func TestAllRemainingIsOmittedOnlyForAGatewayThatImpliesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyAmountsAreNoWholeReversalAtAnOlderGateway(t *testing.T) {
+	// A newer gateway needs the unchanged request to replay its key.
+	for acceptsAllRemaining, expectedAmounts := range map[bool][]int64{false: {0}, true: nil} {
+		runForEachClient(t, func(t *testing.T, open openFunc) {
+			gateway := &mockGateway{reactions: []any{committed}, acceptsAllRemaining: acceptsAllRemaining}
+			ledger := kaldenv1.NewLedgerClient(open(startMockGateways(t, gateway)))
+			readSentAmounts := func(request *kaldenv1.ReverseTransferRequest) []int64 {
+				expectOutcome(t, kaldenv1.Outcome_COMMITTED)(ledger.ReverseTransfer(t.Context(), request))
+				return gateway.lastReversal.Load().Amounts
+			}
+			require.Equal(t, expectedAmounts, readSentAmounts(&kaldenv1.ReverseTransferRequest{Amounts: []int64{}}))
+			require.Empty(t, readSentAmounts(&kaldenv1.ReverseTransferRequest{AllRemaining: true}))
+			require.Equal(t, []int64{5}, readSentAmounts(&kaldenv1.ReverseTransferRequest{Amounts: []int64{5}}))
+		})
+	}
+}

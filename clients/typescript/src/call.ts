@@ -9,7 +9,7 @@ export type Attempt = { response: unknown } | Failure;
 export interface Request {
   /** The encoded item without its ID and timeout, or the encoded request of a unary call. */
   body: Uint8Array;
-  /** The body of a whole reversal for a gateway without acceptsAllRemaining. */
+  /** The body of a reversal without amounts for a gateway without acceptsAllRemaining. */
   bodyWithoutAllRemaining?: Uint8Array;
   unaryMethod?: { path: string; decode: (bytes: Buffer) => unknown };
 }

@@ -35,11 +35,15 @@ export function encodeItem(codec: Codec, item: { reverseTransfer?: Partial<Rever
   }
   const { reverseTransfer: encoded } = codec.decode(body) as typeof item;
   const isAbsent = (name: keyof ReverseTransferRequest): boolean => !(name in given) && given[name] === undefined;
-  if (encoded?.amounts?.length || !(encoded?.allRemaining || (isAbsent("amounts") && isAbsent("allRemaining")))) {
+  if (encoded?.amounts?.length) {
     return { body };
   }
-  const encodeReversal = (allRemaining: boolean): Uint8Array => codec.encode(codec.fromPartial({ reverseTransfer: { ...encoded, allRemaining } })).finish();
-  return { body: encodeReversal(true), bodyWithoutAllRemaining: encodeReversal(false) };
+  const encodeReversal = (fields: Partial<ReverseTransferRequest>): Uint8Array => codec.encode(codec.fromPartial({ reverseTransfer: { ...encoded, ...fields } })).finish();
+  if (encoded?.allRemaining || (isAbsent("amounts") && isAbsent("allRemaining"))) {
+    return { body: encodeReversal({ allRemaining: true }), bodyWithoutAllRemaining: encodeReversal({ allRemaining: false }) };
+  }
+  // An older gateway would reverse all that remains for amounts=[], whereas amounts=[0] is invalid.
+  return { body, bodyWithoutAllRemaining: encodeReversal({ amounts: [0n] }) };
 }
 
 /** The errors of the codecs name no field, so after one, each child of value is encoded alone. */

@@ -42,7 +42,8 @@ record TransferProtocol(boolean isBulk) implements Protocol<StreamTransfersReque
     for (Item item : items) {
       Message request = item.request();
       if (request instanceof ReverseTransferRequest reversal && reversal.getAmountsCount() == 0 && !response.getAcceptsAllRemaining()) {
-        request = reversal.toBuilder().clearAllRemaining().build();
+        // This gateway reverses all that remains for amounts=[], whereas amounts=[0] is invalid.
+        request = (reversal.getAllRemaining() ? reversal.toBuilder().clearAllRemaining() : reversal.toBuilder().addAmounts(0)).build();
       }
       message.addItems(TransferItem.newBuilder().setItemId(item.id()).setTimeoutMs(item.timeoutMs())
           .setField(FIELDS.get(request.getDescriptorForType()), request));
