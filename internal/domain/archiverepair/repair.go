@@ -48,6 +48,8 @@ type Options struct {
 	ListProcesses             func(placement.Client) (placement.ProcessList, error)
 	// TrustsKeyIndex accepts the keys that a key index lacks, before the repair has checked the indexes.
 	TrustsKeyIndex bool
+	// ForcesRepair begins a repair although no present data directory has run b2df62df. An erased one may have passed its loss on.
+	ForcesRepair bool
 }
 
 type stage string
@@ -161,7 +163,7 @@ func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
 			return true, err
 		}
 		// A repair that has begun has seen a node of b2df62df, which may have been removed since.
-		r.isUnaffected = processes.InitialVersion >= versions.Extensions || current.Stage == "" && isDirectUpgrade(processes)
+		r.isUnaffected = processes.InitialVersion >= versions.Extensions || current.Stage == "" && !r.ForcesRepair && isDirectUpgrade(processes)
 		upgradedCount, clippingCount := countNodes(processes, placement.ClipsMasksAttribute)
 		canLoseRows = clippingCount < upgradedCount
 	}

@@ -55,6 +55,7 @@ type fixture struct {
 	processes placement.ProcessList
 	// isEvidenceHeld suspends the repair before its first lookup.
 	isEvidenceHeld bool
+	forcesRepair   bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -148,6 +149,7 @@ func (s heldSender) Send(kind protocol.Kind, deadline time.Duration, operation p
 func (f *fixture) startRepair(gateway *testcluster.Gateway, trustsKeyIndex bool) {
 	archiverepair.Start(archiverepair.Options{
 		Loop: gateway.Process, Logger: slog.New(slog.DiscardHandler), Router: gateway.Router, Transactions: gateway.Transactions, TrustsKeyIndex: trustsKeyIndex,
+		ForcesRepair:  f.forcesRepair,
 		RandomReads:   txn.NewClient(txn.Options{Loop: gateway.Process, Sender: heldSender{gateway.Router, f}, Oracle: gateway.Oracle}),
 		ListProcesses: func(placement.Client) (placement.ProcessList, error) { return f.processes, nil },
 	})
@@ -266,6 +268,15 @@ func TestAnotherGatewayContinuesTheRepair(t *testing.T) {
 	f.startRepair(f.gateway, false)
 	f.World.RunFor(archiverepair.TakeoverDelay + 5*time.Second)
 	require.True(t, f.readStatus().IsComplete)
+	f.requireReplays()
+}
+
+func TestForcedRepairRestoresTheRowsThatAnErasedNodeHasDeleted(t *testing.T) {
+	f := newFixture(t)
+	f.forcesRepair, f.processes = true, newProcessList(newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute, placement.DirectUpgradeAttribute))
+	f.startRepair(f.gateway, false)
+	f.World.RunFor(5 * time.Second)
+	require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true, RequiresIndexRebuild: true}, f.readStatus())
 	f.requireReplays()
 }
 

@@ -84,7 +84,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	outcomes.loadOutcomes(logic.Transactions)
 	archiverepair.Start(archiverepair.Options{
 		Loop: loop, Logger: slog.Default(), Timing: logic.Timing, Router: logic.Router, Transactions: logic.Transactions, RandomReads: logic.RandomReads,
-		ListProcesses: placement.Client.ListProcesses, TrustsKeyIndex: settings.TrustKeyIndex,
+		ListProcesses: placement.Client.ListProcesses, TrustsKeyIndex: settings.TrustKeyIndex, ForcesRepair: settings.ForceArchiveRepair,
 	})
 	loop.Post(logic.Proofs.StartPolling)
 	loop.Post(logic.Search.StartIndexing)

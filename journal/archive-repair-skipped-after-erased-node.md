@@ -1,0 +1,14 @@
+# No archive repair began after the only node of b2df62df was erased
+
+**Found by** the independent test of recorded histories in upgrades, a model. It is a gap in the [archive repair](upgrade-deleted-archived-requests.md).
+
+**How it showed.** One node of a ledger of 9867983 ran b2df62df, and sent a snapshot of a cold range while the third voter was down. It then returned to 9867983 with an empty disk.
+After the upgrade no repair began, and 338 to 803 of 1,200 keys changed their outcome.
+
+**Cause.** The gateways skip the repair if no present data directory has run b2df62df. The receiver of the snapshot ran 9867983, which records nothing about its sender.
+
+**Fix.** The gateway setting `force_archive_repair`, and an upgrade step that names it. Repairing every upgraded ledger was rejected: it would add the repair's outage to each direct upgrade.
+
+**Limit.** The cluster cannot detect this case, and the setting must precede the first upgraded gateway's decision, because gateways stop reading a complete head.
+
+**Test.** `TestForcedRepairRestoresTheRowsThatAnErasedNodeHasDeleted`.
