@@ -92,6 +92,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 - [Periods do not age while the ledger is ahead](archive-age-uses-wall-clock.md)
 - [A later period hid a lost one](archive-gap.md)
+- [No archive repair began after the only node of b2df62df was erased](archive-repair-skipped-after-erased-node.md)
 - [Archiving history to cold ranges](archive.md)
 - [The size, spread and repair of cold ranges](cold-ranges.md)
 - [A recent import could not resume without the history](key-index-shared-fence.md)
@@ -283,6 +284,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A batch with one original time on one account timed out](batch-with-original-time-times-out.md)
 - [Concurrent imports posted the same rows twice](concurrent-imports-post-rows-twice.md)
 - [A statement could not show thousandths of an ounce](currency-without-minor-unit.md)
+- [An import skipped a row that equalled one of an earlier release's import](import-after-earlier-release.md)
 - [`import` and `feed --follow=false` failed at 1 Mbit/s](import-and-feed-on-slow-link.md)
 - [With `--allow-equal-rows`, a corrected first row posted the whole file again](import-changed-first-row.md)
 - [An import ignored a changed time of an opening](import-changed-opening-time.md)
@@ -299,6 +301,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A limited credential took over another's import](import-of-another-identity.md)
 - [Imports before the year 1426 were not ordered](import-order-before-1426.md)
 - [Importing in order on a busy account](import-order.md)
+- [A renumbered file with another time zone was posted twice](import-other-format-and-ids.md)
 - [A rerun with another time zone posted rows twice](import-other-time-zone.md)
 - [An import found an overflow only after it had written](import-overflow-of-existing-balance.md)
 - [A transfer whose posting had only nulls opened an account](import-posting-of-nulls.md)
@@ -406,11 +409,13 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A recovery of the archive renumbered the entries of an account](cold-recovery-renumbers-split-history.md)
 - [A restarted gateway served the history of excluded stores](gateway-forgot-excluded-stores.md)
 - [An orderly restart of a gateway erased the only copy of records](gateway-restart-erased-records.md)
+- [A gateway that failed during a range recovery needed no erased disks](gateway-that-fails-after-plan-needs-no-erasure.md)
 - [A hold stayed pending after a recovery had given up its expiry](hold-not-expired-after-recovery.md)
 - [Lookups evicted a gateway's only copy of records](lookups-evicted-records.md)
 - [A recovery of placement silently forgot `rack prefer`](placement-recovery-forgets-site-order.md)
 - [Range recovery](range-recovery.md)
 - [A gateway dropped its newest records with over 128 tails](recent-records-many-tails.md)
+- [A range recovery after an import still needed the history](recovery-after-import-needs-history.md)
 - [A range recovery attached the previous cluster's backup](recovery-attaches-restored-backup.md)
 - [Range recovery decides in a pure function](recovery-decision-function.md)
 - [A range recovery rolled back transfers that span the last checkpoint](recovery-disproves-later-commit.md)
@@ -496,6 +501,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A lost server that returned first kept its replacement out](lost-server-returned-first.md)
 - [An image of a machine is trusted](machine-image-is-trusted.md)
 - [A power loss can keep neither of Pebble's markers](marker-lost-at-power-loss.md)
+- [A missed split beside a voter that could not join stopped all transfers](missed-split-beside-silent-voter.md)
 - [A change of address could retire a store that ranges needed](new-address-retired-needed-store.md)
 - [Old copies and foreign directories](old-copies.md)
 - [A shrinking oracle voids a fence](oracle-shrink-voids-fence.md)
