@@ -66,6 +66,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Encoding the public API](api-encoding.md)
 - [gRPC and HTTP on one port](api-port.md)
 - [A backward step of a gateway's wall clock closes its gRPC connections](clock-step-closes-grpc-connections.md)
+- [A new client refunded a whole transfer for empty amounts at an older gateway](empty-amounts-at-older-gateway.md)
 - [An empty or null field moved the whole amount](empty-fields-widen-calls.md)
 - [An escaped slash in an ID selected another account](escaped-slash.md)
 - [Sharing a gateway between identities](fair-admission.md)
