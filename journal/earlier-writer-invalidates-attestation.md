@@ -6,8 +6,8 @@
 
 **Cause.** It kept the attestation, but replaced the clock sample that the new digest covered.
 
-**Fix.** The sample has its own digest. A mismatch only leaves it unconfirmed, and a signed lead of over 5 s then needs `--start-time`, also if the sample is removed.
+**Fix.** The sample has its own digest. A mismatch leaves the rest of the manifest attested.
 
-**Cost.** None.
+**Cost.** Such a backup [needs `--start-time`](edited-clock-sample.md).
 
 **Test.** `TestEditedClockSampleConfirmsNoLead`.

@@ -6,7 +6,7 @@
 
 **Cause.** The first fix compared only the grants that were present.
 
-**Fix.** The grants and the retired identities must equal those of the old directory, or be accepted. Only a backup that predates attestations may have none.
+**Fix.** The grants and the retired identities must equal those of the old directory, or be accepted. A backup without any had [a further gap](removed-identities-without-old-directory.md).
 
 **Cost.** A change of credentials after the last round of such a backup needs `--accept-identities`.
 

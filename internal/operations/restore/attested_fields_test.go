@@ -316,3 +316,45 @@ func TestCheckpointOfARestoreDoesNotReplaceAnAttestation(t *testing.T) {
 	require.NoError(t, forged.WriteFile("checkpoint", signer.SignCheckpoint(c.Tree.Size, c.Tree.ComputeRoot(nil), c.Timestamp)))
 	backuptest.RequireUnattested(t, c, forged, "checkpoint")
 }
+
+func TestEditedClockSampleNeedsAStartTimeAfterTheSignedLeadHasElapsed(t *testing.T) {
+	c := backuptest.NewAttestingCluster(t)
+	c.StartWriter(t)
+	sampleTime := backupformat.ConvertTimestamp(c.Timestamp)
+	withoutLead := backuptest.ForgeManifest(t, c.Store, func(_ objectstore.Store, fields backuptest.JSONObject) {
+		fields["clock"].(backuptest.JSONObject)["wall_time"] = sampleTime
+	})
+	for _, age := range []time.Duration{time.Minute, 48 * time.Hour} {
+		for _, store := range []objectstore.Store{withoutLead, removeField(t, c.Store, "clock")} {
+			options := c.NewRestoreOptions(t, store)
+			options.AllowsFork, options.GetWallTime = true, func() time.Time { return sampleTime.Add(age) }
+			backuptest.RequireRefusal(t.Context(), t, options, "--start-time")
+			options.StartTime = sampleTime.Add(age)
+			_, err := backuptest.RunRestore(t.Context(), options)
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestBackupWithoutIdentitiesIssuesNoRevokedAdmin(t *testing.T) {
+	c := backuptest.NewCluster(3)
+	store := c.WriteBackup(t)
+	old, topology := provision.Layout(t.TempDir()), c.NewRestoreOptions(t, store).Topology
+	require.NoError(t, old.Create(topology))
+	require.NoError(t, os.WriteFile(filepath.Join(old.GetGatewayDirectory(topology.Gateways[0].Name), "checkpoint.key"), evidence.EncodeSigner(c.CheckpointSigner), 0o600))
+	require.NoError(t, old.Update(func(directory *provision.Directory) error { return directory.IssueCredential(postGrant) }))
+	newOptions := func(rootKeyPath string) backuptest.RestoreOptions {
+		options := c.NewRestoreOptions(t, store)
+		options.AllowsFork, options.AcceptedIdentitiesID, options.RootKeyPath = true, "", rootKeyPath
+		return options
+	}
+	backuptest.RequireRefusal(t.Context(), t, newOptions(""), "--accept-identities")
+	backuptest.ConvertToFormat1(t, store)
+	backuptest.RequireRefusal(t.Context(), t, newOptions(""), "--accept-identities")
+	_, err := backuptest.RunRestore(t.Context(), newOptions(old.GetRootKeyFile()))
+	require.NoError(t, err)
+	require.NoError(t, old.Update(func(directory *provision.Directory) error {
+		return directory.RevokeCredential(provision.AdminCredential)
+	}))
+	backuptest.RequireRefusal(t.Context(), t, newOptions(old.GetRootKeyFile()), "--accept-identities")
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/operations/backupformat"
+	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -22,8 +23,8 @@ func (s *source) checkIdentities(acceptedID string) error {
 		return err
 	}
 	grants := sortGrants(slices.Concat(identities.Grants, identities.LimitedGrants))
-	// A backup that predates attestations may have no identities.
-	predatesIdentities := len(s.manifest.Identities) == 0 && !s.report.IsAttested && !s.AllowsUnattested && (s.oldCluster == nil || s.manifest.Format == 1)
+	// A backup of format 1 has no identities. No signature covers the format, so the old directory must show that admin is valid.
+	predatesIdentities := len(s.manifest.Identities) == 0 && !s.report.IsAttested && !s.AllowsUnattested && s.manifest.Format == 1 && hasOriginalAdmin(s.oldCluster)
 	if predatesIdentities || s.oldCluster != nil && slices.Equal(identities.Retired, s.oldCluster.RetiredIdentities) &&
 		bytes.Equal(protocol.EncodeJSON(grants), protocol.EncodeJSON(sortGrants(s.oldCluster.Grants))) {
 		return nil
@@ -31,6 +32,14 @@ func (s *source) checkIdentities(acceptedID string) error {
 	return fmt.Errorf("no attestation covers the identities of the manifest, so whoever can write to the backup may have changed or removed some of grants=%s and retired=%q; "+
 		"give --root-key the file in the old cluster's directory if that has the same ones, or check each identity, role and prefix and add --accept-identities %s",
 		protocol.EncodeJSON(grants), identities.Retired, identitiesID)
+}
+
+// hasOriginalAdmin reports whether cluster, which may be nil, has the credential admin and has retired no identity.
+func hasOriginalAdmin(cluster *provision.Description) bool {
+	return cluster != nil && len(cluster.RetiredIdentities) == 0 &&
+		slices.ContainsFunc(cluster.Grants, func(grant config.Grant) bool {
+			return grant.Name == provision.AdminCredential && grant.Identity == provision.AdminCredential
+		})
 }
 
 func sortGrants(grants []config.Grant) []config.Grant {

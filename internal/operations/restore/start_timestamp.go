@@ -33,6 +33,11 @@ func computeStartTime(sample backupformat.ClockSample, now time.Time) time.Time 
 
 // checkStartTime is checkClocks for a backup whose clock sample may be forged: by the writer or, unless it is attested, by anyone.
 func (s *source) checkStartTime(startTime, now time.Time) (time.Time, error) {
+	if startTime.IsZero() && s.attested.Manifest.ClockDigest != "" && !s.manifest.Clock.IsAttestedBy(s.attested.Manifest) {
+		return time.Time{}, fmt.Errorf("the clock sample of the manifest does not have the attested digest=%s, so the lead of the old ledger's time is unknown: "+
+			"a process of an earlier release took part in the last round, or someone has edited the sample; give --start-time a time after the old cluster's last timestamp",
+			s.attested.Manifest.ClockDigest)
+	}
 	startTime, err := checkClocks(&s.manifest, startTime, now)
 	if err != nil || !s.report.IsAttested {
 		return startTime, err
