@@ -13,12 +13,43 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/knownbug"
+	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
 const (
 	shortReplaceAfter    = 3 * time.Second
 	historyResumeTimeout = 10 * shortReplaceAfter
 )
+
+func TestKnownBugHistoryWaitsForAVoterThatCannotJoin(t *testing.T) {
+	knownbug.ExpectFailure(t, "a voter that runs and cannot join is not given up, so its history ranges keep waiting", `the archive has no leader beside the unjoined voter, with waits=.*absent_voter`, func(t *testing.T) {
+		c := startSixNodes(t, 300*time.Microsecond, ClusterOptions{Placement: placement.Settings{ReplaceAfter: shortReplaceAfter}})
+		key := keyspace.GetArchiveStartKey()
+		voters := c.listMembers(key)
+		unjoined := voters[0]
+		c.cutPower()
+		c.restartGateways()
+		for _, n := range c.Nodes {
+			c.startNode(n)
+		}
+		// unjoined reaches only the two other voters of the archive, which are no majority of the oracle's hosts.
+		c.network.isHealed = false
+		c.addCuts(cut{endTime: c.World.Now() + time.Hour}, func(from, to *simworld.Process) bool {
+			return (from == unjoined.Process || to == unjoined.Process) &&
+				!slices.ContainsFunc(voters[1:], func(n *Node) bool { return n.Process == from || n.Process == to })
+		})
+		c.World.RunFor(10 * time.Second)
+		require.NoError(t, c.WaitUntilReady(stageTimeout))
+		c.postTransfer("new", false)
+		hasResumed := c.World.RunUntil(historyResumeTimeout, func() bool { return c.hasLeader(key) })
+		require.True(t, unjoined.isRunning())
+		waits := c.listWaits()
+
+		c.stopNodes(unjoined)
+		require.True(t, c.World.RunUntil(historyResumeTimeout, func() bool { return c.hasLeader(key) }), "the archive does not resume beside a stopped voter")
+		require.True(t, hasResumed, "the archive has no leader beside the unjoined voter, with waits=%v", waits)
+	})
+}
 
 func TestKnownBugPowerCutAtTheLastPageOfAPeriodNeedsNoOperator(t *testing.T) {
 	knownbug.ExpectFailure(t, "neither survivor knows that the last page of a period is committed, so the archive keeps waiting for its dead leader", `the archive has no leader, with waits=.*absent_voter`, func(t *testing.T) {
