@@ -130,6 +130,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A deleted S3 lock ended `backup run`](deleted-s3-lock-ends-writer.md)
 - [A rehearsal's cluster file detached the real backup](detach-through-another-cluster.md)
 - [A writer of an earlier release made an honest backup look edited](earlier-writer-invalidates-attestation.md)
+- [An edited clock sample made a restore reuse timestamps](edited-clock-sample.md)
 - [An edited manifest took over the restored cluster](edited-manifest.md)
 - [A writer's first manifest passed for an old copy](first-manifest-has-the-writers-time.md)
 - [A forged base of a partial backup let a cancelled key pay](forged-base-backup.md)
@@ -147,6 +148,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A partial backup never started on S3](partial-backup-never-starts-on-s3.md)
 - [A past balance of 0 needed the history](past-balance-of-unused-account.md)
 - [A receipt was released over an unsynced manifest](receipt-before-manifest-sync.md)
+- [Removed identities still brought a revoked `admin` back](removed-identities-without-old-directory.md)
 - [Removed identities brought a revoked `admin` back](removed-identities.md)
 - [A backup that was renamed in a round lacked a receipt](renamed-backup-lacks-receipt.md)
 - [A restore accepted a start time nine minutes ahead](restore-accepts-future-start.md)
