@@ -513,7 +513,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Too few hosts hold a fence (open)](reboot-beside-earlier-death-is-not-fenced.md)
 - [A reboot beside a fenced voter waits for a deleted learner](reboot-waits-for-deleted-learner.md)
 - [Two rebooted stores blocked each other's repair](rebooted-stores-block-each-others-repair.md)
-- [A restart beside waiting history stops transfers (open)](restart-beside-waiting-history.md)
+- [A restart beside waiting history stopped transfers](restart-beside-waiting-history.md)
 - [The original of a moved store voted with its old state](resumed-original-of-moved-store.md)
 - [A node that stopped before its first report could not give up its store](retirement-before-first-report.md)
 - [The reboot runbook recommended `trust-disks` for an old copy](runbook-trusts-old-copy.md)

@@ -1,15 +1,21 @@
-# A restart beside waiting history stops transfers (open)
+# A restart beside waiting history stopped transfers
 
 **Found by** the independent test of replication and placement, a model. After a power cut with one dead server, a second node died, and the processes of the two surviving voters of the archive restarted.
 All ranges waited, although those with six voters had caught up and committed since the power cut.
 
-**Cause.** That a replica has caught up is known only in memory. One waiting history range keeps its store untrusted, so the restart counts as another reboot. Only two trusted answers remain, and three are needed.
+**Cause.** That a replica had caught up was known only in memory. One waiting history range keeps its store untrusted, so the restart counted as another reboot. Only two trusted answers remained, and three are needed.
 
-**Not fixed.** `kalden node trust-disks` ends the wait without a loss, and a decommissioning of the first dead server ends the exposure. No fix was built, only these designs were read against the code:
+**Fix.** The volatile anchor lists each replica that has caught up, after the log batch that makes this durable. The next process trusts those replicas if the log ends at the anchor's counter, which is the condition for a whole store.
+Any other start discards the list, and so does an earlier release. A split passes the trust to its right side only if it follows the catch-up: an earlier one is applied again after a restart, and its right side may still be waiting.
 
-| Design | Obstacle |
+| Rejected design | Obstacle |
 |---|---|
-| Trust the store once all but its history has caught up | A trusted replica stops waiting after 1 s, so an old image of a history range could resume and lose a period. |
-| Record each replica's catch-up, and accept the record if the volatile anchor shows the same boot | It looks right. The record must follow the sync of the catch-up, and pass through splits and snapshots. It needs a format, and a restart of a restored voter in the quorum model. |
+| Trust the store once all but its history has caught up | It needs placement's list with each range's class, and helps no other waiting range. |
+| List the replicas that wait | A snapshot can create a replica between two log batches, which would then be trusted. |
 
-**Test.** `TestKnownBugRestartBesideWaitingHistoryNeedsNoOperator`, an expected failure.
+**Cost.** An untrusted store visits its replicas at each tick, and syncs one more batch in a tick in which some have caught up. The file in memory grows by 24 bytes per replica. No durable format changes.
+
+**Checks.** The [quorum model](six-voter-rules.md#results) now restarts the restored voters. On real processes, two nodes that had caught up were set back to images that no running peer could detect, with and without a reboot, and restarted twice.
+In both runs no hot range was trusted, no balance was served until the current voters returned, and nothing was lost.
+
+**Tests.** `TestRestartBesideWaitingHistoryNeedsNoOperator`, and `multiraft/catch_ups_test.go`, whose four tests each catch one deliberate bug.

@@ -33,7 +33,7 @@ const (
 //  3. The anchor records that counter. Were it first, a crash would leave an intact store below its anchor.
 //
 // An anchor or an observer can only prove a store old. A store is trusted if nothing suggests a copy and its
-// volatile anchor proves it current. Only then may its replicas stop waiting for an absent voter: see package rejoin.
+// volatile anchor proves it current. Only then, or as members of catchUps, may its replicas stop waiting for an absent voter: see package rejoin.
 type handshake struct {
 	store         *Store
 	observerGroup *liveness.CounterObserverGroup
@@ -48,6 +48,7 @@ type handshake struct {
 	isWritingAnchor     bool
 	anchoredCounter     uint64
 	volatileAnchor      *provenance.VolatileAnchor
+	catchUps            catchUpSet
 	// startIncrement is what step 2 adds to the sync counter.
 	startIncrement uint64
 	// isNew is set if this process drew the store's ID, so that no older copy can exist.
@@ -88,18 +89,24 @@ func (h *handshake) checkStore() error {
 	if h.copyEvidence != "" {
 		h.anchor.MarkAsCopy()
 	}
-	if !found || !slices.Contains([]uint64{0, 1, liveness.StartIncrement}, s.logWriter.counter-recorded) {
+	isLastWriteRecorded := slices.Contains([]uint64{0, 1, liveness.StartIncrement}, s.logWriter.counter-recorded)
+	var catchUps []provenance.CatchUp
+	if isInherited && isLastWriteRecorded {
+		catchUps = h.volatileAnchor.ReadCatchUps(s.id)
+		h.catchUps.indexCatchUps(catchUps...)
+	}
+	if !found || !isLastWriteRecorded {
 		reason = cmp.Or(reason, "the machine's memory has no record of its last write, as after a reboot or an upgrade")
 	}
 	if h.isTrusted = reason == "" || h.isNew; !h.isTrusted {
-		s.options.Logger.Info("store is untrusted, so its ranges wait for all their voters", "reason", reason)
+		s.options.Logger.Info("store is untrusted, so its ranges wait for all their voters", "reason", reason, "caught_up_range_count", len(h.catchUps.byRange))
 	}
 	h.isConfirmed, h.hasCaughtUp = h.isTrusted, h.isTrusted
 	if h.startIncrement = liveness.StartIncrement; !h.isTrusted && !isInherited {
 		h.startIncrement = liveness.CopyIncrement
 	}
-	if err == nil && reason == "" {
-		err = h.volatileAnchor.WriteCounter(s.id, s.logWriter.counter, true)
+	if err == nil && (reason == "" || len(catchUps) > 0) {
+		err = h.volatileAnchor.WriteCounter(s.id, s.logWriter.counter, reason == "", catchUps...)
 	}
 	return err
 }

@@ -224,10 +224,10 @@ func (w *logWriter) startLogWrite() {
 	}
 	var segment uint64
 	var needsPrepare bool
-	isTrusted := s.handshake.isConfirmed // This batch makes the catch-up durable.
+	isTrusted, catchUps := s.handshake.isConfirmed, s.handshake.catchUps.takeUnwritten() // This batch makes the catch-up durable.
 	s.options.Loop.Go(func() {
 		s.checkIO("append to log", w.log.Append(manifest, body))
-		s.checkIO("write volatile anchor", s.handshake.volatileAnchor.WriteCounter(s.id, counter, isTrusted))
+		s.checkIO("write volatile anchor", s.handshake.volatileAnchor.WriteCounter(s.id, counter, isTrusted, catchUps...))
 		if truncateSegment != 0 {
 			w.log.Truncate(truncateSegment)
 		}

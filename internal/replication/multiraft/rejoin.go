@@ -18,7 +18,7 @@ import (
 func (r *replica) isPassive() bool { return r.rejoin != nil && r.rejoin.IsPassive() }
 
 // isTrusted reports whether the replica is known to lack no committed entry that it has acknowledged, unless its log is damaged.
-func (r *replica) isTrusted() bool { return r.store.handshake.isTrusted || r.rejoin == nil }
+func (r *replica) isTrusted() bool { return r.isDiskTrusted() || r.rejoin == nil }
 
 // beginRejoin makes a replica passive.
 func (r *replica) beginRejoin() {
@@ -60,7 +60,7 @@ func (r *replica) continueRejoin(parent *replica) {
 func (r *replica) getRejoinView() *rejoin.View {
 	s, view := r.store, &r.store.rejoinView
 	*view = rejoin.View{
-		Tick: s.tickCount, HasJoined: s.handshake.hasJoined, IsTrusted: s.handshake.isTrusted,
+		Tick: s.tickCount, HasJoined: s.handshake.hasJoined, IsTrusted: r.isDiskTrusted(),
 		AbandonedStores: s.monitor.ListAbandonedStores(), FencedStores: s.handshake.fencedStores,
 		Descriptor: r.descriptor, LiveMembers: view.LiveMembers[:0], HasLeader: r.election.leaderID != 0,
 		Term: r.log.term, Last: r.log.getLastPosition(), Applied: r.applied, DurableFloor: r.log.durableFloor,
@@ -86,6 +86,7 @@ func (s *Store) tickRejoiningReplicas() {
 		}
 		return r.rejoin == nil
 	})
+	s.handshake.recordCatchUps()
 }
 
 // ListWaitingRanges returns the ranges whose replica reports protocol.CauseAbsentVoter.

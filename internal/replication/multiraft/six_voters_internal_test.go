@@ -30,3 +30,13 @@ func (s *Store) GetTerm(rangeID protocol.RangeID) uint64 { return s.logs[rangeID
 
 // IsPassive reports whether the replica of rangeID stays out of Raft.
 func (s *Store) IsPassive(rangeID protocol.RangeID) bool { return s.replicas[rangeID].isPassive() }
+
+// HasMessageOfRange reports whether frame has a message between replicas of rangeID.
+func HasMessageOfRange(frame []byte, rangeID protocol.RangeID) bool {
+	return countMessages(frame, func(header envelope, _ []byte) bool { return header.rangeID == rangeID }) > 0
+}
+
+// HasCaughtUp reports whether the store has a replica of rangeID that needs no further answers or entries.
+func (s *Store) HasCaughtUp(rangeID protocol.RangeID) bool {
+	return s.replicas[rangeID] != nil && s.replicas[rangeID].rejoin == nil
+}

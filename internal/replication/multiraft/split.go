@@ -121,11 +121,13 @@ func (sp *splitter) applySplit(data []byte) {
 	if r.log.mayHaveForgotten(r.applied.Term) {
 		child.scheduleTermSkip()
 	}
-	switch {
+	switch isRepeatedSplit := r.passTrustToChild(child); {
 	case child.id <= s.tombstones[right.ID]:
 		child.destroyReplica() // A snapshot created this replica earlier, and it has been removed since.
 	case r.rejoin != nil:
 		child.continueRejoin(r)
+	case isRepeatedSplit:
+		child.beginRejoin()
 	case r.isLeader():
 		s.options.Logger.Info("split range", "range_id", left.ID, "new_range_id", right.ID, "key", fmt.Sprintf("%x", right.StartKey))
 		child.election.startElection()

@@ -64,6 +64,8 @@ type record struct {
 	// HasCopyState is unset in a record of an earlier release, in which an unset MayBeCopy proves nothing:
 	// that release has not kept the evidence, or has inherited a record without it.
 	HasCopyState bool
+	// These describe the catch-ups of a volatile anchor. An earlier release writes zeros, which discards them.
+	CatchUpBytes, CatchUpChecksum uint32
 }
 
 func (r record) encodeSector() []byte {
@@ -73,12 +75,20 @@ func (r record) encodeSector() []byte {
 }
 
 // readRecord returns the zero record, which is no store's, if path is missing or damaged.
-func readRecord(fs vfs.FS, path string) (stored record) {
-	sector, err := ReadFile(fs, path)
-	if err != nil || len(sector) != sectorSize {
+func readRecord(fs vfs.FS, path string) record {
+	content, err := ReadFile(fs, path)
+	if err != nil {
 		return record{}
 	}
-	body, checksum := sector[:sectorSize-crc32.Size], sector[sectorSize-crc32.Size:]
+	return decodeRecord(content)
+}
+
+// decodeRecord reads the first sector of content.
+func decodeRecord(content []byte) (stored record) {
+	if len(content) < sectorSize {
+		return record{}
+	}
+	body, checksum := content[:sectorSize-crc32.Size], content[sectorSize-crc32.Size:sectorSize]
 	if crc32.ChecksumIEEE(body) == binary.BigEndian.Uint32(checksum) {
 		_, _ = binary.Decode(body, binary.BigEndian, &stored) // It fails only for a short buffer.
 	}

@@ -21,7 +21,8 @@ type VolatileAnchor struct {
 	mutex sync.Mutex
 	file  vfs.File
 	// latest is the record of the last WriteCounter.
-	latest record
+	latest          record
+	encodedCatchUps []byte
 }
 
 // NewVolatileAnchor returns the anchor in options.VolatileFile. It does no I/O.
@@ -40,15 +41,19 @@ func (a *VolatileAnchor) ReadCounter(store protocol.StoreID) (counter uint64, fo
 	return 0, false
 }
 
-// WriteCounter records counter, which must be durable in the log of store.
-func (a *VolatileAnchor) WriteCounter(store protocol.StoreID, counter uint64, isTrusted bool) (err error) {
+// WriteCounter records counter and adds catchUps, all of which must be durable in the log of store.
+// The first call discards the catch-ups of the previous process.
+func (a *VolatileAnchor) WriteCounter(store protocol.StoreID, counter uint64, isTrusted bool, catchUps ...CatchUp) (err error) {
 	if a.path == "" {
 		return nil
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.latest = (record{Store: store, Counter: counter, IsTrusted: isTrusted}); a.file == nil {
+	if a.latest.Store, a.latest.Counter, a.latest.IsTrusted = store, counter, isTrusted; a.file == nil {
 		a.file, err = a.fs.OpenReadWrite(a.path, vfs.WriteCategoryUnspecified)
+	}
+	if err == nil && len(catchUps) > 0 {
+		a.appendCatchUps(a.file, catchUps)
 	}
 	if err == nil {
 		_, err = a.file.WriteAt(a.latest.encodeSector(), 0)
@@ -74,7 +79,7 @@ func (a *VolatileAnchor) RecreateDeletedFile() (isRecreated bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if _, err = file.WriteAt(a.latest.encodeSector(), 0); err == nil {
+	if _, err = file.WriteAt(append(a.latest.encodeSector(), a.encodedCatchUps...), 0); err == nil {
 		a.file, file = file, a.file
 	}
 	return err == nil, errors.Join(err, file.Close())

@@ -23,7 +23,7 @@
 //  5. After a round, the floor is the highest last position of a voter. The replica neither campaigns
 //     nor votes for a log below it. A later round can only lower it: the floor can be an unsynced
 //     entry that its only holder has lost since.
-//  6. Only a replica of a trusted store becomes active without a complete round.
+//  6. Only a replica with View.IsTrusted becomes active without a complete round.
 //  7. A replica that becomes active without the answer of some voter skips terms, unless an operator has
 //     abandoned that voter. With partial rounds, the voters that answer skip them too, and do so before they answer.
 //  8. An untrusted replica with an abandoned voter becomes active only by partial rounds or beside a live leader,

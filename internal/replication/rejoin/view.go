@@ -10,7 +10,7 @@ import (
 // View is the state of a replica and its store at one event. The Machine keeps none of its slices.
 type View struct {
 	Tick int
-	// HasJoined is set once the store may send messages. IsTrusted is set if its disk is known to be current.
+	// HasJoined is set once the store may send messages. IsTrusted is set if its disk is known to be current for this replica.
 	HasJoined, IsTrusted bool
 	// An operator has given up AbandonedStores. The store had provably fenced FencedStores before it stopped.
 	AbandonedStores, FencedStores []protocol.StoreID

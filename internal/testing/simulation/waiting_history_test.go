@@ -118,3 +118,19 @@ func TestHistoryCheckOfManyHotRangesBetweenSites(t *testing.T) {
 	c.cutPowerAndLoseArchiveVoter()
 	c.waitUntil(func() bool { return c.hasLeader(keyspace.GetArchiveStartKey()) }, "the archive has a leader")
 }
+
+func TestRestartBesideWaitingHistoryNeedsNoOperator(t *testing.T) {
+	c := startSixNodes(t, 300*time.Microsecond, ClusterOptions{})
+	archiveVoters := c.listMembers(keyspace.GetArchiveStartKey())
+	c.cutPowerAndLoseArchiveVoter()
+	c.World.RunFor(8 * time.Second)
+	c.stopNodes(c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return !slices.Contains(archiveVoters, n) })])
+	c.World.RunFor(3 * time.Second)
+	c.postTransfer("beside-two-dead", false)
+	c.stopNodes(archiveVoters[1:]...)
+	c.startNodes(archiveVoters[1:]...)
+	c.World.RunFor(20 * time.Second)
+	require.True(t, c.hasLeader(keyspace.TableOracle.GetStartKey()), "the oracle has no leader after the restart")
+	require.False(t, c.hasLeader(keyspace.GetArchiveStartKey()), "the archive has resumed without a history check")
+	c.postTransfer("after-restart", false)
+}
