@@ -9,7 +9,7 @@
 **Cost.** A new import without `--import-id` whose first time has no zone reads that statement back by up to 26 hours, or to the date with day and month swapped.
 An equal row at such a time is refused even if it did not start its file; `--import-id` admits it. The command of an earlier release does not recognize an import that began with an `id` under another format.
 
-**Still open.** The independent test of this fix, a model, showed two cases, which are expected failures. The check compares whole entries, so it misses a copy whose rows are
-also joined differently. It also refuses an honest first row with another `external_id`; skipping those would let a file with renumbered external IDs post twice.
+**Later.** The independent test of this fix, a model, showed that the check missed a copy whose rows are also joined differently, and refused an honest first row with another `external_id`.
+[One rule for copies at any time](import-copy-at-another-time.md) replaced it.
 
 **Test.** `TestImportRefusesAnotherFormatWithOtherIDs`.

@@ -15,7 +15,7 @@ For other files, the importer reads the shorter statement of each posting's two 
 
 **Cost.** A first import of its accounts reads its file once more. A later one also reads their statements, so its time grows with their history. A standing order that keeps its external ID needs the flag.
 
-**Still open: a copy in another file that has only an `id`.** None of these ways to remember it was acceptable:
+**A copy in another file that has only an `id`** stayed open, until [a form of the last option](import-copy-at-another-time.md) was built:
 
 | Option | Why not |
 |---|---|
@@ -24,4 +24,4 @@ For other files, the importer reads the shorter statement of each posting's two 
 | A cancelled request key as a marker | Keys belong to one identity, and a marker is not atomic with its transfer. |
 | Refuse equal accounts, amount and reference at any time | Every salary matches, so the flag would always be set. |
 
-**Tests.** `TestExternalIDRevealsACopyInTheFile`, `TestImportRefusesTheExternalIDOfAnEarlierFile`, and the expected failure `TestKnownBugImportRepeatsARowWithoutExternalID`.
+**Tests.** `TestExternalIDRevealsACopyInTheFile` and `TestImportRefusesTheExternalIDOfAnEarlierFile`.

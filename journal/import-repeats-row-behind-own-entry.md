@@ -15,5 +15,4 @@
 **Wrong guess.** At first, one failed page restarted an account's listing, and 1,024 ran at once, so a large file of one date could not resume on a slow link. The model that reviewed the fix found that.
 Each page is now retried alone, 8,000 entries are in flight at most, and an account that has only this import's entries is not listed (`TestResumedImportRetriesEachPageAndSkipsItsOwnEntries`).
 
-**Open.** The next tester, a model, showed that at 500 kbit/s a rerun still fails if an earlier file has posted to its accounts, because a page never shrinks
-(`TestKnownBugSecondFileCannotResumeOnASlowLink`). That is a regression of this fix, which stays because posting rows twice is worse.
+**Later.** At 500 kbit/s a rerun still failed if an earlier file had posted to its accounts, until [pages followed the link](import-resume-on-slow-link.md).

@@ -57,6 +57,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-columns", nil, "`NAMES` of columns to skip")
 	flags.BoolVar(&options.AllowOverdrawn, "allow-overdrawn", false, "accept balances below their account's overdraft limit")
 	flags.BoolVar(&options.AllowEqualRows, "allow-equal-rows", false, "post rows that equal earlier ones of the file or of another import once more (needs --import-id)")
+	flags.BoolVar(&options.AllowRecurringRows, "allow-recurring-rows", false, "post rows that only their time tells apart from a row of another import, such as a standing order (needs --import-id)")
 	flags.BoolVar(&options.JoinRows, "join-rows", false, "consecutive rows with the same id are the postings of one transfer")
 	flags.BoolVar(&options.AllowRepeatedIDs, "allow-repeated-ids", false, "accept separate transfers with the same id")
 	flags.BoolVar(&options.AllowRepeatedExternalIDs, "allow-repeated-external-ids", false, "accept a row with the external_id, accounts and amount of an earlier one, of the file or the ledger")

@@ -77,3 +77,17 @@ func TestImportSeesAnotherImportBetweenItsChecksAndWrites(t *testing.T) {
 		require.ErrorContains(t, err, "entry_counts")
 	}
 }
+
+func TestConcurrentImportsWithEqualRowsPostAnExternalIDOnce(t *testing.T) {
+	t.Parallel()
+	api := devclustertest.OpenClient(t, devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}))
+	path := writeTemporaryFile(t, strings.Replace(importHeader, "reference", "external_id", 1)+"bank,EUR,true,,,,,\nshop,EUR,,,,,,\n,EUR,,bank,shop,1,2019-03-01T00:00:00Z,E2E-1")
+	runImport := func(importID string, client kaldenv1.ImportClient) error {
+		_, err := importer.Run(t.Context(), path, importer.Options{
+			Ledger: api.Ledger, Import: client, Admin: api.Admin, ImportID: importID, AllowEqualRows: true, RetryTimeout: time.Minute, OnProgress: func(string, int64, int64) {},
+		})
+		return err
+	}
+	err := runImport("first", interceptedImport{api.Import, func(*kaldenv1.ImportTransfersRequest) error { return runImport("second", api.Import) }})
+	require.ErrorContains(t, err, "the same accounts, amount and external_id")
+}

@@ -25,10 +25,13 @@ func TestImportRefusesTheExternalIDOfAnEarlierFile(t *testing.T) {
 	}
 	runImport := func(allowsRepetition bool, rows ...string) error {
 		content := "id,external_id,debit_account_id,credit_account_id,amount,currency,original_time\n" + strings.Join(rows, "")
-		_, err := importer.Run(t.Context(), writeTemporaryFile(t, content), importer.Options{
-			Ledger: api.Ledger, Import: api.Import, Admin: api.Admin, Format: importer.Format{JoinRows: true}, AllowRepeatedExternalIDs: allowsRepetition,
-			RetryTimeout: time.Minute, OnProgress: func(string, int64, int64) {},
-		})
+		options := importer.Options{
+			Ledger: api.Ledger, Import: api.Import, Admin: api.Admin, Format: importer.Format{JoinRows: true}, RetryTimeout: time.Minute, OnProgress: func(string, int64, int64) {},
+		}
+		if allowsRepetition {
+			options.AllowRepeatedExternalIDs, options.AllowRecurringRows, options.ImportID = true, true, "standing-order"
+		}
+		_, err := importer.Run(t.Context(), writeTemporaryFile(t, content), options)
 		return err
 	}
 	formatRow := func(id, externalID string, amount, month int) string {

@@ -23,8 +23,8 @@ func TestImportPostsNoRowOfAnotherFileAgain(t *testing.T) {
 	}
 	deposit, salary, bonus, interest := ",EUR,,bank,shop,1,03/01/2019,", ",EUR,,bank,shop,20,04/01/2019,", ",EUR,,bank,shop,300,04/01/2019,", ",EUR,,bank,shop,4000,05/01/2019,"
 	runKalden(t, buildArgs("Europe/Berlin", "dmy", deposit)...)
-	requireKaldenFailure(t, "line 4: an earlier import starts with this transfer", buildArgs("UTC", "dmy", deposit)...)
-	requireKaldenFailure(t, "line 4: an earlier import starts with this transfer", buildArgs("Europe/Berlin", "mdy", deposit)...)
+	requireKaldenFailure(t, "line 4: another file has imported this row", buildArgs("UTC", "dmy", deposit)...)
+	requireKaldenFailure(t, "line 4: another file has imported this row", buildArgs("Europe/Berlin", "mdy", deposit)...)
 	runKalden(t, buildArgs("Europe/Berlin", "dmy", salary)...)
 	requireKaldenFailure(t, `line 5: account "shop" already has an entry at this time`, buildArgs("Europe/Berlin", "dmy", deposit, salary, interest)...)
 	runKalden(t, buildArgs("Europe/Berlin", "dmy", salary, bonus, interest)...)
@@ -33,7 +33,7 @@ func TestImportPostsNoRowOfAnotherFileAgain(t *testing.T) {
 	requireKaldenFailure(t, "is in the future", buildArgs("UTC", "dmy", ",EUR,,bank,shop,50000,"+time.Now().Add(30*time.Minute).Format(time.RFC3339)+",")...)
 	require.Equal(t, "4321", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 
-	rent, fee := ",EUR,,shop,bank,4000,06/01/2019,", ",EUR,,shop,bank,1,07/01/2019,"
+	rent, fee := ",EUR,,shop,bank,4000,06/01/2019,", ",EUR,,shop,bank,1,07/01/2019,Fee"
 	runKalden(t, append(buildArgs("UTC", "dmy", rent), "--import-id=history")...)
 	runKalden(t, buildArgs("UTC", "dmy", fee)...)
 	requireKaldenFailure(t, "line 5: another file has imported this row", append(buildArgs("UTC", "dmy", rent, fee), "--import-id=history")...)
@@ -163,7 +163,7 @@ func TestImportDoesNotSkipAnEqualFirstRowWithAnotherID(t *testing.T) {
 	const fee, salary = ",EUR,,bank,shop,1,2019-03-01,Fee\n", "TX-3,EUR,,bank,shop,20,2019-03-01,\n"
 	runKalden(t, buildArgs("Europe/Berlin", "TX-1"+fee)...)
 	requireKaldenFailure(t, "already has an entry at this time", buildArgs("Europe/Berlin", "TX-2"+fee+salary)...)
-	requireKaldenFailure(t, "an earlier import starts with this transfer", buildArgs("UTC", "TX-1"+fee)...)
+	requireKaldenFailure(t, "another --time-zone or --date-order", buildArgs("UTC", "TX-1"+fee)...)
 	require.EqualValues(t, 1, runKaldenJSON(t, buildArgs("Europe/Berlin", "tx-1"+fee)...)["existing_transfer_count"])
 	runKalden(t, buildArgs("Europe/Berlin", "TX-2"+fee+salary, "--import-id=evening", "--allow-equal-rows")...)
 	require.Equal(t, "22", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
@@ -183,10 +183,10 @@ func TestImportRefusesAnotherFormatWithOtherIDs(t *testing.T) {
 	for _, ids := range [][]string{{"101", "102", "103", "104"}, {"", "", "", ""}} {
 		requireKaldenFailure(t, "line 4: another file has imported this row", buildArgs("UTC", "dmy", "03/01/2019", ids...)...)
 	}
-	runKalden(t, buildArgs("Europe/Berlin", "dmy", "04/01/2019", "5", "6", "7", "8")...)
+	runKalden(t, append(buildArgs("Europe/Berlin", "dmy", "04/01/2019", "5", "6", "7", "8"), "--import-id=second-day", "--allow-recurring-rows")...)
 	requireKaldenFailure(t, "line 4: another file has imported this row", buildArgs("Europe/Berlin", "mdy", "03/01/2019", "101", "102")...)
 	require.Equal(t, "800", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
-	runKalden(t, append(buildArgs("Europe/Berlin", "mdy", "03/01/2019", "101"), "--import-id=march")...)
+	runKalden(t, append(buildArgs("Europe/Berlin", "mdy", "03/01/2019", "101"), "--import-id=march", "--allow-recurring-rows")...)
 }
 
 func TestImportWithAnIDContinuesOneWithoutOnlyByItsFlag(t *testing.T) {
@@ -205,4 +205,15 @@ func TestImportWithAnIDContinuesOneWithoutOnlyByItsFlag(t *testing.T) {
 	require.Equal(t, "21", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
 	runKalden(t, buildArgs("TX-2"+fee, "--import-id=evening", "--allow-equal-rows")...)
 	require.Equal(t, "22", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+}
+
+func TestImportRefusesAnotherFormatWithOtherExternalIDs(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(timeZone, externalID string) []string {
+		content := strings.Replace(importHeader, "reference", "external_id", 1) + "bank,EUR,true,,,,,\nshop,EUR,,,,,,\n,EUR,,bank,shop,5,2019-03-01," + externalID
+		return []string{"import", clusterFlag, "--time-zone", timeZone, writeTemporaryFile(t, content)}
+	}
+	runKalden(t, buildArgs("Europe/Berlin", "export-1")...)
+	requireKaldenFailure(t, "line 4: an earlier import starts with this transfer", buildArgs("UTC", "export-2")...)
 }

@@ -175,7 +175,7 @@ func (i *importer) checkLedger(ctx context.Context) error {
 			err = i.checkLaterTransfers(ctx)
 		}
 		if err == nil && len(i.faults) == 0 {
-			err = i.checkStoredExternalIDs(ctx)
+			err = i.checkStoredCopies(ctx)
 		}
 		if err != nil || len(i.faults) == 0 {
 			return err
@@ -230,13 +230,13 @@ func (i *importer) skipCommittedLines(ctx context.Context) error {
 func (i *importer) checkAccounts(ctx context.Context) error {
 	readers, readerCtx := errgroup.WithContext(ctx)
 	accounts, openingLimit := make(chan *account, accountReaderCount), semaphore.NewWeighted(maxOpeningCallCount)
-	entryLimit := semaphore.NewWeighted(maxPendingEntryCount)
+	window := newEntryWindow()
 	for range min(accountReaderCount, len(i.accounts)) {
 		readers.Go(func() error {
 			for checked := range accounts {
 				err := i.retryCall(readerCtx, func(ctx context.Context) error { return i.checkAccount(ctx, checked, openingLimit) })
 				if err == nil {
-					err = i.collectLaterEntries(readerCtx, checked, entryLimit)
+					err = i.collectLaterEntries(readerCtx, checked, window)
 				}
 				if err != nil {
 					return fmt.Errorf("read account %q: %w", checked.id, err)

@@ -52,14 +52,18 @@ func (i *importer) selectIdentity(ctx context.Context) error {
 	return nil
 }
 
-// checkIdentity refuses AllowEqualRows under the default identity. A change of the first transfer gives the file another, and
-// only the check that AllowEqualRows disables would then recognize its committed rows.
+// checkIdentity refuses AllowEqualRows and AllowRecurringRows under the default identity. A change of the first transfer gives
+// the file another, and only the checks that they disable would then recognize its committed rows.
 func (i *importer) checkIdentity(context.Context) error {
-	if !i.AllowEqualRows || i.ImportID != "" || i.report.TransferCount == 0 {
+	if i.checksRecurringRows() || i.ImportID != "" || i.report.TransferCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("--allow-equal-rows needs --import-id, or a change of the first transfer would post all rows again; "+
-		"unless that transfer has changed since an earlier run, add --import-id=%s to this run and to all later ones", i.report.ImportID)
+	flag := "--allow-recurring-rows"
+	if i.AllowEqualRows {
+		flag = "--allow-equal-rows"
+	}
+	return fmt.Errorf("%s needs --import-id, or a change of the first transfer would post all rows again; "+
+		"unless that transfer has changed since an earlier run, add --import-id=%s to this run and to all later ones", flag, i.report.ImportID)
 }
 
 // allowsSameTime reports whether the first new row of checked may follow lastEntry, which has the same time.
@@ -112,21 +116,18 @@ func (i *importer) checkEnd(ctx context.Context) error {
 }
 
 // checkOtherFormats refuses a file that was imported with another Location or DateOrder, which gave it another identity.
+// checkStoredCopies misses such a file if its export has also generated new external IDs.
 func (i *importer) checkOtherFormats(ctx context.Context) error {
 	if i.ImportID != "" || i.report.TransferCount == 0 || i.report.ExistingTransferCount > 0 {
 		return nil
 	}
 	originalTimes := map[string]string{}
-	var earlierVariants []*kaldenv1.ImportedTransfer // checkHistory has refused the file if the ledger has a later one.
 	for offset := minZoneOffset; offset <= maxZoneOffset; offset += zoneOffsetStep {
 		for _, dateOrder := range [...]string{"dmy", "mdy"} {
 			format, other := Format{Location: time.FixedZone("", int(offset.Seconds())), DateOrder: dateOrder}, i.firstTransfer
 			if other.transfer = proto.CloneOf(other.transfer); format.parseDates(&other) == nil {
 				for _, importID := range other.listImportIDs() {
 					originalTimes[importID] = other.transfer.OriginalTime
-				}
-				if other.time.Before(i.firstTransfer.time) {
-					earlierVariants = append(earlierVariants, other.transfer)
 				}
 			}
 		}
@@ -145,8 +146,5 @@ func (i *importer) checkOtherFormats(ctx context.Context) error {
 			return err
 		})
 	}
-	if err := calls.Wait(); err != nil || len(i.faults) > 0 {
-		return err
-	}
-	return i.checkShiftedCopy(ctx, earlierVariants)
+	return calls.Wait()
 }

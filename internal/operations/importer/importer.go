@@ -37,6 +37,8 @@ type Options struct {
 	AllowOverdrawn bool
 	// AllowEqualRows accepts rows that equal earlier rows of the file, or another import's entries of the same time. It needs ImportID.
 	AllowEqualRows bool
+	// AllowRecurringRows accepts rows that only their time tells apart from an entry of another import. It needs ImportID. AllowEqualRows implies it.
+	AllowRecurringRows bool
 	// AllowRepeatedIDs accepts separate transfers with the same id.
 	AllowRepeatedIDs bool
 	// AllowRepeatedExternalIDs accepts a posting with the external ID, accounts and amount of an earlier one, of the file or the ledger.
@@ -74,7 +76,7 @@ type importer struct {
 	mutex  sync.Mutex
 	faults []*LineError
 	// laterEntries has the transfer IDs of the entries that a new row may repeat: those with the time of their
-	// account's first new row, and then those with an external ID of the file.
+	// account's first new row, and then those of any time.
 	laterEntries map[entryHash][]uint64
 	// conflictingRequest is the write that needs new checks, because they may have missed an entry, or nil.
 	conflictingRequest *kaldenv1.ImportTransfersRequest

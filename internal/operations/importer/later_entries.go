@@ -7,22 +7,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
-const entryPageSize = 1000
-
-// maxPendingEntryCount limits the pages in flight, so that each arrives in time on a slow link.
-const maxPendingEntryCount = 8 * entryPageSize
-
-// entryHash covers all that an account's statement would show of an imported transfer, or of one of its postings.
+// entryHash covers an account, an amount and the counterparties, and after labelHashes also a label.
 type entryHash [16]byte
 
 // hashEntries returns, for each account of transfer, the hash of its entry and, if there are several postings, of each that names the account.
@@ -35,48 +26,45 @@ func hashEntries(transfer *kaldenv1.ImportedTransfer) map[string][]entryHash {
 	for _, body.Postings = range parts {
 		entries, _ := body.ComputeEntries(nil) // checkFile has reported any error.
 		for _, entry := range entries {
-			hash := sha256.Sum256(fmt.Appendf(nil, "%q %d %q %q %q %q",
-				entry.AccountID, entry.Amount, body.ListCounterparties(entry.AccountID), normalizeText(body.Reference), body.ValueDate, body.OriginalTime))
+			hash := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", entry.AccountID, entry.Amount, body.ListCounterparties(entry.AccountID)))
 			hashes[entry.AccountID] = append(hashes[entry.AccountID], entryHash(hash[:]))
 		}
 	}
 	return hashes
 }
 
-// transferHasher returns the hashes of a transfer by account.
-type transferHasher func(*kaldenv1.ImportedTransfer) map[string][]entryHash
-
-// readEntryHashes adds the hashes that the transfers of entries have for accountID to transferIDs.
-func (i *importer) readEntryHashes(ctx context.Context, accountID string, entries []*kaldenv1.Entry, hashTransfer transferHasher, transferIDs map[entryHash][]uint64) error {
-	var mutex sync.Mutex
-	readers, ctx := errgroup.WithContext(ctx)
-	for _, entry := range entries {
-		readHashes := func(ctx context.Context) error {
-			transfer, err := i.Ledger.GetTransfer(ctx, &kaldenv1.GetTransferRequest{TransferId: entry.TransferId})
-			if err != nil {
-				return err
-			}
-			hashes := hashTransfer(&kaldenv1.ImportedTransfer{
-				Postings: transfer.Postings, Reference: transfer.Reference, ValueDate: transfer.ValueDate, OriginalTime: transfer.OriginalTime, ExternalId: transfer.ExternalId,
-			})
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, hash := range hashes[accountID] {
-				transferIDs[hash] = append(transferIDs[hash], entry.TransferId)
-			}
-			return nil
+// labelHashes returns a hash for each pair of one of hashes and one of labels.
+func labelHashes(hashes []entryHash, labels []string) (labelled []entryHash) {
+	input := make([]byte, 0, 256)
+	for _, hash := range hashes {
+		for _, label := range labels {
+			sum := sha256.Sum256(append(append(input, hash[:]...), label...))
+			labelled = append(labelled, entryHash(sum[:]))
 		}
-		readers.Go(func() error { return i.retryCall(ctx, readHashes) })
 	}
-	return readers.Wait()
+	return labelled
 }
 
-func (i *importer) readEntryPage(ctx context.Context, request *kaldenv1.ListEntriesRequest) (page *kaldenv1.ListEntriesResponse, err error) {
-	err = i.retryCall(ctx, func(ctx context.Context) (err error) {
-		page, err = i.Ledger.ListEntries(ctx, request)
-		return err
-	})
-	return page, err
+// labelLister describes a transfer apart from its postings.
+type labelLister func(*kaldenv1.ImportedTransfer) []string
+
+// copyRule refuses a new row that shares an entry and one of its labels with a transfer of another file.
+type copyRule struct {
+	listLabels labelLister
+	newFault   func(next record, transferID uint64) *LineError
+}
+
+// listSameTimeLabels covers all that a row says, except its IDs.
+func listSameTimeLabels(transfer *kaldenv1.ImportedTransfer) []string {
+	return []string{fmt.Sprintf("%q %q %q", normalizeText(transfer.Reference), transfer.ValueDate, transfer.OriginalTime)}
+}
+
+func (i *importer) addLaterEntries(transferID uint64, hashes []entryHash) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, hash := range hashes {
+		i.laterEntries[hash] = append(i.laterEntries[hash], transferID)
+	}
 }
 
 // isSameSecond compares two results of ledger.FormatTime. An empty text is in no second.
@@ -87,51 +75,28 @@ func isSameSecond(originalTime, otherTime string) bool {
 
 // collectLaterEntries adds an account's entries with the time of its first new row to laterEntries, those of this import too.
 // It lists the whole second of sameTimeEntry, because an account does not order its entries by fractions of a second.
-func (i *importer) collectLaterEntries(ctx context.Context, checked *account, limit *semaphore.Weighted) error {
+func (i *importer) collectLaterEntries(ctx context.Context, checked *account, window *entryWindow) error {
 	accountID, lastEntry := checked.id, checked.sameTimeEntry
 	if checked.sameTimeEntry = nil; lastEntry == nil || lastEntry.SequenceNumber == checked.committedEntryCount {
 		return nil
 	}
-	weight := int64(min(lastEntry.SequenceNumber, entryPageSize))
-	if err := limit.Acquire(ctx, weight); err != nil {
-		return err
-	}
-	defer limit.Release(weight)
-	request := &kaldenv1.ListEntriesRequest{Id: accountID, Descending: true, PageSize: entryPageSize, MaxTimestamp: lastEntry.CommitTimestamp}
-	collected := map[entryHash][]uint64{}
 	firstTime, latestEntry := ledger.FormatTime(checked.firstTime), lastEntry
-	for hasMore := true; hasMore; {
-		page, err := i.readEntryPage(ctx, request)
-		if err != nil {
-			return err
-		}
-		request.PageToken, hasMore = page.NextPageToken, page.NextPageToken != ""
-		var sameTimeEntries []*kaldenv1.Entry
-		for _, entry := range page.Entries {
-			if !isSameSecond(entry.OriginalTime, firstTime) {
-				hasMore = false
-				break
-			}
-			if entry.OriginalTime > latestEntry.OriginalTime {
+	err := i.scanStatement(ctx, window, statementScan{
+		accountID: accountID, entryCount: lastEntry.SequenceNumber, maxTimestamp: lastEntry.CommitTimestamp,
+		selectEntry: func(entry *kaldenv1.Entry) (isSelected, hasMore bool) {
+			if hasMore = isSameSecond(entry.OriginalTime, firstTime); hasMore && entry.OriginalTime > latestEntry.OriginalTime {
 				latestEntry = entry
 			}
-			if entry.OriginalTime == firstTime {
-				sameTimeEntries = append(sameTimeEntries, entry)
-			}
-		}
-		if err := i.readEntryHashes(ctx, accountID, sameTimeEntries, hashEntries, collected); err != nil {
-			return err
-		}
+			return entry.OriginalTime == firstTime, hasMore
+		},
+		visitTransfer: func(transferID uint64, transfer *kaldenv1.ImportedTransfer) {
+			i.addLaterEntries(transferID, labelHashes(hashEntries(transfer)[accountID], listSameTimeLabels(transfer)))
+		},
+	})
+	if err != nil || latestEntry == lastEntry {
+		return err
 	}
-	if latestEntry != lastEntry {
-		if err := i.retryCall(ctx, func(ctx context.Context) error { return i.checkLatestEntry(ctx, checked, latestEntry) }); err != nil {
-			return err
-		}
-	}
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	maps.Copy(i.laterEntries, collected)
-	return nil
+	return i.retryCall(ctx, func(ctx context.Context) error { return i.checkLatestEntry(ctx, checked, latestEntry) })
 }
 
 // checkLatestEntry repeats the check of the last entry for an earlier one that has the highest original time.
@@ -145,13 +110,14 @@ func (i *importer) checkLatestEntry(ctx context.Context, checked *account, lates
 
 // checkLaterTransfers refuses each new row that equals one of laterEntries for which no committed row of the file accounts.
 func (i *importer) checkLaterTransfers(ctx context.Context) error {
-	return i.checkEntryHashes(ctx, hashEntries, func(next record, transferID uint64) *LineError {
+	return i.checkEntryHashes(ctx, listSameTimeLabels, copyRule{listSameTimeLabels, func(next record, transferID uint64) *LineError {
 		return newLineError(next.line, "another file has imported this row, as transfer_id=%d; if it is not a copy, set --allow-equal-rows", transferID)
-	})
+	}})
 }
 
-// checkEntryHashes compares the file with laterEntries, which must have the results of hashTransfer, and clears them.
-func (i *importer) checkEntryHashes(ctx context.Context, hashTransfer transferHasher, newFault func(next record, transferID uint64) *LineError) error {
+// checkEntryHashes compares the file with laterEntries, which must have the labels of listStored, and clears them.
+// Each committed row of the file accounts for one of them.
+func (i *importer) checkEntryHashes(ctx context.Context, listStored labelLister, rules ...copyRule) error {
 	if len(i.laterEntries) == 0 {
 		return nil
 	}
@@ -161,14 +127,20 @@ func (i *importer) checkEntryHashes(ctx context.Context, hashTransfer transferHa
 		if next.transfer == nil {
 			return true
 		}
-		transferCount++
-		for _, hash := range slices.Concat(slices.Collect(maps.Values(hashTransfer(next.transfer)))...) {
-			switch transferIDs := i.laterEntries[hash]; {
-			case len(transferIDs) == 0:
-			case transferCount <= i.report.ExistingTransferCount:
-				i.laterEntries[hash] = transferIDs[:len(transferIDs)-1]
-			default:
-				return i.addFault(newFault(next, transferIDs[0]))
+		hashes := slices.Concat(slices.Collect(maps.Values(hashEntries(next.transfer)))...)
+		if transferCount++; transferCount <= i.report.ExistingTransferCount {
+			for _, hash := range labelHashes(hashes, listStored(next.transfer)) {
+				if transferIDs := i.laterEntries[hash]; len(transferIDs) > 0 {
+					i.laterEntries[hash] = transferIDs[:len(transferIDs)-1]
+				}
+			}
+			return true
+		}
+		for _, rule := range rules {
+			for _, hash := range labelHashes(hashes, rule.listLabels(next.transfer)) {
+				if transferIDs := i.laterEntries[hash]; len(transferIDs) > 0 {
+					return i.addFault(rule.newFault(next, transferIDs[0]))
+				}
 			}
 		}
 		return true

@@ -117,7 +117,8 @@ func TestSpellingOfAReferenceHidesNoOverlap(t *testing.T) {
 		require.Equal(t, test.isCopy, faults != nil, "%+v: %v", test, faults)
 		hashEntry := func(reference string) entryHash {
 			postings := []*kaldenv1.Posting{{DebitAccountId: "bank", CreditAccountId: "alice", Amount: 1}}
-			return hashEntries(&kaldenv1.ImportedTransfer{Postings: postings, Reference: reference})["alice"][0]
+			transfer := &kaldenv1.ImportedTransfer{Postings: postings, Reference: reference}
+			return labelHashes(hashEntries(transfer)["alice"], listSameTimeLabels(transfer))[0]
 		}
 		isEqualEntry := hashEntry(test.reference) == hashEntry(test.otherReference)
 		require.Equal(t, test.isCopy, isEqualEntry, "%+v", test)

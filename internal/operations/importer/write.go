@@ -133,7 +133,7 @@ var errUncommitted = errors.New("the transfer has not committed")
 
 // callImport makes a write conditional on the entries that the checks have seen.
 func (i *importer) callImport(ctx context.Context, request *kaldenv1.ImportTransfersRequest) (*kaldenv1.ImportTransfersResponse, error) {
-	if request.CompareOnly || i.AllowEqualRows {
+	if request.CompareOnly || i.AllowEqualRows && !i.checksExternalIDs() {
 		return i.Import.ImportTransfers(ctx, request)
 	}
 	conditional := &kaldenv1.ImportTransfersRequest{ImportId: request.ImportId, StartIndex: request.StartIndex, Transfers: request.Transfers}

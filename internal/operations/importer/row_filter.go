@@ -1,0 +1,77 @@
+package importer
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// bloomFilter has two bits for each key.
+type bloomFilter [16 << 20]byte
+
+func (f *bloomFilter) listBitIndexes(key []string) [2]uint32 {
+	digest := xxhash.New()
+	for _, part := range key {
+		_, _ = digest.WriteString(part) // It never fails.
+		_, _ = digest.WriteString("\n")
+	}
+	hash := digest.Sum64()
+	return [...]uint32{uint32(hash) % uint32(8*len(f)), uint32(hash>>32) % uint32(8*len(f))}
+}
+
+func (f *bloomFilter) addKey(key ...string) {
+	for _, index := range f.listBitIndexes(key) {
+		f[index/8] |= 1 << (index % 8)
+	}
+}
+
+func (f *bloomFilter) mayHaveKey(key ...string) bool {
+	for _, index := range f.listBitIndexes(key) {
+		if f[index/8]&(1<<(index%8)) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// rowFilter summarizes the new rows in constant memory. It passes every entry that one of them may repeat.
+// An entry has only a net amount, so details decides whether to read its transfer, and amounts whether to keep that.
+type rowFilter struct{ details, amounts bloomFilter }
+
+// addRow adds what the statement of accountID would show of a posting.
+func (f *rowFilter) addRow(accountID, counterpartyID string, details rowDetails, hashes []entryHash) {
+	f.details.addKey(accountID, counterpartyID)
+	for index, value := range details {
+		f.details.addKey(accountID, counterpartyID, strconv.Itoa(index), value)
+	}
+	for _, hash := range hashes {
+		f.amounts.addKey(string(hash[:]))
+	}
+}
+
+// mayHaveExternalID reports whether a new row may have the accounts and the external ID of entry.
+func (f *rowFilter) mayHaveExternalID(accountID string, entry *kaldenv1.Entry) bool {
+	externalID := normalizeExternalID(entry.ExternalId)
+	return externalID != "" && slices.ContainsFunc(entry.CounterpartyAccountIds, func(counterpartyID string) bool {
+		return f.details.mayHaveKey(accountID, counterpartyID, strconv.Itoa(externalIDIndex), externalID)
+	})
+}
+
+// mayHaveDetails reports whether a new row may have the accounts of entry, and no rowDetails that tell them apart.
+func (f *rowFilter) mayHaveDetails(accountID string, entry *kaldenv1.Entry) bool {
+	values := newRowDetails(entry.ExternalId, entry.Reference, entry.ValueDate)
+	return slices.ContainsFunc(entry.CounterpartyAccountIds, func(counterpartyID string) bool {
+		for index, value := range values {
+			field := strconv.Itoa(index)
+			if value != "" && !f.details.mayHaveKey(accountID, counterpartyID, field, value) && !f.details.mayHaveKey(accountID, counterpartyID, field, "") {
+				return false
+			}
+		}
+		return f.details.mayHaveKey(accountID, counterpartyID)
+	})
+}
+
+func (f *rowFilter) mayHaveAmount(hash entryHash) bool { return f.amounts.mayHaveKey(string(hash[:])) }

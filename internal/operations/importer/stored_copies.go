@@ -1,0 +1,173 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+)
+
+// rowDetails has the normalized fields that can tell two postings with the same accounts and amount apart. They do so only if
+// both postings have the field. A row's id is not stored, and its time and its joining depend on the export and on the flags.
+type rowDetails [3]string
+
+const externalIDIndex = 0
+
+// newRowDetails sorts the day and the month of valueDate, which depend on DateOrder.
+func newRowDetails(externalID, reference, valueDate string) rowDetails {
+	if len(valueDate) == len(time.DateOnly) {
+		month, day := valueDate[5:7], valueDate[8:]
+		valueDate = valueDate[:4] + min(month, day) + max(month, day)
+	}
+	return rowDetails{externalIDIndex: normalizeExternalID(externalID), normalizeText(reference), valueDate}
+}
+
+func getRowDetails(transfer *kaldenv1.ImportedTransfer) rowDetails {
+	return newRowDetails(transfer.ExternalId, transfer.Reference, transfer.ValueDate)
+}
+
+// combineLabels returns each combination of the patterns of the fields.
+func (d rowDetails) combineLabels(listPatterns func(value string) []string) []string {
+	labels := []string{""}
+	for _, value := range d {
+		var extended []string
+		for _, pattern := range listPatterns(value) {
+			for _, label := range labels {
+				extended = append(extended, label+"\n"+pattern)
+			}
+		}
+		labels = extended
+	}
+	return labels
+}
+
+// The patterns of a field are these, and its quoted value.
+const absentPattern, presentPattern = "absent", "present"
+
+// listStoredLabels describes a committed transfer. It has a label of listConflictingLabels of exactly those rows from which it
+// cannot be told apart, and of listExternalIDLabels of those with its external ID.
+func listStoredLabels(transfer *kaldenv1.ImportedTransfer) []string {
+	return append(listExternalIDLabels(transfer), getRowDetails(transfer).combineLabels(func(value string) []string {
+		if value == "" {
+			return []string{absentPattern}
+		}
+		return []string{presentPattern, strconv.Quote(value)}
+	})...)
+}
+
+func listConflictingLabels(transfer *kaldenv1.ImportedTransfer) []string {
+	return getRowDetails(transfer).combineLabels(func(value string) []string {
+		if value == "" {
+			return []string{absentPattern, presentPattern}
+		}
+		return []string{absentPattern, strconv.Quote(value)}
+	})
+}
+
+func listExternalIDLabels(transfer *kaldenv1.ImportedTransfer) []string {
+	if externalID := normalizeExternalID(transfer.ExternalId); externalID != "" {
+		return []string{"external_id=" + externalID}
+	}
+	return nil
+}
+
+func (i *importer) checksExternalIDs() bool {
+	return i.externalIDLine != 0 && !i.AllowRepeatedExternalIDs
+}
+
+func (i *importer) checksRecurringRows() bool { return !i.AllowRecurringRows && !i.AllowEqualRows }
+
+// checkStoredCopies refuses each new row that another file may have imported, at any time. It reads statements, because the search
+// index can lag and needs a credential without prefixes. A later entry fails the condition of callImport.
+func (i *importer) checkStoredCopies(ctx context.Context) error {
+	var rules []copyRule
+	if i.checksExternalIDs() {
+		rules = append(rules, copyRule{listExternalIDLabels, func(next record, transferID uint64) *LineError {
+			return newLineError(next.line, "another file has imported a posting with the same accounts, amount and external_id=%.60q, as transfer_id=%d; "+externalIDRemedy,
+				next.transfer.ExternalId, transferID)
+		}})
+	}
+	if i.checksRecurringRows() {
+		rules = append(rules, copyRule{listConflictingLabels, func(next record, transferID uint64) *LineError {
+			return newLineError(next.line, "another file has imported this row as transfer_id=%d, or one that no external_id, value_date or reference tells apart from it; "+
+				"a corrected time, or another --time-zone or --date-order, looks the same; remove this row or, if it is not a copy, set --allow-recurring-rows and --import-id=%s",
+				transferID, i.report.ImportID)
+		}})
+	}
+	hasHistory := false
+	for _, checked := range i.accounts {
+		hasHistory = hasHistory || checked.hasOtherEntries()
+	}
+	if len(rules) == 0 || !hasHistory {
+		return nil
+	}
+	filter, selected := new(rowFilter), map[*account]bool{}
+	err := i.readBatches(ctx, "listing the new rows", i.report.ExistingTransferCount, func(b *batch) bool {
+		for _, transfer := range b.request.Transfers {
+			if i.checksRecurringRows() || normalizeExternalID(transfer.ExternalId) != "" {
+				i.selectStatements(transfer, selected, filter)
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	readers, readerCtx := errgroup.WithContext(ctx)
+	readers.SetLimit(accountReaderCount)
+	window := newEntryWindow()
+	var readCount atomic.Int64
+	for checked := range selected {
+		readers.Go(func() error {
+			if err := i.collectStoredCopies(readerCtx, checked, filter, window); err != nil {
+				return fmt.Errorf("read account %q: %w", checked.id, err)
+			}
+			i.OnProgress("reading earlier imports", readCount.Add(1), int64(len(selected)))
+			return nil
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		return err
+	}
+	return i.checkEntryHashes(ctx, listStoredLabels, rules...)
+}
+
+// hasOtherEntries reports whether an account with new rows has an entry that is not of this import.
+func (a *account) hasOtherEntries() bool { return a.entryCount > a.committedEntryCount }
+
+// selectStatements adds transfer to filter, and selects the accounts whose statements show any earlier copy of one of its postings.
+// A copy is in those of both its accounts, so the shorter one suffices, and none if one has only entries of this import.
+func (i *importer) selectStatements(transfer *kaldenv1.ImportedTransfer, selected map[*account]bool, filter *rowFilter) {
+	hashes := hashEntries(transfer)
+	for _, posting := range transfer.Postings {
+		shorter, longer := i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]
+		if shorter.entryCount > longer.entryCount {
+			shorter, longer = longer, shorter
+		}
+		if shorter.hasOtherEntries() && longer.hasOtherEntries() {
+			selected[shorter] = true
+			filter.addRow(shorter.id, longer.id, getRowDetails(transfer), hashes[shorter.id])
+			delete(hashes, shorter.id)
+		}
+	}
+}
+
+// collectStoredCopies adds the entries of checked that pass filter to laterEntries.
+func (i *importer) collectStoredCopies(ctx context.Context, checked *account, filter *rowFilter, window *entryWindow) error {
+	return i.scanStatement(ctx, window, statementScan{
+		accountID: checked.id, entryCount: checked.entryCount,
+		selectEntry: func(entry *kaldenv1.Entry) (isSelected, hasMore bool) {
+			return filter.mayHaveExternalID(checked.id, entry) || i.checksRecurringRows() && filter.mayHaveDetails(checked.id, entry), true
+		},
+		visitTransfer: func(transferID uint64, transfer *kaldenv1.ImportedTransfer) {
+			hashes := slices.DeleteFunc(hashEntries(transfer)[checked.id], func(hash entryHash) bool { return !filter.mayHaveAmount(hash) })
+			i.addLaterEntries(transferID, labelHashes(hashes, listStoredLabels(transfer)))
+		},
+	})
+}

@@ -1,0 +1,29 @@
+# An import posted a copy whose time had changed
+
+**Found by** the independent tests of the manual and of the importer's fixes, both models.
+
+**How it showed.** A salary without an `external_id` was posted twice after the next export had corrected its time. So was a whole file that was imported again with another `--time-zone` and without `--join-rows`.
+The check for other zones also refused a standing order although its `external_id` differed.
+
+**Cause.** Every check took a later time as proof of a new row, and each patch excepted one more way in which a time can change.
+
+**Fix.** Time and `id` prove nothing. A posting with the accounts and amount of another import's is new only if both have an `external_id`, a value date or a reference, and these differ.
+`--allow-recurring-rows` waives that, under an `--import-id`. The statement scan for external IDs does the work, and `checkShiftedCopy` is deleted.
+A run with `--allow-equal-rows` now keeps its write condition if it checks external IDs: two such runs had posted one ID twice.
+
+| Rejected option | Why |
+|---|---|
+| Store the `id` as the external ID | It reaches customers' statements for good, and row numbers that restart in each export would prove a copy new. |
+| A new field of the record | It needs a cluster version and new verifiers, and does nothing for what is imported already. |
+| Refuse only within a window of time | A swapped day and month moves a row by up to 11 months, and an edit by any time. |
+| Ignore the value date and the reference too | Every salary then matches, so every file needs the flag, which protects nothing. |
+| Delete `checkOtherFormats` too | An export that generates its external IDs would be posted twice under another zone. |
+
+**What remains.** A copy whose reference, value date or `external_id` was changed as well looks like the next payment (`TestKnownBugImportRepeatsAnEditedRowWithoutExternalID`).
+That includes a file with new IDs, new external IDs and another zone, which `checkShiftedCopy` refused at the price of the standing order.
+
+**Cost.** Files whose standing orders have neither external IDs nor value dates need the flag. A file for accounts with history reads the shorter statement of each row,
+and the transfer of each entry whose three fields may match.
+
+**Tests.** `TestImportRefusesARowThatOnlyItsTimeTellsApart`, `TestResumedImportTellsItsOwnRecurringRowsFromThoseOfAnotherFile`, `TestConcurrentImportsWithEqualRowsPostAnExternalIDOnce`,
+and the scripts `import-with-other-zone-and-joining-posts-twice` and `import-refuses-standing-order-with-another-external-id`.
