@@ -174,7 +174,11 @@ func printRecoveredRanges(output io.Writer, ranges []*kaldenv1.RecoveredRange) {
 	}
 	fmt.Fprintln(output, "RANGE\tTABLE\tSURVIVOR\tLOSSLESS")
 	for _, recovered := range ranges {
-		fmt.Fprintf(output, "%d\t%s\t%s\t%t\n", recovered.RangeId, recovered.Table, recovered.Survivor, recovered.IsLossless)
+		survivor := recovered.Survivor
+		if recovered.StartsEmpty {
+			survivor = "none"
+		}
+		fmt.Fprintf(output, "%d\t%s\t%s\t%t\n", recovered.RangeId, recovered.Table, survivor, recovered.IsLossless)
 	}
 }
 

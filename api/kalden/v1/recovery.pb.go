@@ -217,6 +217,8 @@ type RecoverRangesResponse struct {
 	ClusterId string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// PLAN: the names of the nodes by address, as far as the running nodes know them.
 	NodeNames map[string]string `protobuf:"bytes,16,rep,name=node_names,json=nodeNames,proto3" json:"node_names,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Of PLAN: the refusals with which START would ask for a backup, or for the statement that there is none.
+	Warnings []string `protobuf:"bytes,17,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Of DESCRIBE_GATEWAY and SUPPLY_RECENT: what the gateway remembers.
 	GatewayState []byte `protobuf:"bytes,9,opt,name=gateway_state,json=gatewayState,proto3" json:"gateway_state,omitempty"`
 	// The other fields are those of REPLAY. This one counts the outcomes that it has read.
@@ -307,6 +309,13 @@ func (x *RecoverRangesResponse) GetNodeNames() map[string]string {
 	return nil
 }
 
+func (x *RecoverRangesResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 func (x *RecoverRangesResponse) GetGatewayState() []byte {
 	if x != nil {
 		return x.GatewayState
@@ -392,7 +401,9 @@ type RecoveredRange struct {
 	Survivor string `protobuf:"bytes,3,opt,name=survivor,proto3" json:"survivor,omitempty"`
 	StartKey []byte `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// With survivor: three of its six voters are known to be current, so the range loses nothing, and does not become incomplete.
-	IsLossless    bool `protobuf:"varint,5,opt,name=is_lossless,json=isLossless,proto3" json:"is_lossless,omitempty"`
+	IsLossless bool `protobuf:"varint,5,opt,name=is_lossless,json=isLossless,proto3" json:"is_lossless,omitempty"`
+	// Instead of survivor: the range has none, so the other tables or the backup supply all its rows.
+	StartsEmpty   bool `protobuf:"varint,6,opt,name=starts_empty,json=startsEmpty,proto3" json:"starts_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +469,13 @@ func (x *RecoveredRange) GetStartKey() []byte {
 func (x *RecoveredRange) GetIsLossless() bool {
 	if x != nil {
 		return x.IsLossless
+	}
+	return false
+}
+
+func (x *RecoveredRange) GetStartsEmpty() bool {
+	if x != nil {
+		return x.StartsEmpty
 	}
 	return false
 }
@@ -601,7 +619,7 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\x06REPLAY\x10\x03\x12\v\n" +
 	"\aRELEASE\x10\x04\x12\x11\n" +
 	"\rSUPPLY_RECENT\x10\x05\x12\x14\n" +
-	"\x10DESCRIBE_GATEWAY\x10\x06\"\xaf\a\n" +
+	"\x10DESCRIBE_GATEWAY\x10\x06\"\xcb\a\n" +
 	"\x15RecoverRangesResponse\x121\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x19.kalden.v1.RecoveredRangeR\x06ranges\x12)\n" +
 	"\x10supply_timestamp\x18\x02 \x01(\x04R\x0fsupplyTimestamp\x12T\n" +
@@ -609,7 +627,8 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12N\n" +
 	"\n" +
-	"node_names\x18\x10 \x03(\v2/.kalden.v1.RecoverRangesResponse.NodeNamesEntryR\tnodeNames\x12#\n" +
+	"node_names\x18\x10 \x03(\v2/.kalden.v1.RecoverRangesResponse.NodeNamesEntryR\tnodeNames\x12\x1a\n" +
+	"\bwarnings\x18\x11 \x03(\tR\bwarnings\x12#\n" +
 	"\rgateway_state\x18\t \x01(\fR\fgatewayState\x12#\n" +
 	"\routcome_count\x18\x03 \x01(\x04R\foutcomeCount\x12I\n" +
 	"\x0fmissing_records\x18\x04 \x03(\v2 .kalden.v1.UnestablishedTransferR\x0emissingRecords\x120\n" +
@@ -627,14 +646,15 @@ const file_kalden_v1_recovery_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
 	"\x0eNodeNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbe\x01\n" +
 	"\x0eRecoveredRange\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x1a\n" +
 	"\bsurvivor\x18\x03 \x01(\tR\bsurvivor\x12\x1b\n" +
 	"\tstart_key\x18\x04 \x01(\fR\bstartKey\x12\x1f\n" +
 	"\vis_lossless\x18\x05 \x01(\bR\n" +
-	"isLossless\"\x95\x04\n" +
+	"isLossless\x12!\n" +
+	"\fstarts_empty\x18\x06 \x01(\bR\vstartsEmpty\"\x95\x04\n" +
 	"\x15UnestablishedTransfer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12)\n" +

@@ -17,7 +17,7 @@ type PeriodState struct {
 	periods coverage
 }
 
-// DescribeState implements multiraft.StateDescriber. The result is empty unless the range is hot or cold.
+// DescribeState implements multiraft.StateDescriber. The result has periods only if the range is hot or cold.
 func (m *Machine) DescribeState() []byte {
 	switch t := m.table.(type) {
 	case *archiveTable:
@@ -30,8 +30,11 @@ func (m *Machine) DescribeState() []byte {
 		}
 		return periods.appendTo(codec.AppendBool(nil, false))
 	}
-	return nil
+	return codec.AppendBool(nil, m.missing.Bound != 0)
 }
+
+// LacksHistory reports whether the replica whose DescribeState has returned encoded has a MissingHistory.
+func LacksHistory(encoded []byte) bool { return new(codec.NewReader(encoded)).ReadBool() }
 
 // DecodePeriodState decodes the result of DescribeState of a replica with descriptor. An empty one has no periods.
 func DecodePeriodState(encoded []byte, descriptor *protocol.Descriptor) PeriodState {

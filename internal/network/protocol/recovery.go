@@ -52,6 +52,8 @@ type RecoveryQuery struct {
 	TrustedIncarnations []uint64 `json:"trusted_incarnations,omitempty"`
 	// ForceCommands are executed after AbandonedStores.
 	ForceCommands []ForceCommand `json:"force_commands,omitempty"`
+	// EmptyRanges are created after AbandonedStores, each by its only member. They must be incomplete.
+	EmptyRanges []*Descriptor `json:"empty_ranges,omitempty"`
 	// Survey asks for the fields of RecoveryAnswer from Store on.
 	Survey *ReplicaSurvey `json:"survey,omitempty"`
 }
@@ -85,7 +87,21 @@ type RecoveryAnswer struct {
 	Conflicts []WaitReport `json:"conflicts,omitempty"`
 	// Disk is nil in the answer of a node of wire version 4.
 	Disk *DiskState `json:"disk,omitempty"`
+	// Creation tells whether the node executes RecoveryQuery.EmptyRanges.
+	Creation CreationState `json:"creation,omitempty"`
 }
+
+// CreationState describes a store as the host of new empty replicas.
+type CreationState uint8
+
+// Creation states.
+const (
+	// CreationUnsupported is also the state of a node of an earlier release.
+	CreationUnsupported CreationState = iota
+	CreationIdle
+	// CreationPending means that the store is writing a replica which RecoveryAnswer.Replicas does not list yet.
+	CreationPending
+)
 
 // DiskState tells whether a store is known to be current.
 type DiskState struct {

@@ -115,6 +115,8 @@ type Store struct {
 	onTick             func()
 	isSlow             bool
 	sites              Sites
+	// pendingCreationCount counts the empty replicas that are reserved and not yet stored.
+	pendingCreationCount int
 	// mayHaveIncompleteRange is set with each incomplete descriptor, and cleared by listWaits.
 	mayHaveIncompleteRange bool
 	// mayHaveSilentMember is set with each descriptor and change of a peer, and cleared by listSilentStores.

@@ -78,12 +78,15 @@ func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.Recov
 	for _, command := range query.ForceCommands {
 		s.forceReplica(command)
 	}
+	for _, descriptor := range query.EmptyRanges {
+		s.createEmptyReplica(descriptor)
+	}
 	answer := protocol.RecoveryAnswer{ID: query.ID}
 	if query.Survey != nil {
 		answer.Store, answer.AbandonedStores, answer.Replicas = s.id, s.monitor.ListAbandonedStores(), s.surveyReplicas(query.Survey)
 		answer.DamagedReplicas, answer.UnconvertedOracle, answer.Disk = s.surveyDamagedReplicas(), s.handshake.probeDescriptor, s.handshake.describeDisk()
 		answer.Conflicts = s.handshake.observerGroup.ListConflicts()
-		answer.UnknownRanges = s.listUnknownRanges(query.Survey.Spans)
+		answer.UnknownRanges, answer.Creation = s.listUnknownRanges(query.Survey.Spans), s.describeCreation()
 		if query.Survey.LacksQuorum {
 			answer.ReplicaBounds = s.listReplicaBounds()
 		}

@@ -10,6 +10,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
@@ -17,9 +18,13 @@ import (
 
 // startHalfLossTest has six nodes, on which every range has six voters. Three random ones are the victims.
 func startHalfLossTest(t *testing.T, seed uint64) (c *rangeLossTest, survivors []*Node) {
+	return startArchivedHalfLossTest(t, seed, archive.Settings{})
+}
+
+func startArchivedHalfLossTest(t *testing.T, seed uint64, settings archive.Settings) (c *rangeLossTest, survivors []*Node) {
 	c = startRangeLossTest(t, seed, func(scenario *Scenario) {
 		scenario.Cluster = ClusterOptions{
-			NodeCount: 6, MemoryBytes: 4 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2},
+			NodeCount: 6, MemoryBytes: 4 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2}, Archive: settings,
 			Placement: placement.Settings{ReplaceAfter: 20 * time.Second, ReplaceRackAfter: 20 * time.Second},
 		}
 	})

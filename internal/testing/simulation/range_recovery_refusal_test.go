@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/faults"
@@ -25,12 +25,16 @@ func (c *rangeLossTest) requireRefusalWithoutExclusion(expectedMessage string) {
 }
 
 func TestStaleReplicaHidesNoRangeWithoutSurvivor(t *testing.T) {
-	loseRangeBesideStaleReplica(t).requireRefusalWithoutExclusion("the request range at key=0540 has no surviving replica")
+	splitKeys := [][]byte{keyspace.AppendEvidenceKey(nil, 0, keyspace.EvidenceWindowSize), keyspace.AppendEvidenceKey(nil, 0, 2*keyspace.EvidenceWindowSize)}
+	c := loseRangeBesideStaleReplica(t, splitKeys[0], splitKeys[1])
+	c.requireRefusalWithoutExclusion(fmt.Sprintf("the evidence range at key=%x has no surviving replica; repeat the command with --backup", splitKeys[0]))
 }
 
-// loseRangeBesideStaleReplica makes the survivor miss two splits of the request range. The middle part is only on the victims, which also hold placement's majority.
-func loseRangeBesideStaleReplica(t *testing.T) *rangeLossTest {
+// loseRangeBesideStaleReplica makes the survivor miss two splits of a table, and 20 transfers. The middle part is only on the victims,
+// which also hold placement's majority.
+func loseRangeBesideStaleReplica(t *testing.T, middleKey, lastKey []byte) *rangeLossTest {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 7}, 1)
+	c.chooseVictims(middleKey, true)
 	c.killNode(c.survivor, true)
 	nodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == c.survivor })
 	var hosts []*Node
@@ -40,19 +44,17 @@ func loseRangeBesideStaleReplica(t *testing.T) *rangeLossTest {
 		}
 	})
 	slices.SortStableFunc(nodes, func(first, second *Node) int { return slices.Index(hosts, second) - slices.Index(hosts, first) })
-	firstKey, middleKey, lastKey := keyspace.TableRequest.GetStartKey(), []byte{byte(keyspace.TableRequest), 0x40}, []byte{byte(keyspace.TableRequest), 0x80}
 	for _, key := range [][]byte{middleKey, lastKey} {
-		require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
-			_, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: key})
-			return err
-		}))
+		c.splitRange(key)
 	}
 	c.victims = nodes[:3]
-	for _, key := range [][]byte{keyspace.TableAccount.GetStartKey(), firstKey, lastKey, keyspace.TableEvidence.GetStartKey(), keyspace.TableJournal.GetStartKey()} {
+	for _, key := range [][]byte{keyspace.TableAccount.GetStartKey(), keyspace.TableRequest.GetStartKey(), lastKey, keyspace.TableEvidence.GetStartKey(), keyspace.TableJournal.GetStartKey()} {
 		c.moveTo(key, nodes[3:])
 	}
 	c.moveTo(middleKey, c.victims)
+	c.postNumberedTransfers(false)
 	c.World.RunFor(time.Second)
+	c.moveTo(middleKey, c.victims) // A final evidence range has left the hot nodes.
 	c.killVictims()
 	c.startNode(c.survivor)
 	c.World.RunFor(3 * time.Second)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -49,6 +51,9 @@ type Command struct {
 // A refusal because of a silent gateway is only printed, so that the operator sees the plan before ending a process or erasing a disk.
 func (c *Command) CheckPlan() (*kaldenv1.RecoverRangesResponse, error) {
 	plan, err := c.collectSources()
+	if err == nil && slices.ContainsFunc(plan.Ranges, lacksEvidenceSurvivor) {
+		return c.requestPlan()
+	}
 	if err != nil || len(c.sources.listSilentGateways(gatewayRegistry{urls: plan.GatewayUrls}, nil)) == 0 {
 		return plan, err
 	}
@@ -81,7 +86,27 @@ func (c *Command) collectSources() (*kaldenv1.RecoverRangesResponse, error) {
 	for _, state := range c.sources.Gateways {
 		heads = append(heads, state.Journal.Head)
 	}
-	return plan, c.Backup.checkSigners(heads)
+	if err := c.Backup.checkSigners(heads); err != nil {
+		return nil, err
+	}
+	return plan, c.checkBackupFiles(plan)
+}
+
+// checkBackupFiles reads the outcomes that only the backup has, so that a damaged file is found before any exclusion.
+func (c *Command) checkBackupFiles(plan *kaldenv1.RecoverRangesResponse) error {
+	minTimestamp := uint64(math.MaxUint64)
+	for _, planned := range plan.Ranges {
+		if lacksEvidenceSurvivor(planned) {
+			minTimestamp = min(minTimestamp, max(mvcc.GetEvidenceTimestamp(planned.StartKey), 1))
+		}
+	}
+	if c.Backup == nil || minTimestamp == math.MaxUint64 {
+		return nil
+	}
+	if err := c.VisitBackup(minTimestamp, func([][]byte, []*kaldenv1.UncommittedRequest) error { return nil }); err != nil {
+		return fmt.Errorf("%w: an evidence range has no surviving replica, and the backup cannot supply it: %w", ErrRefused, err)
+	}
+	return nil
 }
 
 // Run returns nil once all ranges serve.
@@ -112,6 +137,10 @@ func (c *Command) Run() error {
 	c.PrintProgress("Each range serves once it has a second replica. Start another node if only one is left.")
 	_, err = c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
 	return err
+}
+
+func lacksEvidenceSurvivor(recovered *kaldenv1.RecoveredRange) bool {
+	return keyspace.GetTable(recovered.StartKey) == keyspace.TableEvidence && recovered.StartsEmpty
 }
 
 func mayLackSettings(recovered *kaldenv1.RecoveredRange) bool {

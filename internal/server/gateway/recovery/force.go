@@ -24,6 +24,8 @@ type survivorForcer struct {
 	omitsSources bool
 	// lacksDirectory reports that placement has failed to answer during the step.
 	lacksDirectory bool
+	// mayNeedCreation reports that the latest survey of all replicas has shown a span without one.
+	mayNeedCreation bool
 	// No force that can lose entries precedes lossyStartTime.
 	lossyStartTime time.Duration
 }
@@ -52,7 +54,8 @@ func (r *recoveryRequest) startRecovery(lostNames []string) (*kaldenv1.RecoverRa
 // planForces finds the commands for all lost ranges, and their lost stores. It changes nothing.
 func (f *survivorForcer) planForces() (*planner, error) {
 	p := &planner{clusterSurvey: f.surveyor.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{LacksQuorum: true}}), lostNodes: f.lostNames}
-	spans, directoryErr := f.client.listDirectory(p.lacksQuorum)
+	directory, directoryErr := f.client.listDirectory()
+	spans := slices.DeleteFunc(slices.Clone(directory), func(listed *protocol.Descriptor) bool { return !p.lacksQuorum(listed) })
 	for _, replica := range slices.Concat(p.replicas, p.damaged) {
 		if p.lacksQuorum(replica.Descriptor) || len(replica.Waits) > 0 {
 			spans = append(spans, replica.Descriptor)
@@ -87,9 +90,9 @@ func (f *survivorForcer) planForces() (*planner, error) {
 		if err := cmp.Or(p.requireNoConflict(), p.requireSurveyedRanges(firstSurvey.stores, f.lacksDirectory)); err != nil {
 			return nil, err
 		}
-		if err := f.checkPlan(p, directoryErr != nil); err != nil {
-			return nil, err
-		}
+	}
+	if err := f.completePlan(p, directory, directoryErr != nil); err != nil {
+		return nil, err
 	}
 	if len(p.ranges) > 0 {
 		return p, nil
@@ -100,28 +103,36 @@ func (f *survivorForcer) planForces() (*planner, error) {
 	return p, cmp.Or(p.waitErr, p.requireLeaders(firstSurvey.listLeaderlessRanges()))
 }
 
-// checkPlan has each refusal that the survey can show. The first force excludes the lost stores, so a later refusal
-// could not be resolved with their disks.
-func (f *survivorForcer) checkPlan(p *planner, lacksDirectory bool) error {
+// completePlan adds the empty replicas, and has each refusal that the survey can show. The first force excludes the lost stores,
+// so a later refusal could not be resolved with their disks.
+func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descriptor, lacksDirectory bool) error {
 	if len(p.adoptedStores) > 0 {
 		return nil // The plan is repeated with their replicas.
 	}
-	if coldStates := p.listColdSurvivors(); !f.hasForced && (lacksDirectory || len(coldStates) > 0) {
+	// Only the directory lists a range without a survivor.
+	mayLackReplica := f.mayNeedCreation || len(p.unforceable) > 0 || !lacksDirectory && !coversAllKeys(directory) || lacksDirectory && !f.hasForced && len(p.commands) > 0
+	if coldStates := p.listColdSurvivors(); mayLackReplica || !f.hasForced && len(coldStates) > 0 {
 		survey, err := f.surveyor.surveyAllReplicas(p.clusterSurvey)
-		if err == nil && lacksDirectory {
-			err = survey.requireSurvivorOfEachKey()
+		if err == nil && mayLackReplica {
+			err = creationPlanner{p, survey, directory}.planCreations()
+		}
+		if err == nil && !f.hasForced {
+			err = survey.requireNoGap(coldStates)
 		}
 		if err != nil {
 			return err
 		}
-		if err := survey.requireNoGap(coldStates); err != nil {
-			return err
-		}
 	}
-	if f.omitsSources {
+	if f.mayNeedCreation = len(p.creations) > 0; len(p.unforceable) > 0 && len(p.creations)+len(p.commands) == 0 {
+		return fmt.Errorf("%w: no node has a replica of range %d, and one that has missed its split has yet to catch up; repeat the command", errIncompleteSurvey, p.unforceable[0].ID)
+	}
+	if p.awaitsDirectory = lacksDirectory; len(p.creations)+len(p.commands) == 0 {
 		return nil
 	}
-	return f.checkSilentGateways(p)
+	if err := p.requireNoConflict(); err != nil || f.omitsSources {
+		return err
+	}
+	return cmp.Or(f.checkEvidenceSources(p.creations), f.checkSilentGateways(p))
 }
 
 // forceSurvivors continues until no range is lost: one can apply a split from its log, whose right side is lost too.
@@ -141,13 +152,18 @@ func (f *survivorForcer) forceSurvivors() (forced []*kaldenv1.RecoveredRange, _ 
 			}
 			continue
 		}
-		if len(commands) == 0 {
+		if len(commands)+len(p.creations) == 0 {
 			break
 		}
 		if f.client.gateway.Loop.Now() >= endTime {
-			return nil, fmt.Errorf("the survivor of range %d has not taken over; see the log of its node, and repeat the command", commands[0].RangeID)
+			return nil, fmt.Errorf("a replica has not taken over, such as that of range %d; see the log of its node, and repeat the command", p.getPendingRangeID())
 		}
-		if forced = addForcedRanges(forced, p.ranges); f.forceLosslessRanges(p) {
+		if forced = addForcedRanges(forced, p); f.forceLosslessRanges(p) {
+			continue
+		}
+		// The empty replicas follow the forces, which can apply a split from a survivor's log.
+		if len(p.creations) > 0 && !slices.ContainsFunc(commands, func(command protocol.ForceCommand) bool { return !isOracleCommand(command) }) {
+			f.createEmptyReplicas(p)
 			continue
 		}
 		// The oracle comes last, because its new state depends on the evidence table.
@@ -163,6 +179,17 @@ func (f *survivorForcer) forceSurvivors() (forced []*kaldenv1.RecoveredRange, _ 
 		f.surveyor.surveyNodes(protocol.RecoveryQuery{AbandonedStores: p.lostStores, ForceCommands: commands, Survey: &protocol.ReplicaSurvey{}})
 	}
 	return forced, nil
+}
+
+func (f *survivorForcer) createEmptyReplicas(p *planner) {
+	query := protocol.RecoveryQuery{AbandonedStores: p.lostStores, Survey: &protocol.ReplicaSurvey{}}
+	if f.hasForced = true; !p.awaitsDirectory {
+		query.EmptyRanges = p.creations
+	}
+	for _, created := range query.EmptyRanges {
+		f.sources.RangeKeys = append(f.sources.RangeKeys, created.StartKey)
+	}
+	f.surveyor.surveyNodes(query)
 }
 
 // convertDirectories returns once stores have restarted with their replicas.
@@ -185,10 +212,10 @@ func (f *survivorForcer) convertDirectories(stores []protocol.StoreID, endTime t
 }
 
 // addForcedRanges keeps the latest plan of each range.
-func addForcedRanges(forced, planned []*kaldenv1.RecoveredRange) []*kaldenv1.RecoveredRange {
-	for _, target := range planned {
+func addForcedRanges(forced []*kaldenv1.RecoveredRange, p *planner) []*kaldenv1.RecoveredRange {
+	for _, target := range p.ranges {
 		switch index := slices.IndexFunc(forced, func(other *kaldenv1.RecoveredRange) bool { return other.RangeId == target.RangeId }); {
-		case target.Survivor == "":
+		case target.Survivor == "" && (!target.StartsEmpty || p.awaitsDirectory):
 		case index < 0:
 			forced = append(forced, target)
 		default:

@@ -29,6 +29,10 @@ type planner struct {
 	waitErr                   error
 	commands                  []protocol.ForceCommand
 	lostStores, adoptedStores []protocol.StoreID
+	// unforceable has the lost ranges without a survivor, and creations the descriptors of the empty replicas.
+	unforceable, creations []*protocol.Descriptor
+	// awaitsDirectory is set while placement, which has the IDs and generations that creations need, is unavailable.
+	awaitsDirectory bool
 	// needsExclusion is set if a lossless command holds only once a survey shows that all survivors have excluded the lost stores.
 	needsExclusion bool
 	// oracleState is that of the oracle's survivor, if commands has one for it.
@@ -45,6 +49,9 @@ func (p *planner) planRanges(lacksDirectory, hasLostNames bool) error {
 			command, survivor, err := p.planForce(descriptor)
 			if err != nil {
 				return err
+			} else if survivor == nil {
+				p.unforceable, plannedEndKey = append(p.unforceable, descriptor), descriptor.EndKey
+				continue
 			}
 			p.commands, plannedEndKey = append(p.commands, command), command.EndKey
 			planned := convertRange(descriptor, p.getName(survivor.Address))
@@ -65,6 +72,14 @@ func (p *planner) planRanges(lacksDirectory, hasLostNames bool) error {
 		}
 	}
 	return nil
+}
+
+// getPendingRangeID requires a command or a creation.
+func (p *planner) getPendingRangeID() protocol.RangeID {
+	if len(p.commands) > 0 {
+		return p.commands[0].RangeID
+	}
+	return p.creations[0].ID
 }
 
 func (p *planner) isNamed(address string) bool {
@@ -138,7 +153,7 @@ func (p *planner) findSurvivor(descriptor *protocol.Descriptor) (best *surveyedR
 	return best, commitIndex
 }
 
-// planForce returns the command for a range whose newest descriptor, lost, has no quorum.
+// planForce returns the command for a range whose newest descriptor, lost, has no quorum. survivor is nil if the range has none.
 func (p *planner) planForce(lost *protocol.Descriptor) (command protocol.ForceCommand, survivor *surveyedReplica, err error) {
 	described := fmt.Sprintf("%s range %d", convertRange(lost, "").Table, lost.ID)
 	for _, member := range lost.Replicas {
@@ -148,7 +163,7 @@ func (p *planner) planForce(lost *protocol.Descriptor) (command protocol.ForceCo
 	}
 	survivor, command.KeptIndex = p.findSurvivor(lost)
 	if survivor == nil {
-		return command, nil, fmt.Errorf("%w: %s has no surviving replica; bring back one of its disks, or restore a backup", ErrRefused, described)
+		return command, nil, nil
 	}
 	newest, own := *lost, survivor.Descriptor
 	command.Store, command.RangeID, command.Term, command.EndKey, command.Newest = survivor.Store, own.ID, survivor.Term, own.EndKey, &newest

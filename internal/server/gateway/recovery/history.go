@@ -45,10 +45,10 @@ func (r *incompleteRange) precedesTimestamp(timestamp uint64) bool {
 	return keyspace.GetTable(r.StartKey) < keyspace.TableJournal && r.Recovery.GetWatermark() < timestamp
 }
 
-// chooseHistoryBound sets scope.historyBound, unless an earlier release has stored a lower watermark.
+// chooseHistoryBound sets scope.historyBound, unless a range has started empty, or an earlier release has stored a lower watermark.
 func (c *factCollector) chooseHistoryBound() {
 	bound := c.scope.journal.stored.Head.Snapshot.Timestamp
-	if slices.ContainsFunc(c.ranges, func(target *incompleteRange) bool { return target.precedesTimestamp(bound) }) {
+	if slices.ContainsFunc(c.ranges, func(target *incompleteRange) bool { return target.precedesTimestamp(bound) || target.lacksFirstPeriod }) {
 		return
 	}
 	c.scope.historyBound = bound

@@ -25,18 +25,24 @@ type journalView struct {
 }
 
 // readJournal also refuses a backup of another cluster. A rehearsal has the same root key, but its own checkpoint keys and backup ID.
-func (c *rangeClient) readJournal(from sources) (view journalView, _ error) {
+func (c *rangeClient) readJournal(from sources) (journalView, error) {
+	var stored sealer.JournalState
 	if err := c.completeCall(func(deadline time.Duration) (err error) {
-		view.stored, err = c.gateway.Sealer.ReadJournalState(c.task, c.transactions, deadline)
+		stored, err = c.gateway.Sealer.ReadJournalState(c.task, c.transactions, deadline)
 		return err
 	}); err != nil {
-		return view, err
+		return journalView{}, err
 	}
-	states, backup := []sealer.JournalState{view.stored, c.gateway.Sealer.GetJournalState()}, from.Backup
+	view := c.newJournalView(stored, from)
+	return view, view.checkBackup(from)
+}
+
+func (c *rangeClient) newJournalView(stored sealer.JournalState, from sources) journalView {
+	states := []sealer.JournalState{stored, c.gateway.Sealer.GetJournalState()}
 	for _, gateway := range from.Gateways {
 		states = append(states, gateway.Journal)
 	}
-	view.newest, view.uncommittedFrom = view.stored, math.MaxUint64
+	view := journalView{stored: stored, newest: stored, uncommittedFrom: math.MaxUint64}
 	for _, state := range states {
 		view.heads, view.sealedTimestamp = append(view.heads, state.Head), max(view.sealedTimestamp, state.Head.Timestamp)
 		view.uncommittedFrom = min(view.uncommittedFrom, cmp.Or(state.Head.UncommittedFrom, math.MaxUint64))
@@ -44,11 +50,15 @@ func (c *rangeClient) readJournal(from sources) (view journalView, _ error) {
 			view.newest = state
 		}
 	}
-	if backup != nil && backup.ClusterID == "" && !from.isBackupKnown() && !backup.isKnownTo(view.stored) {
-		return view, fmt.Errorf("%w: the backup belongs to another cluster, such as a rehearsal: this one knows neither its backup_id=%d nor its checkpoint key %s",
+	return view
+}
+
+func (v *journalView) checkBackup(from sources) error {
+	if backup := from.Backup; backup != nil && backup.ClusterID == "" && !from.isBackupKnown() && !backup.isKnownTo(v.stored) {
+		return fmt.Errorf("%w: the backup belongs to another cluster, such as a rehearsal: this one knows neither its backup_id=%d nor its checkpoint key %s",
 			ErrRefused, backup.ID, backup.CheckpointKeyID)
 	}
-	return view, backup.checkSigners(view.heads)
+	return from.Backup.checkSigners(v.heads)
 }
 
 // computeBackupCoverage accepts a nil backup. The journal can show that nothing has happened since its last round.

@@ -18,6 +18,8 @@ type incompleteRange struct {
 	steps []byte
 	// gaps lists, for a cold range, the spans that lack a period.
 	gaps []coverageGap
+	// lacksFirstPeriod is set if a gap has no period at all, not even that of a restore.
+	lacksFirstPeriod bool
 	// coveredWatermark is the lowest mvcc.Survey.CoveredWatermark of a cold range.
 	coveredWatermark uint64
 	// purgedBound is that of an account range.

@@ -102,6 +102,7 @@ func (c *factCollector) checkCoverage(cold *incompleteRange, hot *mvcc.Survey, r
 	}
 	if err == nil && survey.CoveredID < required.periodID {
 		cold.gaps, err = append(cold.gaps, required), requireHistory(&survey)
+		cold.lacksFirstPeriod = cold.lacksFirstPeriod || survey.CoveredID == 0
 	}
 	if err == nil && keyspace.GetTable(keyspace.GetHotKey(required.startKey)) == keyspace.TableRequest {
 		c.archiveLoss.lacksFirstRequestPeriod = c.archiveLoss.lacksFirstRequestPeriod || survey.CoveredID < min(required.periodID, c.scope.journal.uncommittedFrom)

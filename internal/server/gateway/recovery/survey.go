@@ -34,6 +34,8 @@ type clusterSurvey struct {
 	names             map[string]string
 	abandoned         []protocol.StoreID
 	replicas, damaged []surveyedReplica
+	// registered has the location of each node in a registry.
+	registered []protocol.Replica
 	// unconverted holds the replicas of the oracle in data directories of storage format 1.
 	unconverted []surveyedReplica
 }
@@ -70,23 +72,6 @@ func isSuperseded(descriptor *protocol.Descriptor, others []*protocol.Descriptor
 	return slices.ContainsFunc(others, func(other *protocol.Descriptor) bool {
 		return other.Generation > descriptor.Generation && other.ContainsKey(descriptor.StartKey)
 	})
-}
-
-// requireSurvivorOfEachKey finds the ranges without a survivor, which only the directory would list. c must have all replicas.
-// A replica that has missed splits stands only for the keys up to the next range that has replicas of its own.
-func (c *clusterSurvey) requireSurvivorOfEachKey() error {
-	key := keyspace.TablePlacement.GetStartKey()
-	for _, descriptor := range c.listCurrentDescriptors() {
-		if bytes.Compare(descriptor.StartKey, key) > 0 {
-			break
-		}
-		key = descriptor.EndKey
-	}
-	if bytes.Compare(key, keyspace.TableJournal.GetEndKey()) >= 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: the %s range at key=%x has no surviving replica; bring back one of its disks, or restore a backup",
-		ErrRefused, convertRange(&protocol.Descriptor{StartKey: key}, "").Table, key)
 }
 
 // listLeaderlessRanges returns the ranges in which no quorum knows a leader. c must be a survey with LacksQuorum.
@@ -149,6 +134,7 @@ func (s *nodeSurveyor) surveyNodes(query protocol.RecoveryQuery) *clusterSurvey 
 			_ = json.Unmarshal(answer.Registry, &registry) // Most nodes have none.
 			for _, node := range registry.Nodes {
 				c.names[node.Address], addresses = node.Name, append(addresses, node.Address)
+				c.registered = append(c.registered, protocol.Replica{Location: protocol.Location{Store: node.Store, Address: node.Address}})
 			}
 			s.gateways.removalTimestamp = max(s.gateways.removalTimestamp, registry.RemovalTimestamp)
 			for _, gateway := range registry.Gateways {
@@ -186,17 +172,26 @@ func (s *nodeSurveyor) surveyAllReplicas(earlier *clusterSurvey) (*clusterSurvey
 	return survey, nil
 }
 
-// listDirectory returns the descriptors that placement has and isSelected accepts.
-func (c *rangeClient) listDirectory(isSelected func(*protocol.Descriptor) bool) (descriptors []*protocol.Descriptor, err error) {
+// listDirectory returns the descriptors that placement has, in key order.
+func (c *rangeClient) listDirectory() (descriptors []*protocol.Descriptor, err error) {
 	for key := keyspace.TablePlacement.GetStartKey(); ; {
 		routes, err := c.newPlacementClient(c.deadline).WithTimeout(surveyTimeout).ListRoutes(key, routePageCount)
 		for _, route := range routes {
-			if key = route.Descriptor.EndKey; isSelected(route.Descriptor) {
-				descriptors = append(descriptors, route.Descriptor)
-			}
+			key, descriptors = route.Descriptor.EndKey, append(descriptors, route.Descriptor)
 		}
 		if len(routes) < routePageCount {
 			return descriptors, err
 		}
 	}
+}
+
+// coversAllKeys takes descriptors in key order.
+func coversAllKeys(descriptors []*protocol.Descriptor) bool {
+	key := keyspace.TablePlacement.GetStartKey()
+	for _, descriptor := range descriptors {
+		if bytes.Equal(descriptor.StartKey, key) {
+			key = descriptor.EndKey
+		}
+	}
+	return bytes.Equal(key, keyspace.TableJournal.GetEndKey())
 }
