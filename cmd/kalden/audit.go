@@ -61,6 +61,7 @@ func addAuditFlags(command *cobra.Command, runAudit auditFunction, allowsUncheck
 	rowsPerSecond := command.Flags().Int("rate", 200_000, "rows to read per second, at most")
 	// The default disturbs transfers least. Raise it, with --rate, on many nodes: journal/scale.md has the gain.
 	concurrency := command.Flags().Int("concurrency", 1, "pages to read at one time, up to 256")
+	allowsUncheckedHistory := command.Flags().Bool("allow-unchecked-history", false, "pass also if a gateway of an earlier release cannot count the history of a restored cluster")
 	var acceptsRepeatedKeys bool
 	addRepeatedKeysFlag(command, &acceptsRepeatedKeys)
 	return func(cluster *client.Client) error {
@@ -79,9 +80,10 @@ func addAuditFlags(command *cobra.Command, runAudit auditFunction, allowsUncheck
 		var progress stageProgress
 		var doneCount int64
 		report, err := runAudit(command.Context(), audit.Options{
-			Client: cluster.Evidence, Search: cluster.Search, RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
-			// An earlier cluster version has no index, and only a cluster that was restored from a snapshot has an attached history.
-			AllowsUncheckedIndex: *allowsUncheckedIndex || status.ClusterVersion < uint32(versions.Extensions), AllowsUncheckedHistory: status.History == nil,
+			Client: cluster.Evidence, Search: cluster.Search, History: kaldenv1.NewHistoryClient(cluster),
+			RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
+			// An earlier cluster version has no index.
+			AllowsUncheckedIndex: *allowsUncheckedIndex || status.ClusterVersion < uint32(versions.Extensions), AllowsUncheckedHistory: *allowsUncheckedHistory,
 			AcceptsRepeatedKeys: acceptsRepeatedKeys, Concurrency: *concurrency, ReportProgress: func(rowCount int) {
 				doneCount += int64(rowCount)
 				progress.showProgress("auditing rows", doneCount, -1)

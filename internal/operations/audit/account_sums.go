@@ -48,7 +48,7 @@ func (a *incrementalAuditor) checkAccounts(ctx context.Context, report *Report) 
 	return err
 }
 
-var tableDescriptions = [sumTableCount]string{"the accounts", "the entries", "the request outcomes", "the closed holds and the reversals"}
+var tableDescriptions = [sumTableCount]string{"the accounts", "the entries", "the request outcomes", "the closed holds and the reversals", "the open holds"}
 
 // compareSegment names the account or the request if only one differs.
 func (a *incrementalAuditor) compareSegment(ctx context.Context, report *Report, stored *factSums, table sumTable, segmentIndex int) (err error) {
@@ -58,7 +58,7 @@ func (a *incrementalAuditor) compareSegment(ctx context.Context, report *Report,
 	}
 	location := ""
 	switch position, isFound := findPosition(segmentIndex, expectedSum, storedSum); {
-	case !isFound || table == sumCells:
+	case !isFound || table == sumCells || table == sumOpenHolds:
 	case table == sumRequests:
 		location = fmt.Sprintf(", at a request_digest that starts with %08x", position)
 	default:

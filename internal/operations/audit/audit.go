@@ -17,6 +17,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/evidence/logreader"
 )
 
 // maxProblemCount limits the length of Report.Problems.
@@ -32,6 +33,8 @@ type Options struct {
 	Client kaldenv1.EvidenceClient
 	// Search, unless it is nil, reads the search index.
 	Search kaldenv1.SearchClient
+	// History tells whether a cluster with a gateway of an earlier release was restored from a snapshot.
+	History kaldenv1.HistoryClient
 	// RootKey is the bank's public key.
 	RootKey ed25519.PublicKey
 	// SignedCheckpoint selects the snapshot.
@@ -109,8 +112,10 @@ type auditor struct {
 	details detailsTable
 	cells   scratchTable
 	index   indexTable
-	// observeFact, if not nil, receives each fact of compareWithLog once, concurrently.
+	// observeFact, if not nil, receives each fact of compareWithLog about the tables once, concurrently.
 	observeFact func(fact, int)
+	// observePage, if not nil, receives each page of the log in the same way.
+	observePage func(logreader.Page) error
 	// visitMutex is held while a page is visited.
 	visitMutex sync.Mutex
 	// pageCount counts the pages that have arrived.

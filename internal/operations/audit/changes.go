@@ -45,7 +45,7 @@ func (a *incrementalAuditor) checkNewRecords(ctx context.Context, report *Report
 			incrementalAuditor: a, report: report, weights: make(map[fact]int, 3*len(page.Leaves)),
 			details: make(map[entryKey]fact, 2*len(page.Leaves)), cells: map[string]*kaldenv1.AuditCell{}, entryCounts: map[string]uint32{},
 		}
-		if err := visitRecords(page, report, c.addRecord); err != nil {
+		if err := cmp.Or(visitRecords(page, report, c.addRecord), a.sumPage(page)); err != nil {
 			return err
 		}
 		for accountID, count := range c.entryCounts {

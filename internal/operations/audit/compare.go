@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,6 +44,8 @@ const (
 	// factIndexRow follows from the log, and must be in the search index. The weight of a factIndexTotal is an amount.
 	factIndexRow
 	factIndexTotal
+	// factOpenHold occurs only in factSums.
+	factOpenHold
 )
 
 // fact is a statement that two independent sources must both make, exactly once.
@@ -58,9 +61,9 @@ type fact struct {
 	transferID    uint64
 	cell          cellFact
 	details       detailsFact
-	// indexRow describes a factIndexRow or a factIndexTotal.
-	indexRow string
-	// position is a commit timestamp, or the entry count of a factBalance.
+	// indexRow describes a factIndexRow or a factIndexTotal, and side is that of a totalKey.
+	indexRow, side string
+	// position is a commit timestamp, the entry count of a factBalance, or the interval of a factIndexTotal.
 	position uint64
 	amount   int64
 }
@@ -71,12 +74,14 @@ const (
 	storedWeight   = -1
 )
 
+func (f fact) isOfIndex() bool { return f.kind == factIndexRow || f.kind == factIndexTotal }
+
 func (f fact) describeMismatch(weight int) string {
 	isExpected := weight > 0
 	if f.kind == factCellVersion || f.kind == factCellContent {
 		return f.describeCell() + map[bool]string{true: " is in the log but not in its row", false: " is in its row but not in the log"}[isExpected]
 	}
-	if f.kind == factIndexRow || f.kind == factIndexTotal {
+	if f.isOfIndex() {
 		return f.describeIndexMismatch(weight)
 	}
 	if f.kind == factHeld {
@@ -116,10 +121,15 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 		value = maphash.Comparable(seed, hashed) | 1 // An odd value has no zero multiple.
 		return maphash.Comparable(seed, value) % bucketCount, value
 	}
-	sums := make([]uint64, bucketCount)
+	// The facts of the search index count only if its scan ends, which a rebuild can prevent.
+	sums, indexBuckets := make([]uint64, bucketCount), make([]uint64, bucketCount)
 	var requestSum atomic.Uint64
 	err := a.visitFacts(ctx, report, func(visited fact, weight int) {
 		bucket, value := hashFact(visited)
+		if visited.isOfIndex() {
+			atomic.AddUint64(&indexBuckets[bucket], uint64(weight)*value)
+			return
+		}
 		atomic.AddUint64(&sums[bucket], uint64(weight)*value)
 		if visited.kind == factRequest {
 			requestSum.Add(uint64(weight) * value)
@@ -128,8 +138,11 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 			a.observeFact(visited, weight)
 		}
 	})
-	if err != nil {
+	if a.observePage = nil; err != nil {
 		return err
+	}
+	for bucket := 0; bucket < bucketCount && a.index.isScanned; bucket++ {
+		sums[bucket] += indexBuckets[bucket]
 	}
 	var displaced map[fact]bool
 	if requestSum.Load() != 0 {
@@ -163,6 +176,7 @@ func (a *auditor) compareWithLog(ctx context.Context, report *Report) error {
 			weights[visited] += weight
 		}
 	})
+	maps.DeleteFunc(weights, func(listed fact, _ int) bool { return listed.isOfIndex() && !a.index.isScanned })
 	reportDifferences(report, weights)
 	return err
 }

@@ -18,8 +18,9 @@ func (a *auditor) countHistoryRecords(ctx context.Context, report *Report) error
 	})
 	switch {
 	case status.Code(err) == codes.Unimplemented:
-		if report.IsHistoryUnchecked = true; !a.AllowsUncheckedHistory {
-			report.addProblem("the attached history was not checked, because a gateway is of an earlier release. Repeat the audit after the upgrade")
+		if report.IsHistoryUnchecked = a.mayHaveHistory(ctx); report.IsHistoryUnchecked && !a.AllowsUncheckedHistory {
+			report.addProblem("the history that a restore from a snapshot may have attached was not checked, because a gateway is of an earlier release. " +
+				"Repeat the audit after the upgrade, or pass --allow-unchecked-history")
 		}
 	case err != nil:
 		return fmt.Errorf("count the records of the history: %w", err)
@@ -27,4 +28,11 @@ func (a *auditor) countHistoryRecords(ctx context.Context, report *Report) error
 		report.addProblem("the evidence table has %d records up to the snapshot from which the cluster was restored, but the log has %d", storedCount, expectedCount)
 	}
 	return nil
+}
+
+// mayHaveHistory is false only if a gateway states that the cluster was not restored from a snapshot, or is too old to serve one that was.
+// The status omits the history also if it cannot be read.
+func (a *auditor) mayHaveHistory(ctx context.Context) bool {
+	_, err := readPage(ctx, a, a.History.GetHistory, &kaldenv1.GetHistoryRequest{})
+	return status.Code(err) != codes.FailedPrecondition && status.Code(err) != codes.Unimplemented
 }

@@ -45,12 +45,26 @@ func (earlierGateway) CountHistoryRecords(context.Context, *kaldenv1.AuditScanRe
 	return nil, status.Error(codes.Unimplemented, "unknown method")
 }
 
+// historyReader answers GetHistory with code.
+type historyReader struct {
+	kaldenv1.HistoryClient
+	code codes.Code
+}
+
+func (h historyReader) GetHistory(context.Context, *kaldenv1.GetHistoryRequest, ...grpc.CallOption) (*kaldenv1.GetHistoryResponse, error) {
+	return &kaldenv1.GetHistoryResponse{}, status.Error(h.code, "injected")
+}
+
 func TestUncheckedHistoryFailsUnlessItIsAllowed(t *testing.T) {
-	for _, isAllowed := range []bool{false, true} {
-		cluster, options := newFakeCluster()
-		options.Client, options.AllowsUncheckedHistory = earlierGateway{cluster}, isAllowed
-		report, err := Run(t.Context(), options)
-		require.NoError(t, err)
-		require.Equal(t, []bool{true, isAllowed}, []bool{report.IsHistoryUnchecked, report.IsConsistent})
+	for code, isUnchecked := range map[codes.Code]bool{
+		codes.OK: true, codes.Unavailable: true, codes.PermissionDenied: true, codes.FailedPrecondition: false, codes.Unimplemented: false,
+	} {
+		for _, isAllowed := range []bool{false, true} {
+			cluster, options := newFakeCluster()
+			options.Client, options.History, options.AllowsUncheckedHistory = earlierGateway{cluster}, historyReader{code: code}, isAllowed
+			report, err := Run(t.Context(), options)
+			require.NoError(t, err)
+			require.Equal(t, []bool{isUnchecked, isAllowed || !isUnchecked}, []bool{report.IsHistoryUnchecked, report.IsConsistent}, code)
+		}
 	}
 }

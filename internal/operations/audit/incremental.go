@@ -20,7 +20,7 @@ type IncrementalOptions struct {
 
 // Progress tells how far the incremental audits have come.
 type Progress struct {
-	// PreviousTimestamp is the snapshot of the last audit that passed. It is zero in the first audit, which checks everything.
+	// PreviousTimestamp is the snapshot of the last audit that passed. It is zero in an audit that checks everything, as the first does.
 	PreviousTimestamp uint64 `json:"previous_timestamp,string"`
 	// OldRowCount counts the records and rows of this audit's share of all history.
 	OldRowCount uint64 `json:"old_row_count"`
@@ -50,7 +50,9 @@ func RunIncremental(ctx context.Context, options IncrementalOptions) (*Report, e
 		return nil, err
 	}
 	report := a.newReport()
-	report.Incremental = &Progress{PreviousTimestamp: a.Timestamp, CoveredTimestamp: a.CoveredTimestamp}
+	if report.Incremental = (&Progress{CoveredTimestamp: a.CoveredTimestamp}); a.Index != nil {
+		report.Incremental.PreviousTimestamp = a.Timestamp
+	}
 	if err = a.checkLedger(ctx, report); errors.Is(err, errSealedRecordLost) || errors.Is(err, logreader.ErrMismatch) {
 		report.addProblem("%v", err)
 	} else if err != nil {
@@ -76,11 +78,14 @@ func openIncrementalAuditor(options IncrementalOptions) (a *incrementalAuditor, 
 
 // checkLedger makes all checks.
 func (a *incrementalAuditor) checkLedger(ctx context.Context, report *Report) (err error) {
-	steps := []func(context.Context, *Report) error{a.checkNewRecords, a.checkNewCopies, a.checkAccounts, a.checkShare}
-	reader := a.newLogReader()
-	if reader.Cursor = a.Cursor; a.Timestamp == 0 {
+	steps := []func(context.Context, *Report) error{a.checkNewRecords, a.checkNewCopies, a.checkAccounts, a.checkShare, a.checkIndex}
+	if a.Index == nil {
 		steps = []func(context.Context, *Report) error{a.checkEverything}
-	} else if err = logreader.ErrMismatch; a.Timestamp <= a.checkpoint.Timestamp && a.Cursor.Size <= a.checkpoint.TreeSize {
+	}
+	reader := a.newLogReader()
+	if reader.Cursor = a.Cursor; a.Timestamp > a.checkpoint.Timestamp || a.Cursor.Size > a.checkpoint.TreeSize {
+		err = logreader.ErrMismatch
+	} else if a.Timestamp != 0 {
 		err = reader.VisitLeaves(ctx, a.Cursor.Size, nil)
 	}
 	if errors.Is(err, logreader.ErrMismatch) {
@@ -100,7 +105,7 @@ func (a *incrementalAuditor) checkLedger(ctx context.Context, report *Report) (e
 
 // checkEverything makes a full audit. If that passes, the stored rows are those of the log, so they yield the sums.
 func (a *incrementalAuditor) checkEverything(ctx context.Context, report *Report) error {
-	a.Sums.HashKey = rand.Text()
+	a.Sums, a.Index, a.observePage = factSums{HashKey: rand.Text()}, &indexSums{}, a.sumPage
 	a.observeFact = func(observed fact, weight int) {
 		if observed.isPermanent() && weight == storedWeight {
 			a.Sums.addFact(observed, 1)
@@ -109,6 +114,7 @@ func (a *incrementalAuditor) checkEverything(ctx context.Context, report *Report
 	if err := a.compareEverything(ctx, report); err != nil {
 		return err
 	}
+	a.IsIndexDue = !a.index.isScanned
 	a.Cycle = cycle{StartTimestamp: a.checkpoint.Timestamp, NextSegment: segmentCount, RangeCount: report.RangeCount}
 	if err := a.sumAccounts(ctx, &Report{}, &a.Sums); err != nil {
 		return err

@@ -173,7 +173,12 @@ func TestIncrementalAuditFindsDamageOfNewRowsAtOnceAndOfOldOnesWithinACycle(t *t
 		"reopened hold": {"hold 49", "the closed holds", func(c *keyedCluster) { c.cells[voidedCell].State = kaldenv1.Hold_PENDING }},
 		"record":        {"root hash", "root hash", func(c *keyedCluster) { c.leaves[5][20]++ }},
 		"lost record":   {"lacks a sealed record", "lacks a sealed record", func(c *keyedCluster) { c.leaves[5] = nil }},
-		"open hold":     {"hold 69", "", func(c *keyedCluster) { c.cells[pendingCell].RemainingAmount++ }},
+		"open hold":     {"hold 69", "the open holds", func(c *keyedCluster) { c.cells[pendingCell].RemainingAmount++ }},
+		"updated hold":  {"hold 69", "the open holds", func(c *keyedCluster) { c.cells[pendingCell].UpdatedAmount++ }},
+		"lost hold":     {"hold 69", "the open holds", func(c *keyedCluster) { c.cells = slices.Delete(c.cells, pendingCell, pendingCell+1) }},
+		"extra hold": {"", "the open holds", func(c *keyedCluster) {
+			c.cells = append(c.cells, &kaldenv1.AuditCell{RecordId: 5, TransferId: 5, ExpireTimestamp: 999, State: kaldenv1.Hold_PENDING})
+		}},
 		"earlier terms": {alice, "", func(c *keyedCluster) { c.earlierAccounts[0].OverdraftLimit++ }},
 		"old balance":   {"", "does not continue", func(c *keyedCluster) { c.entries[1].Balance++ }},
 		"replica":       {"", "range 7 has checksum", func(c *keyedCluster) { c.replicas[2].Checksum = "02" }},
@@ -217,4 +222,20 @@ func TestStateOfAnotherLogOrWithDamageIsRefused(t *testing.T) {
 func TestEncodingOfFactsIsStable(t *testing.T) {
 	encoded := fact{kind: factTerms, accountID: "alice", amount: -1, cell: cellFact{recordID: 3}, details: detailsFact{reference: "rent"}}
 	require.Equal(t, "kind=\x0aaccountID=\x05alicecell{recordID=\x03}details{reference=\x04rent}amount=\x01", string(appendFields(nil, reflect.ValueOf(encoded), factFields)))
+}
+
+func TestStateOfAnEarlierReleaseCausesOneFullAudit(t *testing.T) {
+	t.Parallel()
+	cluster, options := startIncrementalAudits(t)
+	require.Empty(t, runAudits(t, options, 1))
+	earlier, err := readState(options.StatePath)
+	require.NoError(t, err)
+	earlier.Index, earlier.Sums.Segments[sumOpenHolds] = nil, [segmentCount]segmentSum{}
+	require.NoError(t, earlier.writeToFile(options.StatePath))
+	report, err := RunIncremental(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, &Progress{CyclePercent: 100, CoveredTimestamp: 200}, report.Incremental, report.Problems)
+	require.Empty(t, runAudits(t, options, testCycleLength))
+	cluster.cells[pendingCell].RemainingAmount++
+	require.Contains(t, runAudits(t, options, testCycleLength), "the open holds")
 }

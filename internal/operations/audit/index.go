@@ -23,12 +23,15 @@ import (
 //
 // The index has only the present status of an account and the present version of a hold, so those that have changed
 // since the snapshot are not compared. The table has a key for each of them, and one for each such row of the index.
+// Without a scratchTable, nothing has changed.
 //
 // Totals are compared by interval of totalsInterval records, modulo 2^64: the log's sums are the difference of two rows.
 type indexTable struct {
 	scratchTable
 	// isScanned is set once all rows have been visited. Otherwise the log implies no fact.
 	isScanned bool
+	// hasLaterHoldChange is set if a hold that may precede the snapshot has changed since.
+	hasLaterHoldChange bool
 	// totalsEnd is the first interval at whose end an earlier release has dropped the totals.
 	totalsEnd uint64
 	// listedPairs has the class and the currency of each row of the totals, once they have more rows than maxOwnTotalCount.
@@ -82,23 +85,29 @@ func getChangeKey(row *kaldenv1.IndexRow) []byte {
 type totalKey struct{ side, class, currency string }
 
 func (k totalKey) newFact(interval uint64) fact {
-	return fact{kind: factIndexTotal, indexRow: fmt.Sprintf("%s of class=%q currency=%q in the %d records from index %d", k.side, k.class, k.currency, totalsInterval, interval*totalsInterval)}
+	description := fmt.Sprintf("%s of class=%q currency=%q in the %d records from index %d", k.side, k.class, k.currency, totalsInterval, interval*totalsInterval)
+	return fact{kind: factIndexTotal, indexRow: description, side: k.side, position: interval}
 }
 
-// scanIndex leaves an index that cannot answer its first page unchecked, and says so in report.
+// reportUncheckedIndex takes the error that keeps the audit from comparing the index.
+func (a *auditor) reportUncheckedIndex(report *Report, err error) {
+	if report.IndexError, report.IndexRowCount = status.Convert(err).Message(), 0; status.Code(err) == codes.DataLoss {
+		report.addProblem("%s", report.IndexError)
+	} else if !a.AllowsUncheckedIndex {
+		report.addProblem("the search index was not checked: %s. Repeat the audit once it has caught up, or pass --allow-unchecked-index", report.IndexError)
+	}
+}
+
+// scanIndex leaves an index that cannot answer a page unchecked, and says so in report. The caller must then discard its facts.
 func (a *auditor) scanIndex(ctx context.Context, report *Report, visit func(fact, int)) error {
-	if a.index.isScanned, a.index.totalsEnd, a.index.listedPairs = false, math.MaxUint64, nil; a.Search == nil {
+	if a.index = (indexTable{scratchTable: a.index.scratchTable, totalsEnd: math.MaxUint64}); a.Search == nil {
 		return nil
 	}
 	for request := (&kaldenv1.ScanIndexRequest{Timestamp: a.checkpoint.Timestamp}); ; {
 		page, err := readPage(ctx, a, a.Search.ScanIndex, request)
-		if err != nil && request.PageToken == nil && ctx.Err() == nil {
-			if report.IndexError = status.Convert(err).Message(); status.Code(err) == codes.DataLoss {
-				report.addProblem("%s", report.IndexError)
-			} else if !a.AllowsUncheckedIndex {
-				report.addProblem("the search index was not checked: %s. Repeat the audit once it has caught up, or pass --allow-unchecked-index", report.IndexError)
-			}
-			return nil
+		if err != nil {
+			a.reportUncheckedIndex(report, err)
+			return ctx.Err()
 		}
 		for _, row := range page.GetRows() {
 			err = cmp.Or(err, a.index.addStoredRow(row, a.checkpoint, visit))
@@ -118,6 +127,7 @@ func (t *indexTable) addStoredRow(row *kaldenv1.IndexRow, checkpoint evidence.Ch
 	case isListedRow(row):
 		return t.Set(fmt.Appendf(nil, "%s%s\x00%s", listedPrefix, getChangeKey(row), describeIndexRow(row)), nil, pebble.NoSync)
 	case row.CommitTimestamp > checkpoint.Timestamp:
+		t.hasLaterHoldChange = t.hasLaterHoldChange || row.Kind == kaldenv1.IndexRow_HOLD_CHANGE && row.RecordId <= checkpoint.Timestamp
 		return t.Set(getChangeKey(row), nil, pebble.NoSync)
 	case row.Kind != kaldenv1.IndexRow_TOTALS:
 		visit(newIndexFact(row), storedWeight)
@@ -182,15 +192,25 @@ func (t *indexTable) visitListedRows(visit func(fact, int)) error {
 	return errors.Join(err, rows.Close())
 }
 
-func (t *indexTable) visitUnlessChanged(changeKey []byte, visited fact, weight int, visit func(fact, int)) error {
+func (t *indexTable) hasChange(changeKey []byte) (bool, error) {
+	if t.DB == nil {
+		return false, nil
+	}
 	_, closer, err := t.Get(changeKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		visit(visited, weight)
-		return nil
+		return false, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
-	return closer.Close()
+	return true, closer.Close()
+}
+
+func (t *indexTable) visitUnlessChanged(changeKey []byte, visited fact, weight int, visit func(fact, int)) error {
+	isChanged, err := t.hasChange(changeKey)
+	if err == nil && !isChanged {
+		visit(visited, weight)
+	}
+	return err
 }
 
 // expectStatus takes the status from the account, which termsTable compares with the log.
@@ -202,7 +222,7 @@ func (t *indexTable) expectStatus(account *kaldenv1.AuditAccount, visit func(fac
 	return t.visitUnlessChanged(getChangeKey(row), newIndexFact(row), expectedWeight, visit)
 }
 
-// indexedPage derives the facts of one page of the log, which lies within one interval of the totals.
+// indexedPage derives the facts of one page of the log.
 type indexedPage struct {
 	*indexTable
 	visit                 func(fact, int)
@@ -211,7 +231,6 @@ type indexedPage struct {
 }
 
 func (t *indexTable) beginPage(page logreader.Page, visit func(fact, int)) *indexedPage {
-	const _ = -uint(totalsInterval % recordPageSize) // This compiles only without a remainder.
 	return &indexedPage{t, visit, page.StartIndex / totalsInterval, page.StartIndex, map[totalKey]int{}}
 }
 
@@ -236,6 +255,8 @@ func (p *indexedPage) expectRecord(leaf *evidence.Leaf) error {
 	}
 	if p.recordCount++; p.recordCount%totalsInterval == 0 {
 		expectRow(&kaldenv1.IndexRow{Kind: kaldenv1.IndexRow_TOTALS, RecordCount: p.recordCount})
+		p.expectTotals()
+		p.interval++
 	}
 	switch {
 	case leaf.Transfer.ExternalID != "":
@@ -271,9 +292,13 @@ func getHeldAccountID(leaf *evidence.Leaf) string {
 	}
 }
 
+func newHoldRow(accountID string, holdID, versionID uint64) *kaldenv1.IndexRow {
+	return &kaldenv1.IndexRow{Kind: kaldenv1.IndexRow_HOLD, Subject: accountID, RecordId: holdID, VersionId: versionID}
+}
+
 // expectHold has count 1 for the record that creates a version, and -1 for the one that replaces it.
 func (p *indexedPage) expectHold(accountID string, holdID, versionID uint64, count int) error {
-	row := &kaldenv1.IndexRow{Kind: kaldenv1.IndexRow_HOLD, Subject: accountID, RecordId: holdID, VersionId: versionID}
+	row := newHoldRow(accountID, holdID, versionID)
 	return p.visitUnlessChanged(getChangeKey(row), newIndexFact(row), count*expectedWeight, p.visit)
 }
 
@@ -283,4 +308,5 @@ func (p *indexedPage) expectTotals() {
 			p.visit(p.findTotal(key).newFact(p.interval), expectedWeight*sum)
 		}
 	}
+	clear(p.sums)
 }

@@ -73,6 +73,11 @@ type scratchContext struct {
 func (a *auditor) scanLog(ctx context.Context, report *Report, visit func(fact, int)) error {
 	tables := &scratchContext{a, &a.details, &a.terms}
 	return a.readLog(ctx, 0, a.checkpoint.TreeSize, report, func(_ context.Context, page logreader.Page, report *Report) error {
+		if a.observePage != nil {
+			if err := a.observePage(page); err != nil {
+				return err
+			}
+		}
 		indexed := a.index.beginPage(page, visit)
 		defer indexed.expectTotals()
 		return visitRecords(page, report, func(leaf *evidence.Leaf, effects []evidence.Effect) error {

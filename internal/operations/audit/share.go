@@ -51,12 +51,7 @@ func (a *incrementalAuditor) compareOldRows(ctx context.Context, startSegment, e
 		err = a.scanRequestTable(ctx, scans, report, visit)
 	}
 	if err == nil {
-		err = scanSegments(ctx, a.auditor, scans, a.Client.ScanCells, (*kaldenv1.ScanCellsResponse).GetCells, func(_ int, cell *kaldenv1.AuditCell) {
-			if _, content := newCellFacts(cell); cell.CommitTimestamp <= a.checkpoint.Timestamp {
-				report.CellCount++
-				visit(content, storedWeight)
-			}
-		})
+		err = a.sumCells(ctx, scans, report, stored)
 	}
 	for segmentIndex := startSegment; segmentIndex < endSegment && err == nil; segmentIndex++ {
 		for table := sumEntries; table < sumTableCount; table++ {

@@ -28,6 +28,10 @@ type state struct {
 	CoveredTimestamp uint64   `json:"covered_timestamp,string"`
 	Cycle            cycle    `json:"cycle"`
 	Sums             factSums `json:"sums"`
+	// Index is nil in the state of an earlier release, which also lacks sumOpenHolds.
+	Index *indexSums `json:"index"`
+	// IsIndexDue is set while the check of the index that ends a cycle is outstanding.
+	IsIndexDue bool `json:"is_index_due"`
 }
 
 // cycle is one pass of consecutive audits over all history.

@@ -23,6 +23,7 @@ const (
 	sumRequests
 	// sumCells has the cells that can no longer change.
 	sumCells
+	sumOpenHolds
 	sumTableCount
 )
 
@@ -46,14 +47,20 @@ func computeAccountPosition(accountID string) uint32 {
 	return crc32.Checksum([]byte(accountID), castagnoliTable)
 }
 
+func computeCellPosition(recordID uint64) uint32 {
+	const shardCount = 32
+	return uint32(recordID*0x9e3779b97f4a7c15>>32%shardCount) * (1 << 32 / shardCount)
+}
+
 // locateFact follows the order of the stored keys, independently of the code that writes them.
 func locateFact(f *fact) (_ sumTable, position uint32) {
 	switch f.kind {
 	case factRequest:
 		return sumRequests, binary.BigEndian.Uint32([]byte(f.requestDigest + "\x00\x00\x00\x00"))
 	case factCellContent:
-		const shardCount = 32
-		return sumCells, uint32(f.cell.recordID*0x9e3779b97f4a7c15>>32%shardCount) * (1 << 32 / shardCount)
+		return sumCells, computeCellPosition(f.cell.recordID)
+	case factOpenHold:
+		return sumOpenHolds, computeCellPosition(f.cell.recordID)
 	case factEntry, factDetails:
 		return sumEntries, computeAccountPosition(f.accountID)
 	default:
@@ -66,11 +73,16 @@ func (f *fact) isPermanent() bool {
 	return f.kind == factEntry || f.kind == factDetails || f.kind == factRequest || f.kind == factCellContent && f.cell.state != kaldenv1.Hold_PENDING
 }
 
+// computeTerm returns the weighted and keyed hash of a fact.
+func computeTerm(hashKey string, hashed *fact, weight int) uint64 {
+	hash := sha256.Sum256(appendFields(append(make([]byte, 0, 256), hashKey...), reflect.ValueOf(hashed).Elem(), factFields))
+	return uint64(weight) * (binary.BigEndian.Uint64(hash[:]) | 1) // An odd value has no zero multiple.
+}
+
 // addFact is safe for concurrent use.
 func (s *factSums) addFact(added fact, weight int) {
-	hash := sha256.Sum256(appendFields(append(make([]byte, 0, 256), s.HashKey...), reflect.ValueOf(&added).Elem(), factFields))
 	table, position := locateFact(&added)
-	sum, term := &s.Segments[table][position>>24], uint64(weight)*(binary.BigEndian.Uint64(hash[:])|1) // An odd value has no zero multiple.
+	sum, term := &s.Segments[table][position>>24], computeTerm(s.HashKey, &added, weight)
 	atomic.AddUint64(&sum.Plain, term)
 	atomic.AddUint64(&sum.Positional, term*uint64(position))
 }
