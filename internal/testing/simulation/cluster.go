@@ -64,8 +64,6 @@ type ClusterOptions struct {
 	GatewayShardCount int
 	// MaxSealingRoundSize, if small, gives a low rate the concurrent intervals and full rounds of a high one.
 	MaxSealingRoundSize int
-	// IndexesLog starts the search indexer on each gateway, as a real one does. Its messages change the run of a seed.
-	IndexesLog bool
 	// MaxTailRate is that of core.Options.
 	MaxTailRate int
 	// TailShrinkAfter is that of core.Options.
@@ -282,9 +280,7 @@ func (c *Cluster) startGateway(g *Gateway) {
 	})
 	g.Process.Handler = g.Core
 	c.startActionRecorder(g)
-	if c.options.IndexesLog {
-		g.Process.Post(g.Search.StartIndexing)
-	}
+	g.Process.Post(g.Search.StartIndexing)
 	g.runningCallCount, g.cohorts = 0, core.NewCohortScheduler(g.Process, func() int {
 		if c.options.OmitsCohorts {
 			return 0

@@ -252,7 +252,7 @@ func (s *searchTest) checkAnswers(t *testing.T) {
 }
 
 func enableSearches(scenario *Scenario) {
-	scenario.Cluster.IndexesLog, scenario.OperationRate = true, 0.3
+	scenario.OperationRate = 0.3
 }
 
 func TestSearchesMatchTheLogUnderFaults(t *testing.T) {

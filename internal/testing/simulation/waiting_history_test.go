@@ -18,7 +18,7 @@ import (
 // startSixNodes returns a cluster whose archive has three voters, and whose other ranges have six.
 func startSixNodes(t *testing.T, latency time.Duration, options ClusterOptions) *historyTest {
 	t.Parallel()
-	options.NodeCount, options.MemoryBytes, options.IndexesLog = 6, 1<<20, true
+	options.NodeCount, options.MemoryBytes = 6, 1<<20
 	r, err := newRun(simworld.New(1), Scenario{Latency: latency, PreserveOrder: true, Cluster: options}, nil)
 	require.NoError(t, err)
 	closeAfterTest(t, r)
