@@ -47,6 +47,9 @@ const (
 	operationTimeout = 4 * time.Second
 )
 
+// maxBoundAge limits the scaled boundAge. Searches and receipts wait for the bound, and their default deadline is not scaled.
+const maxBoundAge = 2 * boundAge
+
 // defaultMaxRoundSize keeps a round of a catch-up at about 60 MB, and its append shorter than takeoverDelay.
 const defaultMaxRoundSize = 1 << 19
 
@@ -163,6 +166,14 @@ func (s *Sealer) getInterval() time.Duration {
 	return s.options.Timing.Apply(busyInterval)
 }
 
+// getStepInterval is getInterval, except that a scale above 1 does not slow the active sealer.
+func (s *Sealer) getStepInterval() time.Duration {
+	if s.IsActive() {
+		return time.Duration(float64(s.getInterval()) / max(s.options.Timing.Scale, 1))
+	}
+	return s.getInterval()
+}
+
 func (s *Sealer) runSealing(task *eventloop.Task) {
 	s.completeStartupStep(task, "open the sealed log", func() error { return s.openLog(task, 1) })
 	s.startSupersededPolls(task)
@@ -173,7 +184,7 @@ func (s *Sealer) runSealing(task *eventloop.Task) {
 		isBehind, err := s.runStep(task, jitter)
 		s.logRoundFailure(err)
 		if !isBehind {
-			task.Sleep(max(0, startTime+s.getInterval()-s.options.Loop.Now()))
+			task.Sleep(max(0, startTime+s.getStepInterval()-s.options.Loop.Now()))
 		}
 	}
 }
@@ -256,7 +267,7 @@ func (s *Sealer) chooseBound(task *eventloop.Task) (uint64, error) {
 	now := s.options.Loop.Now()
 	s.samples = append(s.samples, timestampSample{timestamp: timestamp, arrivalTime: now})
 	oldCount := slices.IndexFunc(s.samples, func(sample timestampSample) bool {
-		return now-sample.arrivalTime < s.options.Timing.Apply(boundAge)
+		return now-sample.arrivalTime < min(s.options.Timing.Apply(boundAge), maxBoundAge)
 	})
 	if oldCount <= 0 {
 		return 0, nil
