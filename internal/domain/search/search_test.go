@@ -29,7 +29,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{Cluster: testcluster.StartWithTails(t, 1, 2), t: t}
+	f := &fixture{Cluster: testcluster.StartWithoutIndexer(t, 1, 2), t: t}
 	f.gateway = f.Gateways[0]
 	for _, id := range []string{"bank", "deposit:1", "deposit:2"} {
 		runCall(f, ledger.NewOpenAccountCall("test", &kaldenv1.OpenAccountRequest{Id: id, Currency: "EUR", AllowNegative: true, OwnerId: id[:1]}))

@@ -15,10 +15,12 @@ import (
 )
 
 // Sealers, size checks and the reports of many nodes must not count as client traffic.
-func TestBackgroundTasksLeaveStoresIdle(t *testing.T) {
+func TestBackgroundTasksLeaveStoresIdle(t *testing.T) { requireIdleStores(t, true) }
+
+func requireIdleStores(t *testing.T, omitsIndexer bool) {
 	const nodeCount, secondCount = 30, 10
 	cluster, err := simulation.NewCluster(simworld.New(1), slog.New(slog.DiscardHandler), simulation.ClusterOptions{
-		NodeCount: nodeCount, MemoryBytes: 1 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1},
+		NodeCount: nodeCount, MemoryBytes: 1 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}, OmitsIndexer: omitsIndexer,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
@@ -36,6 +38,6 @@ func TestBackgroundTasksLeaveStoresIdle(t *testing.T) {
 	cluster.World.RunFor(secondCount * time.Second)
 	require.NotEmpty(t, frameCounts)
 	for pair, heartbeatCount := range frameCounts {
-		require.LessOrEqual(t, heartbeatCount, secondCount, pair)
+		require.LessOrEqual(t, heartbeatCount, secondCount, "too many heartbeats from %s", pair)
 	}
 }

@@ -1,6 +1,7 @@
 package simbench
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/transport"
 )
 
 func startBankBench(t *testing.T) *Bench { return startSeededBankBench(t, 0) }
@@ -56,23 +59,27 @@ func TestUpdatesOfABusyAccountAreNotStarved(t *testing.T) {
 	require.Less(t, getQuantile(transfers, 1), 6*getQuantile(transfers, 0.5))
 }
 
-// A scan of each shard every second adds 37 frames a second to these 92 to 96, which depend on the seed.
+// Each of two gateways scans a shard once per lookahead of 30 s, and again if its leader has moved. Without the lookahead, they scan it 90 times a minute.
 func TestIdleClusterDoesNotScanForExpiriesEverySecond(t *testing.T) {
 	t.Parallel()
-	const seedCount = 10
-	var frameRates []float64
-	meanFrameRate := 0.0
-	for seed := range uint64(seedCount) {
+	for seed := range uint64(10) {
 		bench := startSeededBankBench(t, seed)
 		bench.World.RunFor(20 * time.Second)
-		frameCount := bench.network.gatewayFrameCount
+		var scanCounts [keyspace.CellShardCount]int
+		transmitFrame := bench.World.Transmit
+		bench.World.Transmit = func(from, to string, frame []byte, deliver func()) {
+			for shard := range scanCounts {
+				// A bound begins with its shard and the leading digits of its timestamp.
+				if !transport.IsNode(from) && bytes.Contains(frame, keyspace.AppendCellBound(nil, shard, uint64(bench.World.GetTrueTime().UnixNano()))[:8]) {
+					scanCounts[shard]++
+				}
+			}
+			transmitFrame(from, to, frame, deliver)
+		}
 		bench.World.RunFor(time.Minute)
-		frameRate := float64(bench.network.gatewayFrameCount-frameCount) / 60
-		frameRates, meanFrameRate = append(frameRates, frameRate), meanFrameRate+frameRate/seedCount
+		require.Positive(t, slices.Min(scanCounts[:]), "seed=%d scanCounts=%v", seed, scanCounts)
+		require.LessOrEqual(t, slices.Max(scanCounts[:]), 9, "seed=%d scanCounts=%v", seed, scanCounts)
 	}
-	require.Less(t, slices.Min(frameRates), 95.0, "frameRates=%v", frameRates)
-	require.Less(t, meanFrameRate, 96.0, "frameRates=%v", frameRates)
-	require.Less(t, slices.Max(frameRates), 105.0, "frameRates=%v", frameRates)
 }
 
 // The holds are due faster than a million in a minute, all on the account that the transfers use.

@@ -64,6 +64,8 @@ type ClusterOptions struct {
 	GatewayShardCount int
 	// MaxSealingRoundSize, if small, gives a low rate the concurrent intervals and full rounds of a high one.
 	MaxSealingRoundSize int
+	// OmitsIndexer is for a test that starts the indexer itself, or measures the other background tasks alone. Every real gateway runs the search indexer.
+	OmitsIndexer bool
 	// MaxTailRate is that of core.Options.
 	MaxTailRate int
 	// TailShrinkAfter is that of core.Options.
@@ -84,6 +86,8 @@ type Cluster struct {
 	logger           *slog.Logger
 	seeds            []string
 	checkpointSigner *evidence.Signer
+	// isLayoutPinned keeps placement from undoing the layout that a test has built.
+	isLayoutPinned bool
 }
 
 // Node is one server, across restarts.
@@ -213,7 +217,7 @@ func (c *Cluster) startNode(n *Node) {
 		if err != nil {
 			process.Fail(err)
 		}
-		n.opened, n.Store, process.Handler = opened, opened.Store.GetID(), opened
+		n.opened, n.Store, process.Handler = opened, opened.Store.GetID(), nodeHandler{opened, c}
 	})
 }
 
@@ -280,7 +284,9 @@ func (c *Cluster) startGateway(g *Gateway) {
 	})
 	g.Process.Handler = g.Core
 	c.startActionRecorder(g)
-	g.Process.Post(g.Search.StartIndexing)
+	if !c.options.OmitsIndexer {
+		g.Process.Post(g.Search.StartIndexing)
+	}
 	g.runningCallCount, g.cohorts = 0, core.NewCohortScheduler(g.Process, func() int {
 		if c.options.OmitsCohorts {
 			return 0

@@ -43,7 +43,9 @@ func (c *rangeLossTest) separateRanges(keys ...[]byte) {
 	c.lostKeys = keys
 }
 
+// moveTo also pins the layout until killVictims.
 func (c *rangeLossTest) moveTo(key []byte, nodes []*Node) {
+	c.isLayoutPinned = true
 	require.NoError(c.t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
 		return moveRange(admin, key, []protocol.Location{nodes[0].GetLocation(), nodes[1].GetLocation(), nodes[2].GetLocation()})
 	}))

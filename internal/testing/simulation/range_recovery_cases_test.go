@@ -177,6 +177,9 @@ func (c *rangeLossTest) planAttempt(record evidence.Record) *stagedAttempt {
 // stageAttempt takes the locks of record. Without hasAllLocks it omits those that lagging survivors of the tail and the request range would lack.
 func (c *rangeLossTest) stageAttempt(record evidence.Record, hasAllLocks bool) *stagedAttempt {
 	staged := c.planAttempt(record)
+	for keyspace.GetTailIndex(staged.start, c.Gateways[0].Transactions.GetTailSchedule().GetLatestCount()) != 0 {
+		staged = c.planAttempt(record) // Its record is in the first tail.
+	}
 	if hasAllLocks {
 		c.sendWrites(staged.otherPrewrites...)
 	}
@@ -796,8 +799,8 @@ func (c *rangeLossTest) sendUnansweredRequest(sender *Gateway, requestKey string
 		return route(from, to, frame)
 	}
 	startFixtureCall(sender, request, func(proto.Message, error) {})
+	require.True(c.t, c.World.RunUntil(time.Second, func() bool { return isCut }))
 	c.World.RunFor(10 * time.Millisecond)
-	require.True(c.t, isCut)
 }
 
 func TestRecoveryFindsWhichUnansweredCommitsAreSealed(t *testing.T) {

@@ -52,7 +52,7 @@ func TestSecondRecoveryRepeatsNoVersionOfTheJournal(t *testing.T) {
 }
 
 func TestSearchIndexContinuesFromSurvivorWithoutItsHead(t *testing.T) {
-	c := startTotalLossTest(t, 1)
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 3, OmitsIndexer: true}, 1)
 	waitForIndex := func() error {
 		return runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
 			_, err := g.Search.WaitForHead(context.Background(), admin.Task, 0, false, admin.Deadline)

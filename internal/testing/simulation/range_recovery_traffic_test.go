@@ -29,7 +29,6 @@ func startTwoRequestRangesTest(t *testing.T, gatewayCount int) *rangeLossTest {
 		callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR", AllowNegative: true})
 	}
 	c.separateRanges(keyspace.TableRequest.GetStartKey())
-	c.lostKeys = nil // Placement may move the journal to the victims.
 	return c
 }
 

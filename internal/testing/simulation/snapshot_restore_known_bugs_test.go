@@ -24,6 +24,7 @@ func TestKnownBugLeaderWithoutKeyIndexNeedsTheHistory(t *testing.T) {
 		c := startRestoreStepTest(t)
 		c.writeLedger()
 		c.replaceCluster(nil)
+		require.NoError(t, c.waitForRepair())
 		leader, downNode := c.Nodes[0], c.Nodes[1]
 		c.killNode(leader, true)
 		c.killNode(downNode, true)

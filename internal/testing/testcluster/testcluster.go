@@ -49,9 +49,20 @@ func Start(t testing.TB, seed uint64) *Cluster {
 // StartWithTails is Start with tailCount evidence tails.
 func StartWithTails(t testing.TB, seed uint64, tailCount int) *Cluster {
 	t.Helper()
+	return startCluster(t, seed, tailCount, false)
+}
+
+// StartWithoutIndexer is StartWithTails for a test that starts the search indexer itself.
+func StartWithoutIndexer(t testing.TB, seed uint64, tailCount int) *Cluster {
+	t.Helper()
+	return startCluster(t, seed, tailCount, true)
+}
+
+func startCluster(t testing.TB, seed uint64, tailCount int, omitsIndexer bool) *Cluster {
+	t.Helper()
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	simulated, err := simulation.NewCluster(simworld.New(seed), logger, simulation.ClusterOptions{
-		NodeCount: 3, MemoryBytes: 16 << 20, Bootstrap: placement.BootstrapOptions{TailCount: tailCount, RangesPerTable: 4},
+		NodeCount: 3, MemoryBytes: 16 << 20, Bootstrap: placement.BootstrapOptions{TailCount: tailCount, RangesPerTable: 4}, OmitsIndexer: omitsIndexer,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, simulated.Close()) })
