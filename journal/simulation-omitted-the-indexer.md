@@ -17,5 +17,7 @@ All random seeds passed. These scripted tests failed, and none had a wrong answe
 | Two expected failures of a restored cluster | One staged a record in a tail that its timestamp does not select. The other restarted a node before its first join. | Both setups were corrected. |
 | `TestIdleClusterDoesNotScanForExpiriesEverySecond` | It counted all frames, of which the indexer adds 220 a second. Its limit had been raised before for other traffic. | It counts the scans themselves: at most 9 a minute for every seed, against 90 without the lookahead. |
 | `TestBackgroundTasksLeaveStoresIdle` | A bug of the product: the indexer's polls keep the journal's stores active. | It runs without the indexer, and as the expected failure `TestKnownBugIndexerKeepsStoresActive` with it. |
+| `TestFramesAndSyncsPerTransferStayLevel` | The indexer raised two ratios past their limits, by 1% and 10%. | It keeps its limits, without the indexer. Its first form, which had cohorts and a ratio of 1.5, is back as the expected failure `TestKnownBugThirdCopysetAddsOverHalfOfTheFrames`. |
+| `TestRisingLoadSpreadsOverAllNodes` | It counted the index ranges as archive ranges. | It counts only what it counted before. |
 
 **Failed attempt.** Adding the index range to the lost ranges balanced the layout of two tests, but only by another accident.

@@ -47,8 +47,8 @@ type Options struct {
 	MaxTailRate int
 	// TailShrinkAfter is that of core.Options.
 	TailShrinkAfter time.Duration
-	// OmitsCohorts is that of simulation.ClusterOptions.
-	OmitsCohorts bool
+	// OmitsCohorts and OmitsIndexer are those of simulation.ClusterOptions.
+	OmitsCohorts, OmitsIndexer bool
 	// Workload defaults to mixed, and AccountCount to 10,000.
 	Workload     string
 	AccountCount int
@@ -78,7 +78,7 @@ func Start(options Options) (*Bench, error) {
 		NodeCount: options.NodeCount, MachineCount: options.MachineCount, Bootstrap: options.Bootstrap, Placement: options.Placement,
 		Archive: options.Archive, KeyIndexBytes: options.KeyIndexBytes, MaxTailRate: options.MaxTailRate, TailShrinkAfter: options.TailShrinkAfter,
 		MemoryBytes: cmp.Or(options.MemoryBytes, nodeMemoryBytes), SyncTime: options.SyncTime, ExcludesPowerLoss: true,
-		OmitsForwarders: options.NodeCount <= provision.MaxDirectNodeCount, OmitsCohorts: options.OmitsCohorts,
+		OmitsForwarders: options.NodeCount <= provision.MaxDirectNodeCount, OmitsCohorts: options.OmitsCohorts, OmitsIndexer: options.OmitsIndexer,
 	})
 	if err != nil {
 		return nil, err

@@ -6,11 +6,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 func TestKnownBugSenderThatIsLateByLessThanARoundTripKeepsItsLeaders(t *testing.T) {
 	knownbug.ExpectFailure(t, "a leader that sends 2 ms late stays below twice its peers' round trip, and latency stays at 1.3 times normal", `p(50|99) of (reads|transfers) with`, func(t *testing.T) {
 		requireNormalLatencyBesideLateSender(t, 2*time.Millisecond)
+	})
+}
+
+// Nine nodes have two hot copysets, and fifteen have three.
+func TestKnownBugThirdCopysetAddsOverHalfOfTheFrames(t *testing.T) {
+	knownbug.ExpectFailure(t, "a third hot copyset adds more than half of the frames per transfer of two", `grow faster than the copysets`, func(t *testing.T) {
+		settings := placement.Settings{HotVoterCount: 3}
+		smallest, base := measurePeakLoad(t, Options{NodeCount: 9, Placement: settings}), measurePeakLoad(t, Options{NodeCount: 15, Placement: settings})
+		ratio := max(base.GatewayFrames/smallest.GatewayFrames, base.RaftFrames/smallest.RaftFrames, base.Entries/smallest.Entries)
+		require.LessOrEqual(t, ratio, 1.5, "the frames or entries per transfer grow faster than the copysets")
 	})
 }

@@ -41,6 +41,17 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
+// measurePeakLoad offers the bank's peak rate to a cluster on 75 machines. Only the report outlives its subtest.
+func measurePeakLoad(t *testing.T, options Options) (report *Report) {
+	options.Hardware, options.MachineCount, options.GatewayCount = VirtualMachines, 75, 4
+	require.True(t, t.Run(strconv.Itoa(options.NodeCount), func(t *testing.T) {
+		bench := startBench(t, options)
+		bench.World.RunFor(6 * time.Second) // The scheduler moves nothing before the nodes are stable.
+		report = runLoad(t, bench, workload.Load{Rate: 25_000, Warmup: 200 * time.Millisecond, Duration: 600 * time.Millisecond})
+	}))
+	return report
+}
+
 func startBench(t *testing.T, options Options) *Bench {
 	t.Helper()
 	bench, err := Start(options)

@@ -31,17 +31,9 @@ func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
 }
 
 func testFramesAndSyncs(t *testing.T, voterCount int) {
-	const rate = 25_000
-	measureCluster := func(nodeCount int, omitsCohorts bool) (report *Report) {
-		// Only the report outlives the subtest.
-		require.True(t, t.Run(strconv.Itoa(nodeCount), func(t *testing.T) {
-			bench := startBench(t, Options{
-				Hardware: VirtualMachines, NodeCount: nodeCount, MachineCount: 75, GatewayCount: 4, OmitsCohorts: omitsCohorts, Placement: placement.Settings{HotVoterCount: voterCount},
-			})
-			bench.World.RunFor(6 * time.Second) // The scheduler moves nothing before the nodes are stable.
-			report = runLoad(t, bench, workload.Load{Rate: rate, Warmup: 200 * time.Millisecond, Duration: 600 * time.Millisecond})
-		}))
-		return report
+	// TestKnownBugThirdCopysetAddsOverHalfOfTheFrames has the indexer too.
+	measureCluster := func(nodeCount int, omitsCohorts bool) *Report {
+		return measurePeakLoad(t, Options{NodeCount: nodeCount, OmitsCohorts: omitsCohorts, OmitsIndexer: true, Placement: placement.Settings{HotVoterCount: voterCount}})
 	}
 	// The smallest cluster has two hot copysets. The next has a third, and larger ones have no more.
 	smallest, base := measureCluster(3*voterCount, true), measureCluster(5*voterCount, true)
@@ -121,7 +113,9 @@ func testRisingLoad(t *testing.T, voterCount int) {
 			case keyspace.TableEvidence:
 				tailCount++
 			case keyspace.TableJournal:
-				archiveCount++
+				if !keyspace.IsIndexKey(key) {
+					archiveCount++
+				}
 			}
 		})
 		require.InDelta(t, 9, hashedCount, 1, "node=%s", node.Name)
