@@ -26,7 +26,7 @@ forgotten term afterwards. Three trusted stores also intersect every quorum.
 ## The counterexamples
 
 A and B are the restored rack. `go test -tags long -v ./internal/testing/quorummodel` prints every trace. It takes about
-20 s on four cores, and 2.5 GiB.
+145 s on three cores, and 3 GiB.
 
 **Without rule 4, a paused leader completes its quorum after the rounds.**
 
@@ -60,6 +60,10 @@ a single run that is not among the tests.
 | The same with any candidate † | 4,048,528 | Safe |
 | A vote is repeated for the same candidate, one restore | 395,438 | Safe |
 | The same with two restores † | 5,058,948 | Safe |
+| The processes of A and B restart, and stay trusted if they had caught up | 2,752,671 | Safe |
+| Rounds time out after any query, once both voters are restored * † | 6,174,951 | Safe |
+| The same, and each restore stops all leaders and candidates * | 3,896,179 | Safe |
+| Rounds time out between their answers, one restore * † | 14,277,356 | Safe |
 | **No rule 4: the rule as designed** | 807,396 | **Lost entry in 15 steps** |
 | No rule 4, only five answers * | 304,727 | Lost entry in 15 steps |
 | No rule 4, only three trusted answers * | 320,832 | Lost entry in 15 steps |
@@ -69,6 +73,7 @@ a single run that is not among the tests.
 | Four answers in a repeated round, which then lowers the floor * | 764,887 | Lost entry in 16 steps |
 | Two trusted answers * | 1,123,752 | Lost entry in 15 steps |
 | A replica below its floor counts as trusted * | 744,420 | Lost entry in 16 steps |
+| An active replica below its floor is trusted after a restart * | 1,002,178 | Lost entry in 16 steps |
 | No floor * | 307,030 | Lost entry in 15 steps |
 | The skip is one term, which need not exceed the forgotten terms * | 286,440 | Lost entry in 15 steps |
 | No rule 5: five answers with the leader's need no skip * | 538,598 | Lost entry in 15 steps |
@@ -93,7 +98,7 @@ mistaken confirmation by an operator.
 - A response reaches only the process that asked. Requests are delayed, duplicated and reordered without limit. A response
   is counted at once or never.
 - A leader appends one entry, syncs it at once, and replicates its whole log in one message.
-- A round is one step, except in the two rows that say otherwise.
+- A round is one step, except in the rows that say otherwise. A partial round may begin in any state, so a voter that is up and silent needs no step of its own.
 - C to F never forget, and their own rounds are omitted. The election check thus does not cover six untrusted replicas.
 - Membership changes, pre-votes, reads, snapshots, splits, damaged logs, fences, abandoned stores, restored memory and the
   detection of old copies are omitted.
@@ -156,4 +161,5 @@ and `simulation/mutations/six_voters.go` removes each safeguard and requires tha
 - The study's model gives a restored voter no state, so it cannot express rounds or floors. Only its approach was kept.
 - The first version delivered every answer in a step of its own. With two restores and two campaigns, no search ended
   within its timeout of 20 s, so rounds became one step. **Two concurrent rounds with interleaved answers remain unsearched.**
+- Rounds that time out between the two restores, or after raising a term only partly, exceeded 6 GiB without a result.
 - Three campaigns, with only C to F as candidates, reached a memory limit of 5 GiB without a result.

@@ -31,6 +31,34 @@ func (m *model) visitRestores(s *state, index uint8, visit visitor) {
 	}
 }
 
+// visitRestart omits the passive phase of a trusted replica, which only disables steps.
+func (m *model) visitRestart(s state, index uint8, visit visitor) {
+	if !m.restartsProcesses {
+		return
+	}
+	s.stopCampaign(index)
+	s.resetRound(index, noRound)
+	if rejoin := &s.rejoins[index]; m.recordsCatchUpBelowFloor && !rejoin.isPassive {
+		*rejoin = rejoinState{}
+	} else if *rejoin != (rejoinState{}) {
+		rejoin.isPassive, rejoin.floor = true, 0
+	}
+	visit(s, step{action: actionRestart, voterIndex: index})
+}
+
+// visitDiscardedRounds raises the term of one voter. Repetitions cover a round that has reached several.
+func (m *model) visitDiscardedRounds(s *state, index uint8, visit visitor) {
+	if !m.discardsRounds || s.restoreCount < m.restoreLimit || !m.needsAnswers(s, index) {
+		return
+	}
+	for recipientIndex := range uint8(voterCount) {
+		next, term := *s, s.rejoins[index].skipTerm
+		next.raiseTerm(recipientIndex, term)
+		next.resetRound(index, noRound)
+		visit(next, step{action: actionDiscardRound, voterIndex: index, term: term, senders: bitSet(0).addBit(recipientIndex)})
+	}
+}
+
 func (m *model) visitRoundSteps(s state, index uint8, visit visitor) {
 	if s.rejoins[index].round.kind != noRound {
 		m.visitAnswers(&s, index, 0, visit)

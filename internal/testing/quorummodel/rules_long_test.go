@@ -12,6 +12,10 @@ func TestSafetyWithAndWithoutRaisedTerms(t *testing.T) {
 		{"no raised terms after a power cut", func(m *model) { m.raisesTerms, m.restoreStopsLeaders = false, true }, noViolation},
 		{"no raised terms with one restore", func(m *model) { m.raisesTerms, m.restoreLimit = false, 1 }, noViolation},
 		{"repeated votes with one restore", func(m *model) { m.repeatsVotes, m.restoreLimit = true, 1 }, noViolation},
+		{"restarts", func(m *model) { m.restartsProcesses = true }, noViolation},
+		{"discarded rounds after a power cut", func(m *model) {
+			m.discardsRounds, m.restoreStopsLeaders, m.excludesRackCandidates = true, true, true
+		}, noViolation},
 		{"interleaved answers with one restore of a follower", func(m *model) {
 			m.interleavesAnswers, m.excludesRackCandidates, m.restoreLimit = true, true, 1
 		}, noViolation},
@@ -32,6 +36,7 @@ func TestWeakenedRulesHaveCounterexamples(t *testing.T) {
 		{"two trusted answers", func(m *model) { m.trustedAnswerCount = 2 }, lostEntry},
 		{"no floor", func(m *model) { m.omitsFloor = true }, lostEntry},
 		{"trusted below the floor", func(m *model) { m.trustsBelowFloor = true }, lostEntry},
+		{"catch-up recorded below the floor", func(m *model) { m.restartsProcesses, m.recordsCatchUpBelowFloor = true, true }, lostEntry},
 		{"skip of one term", func(m *model) { m.skipsOneTerm = true }, lostEntry},
 		{"live leader keeps its term", func(m *model) { m.keepsLiveLeader = true }, lostEntry},
 		{"second vote in the highest answered term", func(m *model) { m.omitsVotedTerm = true }, twoLeaders},

@@ -15,6 +15,8 @@ const (
 	actionRestore
 	actionFullRound
 	actionPartialRound
+	actionDiscardRound
+	actionRestart
 )
 
 // The arguments are the voter, campaign, term and senders of a step.
@@ -25,6 +27,8 @@ var actionFormats = [...]string{
 	actionRestore:      "%[1]c returns on an image with position %[3]d",
 	actionFullRound:    "%[1]c gets answers from %[4]s in a full round, and has floor %[3]d",
 	actionPartialRound: "%[1]c gets answers from %[4]s in a partial round, and has floor %[3]d",
+	actionDiscardRound: "%[1]c discards a round that has raised %[4]s to term %[3]d",
+	actionRestart:      "%[1]c restarts",
 }
 
 type step struct {
@@ -56,6 +60,8 @@ func (m *model) visitSuccessors(s *state, visit visitor) {
 	for index := range uint8(rackSize) {
 		m.visitRestores(s, index, visit)
 		m.visitRoundSteps(*s, index, visit)
+		m.visitDiscardedRounds(s, index, visit)
+		m.visitRestart(*s, index, visit)
 	}
 }
 

@@ -17,9 +17,16 @@ type model struct {
 	repeatedAnswerCount uint8
 	// raisesTerms makes a voter adopt the asker's skipTerm before it answers in a partial round.
 	raisesTerms bool
+	// discardsRounds lets each round after the last restore time out after any of its queries, whose raised terms remain.
+	// A full round may follow, which covers a round that began as a partial one beside a silent voter, and that all voters then answer.
+	discardsRounds bool
+	// restartsProcesses lets the process of A or B restart. Its replica stays trusted if it had caught up.
+	restartsProcesses bool
 
 	// Each of these removes one safeguard.
 	omitsFloor, omitsVotedTerm, trustsBelowFloor bool
+	// recordsCatchUpBelowFloor makes every active replica trusted after a restart.
+	recordsCatchUpBelowFloor bool
 	// skipsOneTerm makes skipTerm the successor of the image's term.
 	skipsOneTerm bool
 	// keepsLiveLeader ends a full round after answerCount answers, if one is from the leader of their highest term.
