@@ -17,6 +17,6 @@ voter being down: `visitRoundSteps` may begin a partial round in every state, so
 On real processes, one rack returned on old images after a power cut, beside a lagging rack and one or two hung anchors. In all three runs the peers detected the images,
 no balance was served until `trust-disks`, and nothing was lost. Images that stay undetected were tested only in the simulation.
 
-**Cost.** If a voter is merely so slow that it does not answer within 3 s, each range of the rebooted node has one more election. History ranges beside such a voter still wait, until it joins, or is stopped and replaced.
+**Cost.** If a voter is merely so slow that it does not answer within 3 s, each range of the rebooted node has one more election. History ranges beside such a voter [wait for `replace_after`](history-waits-for-voter-that-cannot-join.md).
 
 **Tests.** `TestSixVotersResumeBesideVoterThatCannotJoin`, `TestImagesLoseNoEntryBesideVotersThatCannotJoin` and `rejoin/testdata/silent_voter`.

@@ -151,6 +151,9 @@ func (p *pass) copyPage() error {
 	if err == nil {
 		err = p.writeColdRows(p.rows, keyspace.AppendArchiveKey(nil, p.cursor), keyspace.AppendArchiveKey(nil, endKey))
 	}
+	if err == nil && bytes.Compare(endKey, p.span.EndKey) >= 0 {
+		err = p.syncColdCommitIndexes()
+	}
 	if err == nil {
 		_, err = p.execute(protocol.KindWrite, p.cursor, mvcc.AppendAdvanceCursor(nil, p.cursor, endKey, p.periodID))
 	}
@@ -198,6 +201,18 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 			return fmt.Errorf("write to the cold range of key=%x: %w", startKey, err)
 		}
 		rows, startKey = rows[countRowsBelow(storedEndKey):], storedEndKey
+	}
+	return nil
+}
+
+// syncColdCommitIndexes commits a write without effect in each cold range of the span. The majority that syncs it also syncs
+// the commit index of the pages. Any two voters can then prove after a power cut that they have a period whose cursor is at its end.
+func (p *pass) syncColdCommitIndexes() (err error) {
+	key, endKey := keyspace.AppendArchiveKey(nil, p.span.StartKey), keyspace.AppendArchiveKey(nil, p.span.EndKey)
+	for p.Version.IsActive(versions.Extensions) && bytes.Compare(key, endKey) < 0 {
+		if key, err = p.execute(protocol.KindWrite|protocol.KindBackground, key, mvcc.AppendArchivePages(nil, key, endKey, 0, 0, 0, nil)); err != nil {
+			return fmt.Errorf("sync the commit index of a cold range: %w", err)
+		}
 	}
 	return nil
 }

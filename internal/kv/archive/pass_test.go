@@ -164,15 +164,16 @@ func TestPagesAreSentOnlyOnceTheClusterVersionAllowsThem(t *testing.T) {
 
 func TestPeriodIsPurgedOnlyOnceAMajorityOfTheColdRangeHasIt(t *testing.T) {
 	const pageCount = 3
+	const passWriteCount = pageCount + 1 // The last write only syncs the commit index.
 	for name, test := range map[string]struct {
 		// These addresses lose the second page.
 		addresses          []string
 		expectedWriteCount int
 		expectedPurgeCount uint64
 	}{
-		"all replicas":   {[]string{"leader", "second", "third"}, 2 * pageCount, 1},
-		"one follower":   {[]string{"third"}, pageCount, 1},
-		"both followers": {[]string{"second", "third"}, pageCount, 0},
+		"all replicas":   {[]string{"leader", "second", "third"}, 2 * passWriteCount, 1},
+		"one follower":   {[]string{"third"}, passWriteCount, 1},
+		"both followers": {[]string{"second", "third"}, passWriteCount, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startReplicatedRange(t, 0)

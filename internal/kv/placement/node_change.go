@@ -186,6 +186,10 @@ func (s *clusterState) checkNodeChange(change NodeChange) *NodeCheck {
 	case change.State == StateDraining && check.BlockingRangeCount > 0:
 		check.Refusal = fmt.Sprintf("%d ranges, among them %v, would have no majority of live, caught-up replicas without the nodes %v",
 			check.BlockingRangeCount, rangeIDs, stoppedNames)
+		if waitingCount := s.countWaitingHistory(); waitingCount > 0 {
+			check.Refusal += fmt.Sprintf(". No rebooted node counts as caught up while its history ranges wait for a dead server (waiting_range_count=%d). "+
+				"Repeat the command once they have resumed, which they do after replace_after=%s, or after `kalden node trust-disks`", waitingCount, s.settings.ReplaceAfter)
+		}
 	case change.State == StateDecommissioning && remainingCount < quorum.MinVoterCount:
 		check.Refusal = fmt.Sprintf("%d live, active nodes would remain, expected at least %d: add a node first", remainingCount, quorum.MinVoterCount)
 	}

@@ -33,14 +33,21 @@ func (s *clusterState) findWaitingRanges() {
 	}
 }
 
+func (s *clusterState) countWaitingHistory() (rangeCount int) {
+	for _, set := range s.copysets {
+		if set.class.isHistory() {
+			rangeCount += len(set.waitingRanges)
+		}
+	}
+	return rangeCount
+}
+
 // addWaitingRanges counts the waiting ranges, and lists them with the members that are down.
 func (s *clusterState) addWaitingRanges(details *Details) {
+	details.WaitingHistoryCount = s.countWaitingHistory()
 	for _, set := range s.copysets {
 		if !set.class.isWrittenByTransfers() {
 			details.ColdUnavailableCount += len(set.waitingRanges)
-		}
-		if set.class.isHistory() {
-			details.WaitingHistoryCount += len(set.waitingRanges)
 		}
 		for _, descriptor := range set.waitingRanges[:min(len(set.waitingRanges), MaxDetailRangeCount-len(details.UnavailableRanges))] {
 			status := protocol.RangeStatus{Route: protocol.Route{Descriptor: descriptor}}

@@ -231,6 +231,9 @@ func (r *Report) addRange(checksums *kaldenv1.RangeChecksums) {
 			r.addProblem("range %d has checksum %s on %s but %s on %s", checksums.RangeId, first.Checksum, first.Address, replica.Checksum, replica.Address)
 		}
 	}
+	if first == nil && len(checksums.Replicas) > 0 {
+		r.addProblem("the replicas of range %d were not compared, because it has no leader. Repeat the audit once kalden status shows no unavailable range", checksums.RangeId)
+	}
 }
 
 // computeChecksums allows for hashing whole ranges, which can exceed the default deadline.

@@ -141,6 +141,7 @@ func TestEachInconsistencyIsNamed(t *testing.T) {
 		`do not have the root hash`:                                      func(c *fakeCluster) { c.leaves[2][20] ^= 1 },
 		`lacks a sealed record at index 2`:                               func(c *fakeCluster) { c.leaves[2] = nil },
 		`range 7 has checksum 01 on b but 02 on c`:                       func(c *fakeCluster) { c.replicas[2].Checksum = "02" },
+		`the replicas of range 7 were not compared`:                      func(c *fakeCluster) { c.replicas = c.replicas[:1] },
 	} {
 		cluster, options := newFakeCluster()
 		damage(cluster)

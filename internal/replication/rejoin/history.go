@@ -16,18 +16,23 @@ type historyCheck struct {
 	id uint64
 	// completeID is zero until the check has succeeded.
 	completeID protocol.ReplicaID
+	// silentStores count as down from then on, as they would behind a cut link. Placement has given them up, and a round has stalled.
+	silentStores []protocol.StoreID
 }
 
 // BeginHistoryCheck returns the ID of a new check, or zero if none would end the wait. Placement has given up lostStores.
 func (m *Machine) BeginHistoryCheck(view *View, lostStores []protocol.StoreID) (checkID uint64) {
 	ms := m.getMembers(view)
+	if m.hasStalled {
+		ms.silentStores = lostStores
+	}
 	mayReturn := func(listed protocol.Replica) bool {
 		return ms.isAbsent(listed) && !slices.Contains(lostStores, listed.Store)
 	}
 	if m.history.completeID != 0 || !m.needsAnswers(view) || m.HasConflict() || !ms.canResumeHistory() || ms.hasMember(mayReturn) {
 		return 0
 	}
-	m.history = historyCheck{id: m.random.Uint64() | 1}
+	m.history = historyCheck{id: m.random.Uint64() | 1, silentStores: slices.Clone(ms.silentStores)}
 	return m.history.id
 }
 

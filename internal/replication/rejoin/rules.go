@@ -69,12 +69,17 @@ type members struct {
 	hasWaited bool
 	// hasStalled is that of the Machine.
 	hasStalled bool
-	// completeID is that of the historyCheck.
-	completeID protocol.ReplicaID
+	// These are zero until a historyCheck has succeeded.
+	completeID   protocol.ReplicaID
+	silentStores []protocol.StoreID
 }
 
 func (m *Machine) getMembers(view *View) members {
-	return members{m.replicaID, m.descriptor, view, view.Tick-m.silentSinceTick >= partialDelayTickCount, m.hasStalled, m.history.completeID}
+	ms := members{ownID: m.replicaID, descriptor: m.descriptor, view: view, hasWaited: view.Tick-m.silentSinceTick >= partialDelayTickCount, hasStalled: m.hasStalled}
+	if m.history.completeID != 0 {
+		ms.completeID, ms.silentStores = m.history.completeID, m.history.silentStores
+	}
+	return ms
 }
 
 func (ms members) hasMember(matches func(protocol.Replica) bool) bool {
@@ -82,7 +87,7 @@ func (ms members) hasMember(matches func(protocol.Replica) bool) bool {
 }
 
 func (ms members) isUp(listed protocol.Replica) bool {
-	return listed.ID == ms.ownID || slices.Contains(ms.view.LiveMembers, listed.ID)
+	return listed.ID == ms.ownID || slices.Contains(ms.view.LiveMembers, listed.ID) && !slices.Contains(ms.silentStores, listed.Store)
 }
 
 // isAwaited reports whether listed is another voter that may still answer.

@@ -13,66 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/knownbug"
-	"github.com/kalden/kalden/internal/testing/simworld"
 )
-
-const (
-	shortReplaceAfter    = 3 * time.Second
-	historyResumeTimeout = 10 * shortReplaceAfter
-)
-
-func TestKnownBugHistoryWaitsForAVoterThatCannotJoin(t *testing.T) {
-	knownbug.ExpectFailure(t, "a voter that runs and cannot join is not given up, so its history ranges keep waiting", `the archive has no leader beside the unjoined voter, with waits=.*absent_voter`, func(t *testing.T) {
-		c := startSixNodes(t, 300*time.Microsecond, ClusterOptions{Placement: placement.Settings{ReplaceAfter: shortReplaceAfter}})
-		key := keyspace.GetArchiveStartKey()
-		voters := c.listMembers(key)
-		unjoined := voters[0]
-		c.cutPower()
-		c.restartGateways()
-		for _, n := range c.Nodes {
-			c.startNode(n)
-		}
-		// unjoined reaches only the two other voters of the archive, which are no majority of the oracle's hosts.
-		c.network.isHealed = false
-		c.addCuts(cut{endTime: c.World.Now() + time.Hour}, func(from, to *simworld.Process) bool {
-			return (from == unjoined.Process || to == unjoined.Process) &&
-				!slices.ContainsFunc(voters[1:], func(n *Node) bool { return n.Process == from || n.Process == to })
-		})
-		c.World.RunFor(10 * time.Second)
-		require.NoError(t, c.WaitUntilReady(stageTimeout))
-		c.postTransfer("new", false)
-		hasResumed := c.World.RunUntil(historyResumeTimeout, func() bool { return c.hasLeader(key) })
-		require.True(t, unjoined.isRunning())
-		waits := c.listWaits()
-
-		c.stopNodes(unjoined)
-		require.True(t, c.World.RunUntil(historyResumeTimeout, func() bool { return c.hasLeader(key) }), "the archive does not resume beside a stopped voter")
-		require.True(t, hasResumed, "the archive has no leader beside the unjoined voter, with waits=%v", waits)
-	})
-}
-
-func TestKnownBugPowerCutAtTheLastPageOfAPeriodNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "neither survivor knows that the last page of a period is committed, so the archive keeps waiting for its dead leader", `the archive has no leader, with waits=.*absent_voter`, func(t *testing.T) {
-		c := startSixNodes(t, 300*time.Microsecond, ClusterOptions{
-			Archive: frequentPasses, Bootstrap: placement.BootstrapOptions{RangesPerTable: 1}, Placement: placement.Settings{ReplaceAfter: shortReplaceAfter},
-		})
-		key := keyspace.GetArchiveStartKey()
-		dead := c.listMembers(key)[0]
-		require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
-			_, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: key, Targets: []protocol.Location{dead.GetLocation()}})
-			return err
-		}))
-		c.postTransfer("copied", false)
-		copiedCount := c.countCopiedRows()
-		require.True(t, c.World.RunUntil(stageTimeout, func() bool { return c.countCopiedRows() > copiedCount }))
-		// After a power cut 1 ms later, the range resumes.
-		c.cutPower()
-		c.startAllBut(dead)
-		require.NoError(t, c.WaitUntilReady(stageTimeout))
-		hasResumed := c.World.RunUntil(historyResumeTimeout, func() bool { return c.hasLeader(key) })
-		require.True(t, hasResumed, "the archive has no leader, with waits=%v", c.listWaits())
-	})
-}
 
 // In TestReplacedReplicaOfAFinalRangeReportsNoConflict, c.absent returns after its replica is replaced.
 func TestKnownBugUnreplacedReplicaOfAFinalRangeReportsAConflict(t *testing.T) {
@@ -92,5 +33,36 @@ func TestKnownBugUnreplacedReplicaOfAFinalRangeReportsAConflict(t *testing.T) {
 		c.World.RunFor(10 * time.Second)
 		waits := c.listWaits()
 		require.Empty(t, waits, "the range is stopped, with waits=%v", waits)
+	})
+}
+
+func TestKnownBugPowerCutAtAMembershipChangeNeedsNoOperator(t *testing.T) {
+	knownbug.ExpectFailure(t, "placement has a descriptor whose commit neither survivor knows, so the archive keeps waiting for its dead leader", `the archive has no leader, with waits=.*absent_voter`, func(t *testing.T) {
+		c, key := startSixNodes(t, 300*time.Microsecond, ClusterOptions{Placement: placement.Settings{ReplaceAfter: shortReplaceAfter}}), keyspace.GetArchiveStartKey()
+		voters := c.listMembers(key)
+		dead, learner := voters[0], c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return !slices.Contains(voters, n) })]
+		require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
+			_, err := admin.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: key, Targets: []protocol.Location{dead.GetLocation()}})
+			return err
+		}))
+		previous := c.findDescriptor(key)
+		change := protocol.AdminRequest{Action: protocol.ActionSetReplicas, Key: key, Generation: previous.Generation}
+		for _, n := range append(voters, learner) {
+			change.Targets = append(change.Targets, n.GetLocation())
+		}
+		gateway := c.Gateways[0]
+		gateway.Process.Post(func() {
+			protocol.SendAdmin(gateway.Router, gateway.Process.Now()+time.Second, change, func(protocol.AdminResponse, error) {})
+		})
+		require.True(t, c.World.RunUntil(time.Second, func() bool { return c.findDescriptor(key).Generation > previous.Generation }))
+		for _, survivor := range voters[1:] {
+			survivor.Process.DrawJobDelay = func() time.Duration { return time.Hour }
+		}
+		c.World.RunFor(2 * time.Second)
+		c.cutPower()
+		c.startAllBut(dead)
+		require.NoError(t, c.WaitUntilReady(stageTimeout))
+		hasResumed := c.World.RunUntil(historyResumeTimeout, func() bool { return c.hasLeader(key) })
+		require.True(t, hasResumed, "the archive has no leader, with waits=%v", c.listWaits())
 	})
 }

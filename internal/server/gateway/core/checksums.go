@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,6 +16,9 @@ import (
 // maxChecksumRoundCount bounds the duration of a page. In each round a node hashes at most one range.
 const maxChecksumRoundCount = 8
 
+// historyLeaderTimeout, before scaling, exceeds an election.
+const historyLeaderTimeout = 10 * time.Second
+
 // AuditRangeCount is the most ranges in a page of checksums, and how far ahead a scan probes nodes.
 const AuditRangeCount = 256
 
@@ -26,9 +30,14 @@ func (c *Core) ComputeChecksums(client placement.Client, startKey []byte, rangeL
 	c.Router.ProbeNodes(startKey, rangeLimit)
 	keys, rounds := planChecksumRounds(startKey, routes)
 	results, errs := make([]protocol.AdminResponse, len(keys)), make([]error, len(keys))
+	isLeaderless := findLeaderlessHistory(client, keys, routes)
 	for _, round := range rounds {
 		RunConcurrently(client, len(round), func(client placement.Client, position int) {
 			index := round[position]
+			if isLeaderless[index] {
+				results[index].Status.Route = routes[index]
+				return
+			}
 			results[index], errs[index] = client.SendAdmin(protocol.AdminRequest{Action: protocol.ActionChecksum, Key: keys[index]})
 			if errs[index] == nil && !results[index].IsDone {
 				errs[index] = status.Errorf(codes.Unavailable, "the replicas of the range of key %x did not all report a checksum", keys[index])
@@ -52,6 +61,19 @@ func (c *Core) ComputeChecksums(client placement.Client, startKey []byte, rangeL
 		response.NextPageToken = nextKey
 	}
 	return response, nil
+}
+
+// findLeaderlessHistory reports for each of keys whether it is in a history range that has no leader within historyLeaderTimeout.
+// Such a range answers reads, and can wait for minutes. The page lists its replicas without checksums.
+func findLeaderlessHistory(client placement.Client, keys [][]byte, routes []protocol.Route) []bool {
+	isLeaderless := make([]bool, len(keys))
+	RunConcurrently(client, min(len(keys), len(routes)), func(client placement.Client, index int) {
+		if descriptor := routes[index].Descriptor; descriptor.IsHistory() && descriptor.ContainsKey(keys[index]) {
+			_, err := client.WithTimeout(historyLeaderTimeout).DescribeRange(keys[index])
+			isLeaderless[index] = err != nil && client.Loop.Now() < client.Deadline
+		}
+	})
+	return isLeaderless
 }
 
 // planChecksumRounds returns a key of each range of the page, and the indexes of the keys of each round.
