@@ -35,6 +35,7 @@ func TestImportRefusesARowThatOnlyItsTimeTellsApart(t *testing.T) {
 		{earlier: "1:5::2019-01-02:", later: "1:5::2019-02-01:", isRefused: true},
 		{earlier: "1:5:E1:2019-01-02:Rent", later: "1:5:::", isRefused: true},
 		{earlier: "1:5:::", later: "1:5:E1:2019-01-02:Rent", isRefused: true},
+		{earlier: "1:5:::2.01903E+15", later: "1:5:::2019030100012345", isRefused: true},
 		{earlier: "1:5:E1::Rent", later: "1:5:NOTPROVIDED:2019-01-02:Rent", isRefused: true},
 		{earlier: "1:5:E1::Rent", later: "1:5:E1::Rent", options: importer.Options{AllowRepeatedExternalIDs: true}, isRefused: true},
 		{earlier: "1:5:E1::Rent", later: "1:5:E1::Rent", options: importer.Options{ImportID: "rent", AllowRecurringRows: true}, isRefused: true},
@@ -89,4 +90,28 @@ func TestResumedImportTellsItsOwnRecurringRowsFromThoseOfAnotherFile(t *testing.
 	runKalden(t, buildArgs(extended, "--allow-recurring-rows", idFlag)...)
 	runKalden(t, buildArgs(extended)...)
 	require.Equal(t, "202", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+}
+
+func TestImportStoresNoRoundedIDAndNoSecondHeader(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})
+	buildArgs := func(content string, flags ...string) []string {
+		return append([]string{"import", "--cluster=" + cluster.GetClusterFile(), writeTemporaryFile(t, content)}, flags...)
+	}
+	const accounts = "id,currency,owner_id\nbank,EUR,\nshop,EUR,\n"
+	const transfers = "debit_account_id,credit_account_id,amount,currency,original_time,external_id\nbank,shop,1,EUR,2019-03-01T00:00:00Z,2.01903E+15\n"
+	for _, header := range []string{"owner_id,currency,id", "account_id,Currency,owner_id", "\ufeffcurrency,id,owner_id"} {
+		requireKaldenFailure(t, "written nothing:\nline 4: it is a header with other columns than line 1", buildArgs(accounts+header+"\n")...)
+	}
+	requireKaldenFailure(t, `line 4: id="1.2E15" is a number that a spreadsheet has rounded`, buildArgs(accounts+"1.2E15,EUR,\n")...)
+	requireKaldenFailure(t, `line 4: owner_id="1.2E15" is a number`, buildArgs(accounts+"alice,EUR,1.2E15\n")...)
+	runKalden(t, buildArgs(accounts)...)
+	requireKaldenFailure(t, `line 2: external_id="2.01903E+15" is a number`, buildArgs(transfers, "--allow-overdrawn")...)
+
+	// A row that an earlier release has imported cannot change.
+	_, err := devclustertest.OpenClient(t, cluster).Import.ImportTransfers(t.Context(), &kaldenv1.ImportTransfersRequest{ImportId: "earlier", Transfers: []*kaldenv1.ImportedTransfer{{
+		Postings: []*kaldenv1.Posting{{DebitAccountId: "bank", CreditAccountId: "shop", Amount: 1, Currency: "EUR"}}, OriginalTime: "2019-03-01T00:00:00Z", ExternalId: "2.01903E+15",
+	}}})
+	require.NoError(t, err)
+	runKalden(t, buildArgs(transfers+"shop,bank,1,EUR,2019-03-02T00:00:00Z,E2E-2\n", "--import-id=earlier")...)
 }

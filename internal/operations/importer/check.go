@@ -129,6 +129,7 @@ func (i *importer) addTransfer(next record) error {
 		i.externalIDLine = cmp.Or(i.externalIDLine, next.line)
 	}
 	i.hasInvalidValueYear = i.hasInvalidValueYear || ledger.ValidateValueYear(body.ValueDate) != nil
+	i.hasRoundedID = i.hasRoundedID || checkRounding(columnExternalID, next.transfer.ExternalId) != nil
 	entries, err := body.ComputeEntries(make([]evidence.Entry, 0, 2))
 	if err != nil {
 		return err
@@ -187,14 +188,14 @@ func (i *importer) checkLedger(ctx context.Context) error {
 	}
 }
 
-// checkValueYears exempts the rows that have committed, because they cannot change.
+// checkValueYears also finds rounded external IDs. It exempts the rows that have committed, because they cannot change.
 func (i *importer) checkValueYears(ctx context.Context) error {
-	if !i.hasInvalidValueYear {
+	if !i.hasInvalidValueYear && !i.hasRoundedID {
 		return nil
 	}
-	return i.readBatches(ctx, "checking value dates", i.report.ExistingTransferCount, func(b *batch) bool {
+	return i.readBatches(ctx, "checking value dates and external IDs", i.report.ExistingTransferCount, func(b *batch) bool {
 		for index, transfer := range b.request.Transfers {
-			if err := ledger.ValidateValueYear(transfer.ValueDate); err != nil && !i.addFault(&LineError{b.lines[index], err}) {
+			if err := cmp.Or(ledger.ValidateValueYear(transfer.ValueDate), checkRounding(columnExternalID, transfer.ExternalId)); err != nil && !i.addFault(&LineError{b.lines[index], err}) {
 				return false
 			}
 		}
@@ -316,6 +317,9 @@ func (a *account) checkSettings(existing *kaldenv1.Account) *LineError {
 	case existing == nil && a.opening == nil:
 		return newLineError(a.firstLine, "account %q is neither in the file nor in the ledger", a.id)
 	case existing == nil:
+		if err := cmp.Or(checkRounding(columnID, a.id), checkRounding(columnOwnerID, a.opening.OwnerId)); err != nil {
+			return &LineError{a.openingLine, err}
+		}
 	case existing.Currency != a.currency:
 		return newLineError(max(a.openingLine, a.firstLine), "account %q exists with currency=%q, not %q", a.id, existing.Currency, a.currency)
 	case a.opening != nil && (existing.AllowNegative != a.opening.AllowNegative || existing.OverdraftLimit != a.opening.OverdraftLimit):

@@ -25,9 +25,22 @@ import (
 
 const readBufferBytes = 64 << 10
 
+// roundedNumberSyntax is that of a long number that a spreadsheet has saved in scientific notation.
+const roundedNumberSyntax = `\d([.,]\d+)?e\+\d+|\d[.,]\d+e\d+`
+
+var roundedNumberPattern = regexp.MustCompile(`(?i)^(` + roundedNumberSyntax + `)$`)
+
 // ambiguousIDPattern matches an id that distinct transfers can share: a number that a spreadsheet has rounded, or a placeholder for no value.
 // It cannot be complete, so it only adds refusals for the usual cases.
-var ambiguousIDPattern = regexp.MustCompile(`(?i)^(\d([.,]\d+)?e\+\d+|\d[.,]\d+e\d+|#+|#\pL+(/0)?[!?]|#n/?[dv]|<na>|[(<\[]null[)>\]]|undefined|null|none|nan|#?n/?a|\\n|false|-)$`)
+var ambiguousIDPattern = regexp.MustCompile(`(?i)^(` + roundedNumberSyntax + `|#+|#\pL+(/0)?[!?]|#n/?[dv]|<na>|[(<\[]null[)>\]]|undefined|null|none|nan|#?n/?a|\\n|false|-)$`)
+
+// checkRounding refuses an ID that would be stored without its last digits.
+func checkRounding(field column, id string) error {
+	if roundedNumberPattern.MatchString(id) {
+		return fmt.Errorf("%s=%.60q is a number that a spreadsheet has rounded; export the file again, with that column as text", columnNames[field], id)
+	}
+	return nil
+}
 
 // record is an opening, a transfer or a fault, and the line at which it starts.
 type record struct {

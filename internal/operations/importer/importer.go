@@ -66,8 +66,8 @@ type importer struct {
 	// firstTransfer and lastTransferLine are those of the file.
 	firstTransfer    record
 	lastTransferLine int
-	// hasInvalidValueYear spares other files the pass of checkValueYears.
-	hasInvalidValueYear bool
+	// hasInvalidValueYear and hasRoundedID spare other files the pass of checkValueYears.
+	hasInvalidValueYear, hasRoundedID bool
 	// accountPairs has a posting's debit and credit account, at least once for each account and side.
 	accountPairs [][2]*account
 	// externalIDLine is that of the first transfer with an external ID, or 0.

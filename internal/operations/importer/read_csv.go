@@ -21,18 +21,24 @@ func splitLine(text string, separator rune) []string {
 	return fields
 }
 
-// findHeader consumes input up to the first line that has the column currency and another one of table. The lines before it are titles.
-func findHeader(input *bufio.Reader, table columnTable) (names []string, separator rune, titles []string, err error) {
-	isCurrency := func(name string) bool { return normalizeName(name) == columnNames[columnCurrency] }
-	isOtherColumn := func(name string) bool {
+// isHeader reports whether names has the column currency and another one of table. It is cheap for most rows.
+func isHeader(names []string, table columnTable) bool {
+	isCurrency := func(name string) bool {
+		return strings.ContainsAny(name, "yY") && normalizeName(name) == columnNames[columnCurrency]
+	}
+	return slices.ContainsFunc(names, isCurrency) && slices.ContainsFunc(names, func(name string) bool {
 		_, err := table.findColumn(name)
 		return err == nil && !isCurrency(name)
-	}
+	})
+}
+
+// findHeader consumes input up to the first line that is a header. The lines before it are titles.
+func findHeader(input *bufio.Reader, table columnTable) (names []string, separator rune, titles []string, err error) {
 	for len(titles) < maxTitleLineCount && err == nil {
 		var text []byte
 		text, err = input.ReadSlice('\n')
 		for _, separator := range ",;\t|" {
-			if names := splitLine(string(text), separator); slices.ContainsFunc(names, isCurrency) && slices.ContainsFunc(names, isOtherColumn) {
+			if names := splitLine(string(text), separator); isHeader(names, table) {
 				return names, separator, titles, nil
 			} else if slices.ContainsFunc(names, func(name string) bool { return normalizeName(name) == normalizeName(columnNames[columnDebitAccountID]) }) {
 				return nil, 0, nil, newLineError(len(titles)+1, "the rows below it must have a header with the column currency")
@@ -131,6 +137,8 @@ func readCSV(input *bufio.Reader, table columnTable, visit func(*row, *LineError
 		case slices.EqualFunc(fields[:valueCount], names, isSameName):
 			headerFieldCount, rowFieldCount, current.partLine = len(fields), 0, current.line
 			continue // Files that were concatenated repeat the header.
+		case isHeader(fields, table):
+			return newLineError(current.line, "it is a header with other columns than line %d, or another order; import each export as its own file, or use JSON Lines if this is a row", headerLine)
 		case len(fields) < len(names) || valueCount > len(names) || len(fields) > headerFieldCount:
 			fault = newLineError(current.line, "it has %d fields, and the header has %d; a field with %q must be in quotes", len(fields), len(names), separator)
 		case rowFieldCount != 0 && len(fields) != rowFieldCount:

@@ -19,11 +19,14 @@ type rowDetails [3]string
 
 const externalIDIndex = 0
 
-// newRowDetails sorts the day and the month of valueDate, which depend on DateOrder.
+// newRowDetails sorts the day and the month of valueDate, which depend on DateOrder. A rounded number or a placeholder is no reference.
 func newRowDetails(externalID, reference, valueDate string) rowDetails {
 	if len(valueDate) == len(time.DateOnly) {
 		month, day := valueDate[5:7], valueDate[8:]
 		valueDate = valueDate[:4] + min(month, day) + max(month, day)
+	}
+	if ambiguousIDPattern.MatchString(reference) {
+		reference = ""
 	}
 	return rowDetails{externalIDIndex: normalizeExternalID(externalID), normalizeText(reference), valueDate}
 }
