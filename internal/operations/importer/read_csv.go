@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
+
+const separators = ",;\t|"
 
 // maxTitleLineCount lines may precede the header.
 const maxTitleLineCount = 100
@@ -21,14 +24,16 @@ func splitLine(text string, separator rune) []string {
 	return fields
 }
 
-// isHeader reports whether names has the column currency and another one of table. It is cheap for most rows.
+// isCurrencyName is cheap for most fields.
+func isCurrencyName(name string) bool {
+	return strings.ContainsAny(name, "yY") && normalizeName(name) == columnNames[columnCurrency]
+}
+
+// isHeader reports whether names has the column currency and another one of table.
 func isHeader(names []string, table columnTable) bool {
-	isCurrency := func(name string) bool {
-		return strings.ContainsAny(name, "yY") && normalizeName(name) == columnNames[columnCurrency]
-	}
-	return slices.ContainsFunc(names, isCurrency) && slices.ContainsFunc(names, func(name string) bool {
+	return slices.ContainsFunc(names, isCurrencyName) && slices.ContainsFunc(names, func(name string) bool {
 		_, err := table.findColumn(name)
-		return err == nil && !isCurrency(name)
+		return err == nil && !isCurrencyName(name)
 	})
 }
 
@@ -37,7 +42,7 @@ func findHeader(input *bufio.Reader, table columnTable) (names []string, separat
 	for len(titles) < maxTitleLineCount && err == nil {
 		var text []byte
 		text, err = input.ReadSlice('\n')
-		for _, separator := range ",;\t|" {
+		for _, separator := range separators {
 			if names := splitLine(string(text), separator); isHeader(names, table) {
 				return names, separator, titles, nil
 			} else if slices.ContainsFunc(names, func(name string) bool { return normalizeName(name) == normalizeName(columnNames[columnDebitAccountID]) }) {
@@ -53,16 +58,32 @@ func findHeader(input *bufio.Reader, table columnTable) (names []string, separat
 		maxTitleLineCount, strings.Join(columnNames[:], ", "))
 }
 
-// checkTitles refuses a title that names the accounts and the currency of a row.
+// minTransferFieldCount is the number of required columns of a transfer.
+const minTransferFieldCount = 5
+
+var currencyCodePattern = regexp.MustCompile(`^\s*[A-Za-z]{3}\s*$`)
+
+// mayBeTransfer reports whether title has a currency code, a number and enough fields for a transfer, in any order and with any separator.
+func mayBeTransfer(title string) bool {
+	return slices.ContainsFunc([]rune(separators), func(separator rune) bool {
+		values := slices.DeleteFunc(splitLine(title, separator), isBlank)
+		return len(values) >= minTransferFieldCount && slices.ContainsFunc(values, currencyCodePattern.MatchString) && strings.ContainsAny(title, "0123456789")
+	})
+}
+
+// checkTitles refuses a title that names the accounts and the currency of a row, also of an export with fewer or other columns.
 func checkTitles(titles []string, separator rune, columns []column) error {
 	for titleIndex, title := range titles {
 		var hasValue [columnCount + 1]bool
-		if fields := splitLine(title, separator); len(fields) >= len(columns) {
-			for index, position := range columns {
-				hasValue[position] = !isBlank(fields[index])
-			}
+		fields := splitLine(title, separator)
+		for index, position := range columns[:min(len(columns), len(fields))] {
+			hasValue[position] = !isBlank(fields[index])
 		}
-		if hasValue[columnCurrency] && (hasValue[columnID] || hasValue[columnAccountID] || hasValue[columnDebitAccountID] && hasValue[columnCreditAccountID]) {
+		if len(fields) < len(columns) && hasValue[columnCurrency] {
+			// A short line may be a label and its value, such as "Currency;EUR".
+			hasValue[columnCurrency] = currencyCodePattern.MatchString(fields[slices.Index(columns, columnCurrency)]) && !slices.ContainsFunc(fields, isCurrencyName)
+		}
+		if hasValue[columnCurrency] && (hasValue[columnID] || hasValue[columnAccountID] || hasValue[columnDebitAccountID] && hasValue[columnCreditAccountID]) || mayBeTransfer(title) {
 			return newLineError(titleIndex+1, "it has the fields of a row, but precedes the header at line %d; move it below the header, or remove it", len(titles)+1)
 		}
 	}

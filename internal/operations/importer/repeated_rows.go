@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
@@ -31,13 +33,13 @@ func computeRowKey(kind keyKind, data []byte) rowKey {
 
 func (k rowKey) getKind() keyKind { return keyKind(k[rowKeyBytes-1]) }
 
-// normalizeText removes what differs between two exports of one id or reference: letter case, leading zeros,
+// normalizeText removes what differs between two exports of one id or reference: letter case, the Unicode form, leading zeros,
 // the fraction of a whole number, and the marks around a spreadsheet's text or a GUID. Only an empty text gives an empty result.
 func normalizeText(text string) string {
 	if text == "" {
 		return ""
 	}
-	text = strings.ToLower(strings.Trim(text, `'="{}`))
+	text = strings.ToLower(norm.NFC.String(strings.Trim(text, `'="{}`)))
 	// Three zeros may be a group of thousands.
 	if index := strings.LastIndexAny(text, ".,"); index >= 0 && (text[index+1:] == "0" || text[index+1:] == "00") {
 		text = text[:index]

@@ -112,7 +112,7 @@ func TestSpellingOfAReferenceHidesNoOverlap(t *testing.T) {
 	for _, test := range []struct {
 		reference, otherReference string
 		isCopy                    bool
-	}{{"Salary", "SALARY", true}, {"000123", "123", true}, {"Invoice 1", "Invoice 2", false}} {
+	}{{"Salary", "SALARY", true}, {"000123", "123", true}, {"Geb\u00fchr", "Gebu\u0308hr", true}, {"Invoice 1", "Invoice 2", false}} {
 		_, faults := checkContent(t, fmt.Sprintf(export+export, test.reference, test.otherReference), Options{})
 		require.Equal(t, test.isCopy, faults != nil, "%+v: %v", test, faults)
 		hashEntry := func(reference string) entryHash {

@@ -166,6 +166,9 @@ func (i *importer) sendBatch(ctx context.Context, b *batch) error {
 		return nil
 	case failure.Outcome == kaldenv1.Outcome_NOT_FOUND:
 		return errUncommitted
+	case failure.Reason == kaldenv1.Reason_REQUEST_KEY_REUSED && b.request.StartIndex == 0:
+		return newLineError(b.lines[0], "an earlier run has imported another transfer at this position, as transfer_id=%d; imported rows cannot change, "+
+			"so if this is another file, give it a new --import-id", failure.OriginalTransferId)
 	case failure.Reason == kaldenv1.Reason_REQUEST_KEY_REUSED:
 		return newLineError(b.lines[0], "an earlier run has imported another transfer at this position, as transfer_id=%d; imported rows cannot change", failure.OriginalTransferId)
 	case failure.Outcome == kaldenv1.Outcome_REFUSED:
