@@ -116,7 +116,7 @@ func (a *AccountState) ApplyEffect(effect *Effect) error {
 	case effect.Currency != a.Currency && (effect.Type == TypeTransfer || effect.Type == TypeHold):
 		return fmt.Errorf("holds %q, but the posting is in %q", a.Currency, effect.Currency)
 	case effect.Type == TypeHold && effect.HeldChange == 0:
-		return nil // A hold does not lock its credit account, whose status can therefore change before the commit.
+		return nil // Earlier releases have signed holds that commit just after their credit account was frozen or closed.
 	}
 	next := *a
 	if err := next.applyAmounts(effect); err != nil {

@@ -55,7 +55,7 @@ func newAccountUpdateCommand() *cobra.Command {
 		Use:   "update ID",
 		Short: "Change the overdraft limit or the blocked amount, or freeze, unfreeze or close an account; fails unless it commits",
 		Example: "  kalden account update alice --overdraft-limit 50000\n  kalden account update alice --status frozen --request-key court-order-17\n" +
-			"  kalden account update alice --blocked-amount 120000 --reference 'Garnishment 4 M 17/27'",
+			"  kalden account update alice --blocked-amount 120000 --overdraft-limit 0 --reference 'Garnishment 4 M 17/27'",
 		Args: cobra.ExactArgs(1),
 	}, "account update", request, &request.RequestKey, func(command *cobra.Command, args []string) error {
 		if request.Id = args[0]; !command.Flags().Changed("overdraft-limit") {
@@ -65,7 +65,7 @@ func newAccountUpdateCommand() *cobra.Command {
 	})
 	request.OverdraftLimit = command.Flags().Int64("overdraft-limit", 0, "how far the balance may fall below zero, in minor units")
 	addStatusFlag(command, &request.Status, "`STATUS`: open, debits_frozen, frozen, or closed, which is final")
-	command.Flags().Func("blocked-amount", "the total `AMOUNT` in minor units that debits must leave, which may exceed the balance; 0 ends the block", func(value string) error {
+	command.Flags().Func("blocked-amount", "the total `AMOUNT` in minor units that debits must leave, which may exceed the balance and excludes an overdraft; 0 ends the block", func(value string) error {
 		amount, err := parseAmount("blocked_amount", value)
 		request.BlockedAmount = &amount
 		return err

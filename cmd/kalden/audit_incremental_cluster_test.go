@@ -37,7 +37,7 @@ func TestIncrementalAuditsCoverEveryKindOfChange(t *testing.T) {
 	runKalden(t, "hold", "void", voidedID)
 	requireKaldenFailure(t, "INSUFFICIENT_FUNDS", "transfer", "alice", "funding", "1000", "EUR")
 	runKalden(t, "account", "update", "alice", "--status=debits_frozen")
-	runKalden(t, "account", "update", "bob", "--blocked-amount=7")
+	runKalden(t, "account", "update", "bob", "--blocked-amount=7", "--overdraft-limit=0")
 	require.Subset(t, runAudit(50), map[string]any{"record_count": 7.0, "request_count": 8.0, "entry_count": 6.0, "cell_count": 3.0, "account_count": 3.0})
 	runKalden(t, "transfer", "reverse", transferID, "--amounts=20", "--force")
 	runKalden(t, "transfer", "reverse", transferID, "--force")

@@ -73,6 +73,18 @@ func init() {
 	})
 }
 
+func TestRecordsThatOnlyEarlierReleasesSignPass(t *testing.T) {
+	log := newRuleLog()
+	log.setLimit("alice", 100)
+	log.blockAmount(100)
+	log.AddTransfer("alice", "funding", 40)
+	log.AddRecord(evidence.Record{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "bob", BlockedAmount: new(int64(1))}})
+	log.setStatus("bob", evidence.StatusClosed)
+	log.addHold("funding", "bob", 1)
+	_, err := verifyLog(t, log.Log, Options{})
+	require.NoError(t, err)
+}
+
 func TestAmountsAtTheBoundsOfTheRulesPass(t *testing.T) {
 	log := newRuleLog()
 	log.addReversal(40, evidence.Reversal{Index: 1, PreviousID: log.addFirstReversal()})

@@ -125,7 +125,7 @@ const (
 	Reason_ACCOUNT_FROZEN Reason = 10
 	// With REFUSED.
 	Reason_ACCOUNT_CLOSED Reason = 11
-	// With REFUSED: the account to close has a balance or a pending hold.
+	// With REFUSED: the account to close has a balance, a pending hold or a blocked amount.
 	Reason_ACCOUNT_NOT_EMPTY Reason = 12
 	// With REFUSED.
 	Reason_HOLD_NOT_FOUND Reason = 13
@@ -149,6 +149,8 @@ const (
 	Reason_REVERSAL_EXCEEDS_AMOUNT Reason = 22
 	// With REFUSED: the new amount of a hold does not exceed the sum of its captures.
 	Reason_AMOUNT_ALREADY_CAPTURED Reason = 23
+	// With REFUSED: the update would leave a blocked amount beside an overdraft limit or allow_negative.
+	Reason_BLOCKED_AMOUNT_WITH_OVERDRAFT Reason = 24
 )
 
 // Enum value maps for Reason.
@@ -178,32 +180,34 @@ var (
 		21: "IMPORT_OUT_OF_ORDER",
 		22: "REVERSAL_EXCEEDS_AMOUNT",
 		23: "AMOUNT_ALREADY_CAPTURED",
+		24: "BLOCKED_AMOUNT_WITH_OVERDRAFT",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":      0,
-		"INSUFFICIENT_FUNDS":      1,
-		"ACCOUNT_NOT_FOUND":       2,
-		"CURRENCY_MISMATCH":       3,
-		"BALANCE_OVERFLOW":        4,
-		"INVALID_FIELD":           5,
-		"REQUEST_KEY_REUSED":      6,
-		"OVERLOADED":              7,
-		"UNAVAILABLE":             8,
-		"DEADLINE_EXCEEDED":       9,
-		"ACCOUNT_FROZEN":          10,
-		"ACCOUNT_CLOSED":          11,
-		"ACCOUNT_NOT_EMPTY":       12,
-		"HOLD_NOT_FOUND":          13,
-		"HOLD_CAPTURED":           14,
-		"HOLD_VOIDED":             15,
-		"HOLD_EXPIRED":            16,
-		"TRANSFER_NOT_FOUND":      17,
-		"ALREADY_REVERSED":        18,
-		"NOT_REVERSIBLE":          19,
-		"PERMISSION_DENIED":       20,
-		"IMPORT_OUT_OF_ORDER":     21,
-		"REVERSAL_EXCEEDS_AMOUNT": 22,
-		"AMOUNT_ALREADY_CAPTURED": 23,
+		"REASON_UNSPECIFIED":            0,
+		"INSUFFICIENT_FUNDS":            1,
+		"ACCOUNT_NOT_FOUND":             2,
+		"CURRENCY_MISMATCH":             3,
+		"BALANCE_OVERFLOW":              4,
+		"INVALID_FIELD":                 5,
+		"REQUEST_KEY_REUSED":            6,
+		"OVERLOADED":                    7,
+		"UNAVAILABLE":                   8,
+		"DEADLINE_EXCEEDED":             9,
+		"ACCOUNT_FROZEN":                10,
+		"ACCOUNT_CLOSED":                11,
+		"ACCOUNT_NOT_EMPTY":             12,
+		"HOLD_NOT_FOUND":                13,
+		"HOLD_CAPTURED":                 14,
+		"HOLD_VOIDED":                   15,
+		"HOLD_EXPIRED":                  16,
+		"TRANSFER_NOT_FOUND":            17,
+		"ALREADY_REVERSED":              18,
+		"NOT_REVERSIBLE":                19,
+		"PERMISSION_DENIED":             20,
+		"IMPORT_OUT_OF_ORDER":           21,
+		"REVERSAL_EXCEEDS_AMOUNT":       22,
+		"AMOUNT_ALREADY_CAPTURED":       23,
+		"BLOCKED_AMOUNT_WITH_OVERDRAFT": 24,
 	}
 )
 
@@ -504,7 +508,7 @@ type Account struct {
 	Status         Account_Status `protobuf:"varint,7,opt,name=status,proto3,enum=kalden.v1.Account_Status" json:"status,omitempty"`
 	// The sum of the remainders of the pending holds that debit the account.
 	Held int64 `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
-	// balance - held - blocked_amount + overdraft_limit. A forced posting, a lowered limit or a blocked amount can make it negative.
+	// balance - held - blocked_amount, plus overdraft_limit if nothing is blocked. A forced posting, a lowered limit or a blocked amount can make it negative.
 	Available     int64 `protobuf:"varint,9,opt,name=available,proto3" json:"available,omitempty"`
 	BlockedAmount int64 `protobuf:"varint,10,opt,name=blocked_amount,json=blockedAmount,proto3" json:"blocked_amount,omitempty"`
 	// Set only in the response to a repeated opening, which shows the account as it was opened: its status, its
@@ -631,7 +635,7 @@ type UpdateAccountRequest struct {
 	OverdraftLimit *int64         `protobuf:"varint,3,opt,name=overdraft_limit,json=overdraftLimit,proto3,oneof" json:"overdraft_limit,omitempty"`
 	Status         Account_Status `protobuf:"varint,4,opt,name=status,proto3,enum=kalden.v1.Account_Status" json:"status,omitempty"`
 	// The new total that debits must leave, or 0 for none. It may exceed the balance, and later credits then fill it first.
-	// Like a hold, it refuses no debit of an account with allow_negative; set overdraft_limit with it to end that.
+	// An account cannot have it beside an overdraft limit or allow_negative: set overdraft_limit to 0 in the same update.
 	BlockedAmount *int64 `protobuf:"varint,5,opt,name=blocked_amount,json=blockedAmount,proto3,oneof" json:"blocked_amount,omitempty"`
 	// As in TransferRequest: the cause of the update, such as a court order.
 	Reference     string `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
@@ -3955,7 +3959,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\rNOT_ATTEMPTED\x10\x05\x12\v\n" +
 	"\aUNKNOWN\x10\x06\x12\v\n" +
 	"\aPENDING\x10\a\x12\r\n" +
-	"\tNOT_FOUND\x10\b*\x94\x04\n" +
+	"\tNOT_FOUND\x10\b*\xb7\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12INSUFFICIENT_FUNDS\x10\x01\x12\x15\n" +
@@ -3982,7 +3986,8 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x11PERMISSION_DENIED\x10\x14\x12\x17\n" +
 	"\x13IMPORT_OUT_OF_ORDER\x10\x15\x12\x1b\n" +
 	"\x17REVERSAL_EXCEEDS_AMOUNT\x10\x16\x12\x1b\n" +
-	"\x17AMOUNT_ALREADY_CAPTURED\x10\x172\xd6\x10\n" +
+	"\x17AMOUNT_ALREADY_CAPTURED\x10\x17\x12!\n" +
+	"\x1dBLOCKED_AMOUNT_WITH_OVERDRAFT\x10\x182\xd6\x10\n" +
 	"\x06Ledger\x12Y\n" +
 	"\vOpenAccount\x12\x1d.kalden.v1.OpenAccountRequest\x1a\x12.kalden.v1.Account\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/accounts\x12}\n" +
 	"\x11BatchOpenAccounts\x12#.kalden.v1.BatchOpenAccountsRequest\x1a$.kalden.v1.BatchOpenAccountsResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v1/accounts:batch\x12p\n" +

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -31,7 +32,7 @@ func convertAccount(source *txn.Account, timestamp uint64) *kaldenv1.Account {
 	if !account.AllowNegative {
 		account.OverdraftLimit = -source.Minimum
 	}
-	allowance := account.OverdraftLimit - account.BlockedAmount // The sum saturates.
+	allowance := cmp.Or(-account.BlockedAmount, account.OverdraftLimit) // The sum saturates.
 	account.Available = min(max(account.Balance-account.Held, math.MinInt64-min(allowance, 0)), math.MaxInt64-max(allowance, 0)) + allowance
 	return account
 }

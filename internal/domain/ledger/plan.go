@@ -21,7 +21,7 @@ type Writes struct {
 }
 
 // PlanRecord returns the writes that repeat a committed record of any type but a key change, when the
-// log is applied in order. It omits the checks that do not hold at the commit timestamp.
+// log is applied in order. It omits the check of a hold's credit account, which records of earlier releases can fail.
 func PlanRecord(record *evidence.Record) (Writes, error) {
 	if record.Type == evidence.TypeKeyChange {
 		return Writes{}, fmt.Errorf("a record of type=%s has no writes", record.Type)

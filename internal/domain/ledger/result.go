@@ -95,6 +95,11 @@ func describeRefusal(reason txn.Reason, accountID string) (kaldenv1.Reason, stri
 		return kaldenv1.Reason_ACCOUNT_FROZEN, account + " is frozen"
 	case txn.ReasonAccountNotEmpty:
 		return kaldenv1.Reason_ACCOUNT_NOT_EMPTY, account + " has a balance or a pending hold"
+	case txn.ReasonBlockedClosing:
+		return kaldenv1.Reason_ACCOUNT_NOT_EMPTY, account + " cannot close with a blocked amount: set blocked_amount=0 once the order has ended"
+	case txn.ReasonBlockedOverdraft:
+		return kaldenv1.Reason_BLOCKED_AMOUNT_WITH_OVERDRAFT, account + " would have both a blocked amount and an overdraft that can spend it, so nothing has changed: " +
+			"with a new request key, set overdraft_limit=0 together with the blocked amount, or grant the limit once blocked_amount is 0"
 	case txn.ReasonOutOfOrder:
 		return kaldenv1.Reason_IMPORT_OUT_OF_ORDER, account + " has an entry with a later original_time, or with none"
 	case reasonHoldNotFound:

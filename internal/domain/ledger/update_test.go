@@ -34,11 +34,9 @@ func TestCreditsFillTheBlockedAmountFirst(t *testing.T) {
 	f.postPrivileged(kaldenv1.Reason_INSUFFICIENT_FUNDS, debit, false, "")
 	f.commitTransfer("bank", "alice", 1)
 	f.postPrivileged(committed, debit, false, "")
-	f.updateAccount(committed, "alice", kaldenv1.Account_OPEN, new(int64(1)))
-	f.postPrivileged(committed, debit, false, "")
 	f.postPrivileged(kaldenv1.Reason_INSUFFICIENT_FUNDS, debit, false, "")
 	f.postPrivileged(committed, debit, true, "")
-	f.requireFunds(0, 498, 0, -1)
+	f.requireFunds(0, 499, 0, -1)
 
 	f.blockAmount("alice", 0)
 	f.commitTransfer("alice", "bob", 499)
@@ -48,8 +46,6 @@ func TestCreditsFillTheBlockedAmountFirst(t *testing.T) {
 func TestLargestBlockedAmountDoesNotOverflow(t *testing.T) {
 	f := newFixture(t)
 	f.blockAmount("alice", math.MaxInt64)
-	f.blockAmount("bank", math.MaxInt64)
-	f.commitTransfer("bank", "bob", 1)
 	f.postPrivileged(committed, newPosting("alice", "bank", 1000, "EUR"), true, "")
 	f.postPrivileged(kaldenv1.Reason_INSUFFICIENT_FUNDS, newPosting("alice", "bob", 1, "EUR"), false, "")
 	f.requireFunds(0, -1000, 0, math.MinInt64)

@@ -40,7 +40,12 @@ func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []by
 	}
 	target := t.acquireAccount(key)
 	defer t.releaseAccount(target)
-	if t.blockOnAccount(wait, target, timestamp, ignoredStart, policy.bound) {
+	if policy.bound == updateBound {
+		if t.blockOnUpdate(wait, target, timestamp, ignoredStart) {
+			return result
+		}
+		timestamp = min(timestamp, max(target.openTimestamp, target.head.commitTimestamp)) // No unnumbered entry is an update.
+	} else if t.blockOnAccount(wait, target, timestamp, ignoredStart, policy.bound) {
 		return policy.deferRead(result, wait)
 	}
 	if !target.isPresent() || target.openTimestamp > timestamp {

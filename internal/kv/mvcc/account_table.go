@@ -46,7 +46,7 @@ func (t *accountTable) applyWrite(w *write, result []byte) []byte {
 	case !isAccountKey(w.key, 0):
 		return appendStatus(result, StatusMalformed)
 	case w.code.hasTrait(addsAmount), w.code == codePrewriteAddFormat1:
-		return appendStatus(result, t.prewriteAdd(w))
+		return t.appendAddResult(result, w, t.prewriteAdd(w))
 	case w.code == codeSpillEntries, w.code == codeNumberSpilledEntries:
 		reader := codec.NewReader(w.arguments)
 		return appendStatus(result, t.applySpillWrite(w.code, w.key, &reader))

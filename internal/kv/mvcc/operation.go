@@ -142,7 +142,7 @@ func AppendCancelRequest(buffer, key []byte, timestamp, purgedID uint64) []byte 
 
 // AppendPrewriteAdd encodes the write that takes an escrow lock. It yields StatusOK, StatusRejected,
 // StatusContended, StatusNotFound, StatusGuardMismatch or StatusInsufficient. priority is zero, or the start
-// timestamp of the transaction's first rejected attempt, which must have ended.
+// timestamp of the transaction's first rejected attempt, which must have ended. StatusOK has a payload for MaySpendBlockedAmount.
 func AppendPrewriteAdd(buffer, key []byte, attempt *Attempt, amount int64, guard string, priority uint64) []byte {
 	return AppendPrewriteWithDetails(buffer, key, attempt, amount, guard, priority, nil, nil)
 }

@@ -133,7 +133,8 @@ func (t *Terms) GetMinimum(openingMinimum int64) int64 {
 //   - A forced Add may pass the minimum.
 //   - An import has an OriginalTime.
 //   - An update sets the status, the minimum or the blocked amount, under an exclusive lock. It has no amount.
-//   - A check is rejected like a credit, but takes no lock and changes nothing. It has no amount.
+//   - A check is rejected like a credit, but takes no lock and changes nothing. It has no amount. The status can change
+//     before its attempt commits, which therefore also uses AppendReadTerms.
 //
 // Those without an amount write a hidden version, except that a check writes nothing.
 type Modifiers struct {

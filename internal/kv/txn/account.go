@@ -107,7 +107,7 @@ func (a Account) withTerms(terms *mvcc.Terms) Account {
 	return a
 }
 
-// GetDebitFloor returns the lowest value to which debits may take Balance less Held, or math.MinInt64 without a limit.
+// GetDebitFloor returns the lowest value to which a range lets debits take Balance less Held, or math.MinInt64 without a limit.
 func (a *Account) GetDebitFloor() int64 { return mvcc.ComputeDebitFloor(a.Minimum, a.Blocked) }
 
 // readHistoricalBalance completes account from a version that a split or a purge has moved to another range.

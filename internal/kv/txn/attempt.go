@@ -24,7 +24,7 @@ const (
 
 // attempt is one try of a transaction, under one start timestamp: a state machine (attemptState) whose
 // events are timestamps and the results of operations. This file has the path to a commit, in order, and
-// the abort; commit_timestamp.go, evaluation.go and refusal.go have the rest. An attempt is also the
+// the abort; commit_timestamp.go, terms.go, evaluation.go and refusal.go have the rest. An attempt is also the
 // protocol.QueuedOperation for its primary and the oracle.Waiter for its timestamps.
 type attempt struct {
 	transaction *Transaction
@@ -239,7 +239,9 @@ func (a *attempt) handlePrimaryPrewrite(answer reply) {
 }
 
 func (a *attempt) handleSecondaryPrewrite(row *secondary, answer reply) {
-	row.state = secondaryLocked
+	if row.state = secondaryLocked; answer.status == mvcc.StatusOK && mvcc.MaySpendBlockedAmount(answer.payload) {
+		answer = row.rejectBlockedDebit()
+	}
 	if answer.status != mvcc.StatusOK {
 		row.recordRejection(answer.status)
 		a.isRefusalProven = a.isRefusalProven || row.reason != 0
@@ -295,6 +297,8 @@ func (a *attempt) sendDecision(err error) {
 		err = ErrUnavailable
 	case !a.canSign(a.final.value):
 		// The key may have been revoked long before the commit timestamp. The next attempt waits to know.
+	case a.startTermsCheck():
+		return
 	default:
 		a.enterState(stateCommitting)
 		options.Sender.Send(protocol.KindWrite, a.transaction.Deadline, a)

@@ -13,7 +13,7 @@ const (
 	stateStarting attemptState = iota
 	// statePrewriting waits for prewrites, all of which have succeeded so far.
 	statePrewriting
-	// stateLocked holds all locks and waits for the commit timestamp.
+	// stateLocked holds all locks and waits for the commit timestamp, and then for any check of terms.
 	stateLocked
 	// stateCommitting waits for the primary commit. Only the request row can now decide the secondaries.
 	stateCommitting
@@ -37,7 +37,7 @@ const (
 var nextStates = [stateEnded + 1]uint16{
 	stateStarting:   1<<statePrewriting | 1<<stateEnded,
 	statePrewriting: 1<<stateLocked | 1<<stateRejected | 1<<stateAborting,
-	stateLocked:     1<<stateCommitting | 1<<stateAborting,
+	stateLocked:     1<<stateCommitting | 1<<stateRefusable | 1<<stateAborting,
 	stateCommitting: 1 << stateEnded,
 	stateRejected:   1<<stateRejected | 1<<stateRefusable | 1<<stateEvaluating | 1<<stateAborting,
 	stateRefusable:  1<<stateRefusing | 1<<stateAborting,

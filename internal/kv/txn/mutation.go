@@ -65,19 +65,15 @@ func (a *Add) HasOverflow() bool { return strings.HasPrefix(a.Guard, OverflowGua
 
 // findReason never returns ReasonOutOfOrder, which the prewrite of a retry proves.
 func (a *Add) findReason(account *Account) Reason {
-	switch m := cmp.Or(a.Modifiers, &Modifiers{}); {
+	switch m, termsReason := cmp.Or(a.Modifiers, &Modifiers{}), a.findTermsReason(account); {
 	case !account.Exists:
 		return ReasonAccountNotFound
 	case strings.TrimPrefix(a.Guard, OverflowGuard) != account.Guard && (a.Guard != "" || a.Modifiers == nil):
 		return ReasonGuardMismatch
-	case account.Status == mvcc.AccountClosed:
-		return ReasonAccountClosed
 	case m.SetsStatus && m.Status == mvcc.AccountClosed && (account.Balance != 0 || account.Held != 0):
 		return ReasonAccountNotEmpty
-	case m.IsUpdate():
-		return 0
-	case m.IsFrozenBy(account.Status, a.Amount):
-		return ReasonAccountFrozen
+	case termsReason != 0 || m.IsUpdate():
+		return termsReason
 	case a.HasOverflow():
 		return ReasonOverflow
 	default:
@@ -86,7 +82,8 @@ func (a *Add) findReason(account *Account) Reason {
 }
 
 func findFundsReason(account *Account, amount int64, m *Modifiers) Reason {
-	unheld, floor, magnitude := account.Balance-account.Held, account.GetDebitFloor(), uint64(m.HeldChange-amount)
+	// A blocked amount suspends any overdraft that an earlier release has left beside it.
+	unheld, floor, magnitude := account.Balance-account.Held, cmp.Or(account.Blocked, account.Minimum), uint64(m.HeldChange-amount)
 	switch isDebit := amount < m.HeldChange; {
 	case isDebit && !m.IsForced && floor != math.MinInt64 && magnitude > uint64(max(unheld, floor)-floor):
 		return ReasonBelowMinimum

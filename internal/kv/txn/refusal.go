@@ -9,7 +9,7 @@ import (
 
 var reasonsByPrecedence = [...]Reason{
 	ReasonAccountNotFound, ReasonGuardMismatch, ReasonAccountClosed, ReasonAccountFrozen, ReasonOutOfOrder,
-	ReasonAccountNotEmpty, ReasonBelowMinimum, ReasonOverflow, ReasonAccountExists,
+	ReasonAccountNotEmpty, ReasonBlockedClosing, ReasonBlockedOverdraft, ReasonBelowMinimum, ReasonOverflow, ReasonAccountExists,
 }
 
 func (r Reason) getRank() int { return slices.Index(reasonsByPrecedence[:], r) }

@@ -33,6 +33,8 @@ type secondary struct {
 	// isContended means that other transactions caused the rejection. mayBeReserved means that the
 	// rejection or the rollback of a debit can leave a reservation.
 	isContended, mayBeReserved bool
+	// areTermsChecked means that the account's terms have been read at the commit timestamp.
+	areTermsChecked bool
 }
 
 // buildSecondaries creates the keys and the secondaries. The keys of the evidence and the cell are

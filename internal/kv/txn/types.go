@@ -12,7 +12,8 @@
 //  4. A resolver rolls a lock back only once the primary can no longer commit its attempt.
 //  5. A refusal is stored only if its reason held at one instant, whichever other locks commit.
 //  6. Every operation is idempotent, and may be delayed, duplicated or reordered.
-//  7. Prewrites never wait, and reservations wait only for older ones, so there is no deadlock.
+//  7. Prewrites never wait, and reservations wait only for older ones. An attempt with locks waits only for the
+//     lock of an update, which waits for none. There is thus no deadlock.
 //  8. A call whose commit or refusal was sent and not answered has an unknown outcome.
 package txn
 
@@ -134,6 +135,9 @@ const (
 	ReasonAccountFrozen
 	ReasonAccountNotEmpty
 	ReasonOutOfOrder
+	// The next two refuse an update that would leave a blocked amount on a closed account, or beside a minimum below 0.
+	ReasonBlockedClosing
+	ReasonBlockedOverdraft
 	// FirstCallerReason and the higher ones are for a Refusal.
 	FirstCallerReason Reason = 64
 )

@@ -29,6 +29,23 @@ func (a *accountModel) getTerms(timestamp uint64) termsModel {
 	return termsModel{Terms: Terms{Status: kaldenv1.Account_OPEN}}
 }
 
+// applyUpdate accepts a nil update.
+func (t Terms) applyUpdate(update *Operation) Terms {
+	if update == nil {
+		return t
+	}
+	if update.HasAmount {
+		t.OverdraftLimit = update.Amount
+	}
+	if update.HasBlocked {
+		t.Blocked = update.Blocked
+	}
+	if update.Status != 0 {
+		t.Status = update.Status
+	}
+	return t
+}
+
 // change is the net effect of a request on one account. The traffic's net amounts fit in 64 bits.
 type change struct {
 	account            uint32
@@ -59,6 +76,7 @@ func netPostings(postings []Posting, operation Operation) (changes []change) {
 var accountReasons = [...]kaldenv1.Reason{
 	kaldenv1.Reason_ACCOUNT_NOT_FOUND, kaldenv1.Reason_CURRENCY_MISMATCH, kaldenv1.Reason_ACCOUNT_CLOSED, kaldenv1.Reason_ACCOUNT_FROZEN,
 	kaldenv1.Reason_ACCOUNT_NOT_EMPTY, kaldenv1.Reason_IMPORT_OUT_OF_ORDER, kaldenv1.Reason_INSUFFICIENT_FUNDS, kaldenv1.Reason_BALANCE_OVERFLOW,
+	kaldenv1.Reason_BLOCKED_AMOUNT_WITH_OVERDRAFT,
 }
 
 // hasReason reports whether reason rules out c in the state at timestamp.
@@ -68,6 +86,7 @@ func (a *accountModel) hasReason(reason kaldenv1.Reason, c change, timestamp uin
 	}
 	terms, balance := a.getTerms(timestamp), a.getBalance(a.countEntries(timestamp))
 	isDebit, isRelease := c.amount < c.heldChange && !c.isForced, c.amount == 0 && c.heldChange < 0
+	updated := terms.applyUpdate(c.update)
 	switch reason {
 	case kaldenv1.Reason_CURRENCY_MISMATCH:
 		return c.update == nil && c.currencyMask != 1<<a.opening.Settings.Currency
@@ -76,7 +95,9 @@ func (a *accountModel) hasReason(reason kaldenv1.Reason, c change, timestamp uin
 	case kaldenv1.Reason_ACCOUNT_FROZEN:
 		return terms.Status == kaldenv1.Account_FROZEN && c.update == nil && !isRelease || terms.Status == kaldenv1.Account_DEBITS_FROZEN && isDebit
 	case kaldenv1.Reason_ACCOUNT_NOT_EMPTY:
-		return c.update != nil && c.update.Status == kaldenv1.Account_CLOSED && (balance != 0 || terms.Held != 0)
+		return c.update != nil && c.update.Status == kaldenv1.Account_CLOSED && (balance != 0 || terms.Held != 0 || updated.Blocked != 0)
+	case kaldenv1.Reason_BLOCKED_AMOUNT_WITH_OVERDRAFT:
+		return updated.Blocked != 0 && (updated.OverdraftLimit != 0 || a.opening.Settings.AllowNegative)
 	case kaldenv1.Reason_IMPORT_OUT_OF_ORDER:
 		return c.originalSeconds != 0 && c.originalSeconds < terms.importFloor
 	case kaldenv1.Reason_INSUFFICIENT_FUNDS:
@@ -107,27 +128,19 @@ func (a *accountModel) justifiesRefusal(reason kaldenv1.Reason, c change, minimu
 	return slices.ContainsFunc(timestamps, func(timestamp uint64) bool { return a.hasReason(reason, c, timestamp) })
 }
 
-// replayChange checks that c was legal, and applies it. The status of a hold's credit account may have changed since its check.
+// replayChange checks that c was legal, and applies it.
 func (c *checker) replayChange(leaf *Leaf, transfer *evidence.Transfer, change change) {
 	account := &c.ledger.accounts[change.account]
 	terms, balance := account.getTerms(math.MaxUint64), account.getBalance(len(account.entries))
-	for index, reason := range accountReasons {
-		if (index < 2 || !change.isCheck) && account.hasReason(reason, change, math.MaxUint64) {
+	for _, reason := range accountReasons {
+		if account.hasReason(reason, change, math.MaxUint64) {
 			c.addViolation(CheckSerialOrder, "transfer_id=%d must be refused with reason=%s: change=%+v, balance=%d, terms=%+v", leaf.TransferID, reason, change, balance, terms)
 		}
 	}
 	changed := terms
 	switch changed.Held += change.heldChange; {
 	case change.update != nil:
-		if change.update.HasAmount {
-			changed.OverdraftLimit = change.update.Amount
-		}
-		if change.update.HasBlocked {
-			changed.Blocked = change.update.Blocked
-		}
-		if change.update.Status != 0 {
-			changed.Status = change.update.Status
-		}
+		changed.Terms = terms.applyUpdate(change.update)
 	case change.amount != 0 || change.heldChange == 0 && !change.isCheck:
 		account.entries = append(account.entries, entryModel{leaf: leaf, balance: balance + change.amount, detailsHash: hashExpectedDetails(leaf, transfer, change.account)})
 		if changed.importFloor = max(terms.importFloor, change.originalSeconds); change.originalSeconds == 0 {

@@ -67,18 +67,24 @@ func (t *Traffic) drawUpdate() Operation {
 	if t.drawChance(0.4) {
 		// Half of them end the block, so that most debits still commit.
 		update.HasBlocked, update.Blocked = true, max(0, t.random.Int64N(2*contendedFunds)-contendedFunds)
-		update.HasAmount = update.HasAmount && t.drawChance(0.5)
+		if update.HasAmount = update.HasAmount && t.drawChance(0.5); update.Blocked%4 != 0 {
+			update.HasAmount, update.Amount = true, 0 // Without this, most blocks would be refused.
+		}
 	}
 	return update
 }
 
-// startAccountLifecycle opens an account, on which a close, credits, holds and imports then race.
+// startAccountLifecycle opens an account, on which a close, a block, credits, holds and imports then race.
 func (t *Traffic) startAccountLifecycle() {
 	account := t.history.Accounts.Append(Account{})
 	t.openAccount(0, account, Account{}, func(OpeningCall) {
 		for range 2 + t.random.IntN(3) {
 			t.scheduleCallback(t.drawDelay(100*time.Millisecond), func() {
-				switch choice := t.random.IntN(6); {
+				switch choice := t.random.IntN(8); {
+				case choice == 6:
+					t.postOperation(Operation{Kind: KindUpdate, Account: account, HasBlocked: true, Blocked: 1})
+				case choice == 7:
+					t.postOperation(Operation{Kind: KindHold, Seconds: 1}, Posting{Debit: firstBank, Credit: account, Amount: 1})
 				case choice < 2:
 					t.postOperation(Operation{Kind: KindUpdate, Account: account, Status: kaldenv1.Account_CLOSED})
 				case choice == 2:

@@ -168,7 +168,8 @@ func (c *restoreStepTest) writeLedger() *location {
 		}
 		if interval == 1 {
 			c.commitOldRequest(c.newReversal(reversedID))
-			c.commitOldRequest(&kaldenv1.UpdateAccountRequest{RequestKey: c.drawKey(), Id: "bob", OverdraftLimit: new(int64(500)), BlockedAmount: new(int64(3))})
+			c.commitOldRequest(&kaldenv1.UpdateAccountRequest{RequestKey: c.drawKey(), Id: "bob", BlockedAmount: new(int64(3))})
+			c.commitOldRequest(&kaldenv1.UpdateAccountRequest{RequestKey: c.drawKey(), Id: "shop", OverdraftLimit: new(int64(1e15))})
 		}
 		// The restore has the records of the last bundle, but not the links of their reversals.
 		c.finishInterval(func() {

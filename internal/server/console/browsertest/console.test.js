@@ -296,9 +296,9 @@ test("a hold, a refusal and a reversal are explained", async (context) => {
   await checkLookup(page, "Request key", "freeze", "updated an account, so it moved no money");
   const { transfer_id: depositID } = runKalden("transfer", "hotel", "card", "100", "EUR", "--force");
   runKalden("transfer", "reverse", depositID, "--amounts", "30", "--force");
-  runKalden("account", "update", "card", "--blocked-amount", "50");
+  runKalden("account", "update", "card", "--blocked-amount", "50", "--overdraft-limit", "0");
   await checkLookup(page, "Transfer or hold ID", depositID, "StatePARTLY REVERSED.*hotelcard100 EUR30 EUR70 EUR");
-  await checkLookup(page, "Account", "card", `Blocked50 EUR.*Available320 EUR.*${depositID}partly reversed transfer`);
+  await checkLookup(page, "Account", "card", `Blocked50 EUR.*Available-680 EUR.*${depositID}partly reversed transfer`);
   runKalden("hold", "void", holdID);
   await checkLookup(page, "Transfer or hold ID", holdID, "^HoldVOIDED.*Captured200 EURStill held0 EUR");
 
@@ -315,7 +315,7 @@ test("a partial reversal, an updated hold and a blocked amount are shown as they
   const { transfer_id: firstID } = runKalden("transfer", "reverse", saleID, "--amounts", "95,0");
   const { transfer_id: holdID } = runKalden("hold", "create", "buyer", "seller", "400", "EUR", "--expires-in", "1h", "--external-id", "fuel-1");
   runKalden("hold", "update", holdID, "--amount", "650");
-  runKalden("account", "update", "buyer", "--blocked-amount", "70");
+  assert.throws(() => runKalden("account", "update", "buyer", "--blocked-amount", "70"), /BLOCKED_AMOUNT_WITH_OVERDRAFT/);
   runKalden("account", "update", "fees", "--blocked-amount", "80");
   const page = await openConsole(context);
   await signIn(page, cluster.token);
@@ -324,7 +324,7 @@ test("a partial reversal, an updated hold and a blocked amount are shown as they
   await checkLookup(page, "Transfer or hold ID", saleID, "^StatePARTLY REVERSED.*External IDsale-1.*buyerseller100 EUR95 EUR5 EURsellerfees5 EUR0 EUR5 EUR");
   await saveScreenshot(page, "partial-reversal");
   await checkLookup(page, "Transfer or hold ID", holdID, "^HoldPENDING.*Amount650 EUR.*Still held650 EUR.*External IDfuel-1");
-  await checkLookup(page, "Account", "buyer", "Held650 EUR.*Blocked70 EUR, which has no effect.*Availableno limit");
+  await checkLookup(page, "Account", "buyer", "Held650 EUR.*Availableno limit");
   await checkLookup(page, "Account", "fees", "Blocked80 EUR, which credits fill.*Available-75 EUR");
   const { transfer_id: secondID } = runKalden("transfer", "reverse", saleID, "--force");
   await checkLookup(page, "Transfer or hold ID", saleID, `^StateREVERSED.*Newest reversal${secondID}.*buyerseller100 EUR100 EUR0 EUR`);

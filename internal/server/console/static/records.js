@@ -200,12 +200,6 @@ export function createAccountStatus({ status }) {
   return createElement("span", ACCOUNT_STYLES[status][0], status);
 }
 
-/** @param {Account} account */
-function describeBlockedAmount({ allow_negative, blocked_amount, currency }) {
-  const effect = allow_negative ? "which has no effect while the account may be negative without a limit" : "which credits fill before they can be spent";
-  return `${formatMoney(blocked_amount, currency)}, ${effect}`;
-}
-
 /**
  * Returns undefined if no account has id.
  * @param {string} token
@@ -221,9 +215,9 @@ export async function describeAccount(token, id) {
     "Account": createElement("code", "", account.id), "Status": createState(account.status, ACCOUNT_STYLES[account.status]),
     "Balance": `${formatMoney(account.balance, account.currency)}, in minor units`,
     "Held": createElement("span", "", `${formatMoney(account.held, account.currency)}, by `, account.held === "0" ? "pending holds" : createLookupButton("holds", id, "pending holds")),
-    ...(isBlocked && { Blocked: describeBlockedAmount(account) }),
-    "May be negative": account.allow_negative ? "yes" : overdraft,
-    "Available": account.allow_negative ? "no limit" : `${formatMoney(account.available, account.currency)}: balance − held${isBlocked ? " − blocked" : ""} + overdraft limit`,
+    ...(isBlocked && { Blocked: `${formatMoney(account.blocked_amount, account.currency)}, which credits fill before they can be spent` }),
+    "May be negative": isBlocked ? "no" : account.allow_negative ? "yes" : overdraft,
+    "Available": account.allow_negative && !isBlocked ? "no limit" : `${formatMoney(account.available, account.currency)}: balance − held ${isBlocked ? "− blocked" : "+ overdraft limit"}`,
     "As of": formatTimestamp(account.timestamp),
   });
   if (entries.length === 0) return [fields, createNote("The account has no entries.")];

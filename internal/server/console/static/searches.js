@@ -73,7 +73,7 @@ async function describeList(list) {
 /** @param {Account} account */
 function createAccountRow(account) {
   const [balance, held, blocked, available] = [account.balance, account.held, account.blocked_amount, account.available].map((amount) => formatMoney(amount, account.currency));
-  return [createLookupButton("account", account.id), createAccountStatus(account), balance, held, blocked, account.allow_negative ? "no limit" : available];
+  return [createLookupButton("account", account.id), createAccountStatus(account), balance, held, blocked, account.allow_negative && account.blocked_amount === "0" ? "no limit" : available];
 }
 
 /**

@@ -10,5 +10,11 @@ func init() {
 		{"amounts_hold_change_drops_update", ledgerDirectory, "", " UpdatedAmount: h.UpdatedAmount,", ""},
 		{"amounts_blocked_is_spendable", mvccDirectory, "", "return minimum + blocked", "return minimum"},
 		{"amounts_blocked_is_not_stored", mvccDirectory, "", "if t.Blocked != 0 {", "if false {"},
+		{"amounts_block_keeps_overdraft", "internal/kv/txn", "", "case blocked != 0 && minimum != 0 &&", "case false && minimum != 0 &&"},
+		{"amounts_blocked_account_closes", "internal/kv/txn", "", "case blocked != 0 && m.SetsStatus &&", "case false && m.SetsStatus &&"},
+		{"amounts_marked_debit_commits", "internal/kv/txn", "", "mvcc.MaySpendBlockedAmount(answer.payload)", "false"},
 	}...)
+	targetedTests["amounts_blocked_is_spendable"] = targetedTest{mvccDirectory, "^TestRangeAdmitsNoDebitOfABlockedAmount$"}
+	targetedTests["amounts_marked_debit_commits"] = targetedTest{"internal/kv/txn", "^TestBlockedAmountSuspendsTheOverdraftOfAnEarlierRelease$"}
+	targetedTests["amounts_blocked_account_closes"] = targetedTest{ledgerDirectory, "^TestAccountClosesOnlyWithoutABlockedAmount$"}
 }
