@@ -13,7 +13,9 @@ and stayed stopped after the store with the other history was excluded. Without 
 **Second attempt, kept.** Each store already reports its waits to the oracle's hosts, which forgot a report after 3 s. They now keep each report of a conflict, and the recovery is refused
 if it would exclude both sides of one. No replica stops because of such a report, so the danger of the first attempt does not arise, and no message changes.
 
-**Not fixed.** The hosts keep the reports in memory, so the bug remains if each surviving host has restarted since both sides stopped. Storing them needs a new kind of metadata row, and so a new storage format.
-Nothing helps if no survivor ran beside either side: its disk is then that of a cluster whose absent voter never came back.
+**Third attempt, kept.** The hosts had the reports only in memory, so a restart lost them. They now store each as the conflict row of the range ID 0, which earlier releases read and never use.
+A new kind of row would have needed a new storage format.
 
-**Tests.** `TestRecoveryFromThirdReplicaIsRefusedAfterReportOfConflict`, and `TestKnownBugRecoveryFromThirdReplicaMissesConflict` for the remaining case.
+**Limit.** Nothing helps if no survivor ran beside either side: its disk is then that of a cluster whose absent voter never came back.
+
+**Tests.** `TestRecoveryFromThirdReplicaIsRefusedAfterReportOfConflict`, `TestReportOfConflictOutlastsARestartOfTheThirdReplica`.

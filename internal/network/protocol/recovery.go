@@ -83,7 +83,7 @@ type RecoveryAnswer struct {
 	UnknownRanges []RangeID `json:"unknown_ranges,omitempty"`
 	// ReplicaBounds has the start key and the end key of each running replica, if the survey has LacksQuorum. Only a gateway of the previous release reads it.
 	ReplicaBounds [][2][]byte `json:"replica_bounds,omitzero"`
-	// Conflicts has the latest report with a CauseConflict that the node has had from each store since its start.
+	// Conflicts has the reports with a CauseConflict that the node has had from other stores.
 	Conflicts []WaitReport `json:"conflicts,omitempty"`
 	// Disk is nil in the answer of a node of wire version 4.
 	Disk *DiskState `json:"disk,omitempty"`

@@ -120,7 +120,7 @@ func (s *Store) loadMetadata() (stored storeMetadata, err error) {
 		case metadataTombstone:
 			s.tombstones[protocol.RangeID(keyReader.ReadUint64())] = protocol.ReplicaID(reader.ReadUvarint())
 		case metadataConflict:
-			s.conflicts[protocol.RangeID(keyReader.ReadUint64())] = readStoredConflict(&reader)
+			s.loadConflict(&keyReader, &reader)
 		}
 		if err := reader.Finish(); err != nil {
 			return fmt.Errorf("%w: metadata key %x: %w", errInconsistent, key, err)

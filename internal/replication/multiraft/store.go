@@ -115,6 +115,8 @@ type Store struct {
 	onTick             func()
 	isSlow             bool
 	sites              Sites
+	// reportedConflicts are stored, or about to be.
+	reportedConflicts []reportedConflict
 	// pendingCreationCount counts the empty replicas that are reserved and not yet stored.
 	pendingCreationCount int
 	// mayHaveIncompleteRange is set with each incomplete descriptor, and cleared by listWaits.
@@ -173,6 +175,7 @@ func (s *Store) HandleFrame(peer string, frame []byte) {
 	case frame[0] == protocol.FrameCounter:
 		s.handshake.observerGroup.HandleFrame(peer, &reader)
 		s.handshake.joinIfConfirmed()
+		s.storeReportedConflicts()
 	default:
 		reader.Fail()
 	}

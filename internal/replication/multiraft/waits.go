@@ -85,7 +85,7 @@ func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.Recov
 	if query.Survey != nil {
 		answer.Store, answer.AbandonedStores, answer.Replicas = s.id, s.monitor.ListAbandonedStores(), s.surveyReplicas(query.Survey)
 		answer.DamagedReplicas, answer.UnconvertedOracle, answer.Disk = s.surveyDamagedReplicas(), s.handshake.probeDescriptor, s.handshake.describeDisk()
-		answer.Conflicts = s.handshake.observerGroup.ListConflicts()
+		answer.Conflicts = s.listReportedConflicts()
 		answer.UnknownRanges, answer.Creation = s.listUnknownRanges(query.Survey.Spans), s.describeCreation()
 		if query.Survey.LacksQuorum {
 			answer.ReplicaBounds = s.listReplicaBounds()

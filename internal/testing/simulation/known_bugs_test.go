@@ -44,9 +44,3 @@ func TestKnownBugGatewayThatMissedRecoveryServesExcludedStores(t *testing.T) {
 		require.Error(t, startExcludedStores(t, false).Gateways[0].CheckReadiness(), "the gateway is ready with the excluded stores")
 	})
 }
-
-func TestKnownBugRecoveryFromThirdReplicaMissesConflict(t *testing.T) {
-	knownbug.ExpectFailure(t, "a replica that was down while the two others found their conflict, and has restarted since both stopped, does not know of it, so a recovery from it is not refused", `the recovery has started`, func(t *testing.T) {
-		checkRecoveryFromThirdReplica(t, true)
-	})
-}
