@@ -66,6 +66,8 @@ type AnnouncementAnswer struct {
 	GatewayRank *int `json:"gateway_rank,omitempty"`
 	// PeerTransferRate is the highest TransferRates.Committed of another running gateway.
 	PeerTransferRate int `json:"peer_transfer_rate,omitempty"`
+	// StoredRacks is what a recovery of placement restores.
+	StoredRacks RackPreference `json:"stored_racks,omitzero"`
 }
 
 // AnnounceGateway tells the placement leader that gateway is running.
@@ -88,7 +90,7 @@ func (l *leader) handleAnnouncement(gateway Gateway) {
 }
 
 func (l *leader) answerAnnouncement(gateway Gateway) AnnouncementAnswer {
-	answer := AnnouncementAnswer{GatewayRank: l.getGatewayRank(gateway.Rack)}
+	answer := AnnouncementAnswer{GatewayRank: l.getGatewayRank(gateway.Rack), StoredRacks: l.rackPreference}
 	for _, peer := range l.announcements.Values() {
 		if peer.Name != gateway.Name && !l.isGatewayDown(peer.Name) {
 			answer.PeerTransferRate = max(answer.PeerTransferRate, peer.Rates.Committed)

@@ -80,6 +80,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	if err := openExclusionFile(settings, logic.Recovery.RestoreExclusions); err != nil {
 		return err
 	}
+	openRackFile(settings, string(clusterID), logic.Recovery)
 	outcomes := newOutcomeFile(settings, clusterID)
 	outcomes.loadOutcomes(logic.Transactions)
 	archiverepair.Start(archiverepair.Options{

@@ -21,6 +21,7 @@ func (s *Service) StartAnnouncements(checkReadiness func() error) {
 			if err != nil {
 				return
 			}
+			s.core.Recovery.ObserveRackPreference(answer.StoredRacks)
 			if answer.GatewayRank != nil {
 				s.gatewayRank.Store(uint32(*answer.GatewayRank))
 			}

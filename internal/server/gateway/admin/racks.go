@@ -19,7 +19,14 @@ func (s *Service) PreferRacks(ctx context.Context, request *kaldenv1.PreferRacks
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	return runAdminTask(ctx, s, func(client placement.Client) (*kaldenv1.PreferRacksResponse, error) {
-		return &kaldenv1.PreferRacksResponse{PreferredRacks: request.Racks}, client.PreferRacks(request.Racks)
+		if err := client.PreferRacks(request.Racks); err != nil {
+			return nil, err
+		}
+		stored, err := client.ReadRackPreference()
+		if err == nil {
+			s.core.Recovery.ObserveRackPreference(stored)
+		}
+		return &kaldenv1.PreferRacksResponse{PreferredRacks: request.Racks}, err
 	})
 }
 

@@ -32,6 +32,7 @@ type RecoveryClient struct {
 	// deliverResults makes the shards handle the results that the router has accepted.
 	deliverResults func()
 	exclusions
+	rackMemory
 }
 
 func newRecoveryClient(options Options, routes *router.Router) *RecoveryClient {
