@@ -1,4 +1,4 @@
-# A cold range with a majority and a gap needs a restore
+# A cold range with a majority and a gap needed a restore
 
 **Found by** the independent test of the listed bugs, a model.
 
@@ -6,7 +6,10 @@
 
 **Cause.** The plan selects only ranges without a quorum.
 
-**Not fixed, and no code was tried.** The existing replay fills such a gap once the range is incomplete. A force cannot make it so, because the other two replicas would keep their own quorum.
-The leader would have to propose the incomplete stage itself.
+**Fix.** If no range is lost, the plan compares the coverage of each cold range with the purged periods of its hot ranges. The leader of one with a gap proposes the incomplete stage,
+in a descriptor entry that every release applies, and the existing replay fills the gap. A force could not do that, because the other two replicas would keep their own quorum.
+The request names the range's generation, so a delayed copy does nothing. The named members are excluded: they have the lost entries, and would stop the range by a conflict.
 
-**Test.** `TestKnownBugRecoveryLeavesGapInColdRangeWithQuorum`.
+**Cost.** Two reads per pair of a hot and a cold range, in a command that finds no lost range.
+
+**Test.** `TestRecoveryFillsGapInColdRangeWithQuorum`.

@@ -6,6 +6,11 @@
 
 **Cause.** Placement is completed only from the reports of the nodes, which do not have the order.
 
-**Fix.** The command warns whenever it continues placement with a possible loss, and names the settings to check. It does not restore the order: a gateway's last summary has no revision, so it could as well undo a later change.
+**First attempt.** The command only warned: a gateway's last summary has no revision, so it could as well undo a later change.
 
-**Tests.** `TestRecoveryOfPlacementNamesTheSettingsThatItMayLack`, and `TestKnownBugRecoveryOfPlacementForgetsPreferredRacks` for the lost order.
+**Fix.** Placement answers each announcement with the stored order and its revision. A gateway saves the highest that it has seen, and the recovery writes that one if the survivor's revision is lower.
+The write is that of `rack prefer`, once per missed revision, so it needs no new cluster version. The warning remains for drains and decommissionings.
+
+**Cost.** One small file per gateway.
+
+**Tests.** `TestRecoveryOfPlacementRestoresPreferredRacks`, `TestRecoveryOfPlacementNamesTheSettingsThatItMayLack`.

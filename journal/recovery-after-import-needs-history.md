@@ -11,7 +11,8 @@ The command excluded both stores, and was then refused with "the recovery needs 
 
 **Cost.** A sole record of its prefix passes as a single transfer, as before. Without the history, commits of that prefix from before the snapshot can no longer contradict that.
 
-**Remains.** To decide an attempt of a segment whose offset 0 has no record after the snapshot, the recovery needs the history, and is refused after the exclusion.
-Treating the unattached rows as absent could roll back an acknowledged transfer or commit one twice. `TestKnownBugUndecidedStartOfImportNeedsTheHistory` shows it.
+**An undecided start.** To decide an attempt of a segment whose offset 0 had no record after the snapshot, the recovery still needed the history. But a gateway sends a commit only for a key that it has proven new,
+and no later offset can then have an earlier commit. A rollback needs no history at all. The decision now fails only if it would commit an attempt below every such offset, for the sake of its successor.
+The check accepts a predecessor in the history if no commit can be lost. `TestRestoredClusterDecidesStartOfImportWithoutItsHistory` and `TestChainWithoutItsHistoryCommitsNoKeyTwice` show both sides.
 
 **Tests.** `TestRestoredClusterRecoversImportsWithoutItsHistory`, `TestRestoredClusterRecoversSingleImportedTransferWithoutItsHistory`.

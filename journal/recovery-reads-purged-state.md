@@ -30,4 +30,7 @@ had purged past its watermark. It now derives that state too.
 without the freeze, so the recovery rolled it back. It reported no loss either, because a gateway counted only its reads of incomplete ranges as having shown a commit.
 With an incomplete archive it now counts the reads of every range, so the operator must accept that loss (`TestRecoveryReportsLossOfPurgedUpdateThatWasRead`).
 
-**Limit.** Finding which of many unanswered commits on one account yield its state is a subset sum. The search gives up after 2^28 steps, and the recovery is refused.
+**Limit.** Finding which of many unanswered commits on one account yield its state is a subset sum, and the search gives up after 2^28 steps. It therefore first tries the commits whose keys
+the key index of a complete request range has (`TestRecoveryFindsPurgedHalfOfManyUnansweredCommits`). That is only a guess, which the same checks test. If the request range is lost too, the recovery is refused.
+
+**The test of the read.** The reopening reads the account too, so that test passed without its explicit read. `TestUnansweredCommitIsPartOfTheLossOnlyIfItWasRead` has a control, and a mutation.

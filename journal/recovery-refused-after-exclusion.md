@@ -16,8 +16,13 @@ Both now precede the first force. `--dry-run` had sent only the first step. It n
 **Failed attempt.** `--dry-run` first requested the plan a second time in every case. Each waits for the dead nodes, so with `timeout_scale` 21 it took over a minute. It now does so only if a gateway is silent.
 It also failed for a silent gateway, which broke a script that waits for the plan and then expects the refusal. That refusal costs no data, so `--dry-run` prints it and lists the ranges.
 
-**Not moved.** The checks of the replay read the survivors' rows, which no range serves before its force. The choice between `--backup` and `--without-backup` is resolved by repeating the command.
+**The choice of a backup.** The journal's survivor now describes its heads in the survey, so the two refusals that ask for `--backup` or `--without-backup` precede the exclusion too.
+The first version also refused early if the lost nodes already ran with empty disks. That broke a script which forces the ranges in this way, and protected no disk.
+
+**Not moved.** Missing records and the checks of the replay. They follow from the survivors' rows and uncommitted entries after the supply, and no range takes a write before its force.
+A default refusal whenever a gateway has restarted would stop the documented way to the report. The remaining remedy is to read the records from an excluded store's files, which was not built.
+`--dry-run` warns, and `TestKnownBugMissingRecordsShowOnlyAfterTheExclusion` shows the bug.
 
 **Cost.** One more survey, of all replicas, if placement is unavailable.
 
-**Test.** `TestStaleReplicaHidesNoRangeWithoutSurvivor`.
+**Tests.** `TestStaleReplicaHidesNoRangeWithoutSurvivor`, `TestChoiceOfBackupPrecedesTheExclusion`.

@@ -2,6 +2,7 @@ package sealer
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"math/bits"
 	"slices"
@@ -56,6 +57,17 @@ func (s *Sealer) ReadJournalState(task *eventloop.Task, transactions *txn.Client
 	headErr := other.openLog(task, unknownUncommittedFrom)
 	_, attachmentErr := other.readStoredAttachment(task, deadline)
 	return other.GetJournalState(), cmp.Or(headErr, attachmentErr)
+}
+
+// DecodeJournalState takes the heads of a replica by journal ID.
+func DecodeJournalState(heads map[byte]txn.JournalHead) (state JournalState, err error) {
+	if state.Head = new(Head); heads[journalID].Version > 0 {
+		state.Head, err = decodeHead(heads[journalID])
+	}
+	if state.AttachmentVersion = heads[attachmentJournalID].Version; err == nil && state.AttachmentVersion > 0 {
+		err = json.Unmarshal(heads[attachmentJournalID].Value, &state.Attachment)
+	}
+	return state, err
 }
 
 func (s *Sealer) rememberSealed(records []txn.Leaf) {

@@ -22,6 +22,8 @@ func (m *Machine) DescribeState() []byte {
 	switch t := m.table.(type) {
 	case *archiveTable:
 		return t.coverage.appendTo(codec.AppendBool(nil, m.missing.Bound != 0))
+	case *journalTable:
+		return t.appendHeads(codec.AppendBool(nil, m.missing.Bound != 0))
 	case archivedTable:
 		startKey := keyspace.AppendArchiveKey(nil, m.span.StartKey)
 		periods := coverage{}.raiseID(startKey, keyspace.AppendArchiveKey(nil, m.span.EndKey), m.periods.GetPurgedID())

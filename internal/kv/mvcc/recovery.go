@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/json"
 	"math"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -177,4 +178,26 @@ func (t *journalTable) advanceJournals() {
 			}
 		}
 	}
+}
+
+// appendHeads appends the heads of the range's journals, for DecodeJournalHeads.
+func (t *journalTable) appendHeads(buffer []byte) []byte {
+	heads := map[byte]JournalHead{}
+	for journalID := range byte(math.MaxUint8) {
+		if key := keyspace.AppendJournalKey(nil, journalID); t.span.ContainsKey(key) && !keyspace.IsDerivedKey(key) {
+			if stored, _ := t.loadJournalHead(key); stored.Version > 0 {
+				stored.Value = bytes.Clone(stored.Value)
+				heads[journalID] = stored
+			}
+		}
+	}
+	return append(buffer, protocol.EncodeJSON(heads)...)
+}
+
+// DecodeJournalHeads returns the heads in the result of DescribeState of a journal range, by journal ID.
+func DecodeJournalHeads(state []byte) (heads map[byte]JournalHead, err error) {
+	reader := codec.NewReader(state)
+	reader.ReadBool()
+	err = json.Unmarshal(reader.ReadRest(), &heads)
+	return heads, err
 }

@@ -1,9 +1,7 @@
 package txn
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 	"sync"
 
@@ -182,7 +180,7 @@ type RecentOutcomes struct {
 func (c *Client) ListRecentOutcomes() *RecentOutcomes {
 	r, isAnswered := &c.recentRecords, map[uint64]bool{}
 	outcomes := &RecentOutcomes{
-		FirstTimestamp: cmp.Or(r.firstTimestamp, math.MaxUint64),
+		FirstTimestamp: c.GetFirstTimestamp(),
 		LockCoverage:   LockCoverage{EvictedTimestamp: r.unresolved.getEvictedTimestamp(), EvictedLookupTimestamp: r.observed.getEvictedTimestamp()},
 	}
 	for _, log := range r.listLogs() {

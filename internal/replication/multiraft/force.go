@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kalden/kalden/internal/base/invariant"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/network/versions"
@@ -102,7 +103,7 @@ func (r *replica) describeForSurvey() protocol.SurveyedReplica {
 		surveyed.Waits = collectWaits(r.visitWaits)
 	}
 	if describer, canDescribe := r.machine.(StateDescriber); canDescribe && r.isMachineIdle() {
-		surveyed.State = describer.DescribeState()
+		r.applier.runGuarded(func() { surveyed.State = describer.DescribeState() })
 	}
 	return surveyed
 }
@@ -244,9 +245,10 @@ func (r *replica) rejectIncompleteWrite(request *clientRequest) (isAnswered bool
 }
 
 // setRecovery reports whether the range has reached the stage of request, and otherwise proposes it.
+// StageForced makes a complete cold range incomplete, if that still has the generation of request.
 func (r *replica) setRecovery(request *protocol.AdminRequest) (isDone bool, err error) {
 	switch current := r.descriptor; {
-	case !current.IsIncomplete():
+	case !current.IsIncomplete() && (request.Recovery.Stage != protocol.StageForced || request.Generation != current.Generation || !keyspace.IsArchiveKey(current.StartKey)):
 		return true, nil
 	case request.Epoch != current.Epoch:
 		return false, fmt.Errorf("range %d has epoch=%d, expected epoch=%d", current.ID, current.Epoch, request.Epoch)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/placement"
@@ -164,6 +165,24 @@ func TestHotRangeWithoutSurvivorRegainsPurgedRows(t *testing.T) {
 			c.requireNumberedTransfers()
 			c.World.RunFor(10 * time.Second)
 			c.requireNumberedTransfers()
+		})
+	}
+}
+
+// A gateway that has found no archived row has committed the key again.
+func TestKeyWithTwoSealedOutcomesBlocksNoRecovery(t *testing.T) {
+	for name, key := range map[string][]byte{"request": keyspace.TableRequest.GetStartKey(), "archive": keyspace.GetArchiveStartKey()} {
+		t.Run(name, func(t *testing.T) {
+			c := startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: frequentPasses}, 1)
+			c.postTransfer("repeated", 1)
+			c.World.RunFor(10 * time.Second)
+			c.sendWrites(c.stageAttempt(newTransferRecord(evidence.ComputeRequestDigest(callers[0], "repeated"), 1), true).encodeCommit())
+			c.World.RunFor(10 * time.Second)
+			c.isolateOnVictims(key)
+			c.killVictims()
+			c.requireEmptyReplica(key)
+			require.True(t, c.postTransfer("repeated", 1).Replayed)
+			require.Equal(t, []int64{1, 2}, c.listPayeeBalances())
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/archive"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
@@ -153,6 +154,30 @@ func TestRestoredClusterRecoversSingleImportedTransferWithoutItsHistory(t *testi
 	c.loss.loseDisks()
 	c.requireRecovery()
 	require.EqualValues(t, 10, callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: "employee"}).Balance)
+}
+
+func TestRestoredClusterDecidesStartOfImportWithoutItsHistory(t *testing.T) {
+	for name, isCommitted := range map[string]bool{"only locks": false, "commit in the survivor's log": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startRestoredLossTest(t, 3, archive.Settings{})
+			record := newTransferRecord(mvcc.Digest{1, 2, 3, 4}, 1)
+			record.Transfer.Force, record.Transfer.OriginalTime = true, "2020-01-01T00:00:00.000000000Z"
+			posting, expectedBalance := &record.Transfer.Postings[0], 0
+			posting.DebitAccountID, posting.CreditAccountID = "employer", "employee"
+			for _, accountID := range []string{"employer", "employee"} {
+				callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR"})
+			}
+			if staged := c.loss.stageAttempt(record, true); isCommitted {
+				c.loss.appendToSurvivorOnly(staged.encodeCommit())
+				expectedBalance++
+			}
+			c.loss.loseDisks()
+			c.loss.command.IsWithoutBackup = true
+			c.restartGateways()
+			require.NotEmpty(t, c.requireRecovery())
+			require.EqualValues(t, expectedBalance, callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: "employee"}).Balance)
+		})
+	}
 }
 
 func TestRestoredClusterRegainsArchivedPeriods(t *testing.T) {

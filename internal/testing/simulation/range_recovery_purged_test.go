@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -54,6 +55,31 @@ func TestRecoveryDecidesUnansweredCommitByPurgedState(t *testing.T) {
 			c.requireValidLog()
 		})
 	}
+}
+
+// The key index of the request ranges has the keys of that half.
+func TestRecoveryFindsPurgedHalfOfManyUnansweredCommits(t *testing.T) {
+	checkPurgedHalfOfCommits(t)
+}
+
+// checkPurgedHalfOfCommits also loses the ranges of keys. No search could find the half of the commits that the balance has.
+func checkPurgedHalfOfCommits(t *testing.T, keys ...[]byte) {
+	c, loseDisks := startPurgedLossTest(t, func(*rangeLossTest) {}, keys...)
+	c.World.RunFor(3 * time.Second)
+	route, random, expectedBalance := c.World.Route, rand.New(rand.NewPCG(1, 1)), int64(101)
+	for index := range 60 {
+		requestKey, amount := fmt.Sprint("unanswered-", index), 1+random.Int64N(1<<30)
+		c.World.Route = route
+		if c.sendUnansweredRequest(c.Gateways[1], requestKey, newFinalTransfer(requestKey, "payer", "payee", amount), index%2 == 0); index%2 == 0 {
+			expectedBalance += amount
+		}
+	}
+	c.World.RunFor(3 * time.Second)
+	c.postTransfer("later", 100)
+	loseDisks()
+	c.requireRecovery(true)
+	require.Equal(t, expectedBalance, c.readPayee().Balance)
+	require.EqualValues(t, 32, c.requireValidLog().TransferCount)
 }
 
 // The survivor of the tail has the record in its lock, but no source has the commit timestamp.
@@ -116,4 +142,22 @@ func TestRecoveryReportsLossOfPurgedUpdateThatWasRead(t *testing.T) {
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, reopening.Outcome)
 	loseDisks()
 	require.Len(t, c.requireRecovery(true).UndecidedAttempts, 1)
+}
+
+// An update reads its account itself, so this control has a transfer. The archive has lost any row that would disprove its commit.
+func TestUnansweredCommitIsPartOfTheLossOnlyIfItWasRead(t *testing.T) {
+	for name, isRead := range map[string]bool{"read": true, "unread": false} {
+		t.Run(name, func(t *testing.T) {
+			c, loseDisks := startPurgedLossTest(t, func(*rangeLossTest) {})
+			c.World.RunFor(3 * time.Second)
+			c.sendUnansweredTransfer(c.Gateways[1], "unanswered", "payee", false)
+			if c.postTransfer("later", 100); isRead {
+				c.readPayee()
+			}
+			loseDisks()
+			report := c.requireRecovery(isRead)
+			require.Len(t, report.UndecidedAttempts, 1)
+			require.Equal(t, isRead, report.UndecidedAttempts[0].MayBeAcknowledged)
+		})
+	}
 }

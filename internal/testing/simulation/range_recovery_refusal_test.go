@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +12,10 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/admin"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/faults"
 )
@@ -67,15 +72,7 @@ func TestRecoveryWithoutAGatewayNeedsErasedDisks(t *testing.T) {
 	c.Gateways[1].Process.Kill(true)
 	c.World.RunFor(time.Second)
 	for _, expectedMessage := range []string{"name them as lost too", "erase the disks of those nodes and add --disks-erased"} {
-		dryRun, printed := c.newCommand(), ""
-		dryRun.PrintProgress = func(message string) { printed += message }
-		plan, err := dryRun.CheckPlan()
-		require.NoError(t, err)
-		require.NotEmpty(t, plan.Ranges)
-		require.Contains(t, printed, expectedMessage)
-		_, err = c.runCommand()
-		require.ErrorContains(t, err, expectedMessage)
-		require.Empty(t, c.survivor.GetStore().ListAbandonedStores())
+		c.requireWarningAndRefusal(expectedMessage)
 		c.command.LostNames = []string{"https://" + c.Gateways[1].name}
 	}
 	c.command.AreDisksErased = true
@@ -109,6 +106,40 @@ func TestGatewayThatFailsAfterThePlanRequiresErasedDisks(t *testing.T) {
 	c.World.RunFor(time.Second)
 	report, err = c.runCommand()
 	require.ErrorContains(t, err, "--accept-loss "+report.GetLossId())
+}
+
+// No cluster file or registry has the second gateway. Only its signing key shows it.
+func TestUnregisteredGatewayRequiresErasedDisks(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	c.World.RunFor(3 * time.Second)
+	c.killVictims()
+	c.Gateways[1].Process.Kill(true)
+	c.Gateways = c.Gateways[:1]
+	c.World.RunFor(time.Second)
+	_, err := c.runCommand()
+	require.ErrorContains(t, err, `to the gateways ["gateway-2"], which have missed this recovery`)
+	c.command.AreDisksErased = true
+	report, err := c.runCommand()
+	require.ErrorContains(t, err, "--accept-loss "+report.GetLossId())
+}
+
+// The second gateway answers the command, but reaches only the lost nodes, which still run.
+func TestGatewayThatReachesOnlyLostNodesRequiresErasedDisks(t *testing.T) {
+	c := startTotalLossTest(t, 2)
+	informed, isolated := c.Gateways[0], c.Gateways[1]
+	isIsolated := func(name string) bool {
+		return name == isolated.name || name == c.victims[0].Name || name == c.victims[1].Name
+	}
+	c.network.isHealed = false
+	faultTarget{c.run}.CutLinks(stageTimeout, false, func(from, to string) bool { return isIsolated(from) != isIsolated(to) })
+	c.World.RunFor(3 * time.Second)
+	command := c.newCommand()
+	sendStep := command.SendStep
+	command.SendStep = func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
+		return sendStep(cmp.Or(url, "https://"+informed.name), request)
+	}
+	command.HandleReport = func(*kaldenv1.RecoverRangesResponse) error { return nil }
+	require.ErrorContains(t, command.Run(), `to the gateways ["gateway-2"], which have missed this recovery`)
 }
 
 // After a reboot, the replicas report their waits only once they have asked the other voters.
@@ -156,11 +187,80 @@ func TestRecoveryFromThirdReplicaIsRefusedAfterReportOfConflict(t *testing.T) {
 	checkRecoveryFromThirdReplica(t, false)
 }
 
+func TestReportOfConflictOutlastsARestartOfTheThirdReplica(t *testing.T) {
+	t.Parallel()
+	checkRecoveryFromThirdReplica(t, true)
+}
+
 func TestRecoveryOfPlacementNamesTheSettingsThatItMayLack(t *testing.T) {
 	c := startTotalLossTest(t, 1)
 	c.loseDisks()
 	command, printed := c.newCommand(), ""
 	command.PrintProgress, command.HandleReport = func(message string) { printed += message }, func(*kaldenv1.RecoverRangesResponse) error { return nil }
 	require.NoError(t, command.Run())
-	require.Contains(t, printed, "repeat each `kalden rack prefer`")
+	require.Contains(t, printed, "repeat each drain or decommission")
+}
+
+// The survivor misses two changes, and only the second gateway hears of them.
+func TestRecoveryOfPlacementRestoresPreferredRacks(t *testing.T) {
+	c, expected := startTotalLossTest(t, 2), []string{GetRackName(2), GetRackName(1), GetRackName(0)}
+	admin.NewService(c.Gateways[1].Core, &config.Gateway{}, nil).StartAnnouncements(func() error { return nil })
+	c.killNode(c.survivor, true)
+	for _, racks := range [][]string{expected[1:], expected} {
+		require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, client placement.Client) error { return client.PreferRacks(racks) }))
+	}
+	c.World.RunFor(2 * placement.AnnouncementInterval)
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, client placement.Client) error {
+		stored, err := client.ReadRackPreference()
+		require.Equal(t, placement.RackPreference{Revision: 2, Racks: expected}, stored)
+		return err
+	}))
+}
+
+// requireWarningAndRefusal is requireRefusalWithoutExclusion for a refusal that --dry-run only prints.
+func (c *rangeLossTest) requireWarningAndRefusal(expectedMessage string) {
+	dryRun, printed := c.newCommand(), ""
+	dryRun.PrintProgress = func(message string) { printed += message }
+	plan, err := dryRun.CheckPlan()
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, plan.Ranges)
+	require.Contains(c.t, printed, expectedMessage)
+	_, err = c.runCommand()
+	require.ErrorContains(c.t, err, expectedMessage)
+	require.Empty(c.t, c.survivor.GetStore().ListAbandonedStores())
+}
+
+func TestDryRunWarnsOfRecordsThatOnlyTheLostDisksMayHave(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.loseDisks()
+	for _, hasRestarted := range []bool{false, true} {
+		if hasRestarted {
+			c.restartGateways()
+		}
+		dryRun, printed := c.newCommand(), ""
+		dryRun.PrintProgress = func(message string) { printed += message }
+		_, err := dryRun.CheckPlan()
+		require.NoError(t, err)
+		require.Equal(t, hasRestarted, strings.Contains(printed, "whether records are missing"))
+	}
+}
+
+func TestChoiceOfBackupPrecedesTheExclusion(t *testing.T) {
+	for expectedMessage, keys := range map[string][][]byte{
+		"an evidence tail and a request range are both lost": {keyspace.TableRequest.GetStartKey(), keyspace.TableEvidence.GetStartKey()},
+		"may have missed the attachment of a backup":         {keyspace.AppendJournalKey(nil, 0)},
+	} {
+		t.Run(expectedMessage, func(t *testing.T) {
+			c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+			c.separateRanges(keys...)
+			c.loseDisks()
+			c.restartGateways()
+			c.command.IsWithoutBackup = false
+			c.requireWarningAndRefusal(expectedMessage)
+			c.command.IsWithoutBackup = true
+			c.requireRecovery(len(keys) > 1)
+		})
+	}
 }

@@ -10,9 +10,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/keyindex"
-	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/multiraft"
@@ -40,19 +38,5 @@ func TestKnownBugLeaderWithoutKeyIndexNeedsTheHistory(t *testing.T) {
 		}))
 		c.World.RunFor(time.Second)
 		c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
-	})
-}
-
-func TestKnownBugUndecidedStartOfImportNeedsTheHistory(t *testing.T) {
-	c := startRestoredLossTest(t, 3, archive.Settings{})
-	knownbug.ExpectFailure(t, "without history, a recovery is refused after the exclusion if the first transfer of an import is undecided", `the recovery needs the history`, func(t *testing.T) {
-		c.t, c.loss.t = t, t
-		record := newTransferRecord(mvcc.Digest{1, 2, 3, 4}, 1)
-		record.Transfer.Force, record.Transfer.OriginalTime = true, "2020-01-01T00:00:00.000000000Z"
-		c.loss.stageAttempt(record, true)
-		c.loss.loseDisks()
-		c.loss.command.IsWithoutBackup = true
-		c.restartGateways()
-		c.requireRecovery()
 	})
 }

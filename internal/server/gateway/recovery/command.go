@@ -48,19 +48,38 @@ type Command struct {
 }
 
 // CheckPlan returns the ranges that Run would recover, or the refusal that would precede its first exclusion. It changes nothing.
-// A refusal because of a silent gateway is only printed, so that the operator sees the plan before ending a process or erasing a disk.
+// A refusal because of a silent gateway, or that asks whether there is a backup, is only printed, so that the operator sees the plan
+// before ending a process, erasing a disk or attaching a volume.
 func (c *Command) CheckPlan() (*kaldenv1.RecoverRangesResponse, error) {
 	plan, err := c.collectSources()
-	if err == nil && slices.ContainsFunc(plan.Ranges, lacksEvidenceSurvivor) {
-		return c.requestPlan()
+	if err != nil {
+		return nil, err
 	}
-	if err != nil || len(c.sources.listSilentGateways(gatewayRegistry{urls: plan.GatewayUrls}, nil)) == 0 {
-		return plan, err
+	warnings := plan.Warnings
+	if slices.ContainsFunc(plan.Ranges, lacksEvidenceSurvivor) {
+		if plan, err = c.requestPlan(); err != nil {
+			return nil, err
+		}
+	} else if len(c.sources.listSilentGateways(gatewayRegistry{urls: plan.GatewayUrls}, nil)) > 0 {
+		checked, err := c.requestPlan()
+		if warnings = checked.GetWarnings(); err != nil {
+			warnings = append(plan.Warnings, err.Error())
+		}
 	}
-	if _, err := c.requestPlan(); err != nil {
-		c.PrintProgress(fmt.Sprintf("WARNING: without --dry-run, the command would stop before any change: %v", err))
+	for _, warning := range warnings {
+		c.PrintProgress("WARNING: without --dry-run, the command would stop: " + warning)
+	}
+	if c.mayLackRecords(plan) {
+		c.PrintProgress("WARNING: an evidence range continues from a survivor that may lag, and a gateway has restarted or does not answer. " +
+			"The command can tell only after the exclusion whether records are missing, so first try to bring back one of the lost disks.")
 	}
 	return plan, nil
+}
+
+func (c *Command) mayLackRecords(plan *kaldenv1.RecoverRangesResponse) bool {
+	return slices.ContainsFunc(plan.Ranges, func(planned *kaldenv1.RecoveredRange) bool {
+		return keyspace.GetTable(planned.StartKey) == keyspace.TableEvidence && planned.Survivor != "" && !planned.IsLossless
+	}) && (len(c.sources.SilentGateways) > 0 || slices.ContainsFunc(c.sources.Gateways, func(state *gatewayState) bool { return state.RestartTimestamp != 0 }))
 }
 
 func (c *Command) requestPlan() (*kaldenv1.RecoverRangesResponse, error) {
@@ -69,7 +88,7 @@ func (c *Command) requestPlan() (*kaldenv1.RecoverRangesResponse, error) {
 
 // collectSources changes nothing in the cluster. It returns the plan, which is not yet checked against the silent gateways.
 func (c *Command) collectSources() (*kaldenv1.RecoverRangesResponse, error) {
-	c.sources = sources{Backup: c.Backup, AreDisksErased: c.AreDisksErased}
+	c.sources = sources{Backup: c.Backup, AreDisksErased: c.AreDisksErased, MayHaveBackup: !c.IsWithoutBackup}
 	if kept := c.KeptCheckpoint; kept != nil {
 		c.sources.KeptCheckpoint = &evidence.Checkpoint{TreeSize: kept.TreeSize, RootHash: kept.RootHash, Timestamp: kept.Timestamp}
 	}
@@ -117,7 +136,7 @@ func (c *Command) Run() error {
 	started, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: c.LostNames})
 	if slices.ContainsFunc(started.GetRanges(), mayLackSettings) {
 		c.PrintProgress("WARNING: placement continues from a survivor that may have missed changes. Afterwards check `kalden status` and `kalden node list`, " +
-			"and repeat each `kalden rack prefer`, drain or decommission that they lack.")
+			"and repeat each drain or decommission that they lack. The gateways restore `kalden rack prefer`, unless none that answers has learned of it.")
 	}
 	if err == nil {
 		err = c.supplyOutcomes(started)

@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -47,9 +46,25 @@ func (c *factCollector) findMemoryGaps() (gaps []decision.MemoryGap, _ error) {
 	return gaps, err
 }
 
-// listOtherSigners returns the holders of the signing keys that were active recently, and that no answering gateway has.
-// A holder is a process of its own even if such a gateway has its name: a replaced server can run again.
+// listOtherSigners names the results of listOtherKeyHolders. A holder is a process of its own even if an answering gateway has its name: a replaced server can run again.
 func (c *factCollector) listOtherSigners() (names []string, err error) {
+	holders, err := c.listOtherKeyHolders()
+	for _, holder := range holders {
+		if slices.ContainsFunc(c.sources.Gateways, func(state *gatewayState) bool { return state.Name == holder.name }) {
+			holder.name += " with its other key " + holder.keyID.String()
+		}
+		names = append(names, holder.name)
+	}
+	return names, err
+}
+
+type keyHolder struct {
+	name  string
+	keyID evidence.KeyID
+}
+
+// listOtherKeyHolders returns the holders of the signing keys that were active recently, and that no answering gateway has.
+func (c *factCollector) listOtherKeyHolders() (holders []keyHolder, err error) {
 	keys := maps.Clone(c.recentKeyChanges)
 	for _, head := range c.scope.journal.heads {
 		for keyID := range head.ActiveKeys {
@@ -67,17 +82,13 @@ func (c *factCollector) listOtherSigners() (names []string, err error) {
 				return nil, err
 			}
 		}
-		switch {
-		case change == nil:
-			names = append(names, "with key "+keyID.String())
-		case change.Purpose != evidence.PurposeRecords:
-		case slices.ContainsFunc(c.sources.Gateways, func(state *gatewayState) bool { return state.Name == change.Name }):
-			names = append(names, change.Name+" with its other key "+keyID.String())
-		default:
-			names = append(names, change.Name)
+		if change == nil {
+			holders = append(holders, keyHolder{"with key " + keyID.String(), keyID})
+		} else if change.Purpose == evidence.PurposeRecords {
+			holders = append(holders, keyHolder{change.Name, keyID})
 		}
 	}
-	return names, nil
+	return holders, nil
 }
 
 // readCertificate returns nil if the evidence table lacks the record.
@@ -100,8 +111,7 @@ func (c *factCollector) readCertificate(keyID evidence.KeyID) (*evidence.KeyChan
 
 func (c *factCollector) requireBackupChoice() error {
 	if len(c.scope.windows) > 0 && len(c.ranges.listRanges(keyspace.TableRequest)) > 0 && c.sources.Backup == nil && !c.isWithoutBackup && !c.scope.isDecided {
-		return fmt.Errorf("%w: an evidence tail and a request range are both lost, so only a backup may have some transfers after timestamp=%d; "+
-			"repeat the command with --backup, or with --without-backup if there is none", ErrRefused, c.scope.windowLow)
+		return errNeedsOutcomeBackup
 	}
 	return nil
 }

@@ -38,6 +38,7 @@ func (c *factCollector) collectFacts() (replayScope, *decision.Facts, error) {
 	c.attempts, c.expectedStarts = map[uint64]*decision.Attempt{}, map[uint64]struct{}{}
 	c.recentKeyChanges, c.revocationTimestamps = map[evidence.KeyID]*evidence.KeyChange{}, map[evidence.KeyID]uint64{}
 	facts := &decision.Facts{RevocationTimestamps: c.revocationTimestamps, ChainCommits: map[decision.ChainPrefix]map[int]uint64{}, NearbyCommits: map[uint64][]uint64{}}
+	facts.LacksChainHistory = map[decision.ChainPrefix]bool{}
 	if err := runPhases(
 		func() error { return c.addSuppliedGateways(&c.sources) },
 		c.chooseScope, c.checkTails, c.collectUnanswered, c.collectAttempts, c.matchEvidence,
@@ -275,8 +276,11 @@ func (c *factCollector) inspectAttempt(worker *rangeClient, a *decision.Attempt)
 		}
 	}
 	a.IsOtherOutcomeTrusted = c.attempts[a.Row.StartTimestamp] == nil || !c.isRowDoubtful(a.Digest, a.Row.StartTimestamp)
-	a.MayHaveLostRow = a.StartTimestamp <= c.archiveLoss.lostRowBound && c.ranges.mayLackRows(keyspace.AppendRequestKey(nil, a.Digest))
-	return nil
+	key := keyspace.AppendRequestKey(nil, a.Digest)
+	if a.MayHaveLostRow = a.StartTimestamp <= c.archiveLoss.lostRowBound && c.ranges.mayLackRows(key); a.MayHaveLostRow && a.SentCommit != 0 && c.ranges.findRange(key) == nil {
+		a.IsAbsentFromIndex, err = worker.isAbsentFromIndex(a.Digest)
+	}
+	return err
 }
 
 // isRowDoubtful reports whether the row of an attempt in a request range may come from an entry that was never committed, or be lost.

@@ -35,13 +35,17 @@ func (r *recoveryRequest) planRecovery(lostNames []string) (*kaldenv1.RecoverRan
 	if err != nil {
 		return nil, err
 	}
-	return &kaldenv1.RecoverRangesResponse{Ranges: p.ranges, GatewayUrls: r.surveyor.gateways.urls, NodeNames: p.names}, nil
+	response := &kaldenv1.RecoverRangesResponse{Ranges: p.ranges, GatewayUrls: r.surveyor.gateways.urls, NodeNames: p.names}
+	if p.backupChoiceErr != nil {
+		response.Warnings = append(response.Warnings, p.backupChoiceErr.Error())
+	}
+	return response, nil
 }
 
 func (r *recoveryRequest) startRecovery(lostNames []string) (*kaldenv1.RecoverRangesResponse, error) {
 	forced, err := (&survivorForcer{recoveryRequest: r, lostNames: lostNames}).forceSurvivors()
 	if err == nil {
-		err = r.measureRanges()
+		err = runPhases(r.restoreRackPreference, r.measureRanges)
 	}
 	if err != nil {
 		return nil, err
@@ -100,7 +104,15 @@ func (f *survivorForcer) planForces() (*planner, error) {
 	if p.waitErr == nil && directoryErr != nil {
 		return p, fmt.Errorf("%w, as far as the running nodes know; placement is unavailable, and the nodes at %q do not answer: start those whose disks exist", errNotLost, f.surveyor.silentAddresses)
 	}
-	return p, cmp.Or(p.waitErr, p.requireLeaders(firstSurvey.listLeaderlessRanges()))
+	err := cmp.Or(p.waitErr, p.requireLeaders(firstSurvey.listLeaderlessRanges()))
+	if err == nil && !f.hasForced {
+		p.reopened, err = f.client.listColdRangesWithGaps(directory)
+	}
+	for _, cold := range p.reopened {
+		p.ranges = append(p.ranges, convertRange(cold, ""))
+		p.addLostStores(cold.Replicas)
+	}
+	return p, err
 }
 
 // completePlan adds the empty replicas, and has each refusal that the survey can show. The first force excludes the lost stores,
@@ -129,7 +141,7 @@ func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descript
 	if p.awaitsDirectory = lacksDirectory; len(p.creations)+len(p.commands) == 0 {
 		return nil
 	}
-	if err := p.requireNoConflict(); err != nil || f.omitsSources {
+	if err := cmp.Or(p.requireNoConflict(), f.checkBackup(p)); err != nil || f.omitsSources {
 		return err
 	}
 	return cmp.Or(f.checkEvidenceSources(p.creations), f.checkSilentGateways(p))
@@ -144,6 +156,13 @@ func (f *survivorForcer) forceSurvivors() (forced []*kaldenv1.RecoveredRange, _ 
 		}
 		if err != nil && (len(forced) == 0 || !errors.Is(err, errNotLost)) {
 			return nil, err
+		}
+		// Once all lost stores are replaced, their exclusion costs nothing, and the survivors get further replicas meanwhile.
+		if p.backupChoiceErr != nil && !f.hasForced && p.mayLostStoreReturn() {
+			return nil, p.backupChoiceErr
+		}
+		if len(p.reopened) > 0 {
+			return forced, f.reopenColdRanges(p)
 		}
 		commands := p.commands
 		if len(p.adoptedStores) > 0 {
@@ -227,6 +246,19 @@ func addForcedRanges(forced []*kaldenv1.RecoveredRange, p *planner) []*kaldenv1.
 
 func containsRange(ranges []*kaldenv1.RecoveredRange, target *kaldenv1.RecoveredRange) bool {
 	return slices.ContainsFunc(ranges, func(other *kaldenv1.RecoveredRange) bool { return other.RangeId == target.RangeId })
+}
+
+// restoreRackPreference repeats the newest `kalden rack prefer` that a gateway knows, if the survivor of placement has missed it.
+func (r *recoveryRequest) restoreRackPreference() error {
+	newest := slices.MaxFunc(append(slices.Clip(r.sources.Gateways), describeGateway(r.client.gateway)), func(first, second *gatewayState) int {
+		return cmp.Compare(first.RackPreference.Revision, second.RackPreference.Revision)
+	}).RackPreference
+	if newest.Revision == 0 {
+		return nil
+	}
+	return r.client.completeCall(func(deadline time.Duration) error {
+		return r.client.newPlacementClient(deadline).RestoreRackPreference(newest)
+	})
 }
 
 // measureRanges lets the ranges accept outcomes.

@@ -31,6 +31,10 @@ type planner struct {
 	lostStores, adoptedStores []protocol.StoreID
 	// unforceable has the lost ranges without a survivor, and creations the descriptors of the empty replicas.
 	unforceable, creations []*protocol.Descriptor
+	// reopened has the complete cold ranges that lack a period.
+	reopened []*protocol.Descriptor
+	// backupChoiceErr is the refusal that a flag about the backup would resolve, or nil.
+	backupChoiceErr error
 	// awaitsDirectory is set while placement, which has the IDs and generations that creations need, is unavailable.
 	awaitsDirectory bool
 	// needsExclusion is set if a lossless command holds only once a survey shows that all survivors have excluded the lost stores.
@@ -88,6 +92,17 @@ func (p *planner) isNamed(address string) bool {
 
 func (p *planner) isRemaining(member protocol.Replica) bool {
 	return !slices.Contains(p.abandoned, member.Store) && (!p.isNamed(member.Address) || p.isUp(member))
+}
+
+// mayReturn is false for a lost member whose node answers with another store, and so has replaced it.
+func (p *planner) mayReturn(member protocol.Replica) bool {
+	return !p.isRemaining(member) && (p.stores[member.Address] == 0 || p.isUp(member))
+}
+
+func (p *planner) mayLostStoreReturn() bool {
+	return slices.ContainsFunc(p.known, func(descriptor *protocol.Descriptor) bool {
+		return slices.ContainsFunc(descriptor.Replicas, p.mayReturn)
+	})
 }
 
 // listBlockedStores returns the stores whose replica of a range may have lost entries that no remaining store has.

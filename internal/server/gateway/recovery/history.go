@@ -123,7 +123,7 @@ func (c *rangeClient) isRestoredAccount(accountID string, historyBound uint64) (
 }
 
 // readSegmentCommits is readConfirmedCommits from the first record on. If the history is not attached, it returns the commits
-// after scope.historyBound, provided that they include offset 0, which commits first, or that isSufficient accepts them. isSufficient may be nil.
+// after scope.historyBound, provided that they include offset 0, which commits first, or that isSufficient accepts them.
 func (c *rangeClient) readSegmentCommits(
 	prefix decision.ChainPrefix, scope *replayScope, lacksEvidenceRow func(startTimestamp uint64) bool, isSufficient func(commits map[int]uint64) bool,
 ) (map[int]uint64, error) {
@@ -133,7 +133,7 @@ func (c *rangeClient) readSegmentCommits(
 			return commits, err
 		}
 		allCommits, err := c.readConfirmedCommits(prefix, 0, scope.bound, lacksEvidenceRow)
-		if errors.Is(err, errNeedsHistory) && isSufficient != nil && isSufficient(commits) {
+		if errors.Is(err, errNeedsHistory) && isSufficient(commits) {
 			return commits, nil
 		}
 		return allCommits, err

@@ -212,11 +212,16 @@ func (c *logCheck) checkDependencies() error {
 		if first == 0 {
 			continue
 		}
-		commits, err := c.readSegmentCommits(prefix, &c.scope, c.lacksEvidenceRow, func(commits map[int]uint64) bool { return !lacksPredecessor(commits, first, last) })
+		// If no commit can be lost, a predecessor that precedes all those after the snapshot of a restore is in its history.
+		isInHistory := false
+		commits, err := c.readSegmentCommits(prefix, &c.scope, c.lacksEvidenceRow, func(commits map[int]uint64) bool {
+			isInHistory = !c.plan.MayLackCommit() && !slices.ContainsFunc(slices.Collect(maps.Keys(commits)), func(offset int) bool { return offset < first })
+			return isInHistory || !lacksPredecessor(commits, first, last)
+		})
 		if err != nil {
 			return err
 		}
-		if lacksPredecessor(commits, first, last) {
+		if !isInHistory && lacksPredecessor(commits, first, last) {
 			c.addViolation("the import whose request digests start with %x has the transfer at offset=%d, but no source has its predecessor", prefix, first)
 		}
 	}

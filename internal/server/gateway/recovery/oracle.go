@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
@@ -36,17 +37,13 @@ func (f *survivorForcer) checkSilentGateways(p *planner) error {
 		return fmt.Errorf("%w: the oracle is lost, and the gateways %q have not answered `kalden range recover`; make them reachable, or end their processes and name them as lost too",
 			ErrRefused, unnamed)
 	}
-	// A node that answers with another store has replaced the lost one.
 	var names []string
-	mayReturn := func(member protocol.Replica) bool {
-		return !p.isRemaining(member) && (p.stores[member.Address] == 0 || p.isUp(member))
-	}
 	for _, member := range p.commands[index].Newest.Replicas {
-		if mayReturn(member) {
+		if p.mayReturn(member) {
 			names = append(names, p.getName(member.Address))
 		}
 	}
-	if len(silent) == 0 || f.sources.AreDisksErased || !p.commands[index].Newest.HasQuorum(mayReturn) {
+	if len(silent) == 0 || f.sources.AreDisksErased || !p.commands[index].Newest.HasQuorum(p.mayReturn) {
 		return nil
 	}
 	return fmt.Errorf("%w: the nodes %q hold the oracle's majority, and if they start again they can serve their old history to the gateways %q, which miss this recovery; "+
@@ -61,29 +58,54 @@ func (r *recoveryRequest) listOtherSilentGateways(known sources) []string {
 	})
 }
 
-// checkUninformedGateways is checkSilentGateways after the force, for the gateways that have supplied no outcomes, and so have not saved the exclusions.
+// checkUninformedGateways is checkSilentGateways after the force, for the gateways that have not learned of the exclusions. Only now does the
+// evidence table show the signing key of one whose registration is lost. collector is nil if no range is incomplete.
 // The lost voters of the oracle are no longer known, so any two nodes that may return with an excluded store count as their majority.
-func (r *recoveryRequest) checkUninformedGateways(lostNames []string) error {
+func (r *recoveryRequest) checkUninformedGateways(lostNames []string, collector *factCollector) error {
 	const minMajorityCount = 2
-	if r.sources.AreDisksErased || len(r.sources.SilentGateways) == 0 {
+	if r.sources.AreDisksErased || len(r.excludedStores) < minMajorityCount {
 		return nil
 	}
 	descriptor, err := r.client.describeRange(keyspace.TableOracle.GetStartKey())
 	if err != nil || descriptor.Epoch < protocol.ForcedCounterGap {
 		return err
 	}
-	informed := sources{SilentGateways: r.sources.SilentGateways}
-	if err := r.client.addSuppliedGateways(&informed); err != nil {
+	uninformed, err := r.listUninformedGateways(collector)
+	if err != nil || len(uninformed) == 0 {
 		return err
 	}
-	informed.Gateways = append(informed.Gateways, r.sources.Gateways...)
-	silent := r.listOtherSilentGateways(informed)
 	names := r.surveyor.listAbsentNodes(lostNames)
-	if len(silent) == 0 || len(names) < minMajorityCount {
+	if len(names) < minMajorityCount {
 		return nil
 	}
 	return fmt.Errorf("%w: the nodes %q may have held the oracle's majority, and if they start again they can serve their old history to the gateways %q, which have missed this recovery; "+
-		"start those gateways, or erase the disks of the lost nodes and add --%s", ErrRefused, names, silent, ErasureFlag)
+		"start those gateways, or erase the disks of the lost nodes and add --%s", ErrRefused, names, uninformed, ErasureFlag)
+}
+
+// listUninformedGateways adds those that have answered without reaching a node that knows of the exclusions.
+func (r *recoveryRequest) listUninformedGateways(collector *factCollector) (names []string, err error) {
+	if collector == nil {
+		collector = &factCollector{rangeClient: r.client, sources: r.sources, recentKeyChanges: map[evidence.KeyID]*evidence.KeyChange{}}
+		if collector.scope.journal, err = r.client.readJournal(r.sources); err != nil {
+			return nil, err
+		}
+	}
+	informed := sources{SilentGateways: slices.Clone(r.sources.SilentGateways)}
+	if err := r.client.addSuppliedGateways(&informed); err != nil {
+		return nil, err
+	}
+	for _, state := range r.sources.Gateways {
+		if state.ExcludedStores != nil && slices.ContainsFunc(r.excludedStores, func(store protocol.StoreID) bool { return !slices.Contains(state.ExcludedStores, store) }) {
+			informed.SilentGateways = append(informed.SilentGateways, state.Name)
+		} else {
+			informed.Gateways = append(informed.Gateways, state)
+		}
+	}
+	holders, err := collector.listOtherKeyHolders()
+	for _, holder := range holders {
+		informed.SilentGateways = append(informed.SilentGateways, holder.name)
+	}
+	return r.listOtherSilentGateways(informed), err
 }
 
 // listAbsentNodes returns the registered nodes, and those of lostNames, that do not answer or answer with an excluded store.

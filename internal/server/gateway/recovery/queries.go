@@ -30,7 +30,11 @@ func (r *outcomeReconciler) answerQuery(query *decision.Query) (err error) {
 		}
 	}
 	for _, prefix := range query.ChainPrefixes {
-		if r.facts.ChainCommits[prefix], err = r.client.readSegmentCommits(prefix, &r.scope, r.facts.HasAttempt, nil); err != nil {
+		acceptPartial := func(map[int]uint64) bool {
+			r.facts.LacksChainHistory[prefix] = true
+			return true
+		}
+		if r.facts.ChainCommits[prefix], err = r.client.readSegmentCommits(prefix, &r.scope, r.facts.HasAttempt, acceptPartial); err != nil {
 			return err
 		}
 	}

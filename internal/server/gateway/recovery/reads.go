@@ -65,6 +65,13 @@ func (c *rangeClient) lookUpRequest(digest mvcc.Digest) (txn.Result, error) {
 	})
 }
 
+func (c *rangeClient) isAbsentFromIndex(digest mvcc.Digest) (bool, error) {
+	inspections, err := awaitCall(c, func(deadline time.Duration, done func([]txn.RequestInspection, error)) {
+		c.transactions.InspectRequests([]txn.Digest{digest}, deadline, done)
+	})
+	return err == nil && inspections[0].IsAbsentFromIndex, err
+}
+
 // readArchivedRequest returns the row that the archive has, which was committed. A survivor can have purged it above its
 // watermark, or not know of it yet.
 func (c *rangeClient) readArchivedRequest(digest mvcc.Digest) (mvcc.Request, error) {

@@ -23,15 +23,17 @@ type outcomeReconciler struct {
 }
 
 func (r *recoveryRequest) replayOutcomes(request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
-	err := r.loadRanges(protocol.StageMeasured)
-	if err == nil {
-		err = r.checkUninformedGateways(request.LostNodes)
-	}
-	if err != nil || len(r.client.ranges) == 0 {
-		return &kaldenv1.RecoverRangesResponse{IsCompleted: err == nil}, err
+	if err := r.loadRanges(protocol.StageMeasured); err != nil {
+		return nil, err
+	} else if len(r.client.ranges) == 0 {
+		return &kaldenv1.RecoverRangesResponse{IsCompleted: true}, r.checkUninformedGateways(request.LostNodes, nil)
 	}
 	collector := &factCollector{rangeClient: r.client, sources: r.sources, registry: r.surveyor.gateways, isWithoutBackup: request.WithoutBackup}
+	collector.sources.Gateways = slices.Clone(r.sources.Gateways)
 	scope, facts, err := collector.collectFacts()
+	if err == nil {
+		err = r.checkUninformedGateways(request.LostNodes, collector)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -112,8 +114,7 @@ func (r *outcomeReconciler) chooseAttachment() (*sealer.Attachment, error) {
 		chosen.MinReleaseTimestamp = r.scope.bound
 		return &chosen, nil
 	case !r.request.WithoutBackup && isUnfinished(target):
-		return nil, fmt.Errorf("%w: the survivor of the journal may have missed the attachment of a backup, and a gateway has restarted or does not answer; "+
-			"repeat the command with --backup and the attached backup, or add --without-backup if none is attached", ErrRefused)
+		return nil, errNeedsAttachedBackup
 	}
 	if r.scope.journal.newest.AttachmentVersion == r.scope.journal.stored.AttachmentVersion {
 		return nil, nil

@@ -22,6 +22,8 @@ type recoveryRequest struct {
 	client   *rangeClient
 	surveyor *nodeSurveyor
 	sources  sources
+	// excludedStores is set by loadRanges, and is then not nil.
+	excludedStores []protocol.StoreID
 }
 
 // RunStep executes request.
@@ -58,6 +60,7 @@ func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, req
 func (r *recoveryRequest) loadRanges(minStage protocol.RecoveryStage) error {
 	survey := r.surveyor.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}})
 	r.client.gateway.Recovery.ExcludeStores(survey.abandoned)
+	r.excludedStores = append([]protocol.StoreID{}, survey.abandoned...)
 	// The only replica of a range may not have answered the survey.
 	keys := slices.Clone(r.sources.RangeKeys)
 	for _, replica := range survey.replicas {

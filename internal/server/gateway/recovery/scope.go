@@ -72,20 +72,11 @@ type archiveLoss struct {
 func (c *factCollector) findGaps() error {
 	for _, cold := range c.ranges {
 		cold.coveredWatermark = math.MaxUint64
-		for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
-			key := getHigherKey(cold.StartKey, keyspace.AppendArchiveKey(nil, table.GetStartKey()))
-			for endKey := getLowerKey(cold.EndKey, keyspace.AppendArchiveKey(nil, table.GetEndKey())); bytes.Compare(key, endKey) < 0; {
-				hot, err := c.surveyRange(keyspace.GetHotKey(key), nil)
-				if err != nil {
-					return err
-				}
-				hotEndKey := getLowerKey(endKey, keyspace.AppendArchiveKey(nil, hot.EndKey))
-				cursor := getLowerKey(hotEndKey, getHigherKey(key, keyspace.AppendArchiveKey(nil, hot.Cursor)))
-				if err := cmp.Or(c.checkCoverage(cold, &hot, coverageGap{key, cursor, hot.FrozenID, 0}), c.checkCoverage(cold, &hot, coverageGap{cursor, hotEndKey, hot.PurgedID, 0})); err != nil {
-					return err
-				}
-				key = hotEndKey
-			}
+		if err := c.visitHotRanges(cold.Descriptor, func(hot *mvcc.Survey, startKey, endKey []byte) error {
+			cursor := getLowerKey(endKey, getHigherKey(startKey, keyspace.AppendArchiveKey(nil, hot.Cursor)))
+			return cmp.Or(c.checkCoverage(cold, hot, coverageGap{startKey, cursor, hot.FrozenID, 0}), c.checkCoverage(cold, hot, coverageGap{cursor, endKey, hot.PurgedID, 0}))
+		}); err != nil {
+			return err
 		}
 	}
 	return nil

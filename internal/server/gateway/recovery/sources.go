@@ -11,7 +11,9 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -25,6 +27,8 @@ type sources struct {
 	KeptCheckpoint *evidence.Checkpoint
 	// AreDisksErased is the operator's statement that the lost stores can never start again.
 	AreDisksErased bool
+	// MayHaveBackup is set unless the operator states that no backup is attached, or uses the command of an earlier release.
+	MayHaveBackup bool
 	// RangeKeys has the start keys of the incomplete ranges, which saves each SUPPLY a survey.
 	RangeKeys [][]byte
 }
@@ -39,6 +43,9 @@ type gatewayState struct {
 	KnownTimestamp, EstimatedTimestamp uint64
 	// InheritedTailChanges is the result of txn.Client.GetInheritedTailChanges.
 	InheritedTailChanges []keyspace.TailChange
+	// RestartTimestamp is zero, or follows all answers of an earlier process.
+	RestartTimestamp uint64
+	RackPreference   placement.RackPreference
 
 	// The other fields are set once the gateway has supplied its outcomes. The first two are those of txn.RecentOutcomes.
 	FirstTimestamp    uint64
@@ -58,6 +65,8 @@ type gatewayState struct {
 	Observations map[string]txn.Observation
 	// SealedTransferIDs has those that this gateway knows to be in the log.
 	SealedTransferIDs []uint64
+	// ExcludedStores has those of which the nodes that the gateway reaches know. It is nil for a gateway of an earlier release.
+	ExcludedStores []protocol.StoreID
 	// ExclusionError tells why the gateway has not saved the excluded stores.
 	ExclusionError string
 }
@@ -90,6 +99,9 @@ func describeGateway(gateway *core.Core) *gatewayState {
 	state.EstimatedTimestamp, state.InheritedTailChanges = gateway.Transactions.GetInheritedTimestamp(), gateway.Transactions.GetInheritedTailChanges()
 	if sample, arrivalTime := gateway.Sealer.GetNewestSample(); sample > 0 {
 		state.EstimatedTimestamp = max(state.EstimatedTimestamp, sample+uint64(gateway.Loop.Now()-arrivalTime))
+	}
+	if state.RackPreference = gateway.Recovery.GetRackPreference(); gateway.HasPredecessor {
+		state.RestartTimestamp = gateway.Transactions.GetFirstTimestamp()
 	}
 	return state
 }

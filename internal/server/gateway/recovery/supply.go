@@ -66,6 +66,7 @@ func (r *recoveryRequest) supplyRecentOutcomes() (*gatewayState, error) {
 		return nil, err
 	}
 	state := describeGateway(gateway)
+	state.ExcludedStores = r.excludedStores
 	if err := gateway.Recovery.SaveExclusions(r.client.task, gateway.Loop.Now()+gateway.Timing.Apply(operationTimeout)); err != nil {
 		state.ExclusionError = err.Error()
 	}

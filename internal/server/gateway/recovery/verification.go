@@ -76,6 +76,11 @@ func (a *planApplier) verifyRanges(ranges []*incompleteRange) error {
 			older, err = a.findOlderEntry(target, accountKey)
 			isContinuous = isContinuous && followsEntry(newer, older)
 		}
+		if err == nil && differences[target] != 0 && !target.isInTable(keyspace.TableAccount) {
+			var supersededSum uint64
+			supersededSum, err = a.sumSupersededRows(target)
+			differences[target] -= supersededSum
+		}
 		if err != nil {
 			return err
 		}

@@ -107,6 +107,9 @@ func (c *chainDecider) decideSegment(prefix ChainPrefix, links []*Verdict) (*Que
 		case link.GetSentCommit() != 0 && link.GetSentCommit() < successorCommit:
 			link.commitAt(link.GetSentCommit())
 			link.IsUndecided = false
+		case c.facts.LacksChainHistory[prefix] && offset < findFirstNewOffset(commits, links):
+			return nil, fmt.Errorf("the imported transfer with request_digest=%x has committed, but only the history that `kalden restore-history` attaches shows whether by transfer_id=%d",
+				link.Digest, link.StartTimestamp)
 		default:
 			// The lost timestamp also precedes any revocation of the key.
 			high := min(successorCommit, cmp.Or(c.revocationTimestamps[link.Record.KeyID], successorCommit))
@@ -125,6 +128,20 @@ func (c *chainDecider) decideSegment(prefix ChainPrefix, links []*Verdict) (*Que
 		}
 	}
 	return nil, nil
+}
+
+// findFirstNewOffset returns the lowest offset whose key was shown to be new by a commit, or by a gateway that has sent one. No later one can have an earlier commit.
+func findFirstNewOffset(commits map[int]uint64, links []*Verdict) int {
+	first := ChainSegmentSize
+	for offset := range commits {
+		first = min(first, offset)
+	}
+	for _, link := range links {
+		if _, offset := CutChainDigest(link.Digest); link.GetSentCommit() != 0 {
+			first = min(first, offset)
+		}
+	}
+	return first
 }
 
 const (

@@ -52,3 +52,16 @@ func TestUnreadCommitsAreQueried(t *testing.T) {
 	_, query, _ = Decide(facts)
 	require.Equal(t, &Query{NearbyTimestamp: 50}, query)
 }
+
+func TestChainWithoutItsHistoryCommitsNoKeyTwice(t *testing.T) {
+	withoutHistory := func(facts Facts) Facts {
+		facts.LacksChainHistory = map[ChainPrefix]bool{{1}: true}
+		return facts
+	}
+	runScenarios(t, map[string]scenario{
+		"no successor":            {facts: withoutHistory(newChainFacts(nil, newAttempt(10, withOffset(0)))), expected: []string{"rolled back, loss"}},
+		"sent commit":             {facts: withoutHistory(newChainFacts(map[int]uint64{1: 50}, newAttempt(10, withOffset(0), withSentCommit(15)))), expected: []string{"committed at 15, loss"}},
+		"new predecessor":         {facts: withoutHistory(newChainFacts(map[int]uint64{4: 5, 6: 50}, newAttempt(10, withOffset(5)))), expected: []string{"committed at 48, loss"}},
+		"possible earlier commit": {facts: withoutHistory(newChainFacts(map[int]uint64{1: 50}, newAttempt(10, withOffset(0)))), expectedError: "only the history"},
+	})
+}

@@ -26,11 +26,13 @@ type Facts struct {
 	MemoryGaps         []MemoryGap
 	GatewayReads       []GatewayReads
 
-	// The next three fields, and Attempt.Secondaries, answer a Query.
+	// The next fields up to SealedLog, and Attempt.Secondaries, answer a Query.
 
 	Dependents *Dependents
 	// ChainCommits has, by offset, the commit timestamps of a segment that the evidence table has.
 	ChainCommits map[ChainPrefix]map[int]uint64
+	// LacksChainHistory has the segments whose ChainCommits omit any that precede the snapshot of a restore.
+	LacksChainHistory map[ChainPrefix]bool
 	// NearbyCommits has, for a timestamp, at least the commit timestamps in the evidence table that are up to NearbyDistance below it.
 	NearbyCommits map[uint64][]uint64
 
@@ -58,6 +60,8 @@ type Attempt struct {
 	IsOtherOutcomeTrusted bool
 	// MayHaveLostRow reports that a hot range may have purged the attempt's row, and that the archive may lack it.
 	MayHaveLostRow bool
+	// IsAbsentFromIndex reports, with MayHaveLostRow, that the key index of a complete request range lacks Digest. It only guides a search.
+	IsAbsentFromIndex bool
 
 	// TailIndex selects the attempt's evidence range. IsEvidenceComplete reports that this has lost none of its writes.
 	TailIndex          int

@@ -36,7 +36,7 @@ func (d decider) assumeNeededCommits(candidates []*Verdict) {
 			search.assumeCommit(candidate)
 		}
 	}
-	if !search.searchCommits(map[*Verdict]bool{}) {
+	if !search.assumeIndexedCommits(candidates) && !search.searchCommits(map[*Verdict]bool{}) {
 		// A read can also have shown a commit that no source has.
 		search.events, search.evaluatedCount = slices.DeleteFunc(search.events, func(event Event) bool { return event.observation != nil }), 0
 		d.plan.hasFailedSearch = !search.searchCommits(map[*Verdict]bool{})
@@ -120,6 +120,28 @@ func (s *commitSearch) findRefusal() (int, *Account) {
 		}
 	}
 	return 0, nil
+}
+
+// assumeIndexedCommits tries the candidates that a purged state can have, and whose keys the key index has: a search ends at about
+// 20 of them. It applies only if the index lacks another, because one that is unavailable lacks no key. If it fails, assumed is unchanged.
+func (s *commitSearch) assumeIndexedCommits(candidates []*Verdict) (isFound bool) {
+	if !slices.ContainsFunc(candidates, func(candidate *Verdict) bool { return candidate.IsAbsentFromIndex }) {
+		return false
+	}
+	var digests []mvcc.Digest
+	for _, event := range s.events {
+		purged := s.accounts[event.Add.AccountID].Purged
+		if next := event.candidate; next != nil && next.MayHaveLostRow && !next.IsAbsentFromIndex && purged != nil && event.timestamp <= purged.CommitTimestamp {
+			digests = append(digests, s.assumeCommit(next)...)
+		}
+	}
+	if _, account := s.findRefusal(); account == nil && !s.hasSecondSuccessor(digests) {
+		return true
+	}
+	for _, digest := range digests {
+		delete(s.assumed, digest)
+	}
+	return false
 }
 
 // searchCommits extends assumed, oldest candidates first, until no account refuses an event. If it fails, assumed is unchanged.

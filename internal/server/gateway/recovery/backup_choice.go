@@ -1,0 +1,85 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// The replay needs the operator's backup, or the statement that there is none, in two cases. The plan finds both before the exclusion.
+// The replay repeats the checks, because a gateway can fail in between.
+
+var (
+	errNeedsOutcomeBackup = fmt.Errorf("%w: an evidence tail and a request range are both lost, so only a backup may have some transfers; "+
+		"repeat the command with --backup, or with --without-backup if there is none", ErrRefused)
+	errNeedsAttachedBackup = fmt.Errorf("%w: the survivor of the journal may have missed the attachment of a backup, and a gateway has restarted or does not answer; "+
+		"repeat the command with --backup and the attached backup, or add --without-backup if none is attached", ErrRefused)
+)
+
+// listLossyRanges returns the ranges that p makes incomplete.
+func (p *planner) listLossyRanges() []*protocol.Descriptor {
+	descriptors := slices.Clone(p.creations)
+	for _, command := range p.commands {
+		if isLossyCommand(command) {
+			descriptors = append(descriptors, command.Newest)
+		}
+	}
+	return descriptors
+}
+
+// decodeSurvivingJournal returns nil unless p forces the sealed log and the attachment with a possible loss, and their survivor has described them.
+func (p *planner) decodeSurvivingJournal() (*sealer.JournalState, error) {
+	for _, command := range p.commands {
+		survivor, _ := p.findSurvivor(command.Newest)
+		if own := survivor.Descriptor; !isLossyCommand(command) || !own.ContainsKey(sealer.GetJournalKey()) || !own.ContainsKey(sealer.GetAttachmentKey()) || len(survivor.State) == 0 {
+			continue
+		}
+		heads, err := mvcc.DecodeJournalHeads(survivor.State)
+		state, stateErr := sealer.DecodeJournalState(heads)
+		if err = cmp.Or(err, stateErr); err != nil {
+			return nil, fmt.Errorf("decode the journal of %s: %w", p.getName(survivor.Address), err)
+		}
+		return &state, nil
+	}
+	return nil, nil
+}
+
+// checkBackup fails for a backup whose signer the journal's survivor knows to be revoked, and otherwise sets p.backupChoiceErr.
+func (r *recoveryRequest) checkBackup(p *planner) error {
+	stored, err := p.decodeSurvivingJournal()
+	if p.backupChoiceErr = r.checkBackupChoice(p.listLossyRanges(), stored); stored == nil {
+		return err
+	}
+	return r.sources.Backup.checkSigners([]*sealer.Head{stored.Head})
+}
+
+// checkBackupChoice takes the result of decodeSurvivingJournal.
+func (r *recoveryRequest) checkBackupChoice(lossyRanges []*protocol.Descriptor, stored *sealer.JournalState) error {
+	if !r.sources.MayHaveBackup {
+		return nil
+	}
+	tailCount, backup := r.client.gateway.Transactions.GetTailSchedule().GetLatestCount(), r.sources.Backup
+	hasTail := slices.ContainsFunc(lossyRanges, func(lost *protocol.Descriptor) bool {
+		return !lost.IsFinal && lost.Overlaps(&protocol.Descriptor{StartKey: keyspace.TableEvidence.GetStartKey(), EndKey: []byte{byte(keyspace.TableEvidence), byte(tailCount)}})
+	})
+	if hasTail && backup == nil && slices.ContainsFunc(lossyRanges, func(lost *protocol.Descriptor) bool { return keyspace.GetTable(lost.StartKey) == keyspace.TableRequest }) {
+		return errNeedsOutcomeBackup
+	}
+	if stored == nil {
+		return nil
+	}
+	attachment := r.client.newJournalView(*stored, r.sources).newest.Attachment
+	if attachment.BackupID != 0 || backup != nil && backup.IsAttached && backup.Release.Timestamp > attachment.Release.Timestamp {
+		return nil
+	}
+	states := append(slices.Clip(r.sources.Gateways), describeGateway(r.client.gateway))
+	if len(r.sources.SilentGateways) > 0 || slices.ContainsFunc(states, func(state *gatewayState) bool { return state.RestartTimestamp > stored.Head.Timestamp }) {
+		return errNeedsAttachedBackup
+	}
+	return nil
+}

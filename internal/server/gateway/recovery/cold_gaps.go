@@ -1,0 +1,76 @@
+package recovery
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// After a wrong `kalden node trust-disks`, a cold range can have its majority and lack a period that a hot range has purged.
+// Its leader makes it incomplete, and the replay then fills the gap.
+
+// listColdRangesWithGaps requires that all ranges serve.
+func (c *rangeClient) listColdRangesWithGaps(directory []*protocol.Descriptor) (descriptors []*protocol.Descriptor, _ error) {
+	for _, cold := range directory {
+		if !keyspace.IsArchiveKey(cold.StartKey) {
+			continue
+		}
+		hasGap := false
+		if err := c.visitHotRanges(cold, func(hot *mvcc.Survey, startKey, endKey []byte) error {
+			// The hot range is read first, so the cold one has had the time to store its purged period.
+			survey, err := c.surveyRange(startKey, endKey)
+			if err != nil || survey.CoveredID >= hot.PurgedID || bytes.Compare(survey.EndKey, endKey) < 0 {
+				return err
+			}
+			hasGap = true
+			return requireHistory(&survey)
+		}); err != nil {
+			return nil, err
+		}
+		if hasGap {
+			descriptors = append(descriptors, cold)
+		}
+	}
+	return descriptors, nil
+}
+
+// visitHotRanges yields each hot range whose rows cold archives, with the archive keys that the two share.
+func (c *rangeClient) visitHotRanges(cold *protocol.Descriptor, visit func(hot *mvcc.Survey, startKey, endKey []byte) error) error {
+	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest} {
+		key := getHigherKey(cold.StartKey, keyspace.AppendArchiveKey(nil, table.GetStartKey()))
+		for endKey := getLowerKey(cold.EndKey, keyspace.AppendArchiveKey(nil, table.GetEndKey())); bytes.Compare(key, endKey) < 0; {
+			hot, err := c.surveyRange(keyspace.GetHotKey(key), nil)
+			if err != nil {
+				return err
+			}
+			hotEndKey := getLowerKey(endKey, keyspace.AppendArchiveKey(nil, hot.EndKey))
+			if err := visit(&hot, key, hotEndKey); err != nil {
+				return err
+			}
+			key = hotEndKey
+		}
+	}
+	return nil
+}
+
+// reopenColdRanges makes p.reopened incomplete. It excludes their named members, which have the lost entries and would stop them by a conflict.
+func (f *survivorForcer) reopenColdRanges(p *planner) error {
+	for _, cold := range p.reopened {
+		descriptor, err := f.client.completeAdmin(protocol.AdminRequest{
+			Action: protocol.ActionSetRecovery, Key: cold.StartKey, Epoch: cold.Epoch, Generation: cold.Generation,
+			Recovery: protocol.RangeRecovery{Stage: protocol.StageForced},
+		})
+		if err != nil {
+			return err
+		} else if !descriptor.IsIncomplete() {
+			return fmt.Errorf("%w: archive range %d lacks a period, but has just changed its members, or its leader runs an earlier release; upgrade such a node, and repeat the command",
+				ErrRefused, cold.ID)
+		}
+		f.sources.RangeKeys = append(f.sources.RangeKeys, cold.StartKey)
+	}
+	f.surveyor.surveyNodes(protocol.RecoveryQuery{AbandonedStores: p.lostStores, Survey: &protocol.ReplicaSurvey{}})
+	return nil
+}

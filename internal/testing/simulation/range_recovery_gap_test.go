@@ -1,0 +1,63 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
+	"github.com/kalden/kalden/internal/testing/faults"
+)
+
+// Only the dead node sees the sync counters of the image's node while they archive a period, so nothing reveals the image.
+func TestRecoveryFillsGapInColdRangeWithQuorum(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: frequentPasses}, 1)
+	c.postTransfer("first", 1)
+	c.World.RunFor(5 * time.Second)
+	c.separateRanges(keyspace.GetArchiveStartKey())
+	c.moveSystemRangesOffVictims()
+	lagging, imaged, dead := c.survivor, c.victims[0], c.victims[1]
+	c.killNode(lagging, true)
+	route := c.World.Route
+	c.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if from == imaged.Process.GetName() && to != dead.Address && len(frame) > 0 && frame[0] != protocol.FrameResponse {
+			return nil
+		}
+		return route(from, to, frame)
+	}
+	c.World.RunFor(time.Second)
+	image, purgeCount := c.injector.CopyDisk(imaged.Name), c.countPurges()
+	c.postTransfer("archived", 1)
+	require.True(t, c.World.RunUntil(20*time.Second, func() bool { return c.countPurges() > purgeCount }))
+	c.World.RunFor(3 * time.Second)
+	c.killNode(dead, true)
+	c.killNode(imaged, true)
+	c.injector.RestoreDisk(imaged.Name, image, faults.CopyOfMachine)
+	require.NoError(t, imaged.eraseMemory())
+	c.World.Route = route
+	c.startNode(lagging)
+	c.startNode(imaged)
+	c.World.RunFor(5 * time.Second)
+	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
+		require.Contains(t, fmt.Sprint(recovery.TrustDisks(g.Core, admin.Task)), recovery.DiskConfirmed)
+		return nil
+	}))
+	c.World.RunFor(5 * time.Second)
+
+	c.victims = []*Node{dead}
+	c.requireRecovery(false)
+	require.Equal(t, []protocol.StoreID{dead.Store}, lagging.GetStore().ListAbandonedStores())
+	err := c.waitForCallback("read the request", func(done func(error)) {
+		startFixtureCall(c.Gateways[0], &kaldenv1.GetRequestRequest{RequestKey: "archived"}, func(_ proto.Message, err error) { done(err) })
+	})
+	require.NoError(t, err, "the archived request is unavailable")
+	require.True(t, c.postTransfer("archived", 1).Replayed)
+	require.Equal(t, []int64{1, 2}, c.listPayeeBalances())
+}
