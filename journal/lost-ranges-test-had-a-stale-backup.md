@@ -6,7 +6,7 @@
 backup's recovery point, and the test then killed a gateway. No copy of the record was left, so the refusal is the documented result.
 
 **Change.** The test repeats the backup if a record was prewritten during its scan. Its seeds, faults and assertions are the same. Of 15 seeds, only this one repeats it.
-No second reader has checked this yet.
+`TestLostRangesRecoverOrNameRecordsAfterTheBackup` runs the original workload, and accepts a refusal only if each missing record follows the backup and a gateway was killed.
 
 | Other way to notice the attempt | Why it failed |
 |---|---|

@@ -5,6 +5,7 @@ package simulation
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/faults"
@@ -20,42 +22,117 @@ import (
 )
 
 func TestLostRangesRecover(t *testing.T) {
+	for seed := range *recoverySeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := loseRangesOfSeed(t, seed, (*rangeLossTest).takeCurrentBackup)
+			report, err := c.recoverRanges()
+			c.requireRecoveredCluster(report, err)
+		})
+	}
+}
+
+// The first backup can precede an attempt. If a killed gateway had the only other copy of its record, the recovery must name it.
+func TestLostRangesRecoverOrNameRecordsAfterTheBackup(t *testing.T) {
+	for seed := range *recoverySeedCount {
+		if seed%3 == 0 {
+			continue // Its survivor does not lag, so it takes no backup.
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := loseRangesOfSeed(t, seed, (*rangeLossTest).takeBackup)
+			report, err := c.recoverRanges()
+			if report.GetMissingRecordCount() == 0 {
+				c.requireRecoveredCluster(report, err)
+				return
+			}
+			require.ErrorContains(t, err, "lack their signed record, also in the backup")
+			require.True(t, slices.ContainsFunc(c.Gateways, func(g *Gateway) bool { return g.startCount > 1 }), "every gateway has its memory")
+			for _, missing := range report.MissingRecords {
+				require.True(t, missing.TransferId > c.command.Backup.RecoveryPoint || slices.Contains(c.command.Backup.UndecidedTimestamps, missing.TransferId), "missing=%v", missing)
+			}
+			c.requireNoRelease()
+		})
+	}
+}
+
+// loseRangesOfSeed calls takeBackup if a lagging survivor holds evidence.
+func loseRangesOfSeed(t *testing.T, seed uint64, takeBackup func(*rangeLossTest)) *rangeLossTest {
+	t.Parallel()
 	keys := [][]byte{
 		{byte(keyspace.TableAccount), 0x80}, {byte(keyspace.TableRequest), 0x80}, keyspace.AppendEvidenceKey(nil, 0, 1<<63),
 		keyspace.AppendJournalKey(nil, 0), keyspace.AppendArchiveKey(nil, []byte{byte(keyspace.TableAccount), 0x80}),
 	}
-	for seed := range *recoverySeedCount {
+	c := startRangeLossTest(t, seed, func(scenario *Scenario) {
+		scenario.Cluster.NodeCount = []int{3, 9, 6, 9}[seed%4]
+	})
+	key, isLagging := keys[seed%uint64(len(keys))], seed%3 != 0
+	if c.chooseVictims(key, false); isLagging {
+		c.killNode(c.survivor, true)
+		c.runLoad(c.World.DrawDuration(time.Second, 3*time.Second), callInterval)
+		if c.haveVictimsTable(keyspace.TableEvidence) {
+			takeBackup(c)
+		}
+	}
+	if c.killVictims(); isLagging {
+		c.startNode(c.survivor)
+	}
+	c.runLoad(time.Second, 5*callInterval)
+	// In a cluster of three, the ranges need a new node. Elsewhere one old disk returns after the recovery.
+	c.replaceDisk(c.victims[0])
+	c.interruptionCount = c.random.IntN(3)
+	t.Logf("node_count=%d key=%x is_lagging=%t", len(c.Nodes), key, isLagging)
+	return c
+}
+
+// requireRecoveredCluster takes the result of recoverRanges.
+func (c *rangeLossTest) requireRecoveredCluster(report *kaldenv1.RecoverRangesResponse, err error) {
+	require.NoError(c.t, err, "report=%v", report)
+	if c.drawChance(0.5) {
+		c.startNode(c.victims[1])
+	} else {
+		c.replaceDisk(c.victims[1])
+	}
+	c.requireCorrectHistory()
+	require.NotContains(c.t, c.lostStores, c.victims[1].Store)
+}
+
+// Four of six nodes are lost, or three beside a rebooted survivor, so no range is lossless. Two survivors lag, messages are lost and delayed,
+// and the command is interrupted once before each step. No gateway restarts after the backup.
+func TestLostRangesOfSixVotersRecover(t *testing.T) {
+	for seed := range *recoverySeedCount * 4 / 5 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := startRangeLossTest(t, seed, func(scenario *Scenario) {
-				scenario.Cluster.NodeCount = []int{3, 9, 6, 9}[seed%4]
-			})
-			key, isLagging := keys[seed%uint64(len(keys))], seed%3 != 0
-			if c.chooseVictims(key, false); isLagging {
-				c.killNode(c.survivor, true)
-				c.runLoad(c.World.DrawDuration(time.Second, 3*time.Second), callInterval)
-				if c.haveVictimsTable(keyspace.TableEvidence) {
-					c.takeCurrentBackup()
-				}
+			c, survivors := startArchivedHalfLossTest(t, seed, []archive.Settings{{}, frequentPasses}[seed/2%2])
+			c.takeBackup()
+			c.network.lossRate, c.network.delayRate, c.network.isHealed = 0.002, 0.003, false
+			for _, lagging := range survivors[:2] {
+				c.killNode(lagging, true)
+				c.runLoad(c.World.DrawDuration(0, time.Second), callInterval)
 			}
-			if c.killVictims(); isLagging {
-				c.startNode(c.survivor)
+			if seed%2 == 0 {
+				c.victims = append(slices.Clone(c.victims), survivors[2])
+			} else {
+				require.NoError(t, survivors[0].eraseMemory())
+			}
+			c.killVictims()
+			for _, lagging := range survivors[:2] {
+				c.startNode(lagging)
 			}
 			c.runLoad(time.Second, 5*callInterval)
-			// In a cluster of three, the ranges need a new node. Elsewhere one old disk returns after the recovery.
-			c.replaceDisk(c.victims[0])
-			c.interruptionCount = c.random.IntN(3)
+			wasStopped := map[kaldenv1.RecoverRangesRequest_Step]bool{}
+			c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) (isStopped bool) {
+				isStopped, wasStopped[step] = !wasStopped[step], true
+				return isStopped
+			}
 			report, err := c.recoverRanges()
 			require.NoError(t, err, "report=%v", report)
-			t.Logf("node_count=%d key=%x is_lagging=%t range_count=%d outcome_count=%d undecided_count=%d",
-				len(c.Nodes), key, isLagging, len(report.Ranges), report.OutcomeCount, len(report.UndecidedAttempts))
-			if c.drawChance(0.5) {
-				c.startNode(c.victims[1])
-			} else {
-				c.replaceDisk(c.victims[1])
+			require.True(t, slices.ContainsFunc(report.Ranges, func(recovered *kaldenv1.RecoveredRange) bool {
+				return recovered.Table == "evidence" && !recovered.IsLossless
+			}))
+			c.network.isHealed = true
+			for _, victim := range c.victims {
+				c.replaceDisk(victim)
 			}
 			c.requireCorrectHistory()
-			require.NotContains(t, c.lostStores, c.victims[1].Store)
 		})
 	}
 }
