@@ -7,8 +7,8 @@ After the upgrade no repair began, and 338 to 803 of 1,200 keys changed their ou
 
 **Cause.** The gateways skip the repair if no present data directory has run b2df62df. The receiver of the snapshot ran 9867983, which records nothing about its sender.
 
-**Fix.** The gateway setting `force_archive_repair`, and an upgrade step that names it. Repairing every upgraded ledger was rejected: it would add the repair's outage to each direct upgrade.
+**First fix.** The gateway setting `force_archive_repair`. Repairing every upgraded ledger would have added the repair's outage to each direct upgrade. But an option fixes no loss, and it had to precede the first upgraded gateway.
 
-**Limit.** The cluster cannot detect this case, and the setting must precede the first upgraded gateway's decision, because gateways stop reading a complete head.
+**Fix.** Every upgraded ledger is now [reviewed while it posts](archive-repair-stopped-posting.md), and the setting is deleted.
 
-**Test.** `TestForcedRepairRestoresTheRowsThatAnErasedNodeHasDeleted`.
+**Test.** `TestNewKeysPostWhileLostRowsAreRestoredFromTheEvidence`.

@@ -9,6 +9,8 @@
 
 ## Ledgers that have already lost rows
 
+This is the first version of the repair; its [outage and exemptions](archive-repair-stopped-posting.md) and its [lost cancellations](lost-cancellation-of-first-release.md) were fixed later.
+
 With that fix alone, 353 to 418 keys still paid again. `internal/domain/archiverepair` unites the replicas, restores the remaining rows from the evidence table, and has the key indexes rebuilt if two replicas lacked a row.
 It uses only operations that 9867983 knows, so it needs no cluster version and no storage format.
 

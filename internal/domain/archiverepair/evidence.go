@@ -17,11 +17,9 @@ import (
 // checkEvidence looks up the request row of each outcome in one page of the evidence table, writes the missing ones, and
 // advances next.Cursor. It reads that table instead of the sealed log, so it does not depend on a gateway that can sign.
 func (r *repairer) checkEvidence(next *head) error {
-	page, err := eventloop.Await(r.task, func(done func(txn.Page[mvcc.AttemptRow], error)) {
-		r.Transactions.GetBackgroundClient().ScanAttempts(txn.Scan{StartKey: next.Cursor, MinTimestamp: 1, Timestamp: next.Timestamp}, r.deadline, done)
-	})
+	page, err := r.scanEvidence(r.Transactions.GetBackgroundClient(), txn.Scan{StartKey: next.Cursor, MinTimestamp: 1, Timestamp: next.Timestamp})
 	if err != nil {
-		return fmt.Errorf("scan the evidence table from key=%x: %w", next.Cursor, err)
+		return err
 	}
 	var outcomes []mvcc.UncommittedRequest
 	if r.task.RunBlocking(func() { outcomes, err = listOutcomes(page.Items) }); err != nil {
@@ -37,8 +35,13 @@ func (r *repairer) checkEvidence(next *head) error {
 	if err != nil {
 		return fmt.Errorf("read request rows: %w", err)
 	}
-	if err := raiseRebuildFlags(next, inspections); err != nil {
-		return err
+	if slices.ContainsFunc(inspections, func(inspection txn.RequestInspection) bool {
+		return inspection.IsMissing || inspection.IsAbsentFromIndex
+	}) {
+		if next.IsPrecautionary || !next.MayIndexesLackKeys {
+			next.IsPrecautionary, next.MayIndexesLackKeys = false, true
+			return errDamageNotStored
+		}
 	}
 	var missing []mvcc.Row
 	restored := map[txn.Digest]mvcc.Request{}
@@ -67,15 +70,16 @@ func (r *repairer) checkEvidence(next *head) error {
 	return nil
 }
 
-// raiseRebuildFlags stops the use of the key indexes at once if one lacks a key, which could then pay again.
-func raiseRebuildFlags(next *head, inspections []txn.RequestInspection) error {
-	if slices.ContainsFunc(inspections, func(inspection txn.RequestInspection) bool { return inspection.IsAbsentFromIndex }) {
-		return raiseFlag(&next.RequiresIndexRebuild)
+func (r *repairer) scanEvidence(transactions *txn.Client, scan txn.Scan) (txn.Page[mvcc.AttemptRow], error) {
+	page, err := eventloop.Await(r.task, func(done func(txn.Page[mvcc.AttemptRow], error)) { transactions.ScanAttempts(scan, r.deadline, done) })
+	if err != nil {
+		return page, fmt.Errorf("scan the evidence table from key=%x: %w", scan.StartKey, err)
 	}
-	if slices.ContainsFunc(inspections, func(inspection txn.RequestInspection) bool { return inspection.IsMissing }) {
-		return raiseFlag(&next.DefersIndexRebuild)
-	}
-	return nil
+	return page, nil
+}
+
+func parseLeaf(committed *mvcc.Evidence) (evidence.Leaf, error) {
+	return evidence.ParseLeaf(evidence.AppendLeaf(nil, committed.CommitTimestamp, committed.Value))
 }
 
 // listOutcomes returns the request row that each attempt has written. It omits those that hold their lock.
@@ -85,7 +89,7 @@ func listOutcomes(attempts []mvcc.AttemptRow) (outcomes []mvcc.UncommittedReques
 			outcomes = append(outcomes, *attempt.Uncommitted)
 		} else if committed := attempt.Committed; committed != nil {
 			eventloop.YieldToJobs()
-			leaf, err := evidence.ParseLeaf(evidence.AppendLeaf(nil, committed.CommitTimestamp, committed.Value))
+			leaf, err := parseLeaf(committed)
 			outcome := mvcc.UncommittedRequest{Digest: leaf.RequestDigest}
 			if err == nil {
 				outcome.Request, err = logapply.BuildRequestRow(&leaf)

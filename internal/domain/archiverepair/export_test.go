@@ -14,6 +14,7 @@ const (
 	StageUnite    = stageUnite
 	StageEvidence = stageEvidence
 	StageConfirm  = stageConfirm
+	StageLostKeys = stageLostKeys
 	TakeoverDelay = takeoverDelay
 )
 

@@ -4,17 +4,20 @@
 // Invariants:
 //
 //  1. Until a gateway knows that the archive is complete, the absence of an archived row proves no key to be new.
-//     Nor does its absence from a key index, while an index may lack a key, unless Options.TrustsKeyIndex is set.
+//     Nor does its absence from a key index, while an index may lack a key, unless Options.TrustsKeyIndex or head.IsPrecautionary is set.
 //  2. A step only adds rows of final outcomes, and raises no coverage. It may be repeated, also concurrently.
 //  3. A repair completes only if no node of b2df62df has been a member since it began.
-//  4. The head requires the rebuild of the key indexes before a write removes the evidence for that.
+//  4. The head states that a key index may lack keys before a write removes the evidence for that.
 package archiverepair
 
 import (
+	"cmp"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -28,6 +31,10 @@ import (
 // Durations before scaling.
 const (
 	pollInterval = 500 * time.Millisecond
+	// checkRetryDelay is the time for which the stages advance after a failed step of the index check.
+	checkRetryDelay = 2 * time.Second
+	// If no gateway can post, a store that has not answered the index check for silenceTimeout is distrusted.
+	silenceTimeout = 10 * time.Second
 	// A standby takes over once the head has not changed for takeoverDelay.
 	takeoverDelay = 5 * time.Second
 	// readTimeout bounds a call to the journal or to placement, and stepTimeout all other calls of a step.
@@ -48,8 +55,12 @@ type Options struct {
 	ListProcesses             func(placement.Client) (placement.ProcessList, error)
 	// TrustsKeyIndex accepts the keys that a key index lacks, before the repair has checked the indexes.
 	TrustsKeyIndex bool
-	// ForcesRepair begins a repair although no present data directory has run b2df62df. An erased one may have passed its loss on.
-	ForcesRepair bool
+	// ReadUncommittedFrom is that of the sealer.
+	ReadUncommittedFrom func(task *eventloop.Task, deadline time.Duration) (uint64, error)
+	// SaveState stores each new state that a head implies, and LoadState returns the last of an earlier process, or txn.ArchiveUnknown.
+	// That applies until a head is read. Both may block.
+	SaveState func(txn.ArchiveState)
+	LoadState func() txn.ArchiveState
 }
 
 type stage string
@@ -61,6 +72,8 @@ const (
 	stageEvidence stage = "check_evidence"
 	// stageConfirm is stageUnite, repeated until all replicas answer with equal rows.
 	stageConfirm stage = "confirm_replicas"
+	// stageLostKeys cancels the keys that only the key indexes have.
+	stageLostKeys stage = "cancel_lost_keys"
 	// stageWait follows the last stage of a provisional repair.
 	stageWait stage = "wait_for_upgrade"
 )
@@ -72,14 +85,19 @@ type head struct {
 	Stage stage `json:"stage,omitempty"`
 	// Timestamp is that of the first step. The repair covers the outcomes up to it.
 	Timestamp uint64 `json:"timestamp,omitempty"`
-	// DefersIndexRebuild sets RequiresIndexRebuild at the end. A node cannot rebuild its index, or accept keys without it, before that.
-	DefersIndexRebuild bool `json:"defers_index_rebuild,omitempty"`
+	// IndexCheck advances before any stage, or beside the stages while it fails. It waits while IsProvisional is set.
+	IndexCheck indexCheck `json:"index_check,omitzero"`
+	// IsPrecautionary means that no present data directory has run b2df62df, and that no key is known to be lost.
+	// An erased directory may have passed its loss on.
+	IsPrecautionary bool `json:"is_precautionary,omitempty"`
+	// MayIndexesLackKeys means that an index has lacked a key, or that two cold replicas may have. Only IndexCheck then proves the indexes.
+	MayIndexesLackKeys bool `json:"may_indexes_lack_keys,omitempty"`
 	// NeedsEvidenceRecheck means that a replica was silent in stageUnite. stageEvidence may then have accepted a row that
 	// only this replica has, and loses before stageConfirm.
 	NeedsEvidenceRecheck bool `json:"needs_evidence_recheck,omitempty"`
 	// IsIndexChecked is set after the first pass of stageConfirm, which sees the rows of such a replica.
 	IsIndexChecked bool `json:"is_index_checked,omitempty"`
-	// IsProvisional means that a node could delete rows at Timestamp. The repair starts again once none can.
+	// IsProvisional means that a node ran an earlier release at Timestamp. The repair starts again once none does.
 	IsProvisional bool `json:"is_provisional,omitempty"`
 	// Cursor is the key at which the stage continues, or nil at its start.
 	Cursor []byte `json:"cursor,omitempty"`
@@ -88,7 +106,9 @@ type head struct {
 	RestoredRowCount uint64 `json:"restored_row_count,omitempty"`
 	// RepeatedOutcomeCount counts the outcomes of keys whose row has another one.
 	RepeatedOutcomeCount uint64 `json:"repeated_outcome_count,omitempty"`
-	RepairerID           uint64 `json:"repairer_id,omitempty"`
+	// LostKeyCount counts the rows of stageLostKeys.
+	LostKeyCount uint64 `json:"lost_key_count,omitempty"`
+	RepairerID   uint64 `json:"repairer_id,omitempty"`
 
 	version uint64
 }
@@ -103,6 +123,14 @@ type repairer struct {
 	observedTime, nextLogTime time.Duration
 	// isUnaffected is set once placement has shown that the cluster has lost no rows.
 	isUnaffected bool
+	// lacksEarlierOutcomes is set once hasEarlierOutcomes has returned false.
+	lacksEarlierOutcomes bool
+	// savedState is the content of Options.SaveState, and hasState is set once a head or placement has given a state.
+	savedState txn.ArchiveState
+	hasState   bool
+	// nextCheckTime follows a failed step of the index check, whose error is checkErr. Its steps have failed since firstFailureTime.
+	nextCheckTime, firstFailureTime time.Duration
+	checkErr                        error
 }
 
 // Start must precede the first call of options.Transactions. It repairs the archive, unless that is complete or another gateway does.
@@ -111,6 +139,7 @@ func Start(options Options) {
 	options.Loop.Post(func() {
 		eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
 			r := &repairer{Options: options, task: task, repairerID: options.Loop.GetRandom().Uint64()}
+			task.RunBlocking(func() { r.savedState = options.LoadState() })
 			r.runSteps()
 		})
 	})
@@ -135,15 +164,19 @@ func (r *repairer) runSteps() {
 	for {
 		r.deadline = r.Loop.Now() + r.Timing.Apply(stepTimeout)
 		current, err := r.readHead()
+		if err == nil && current.Stage != "" {
+			r.applyHead(current)
+		} else if err != nil && !r.hasState {
+			r.Transactions.SetArchiveState(r.savedState)
+		}
 		if err == nil && current.IsComplete {
-			r.Transactions.SetArchiveState(txn.ArchiveComplete)
+			r.setState(txn.ArchiveComplete)
 			return
 		}
 		isIdle, err := r.runStep(current, err)
 		if current.Stage != "" && r.Loop.Now() >= r.nextLogTime {
 			r.nextLogTime = r.Loop.Now() + progressLogInterval
-			r.Logger.Warn("the archive is under repair; request keys that may be archived are unavailable", "stage", current.Stage,
-				"cursor", hex.EncodeToString(current.Cursor), "restored_row_count", current.RestoredRowCount, "error", err)
+			r.logProgress(current, cmp.Or(err, r.checkErr))
 		}
 		if isIdle || err != nil {
 			r.task.Sleep(r.Timing.Apply(pollInterval))
@@ -151,24 +184,30 @@ func (r *repairer) runSteps() {
 	}
 }
 
-// runStep advances current, which is the zero value if readErr is set.
+func (r *repairer) logProgress(current head, err error) {
+	level, message := slog.LevelWarn, "the archive is under repair; request keys that may be archived are unavailable"
+	if current.IsPrecautionary {
+		level, message = slog.LevelInfo, "the archive is under review; no request key is known to be lost"
+	}
+	r.Logger.Log(context.Background(), level, message, "stage", current.Stage, "cursor", hex.EncodeToString(current.Cursor),
+		"are_indexes_verified", current.AreIndexesVerified, "checked_outcome_count", current.IndexCheck.OutcomeCount, "restored_row_count", current.RestoredRowCount, "error", err)
+}
+
+// runStep advances current. If readErr is set, current is the zero value, which must not count as a repair that has not begun.
 func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
-	canLoseRows := false
+	hasEarlierRelease := false
 	if !r.isUnaffected && (current.Stage == "" || current.IsProvisional) {
-		if current.Stage != "" {
-			r.restrictClient(current)
-		}
 		processes, err := r.ListProcesses(r.newPlacementClient())
 		if err != nil {
 			return true, err
 		}
-		// A repair that has begun has seen a node of b2df62df, which may have been removed since.
-		r.isUnaffected = processes.InitialVersion >= versions.Extensions || current.Stage == "" && !r.ForcesRepair && isDirectUpgrade(processes)
-		upgradedCount, clippingCount := countNodes(processes, placement.ClipsMasksAttribute)
-		canLoseRows = clippingCount < upgradedCount
+		r.isUnaffected = processes.InitialVersion >= versions.Extensions
+		hasEarlierRelease = slices.ContainsFunc(processes.Processes, runsEarlierRelease)
+		// A repair that has begun may have seen a node of b2df62df, which has been removed since.
+		current.IsPrecautionary = (current.Stage == "" || current.IsPrecautionary) && isDirectUpgrade(processes)
 	}
 	if r.isUnaffected {
-		r.Transactions.SetArchiveState(txn.ArchiveComplete)
+		r.setState(txn.ArchiveComplete)
 		if readErr != nil {
 			return true, readErr
 		}
@@ -177,9 +216,23 @@ func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
 	if readErr != nil {
 		return true, readErr
 	}
-	r.restrictClient(current)
-	if current.Stage == "" || current.IsProvisional && !canLoseRows {
-		return false, r.beginRepair(current, canLoseRows)
+	if current.Stage == "" && hasEarlierRelease && !current.IsPrecautionary {
+		if !r.lacksEarlierOutcomes {
+			hasEarlierOutcomes, err := r.hasEarlierOutcomes()
+			if err != nil {
+				return true, err
+			}
+			r.lacksEarlierOutcomes = !hasEarlierOutcomes
+		}
+		// An upgraded placement leader decides whether a repair begins.
+		if r.lacksEarlierOutcomes {
+			r.setState(txn.ArchiveUnderReview)
+			return true, nil
+		}
+	}
+	r.setState(r.chooseState(current))
+	if current.Stage == "" || current.IsProvisional && !hasEarlierRelease {
+		return false, r.beginRepair(current, hasEarlierRelease)
 	}
 	if current.version != r.observedVersion {
 		r.observedVersion, r.observedTime = current.version, r.Loop.Now()
@@ -187,17 +240,42 @@ func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
 	if current.Stage == stageWait || current.RepairerID != r.repairerID && r.Loop.Now()-r.observedTime < r.Timing.Apply(takeoverDelay) {
 		return true, nil
 	}
+	if !current.AreIndexesVerified && !current.IsProvisional && r.Loop.Now() >= r.nextCheckTime {
+		return false, r.continueIndexCheck(current)
+	}
 	return r.continueRepair(current)
 }
 
-// restrictClient applies a head that is not complete.
-func (r *repairer) restrictClient(current head) {
-	state := txn.ArchiveUnchecked
-	// The lookups of stageEvidence reach only the leaders' indexes. Any other can lack a row that two cold replicas have lacked.
-	if !current.RequiresIndexRebuild && (r.TrustsKeyIndex || current.IsIndexChecked && !current.DefersIndexRebuild) {
-		state = txn.ArchiveUnderRepair
+func runsEarlierRelease(process placement.ProcessStatus) bool {
+	return !process.IsGateway && process.Attributes[placement.ClipsMasksAttribute] != placement.AttributeIsSet
+}
+
+func (r *repairer) chooseState(current head) txn.ArchiveState {
+	switch {
+	case current.IsComplete:
+		return txn.ArchiveComplete
+	case current.IsPrecautionary:
+		return txn.ArchiveUnderReview
+	// An index lacks a key only if two cold replicas have lacked its row, so the stages are a slower proof that needs no upgraded node.
+	case current.AreIndexesVerified || r.TrustsKeyIndex || current.IsIndexChecked && !current.MayIndexesLackKeys:
+		return txn.ArchiveUnderRepair
+	default:
+		return txn.ArchiveUnchecked
 	}
+}
+
+func (r *repairer) setState(state txn.ArchiveState) {
+	r.hasState = true
 	r.Transactions.SetArchiveState(state)
+}
+
+// applyHead sets and saves the state of a repair that has begun.
+func (r *repairer) applyHead(current head) {
+	state := r.chooseState(current)
+	if r.setState(state); state != r.savedState {
+		r.savedState = state
+		r.task.RunBlocking(func() { r.SaveState(state) })
+	}
 }
 
 // countNodes counts the nodes of b2df62df and of later releases, and those among them that have attribute.
@@ -219,24 +297,58 @@ func isDirectUpgrade(list placement.ProcessList) bool {
 	return unexposedCount == upgradedCount && (directCount > 0 || upgradedCount == 0)
 }
 
+func (r *repairer) getTimestamp() (uint64, error) {
+	return eventloop.Await(r.task, func(done func(uint64, error)) { r.Transactions.GetTimestamp(r.deadline, done) })
+}
+
 func (r *repairer) beginRepair(previous head, isProvisional bool) error {
-	timestamp, err := eventloop.Await(r.task, func(done func(uint64, error)) { r.Transactions.GetTimestamp(r.deadline, done) })
+	timestamp, err := r.getTimestamp()
 	if err != nil {
 		return err
 	}
+	first := stageUnite
+	if isProvisional && previous.IsPrecautionary {
+		first = stageWait
+	}
 	return r.writeHead(head{
-		ArchiveRepairStatus: previous.ArchiveRepairStatus, Stage: stageUnite, Timestamp: timestamp, IsProvisional: isProvisional,
-		IsIndexChecked: previous.IsIndexChecked, DefersIndexRebuild: previous.DefersIndexRebuild, RestoredRowCount: previous.RestoredRowCount, version: previous.version,
+		ArchiveRepairStatus: previous.ArchiveRepairStatus, Stage: first, Timestamp: timestamp, IsProvisional: isProvisional, IsPrecautionary: previous.IsPrecautionary,
+		IsIndexChecked: previous.IsIndexChecked, MayIndexesLackKeys: previous.MayIndexesLackKeys, RestoredRowCount: previous.RestoredRowCount, version: previous.version,
 	})
+}
+
+// continueIndexCheck makes one step of the index check. The head that it stores is the successor of next.
+func (r *repairer) continueIndexCheck(next head) error {
+	if r.checkErr == nil {
+		r.firstFailureTime = r.Loop.Now()
+	}
+	if r.checkErr = r.checkIndexes(&next); errors.Is(r.checkErr, errStoresDistrusted) {
+		err := r.writeHead(next)
+		// By then each node has read the head, or has stopped using its index and serving copies of it.
+		r.task.Sleep(r.Timing.Apply(txn.ArchiveRepairStatusLifetime))
+		return err
+	} else if r.checkErr != nil {
+		r.nextCheckTime = r.Loop.Now() + r.Timing.Apply(checkRetryDelay)
+		return nil
+	}
+	err := r.writeHead(next)
+	if err == nil && next.AreIndexesVerified {
+		r.Logger.Info("the key indexes are verified", "checked_outcome_count", next.IndexCheck.OutcomeCount, "distrusted_store_ids", next.DistrustedStoreIDs)
+	}
+	return err
 }
 
 // continueRepair processes one page. The head that it stores is the successor of next.
 func (r *repairer) continueRepair(next head) (isIdle bool, err error) {
 	processPage := r.uniteReplicas
-	if next.Stage == stageEvidence {
+	switch {
+	case next.Stage == stageEvidence:
 		processPage = r.checkEvidence
+	case next.Stage == stageLostKeys && !next.AreIndexesVerified:
+		return true, nil
+	case next.Stage == stageLostKeys:
+		processPage = r.cancelLostKeys
 	}
-	if err := processPage(&next); errors.Is(err, errRebuildNotStored) {
+	if err := processPage(&next); errors.Is(err, errDamageNotStored) {
 		return false, r.writeHead(next)
 	} else if err != nil {
 		return true, err
@@ -250,39 +362,30 @@ func (r *repairer) continueRepair(next head) (isIdle bool, err error) {
 		next.Stage, next.RecheckKey = stageEvidence, nil
 	case next.Stage == stageEvidence:
 		next.Stage = stageConfirm
+	case next.Stage == stageLostKeys:
+		next.IsComplete = true
 	case next.IsProvisional:
 		next.Stage = stageWait
 	case next.RecheckKey != nil:
 		next.Cursor, next.RecheckKey, isIdle = next.RecheckKey, nil, true
 	case next.NeedsEvidenceRecheck:
 		next.Stage, next.NeedsEvidenceRecheck = stageEvidence, false
-	case next.DefersIndexRebuild && !next.RequiresIndexRebuild:
-		next.RequiresIndexRebuild, next.Cursor = true, getEndKey()
-	case next.RequiresIndexRebuild:
-		// By then each node has read the flag, or has stopped using its index.
-		r.task.Sleep(r.Timing.Apply(txn.ArchiveRepairStatusLifetime))
-		next.IsComplete = true
 	default:
-		next.IsComplete = true
+		next.Stage = stageLostKeys
 	}
 	if err = r.writeHead(next); err == nil && next.IsComplete {
-		r.Logger.Warn("the archive repair is complete", "restored_row_count", next.RestoredRowCount,
-			"repeated_outcome_count", next.RepeatedOutcomeCount, "rebuilds_key_index", next.RequiresIndexRebuild)
+		level := slog.LevelWarn
+		if next.IsPrecautionary && next.LostKeyCount == 0 {
+			level = slog.LevelInfo
+		}
+		r.Logger.Log(context.Background(), level, "the archive repair is complete", "restored_row_count", next.RestoredRowCount,
+			"repeated_outcome_count", next.RepeatedOutcomeCount, "lost_key_count", next.LostKeyCount)
 	}
 	return isIdle, err
 }
 
-// errRebuildNotStored ends a step that has set a flag of the index rebuild, before it writes rows.
-var errRebuildNotStored = errors.New("the head does not yet require the rebuild of the key indexes")
-
-// raiseFlag sets flag, and fails with errRebuildNotStored unless it was set.
-func raiseFlag(flag *bool) error {
-	if *flag {
-		return nil
-	}
-	*flag = true
-	return errRebuildNotStored
-}
+// errDamageNotStored ends a step that has set MayIndexesLackKeys, before it writes rows.
+var errDamageNotStored = errors.New("the head does not yet state that a key index may lack keys")
 
 func (r *repairer) newPlacementClient() placement.Client {
 	return placement.Client{Loop: r.Loop, Task: r.task, Sender: r.Router, Timing: r.Timing, Deadline: r.getReadDeadline()}

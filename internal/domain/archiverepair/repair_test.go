@@ -1,7 +1,9 @@
 package archiverepair_test
 
 import (
+	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/archiverepair"
@@ -36,6 +39,10 @@ func newNode(attributes ...string) placement.Process {
 	return node
 }
 
+func newDirectNode() placement.Process {
+	return newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute, placement.DirectUpgradeAttribute)
+}
+
 func TestOnlyNodesThatSkippedTheReleaseShowADirectUpgrade(t *testing.T) {
 	earlier, deleting, exposed := placement.Process{Version: versions.Extensions - 1}, newNode(), newNode(placement.ClipsMasksAttribute)
 	empty, direct := newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute), newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute, placement.DirectUpgradeAttribute)
@@ -55,7 +62,10 @@ type fixture struct {
 	processes placement.ProcessList
 	// isEvidenceHeld suspends the repair before its first lookup.
 	isEvidenceHeld bool
-	forcesRepair   bool
+	// isLogUnavailable suspends the repair before it cancels lost keys.
+	isLogUnavailable bool
+	// savedState is the file of the gateway.
+	savedState txn.ArchiveState
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -65,12 +75,18 @@ func newFixture(t *testing.T) *fixture {
 
 // startFixture calls addOutcomes before the rows are lost.
 func startFixture(t *testing.T, addOutcomes func(*fixture)) *fixture {
-	f := &fixture{Cluster: testcluster.Start(t, 1), t: t, processes: newProcessList(newNode(placement.ClipsMasksAttribute))}
+	return startFixtureAfter(t, func(*fixture) {}, addOutcomes)
+}
+
+// startFixtureAfter also calls addFirstOutcomes before any other request key is used.
+func startFixtureAfter(t *testing.T, addFirstOutcomes, addOutcomes func(*fixture)) *fixture {
+	f := &fixture{Cluster: testcluster.Start(t, 1), t: t, savedState: txn.ArchiveUnknown, processes: newProcessList(newNode(placement.ClipsMasksAttribute))}
 	f.gateway = f.Gateways[0]
 	for _, id := range []string{"bank", "alice"} {
 		_, err := testcluster.RunCall(f.gateway, ledger.NewOpenAccountCall("test", &kaldenv1.OpenAccountRequest{Id: id, Currency: "EUR", AllowNegative: true}))
 		require.NoError(t, err)
 	}
+	addFirstOutcomes(f)
 	cancelled, err := testcluster.RunCall(f.gateway, ledger.NewCancelRequestCall("test", &kaldenv1.CancelRequestRequest{RequestKey: "cancelled"}))
 	require.NoError(t, err)
 	f.outcomes = map[string]*kaldenv1.TransferResult{"committed": f.postTransfer("committed"), "refused": f.postTransfer("refused"), "cancelled": cancelled}
@@ -149,7 +165,14 @@ func (s heldSender) Send(kind protocol.Kind, deadline time.Duration, operation p
 func (f *fixture) startRepair(gateway *testcluster.Gateway, trustsKeyIndex bool) {
 	archiverepair.Start(archiverepair.Options{
 		Loop: gateway.Process, Logger: slog.New(slog.DiscardHandler), Router: gateway.Router, Transactions: gateway.Transactions, TrustsKeyIndex: trustsKeyIndex,
-		ForcesRepair:  f.forcesRepair,
+		LoadState: func() txn.ArchiveState { return f.savedState }, SaveState: func(state txn.ArchiveState) { f.savedState = state },
+		// The ledger counts as one of storage format 1.
+		ReadUncommittedFrom: func(*eventloop.Task, time.Duration) (uint64, error) {
+			if f.isLogUnavailable {
+				return 0, txn.ErrUnavailable
+			}
+			return 2, nil
+		},
 		RandomReads:   txn.NewClient(txn.Options{Loop: gateway.Process, Sender: heldSender{gateway.Router, f}, Oracle: gateway.Oracle}),
 		ListProcesses: func(placement.Client) (placement.ProcessList, error) { return f.processes, nil },
 	})
@@ -173,27 +196,149 @@ func (f *fixture) requireReplays() {
 	}
 }
 
-func TestLostRowsPayNothingAndAreRestoredFromTheEvidence(t *testing.T) {
-	for name, trustsKeyIndex := range map[string]bool{"Default": false, "TrustsKeyIndex": true} {
+// requireNoPayment sends the keys whose rows are lost.
+func (f *fixture) requireNoPayment() {
+	for _, requestKey := range slices.Sorted(maps.Keys(f.outcomes)) {
+		require.Equal(f.t, kaldenv1.Outcome_NOT_ATTEMPTED, f.postTransfer(requestKey).Outcome, requestKey)
+		cancelled, err := testcluster.RunCall(f.gateway, ledger.NewCancelRequestCall("test", &kaldenv1.CancelRequestRequest{RequestKey: requestKey}))
+		require.False(f.t, err == nil && cancelled.IsFinal, "cancellation of request_key=%s has result=%v", requestKey, cancelled)
+	}
+}
+
+var repairedStatus = txn.ArchiveRepairStatus{IsComplete: true, AreIndexesVerified: true}
+
+func TestNewKeysPostWhileLostRowsAreRestoredFromTheEvidence(t *testing.T) {
+	for name, node := range map[string]placement.Process{
+		"Exposed": newNode(placement.ClipsMasksAttribute), "ExposedNodeWasErased": newDirectNode(),
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.isEvidenceHeld = true
-			f.startRepair(f.gateway, trustsKeyIndex)
-			for requestKey := range f.outcomes {
-				require.Equal(t, kaldenv1.Outcome_NOT_ATTEMPTED, f.postTransfer(requestKey).Outcome, requestKey)
-				cancelled, err := testcluster.RunCall(f.gateway, ledger.NewCancelRequestCall("test", &kaldenv1.CancelRequestRequest{RequestKey: requestKey}))
-				require.False(t, err == nil && cancelled.IsFinal, "cancellation of request_key=%s has result=%v", requestKey, cancelled)
-			}
-			require.Equal(t, trustsKeyIndex, f.postTransfer("new").Outcome == kaldenv1.Outcome_COMMITTED)
-			require.Equal(t, trustsKeyIndex, f.gateway.CheckReadiness() == nil)
+			f.isEvidenceHeld, f.processes = true, newProcessList(node)
+			f.startRepair(f.gateway, false)
+			f.requireNoPayment()
+			f.runRepairUntil(func(current archiverepair.Head) bool {
+				return current.AreIndexesVerified && current.Stage == archiverepair.StageEvidence
+			})
+			f.requireNoPayment()
+			require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+			require.NoError(t, f.gateway.CheckReadiness())
 
 			f.isEvidenceHeld = false
 			f.World.RunFor(5 * time.Second)
-			require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true, RequiresIndexRebuild: true}, f.readStatus())
+			require.Equal(t, repairedStatus, f.readStatus())
 			f.requireReplays()
-			require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
 		})
 	}
+}
+
+func TestOnlyATrustedOrUnexposedIndexServesBeforeItsCheck(t *testing.T) {
+	for name, test := range map[string]struct {
+		node                    placement.Process
+		trustsKeyIndex, isReady bool
+	}{
+		"Exposed": {newNode(placement.ClipsMasksAttribute), false, false}, "Trusted": {newNode(placement.ClipsMasksAttribute), true, true}, "Unexposed": {newDirectNode(), false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.isEvidenceHeld, f.processes = true, newProcessList(test.node)
+			f.Nodes[2].SetPaused(true)
+			f.World.RunFor(5 * time.Second)
+			f.startRepair(f.gateway, test.trustsKeyIndex)
+			f.World.RunFor(3 * time.Second)
+			require.Equal(t, test.isReady, f.postTransfer("new").Outcome == kaldenv1.Outcome_COMMITTED)
+			require.Equal(t, test.isReady, f.gateway.CheckReadiness() == nil)
+			require.False(t, f.readStatus().AreIndexesVerified)
+			f.requireNoPayment()
+		})
+	}
+}
+
+func TestSilentNodeIsDistrustedOnlyIfNoGatewayCanPost(t *testing.T) {
+	for name, trustsKeyIndex := range map[string]bool{"Waiting": false, "Posting": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Nodes[2].SetPaused(true)
+			f.World.RunFor(5 * time.Second)
+			f.startRepair(f.gateway, trustsKeyIndex)
+			f.World.RunFor(time.Minute)
+			var expected txn.ArchiveRepairStatus
+			if !trustsKeyIndex {
+				expected = txn.ArchiveRepairStatus{AreIndexesVerified: true, DistrustedStoreIDs: []protocol.StoreID{f.GetNode(2).GetStore().GetID()}}
+			}
+			require.Equal(t, expected, f.readStatus())
+			require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+			f.requireReplays()
+		})
+	}
+}
+
+func TestIndexThatLacksAKeyIsDistrustedOnAnyReplica(t *testing.T) {
+	for nodeIndex := range 3 {
+		t.Run(fmt.Sprint("Node", nodeIndex), func(t *testing.T) {
+			f := newFixture(t)
+			// The node builds its index from the archive, and ignores the head.
+			node := f.GetNode(nodeIndex)
+			node.GetKeyIndex().RequireRebuild()
+			f.World.RunFor(10 * time.Second)
+			require.NotZero(t, node.GetKeyIndex().GetStatistics().ArchiveCopyCount)
+			f.startRepair(f.gateway, false)
+			f.World.RunFor(20 * time.Second)
+			require.Equal(t, txn.ArchiveRepairStatus{DistrustedStoreIDs: []protocol.StoreID{node.GetStore().GetID()}}, f.readStatus())
+			require.Equal(t, kaldenv1.Outcome_NOT_ATTEMPTED, f.postTransfer("new").Outcome)
+		})
+	}
+}
+
+func TestIndexCheckReadsEachOutcomeOnce(t *testing.T) {
+	t.Parallel()
+	const transferCount = 40
+	countOutcomes := func(addedCount int) (outcomeCount uint64) {
+		f := startFixture(t, func(f *fixture) {
+			for index := range addedCount {
+				f.postTransfer(fmt.Sprint("added-", index))
+				f.World.RunFor(time.Duration(index*index) * 10 * time.Microsecond)
+			}
+		})
+		f.startRepair(f.gateway, false)
+		f.runRepairUntil(func(current archiverepair.Head) bool {
+			outcomeCount = current.IndexCheck.OutcomeCount
+			return current.AreIndexesVerified
+		})
+		return outcomeCount
+	}
+	require.Equal(t, countOutcomes(0)+transferCount, countOutcomes(transferCount))
+}
+
+func TestLostCancellationOfTheFirstReleaseStaysCancelled(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, func(f *fixture) { f.cancelWithoutCopy("old") })
+	f.startRepair(f.gateway, false)
+	f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete && current.LostKeyCount == 1 })
+	f.World.RunFor(time.Second)
+	require.Equal(t, kaldenv1.Outcome_CANCELLED, f.postTransfer("old").Outcome)
+	for index := range f.Nodes {
+		f.GetNode(index).GetKeyIndex().RequireRebuild()
+	}
+	f.World.RunFor(10 * time.Second)
+	require.Equal(t, kaldenv1.Outcome_CANCELLED, f.postTransfer("old").Outcome, "after the indexes were built from the archive")
+	f.requireReplays()
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+}
+
+// cancelWithoutCopy writes only the request row of a cancellation, as storage format 1 does.
+func (f *fixture) cancelWithoutCopy(requestKey string) {
+	f.runTask(func(client placement.Client) {
+		transactions, key := f.gateway.Transactions, keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest("test", requestKey))
+		timestamp, err := eventloop.Await(client.Task, func(done func(uint64, error)) { transactions.GetTimestamp(client.Deadline, done) })
+		require.NoError(f.t, err)
+		_, err = eventloop.Await(client.Task, func(done func(mvcc.Status, error)) {
+			transactions.ExecuteOperation(protocol.KindWrite, key, mvcc.AppendCancelRequest(nil, key, timestamp, 0), client.Deadline, func(status mvcc.Status, _ []byte, err error) {
+				done(status, err)
+			})
+		})
+		require.NoError(f.t, err)
+	})
+	require.Equal(f.t, kaldenv1.Outcome_CANCELLED, f.postTransfer(requestKey).Outcome)
 }
 
 func TestRepairCompletesOnlyWithoutANodeThatDeletesRows(t *testing.T) {
@@ -205,22 +350,10 @@ func TestRepairCompletesOnlyWithoutANodeThatDeletesRows(t *testing.T) {
 	// All replicas have lacked rows, so the index of a follower may lack them too.
 	require.Equal(t, kaldenv1.Outcome_NOT_ATTEMPTED, f.postTransfer("new").Outcome)
 
-	f.processes = newProcessList(newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute, placement.DirectUpgradeAttribute))
+	f.processes = newProcessList(newDirectNode())
 	f.World.RunFor(5 * time.Second)
-	require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true, RequiresIndexRebuild: true}, f.readStatus())
+	require.Equal(t, repairedStatus, f.readStatus())
 	f.requireReplays()
-}
-
-func TestNodesLearnOfTheIndexRebuildBeforeTheRepairCompletes(t *testing.T) {
-	f := newFixture(t)
-	f.startRepair(f.gateway, false)
-	for startTime := f.gateway.Process.Now(); !f.readStatus().RequiresIndexRebuild; {
-		require.Less(t, f.gateway.Process.Now()-startTime, 10*time.Second)
-	}
-	f.World.RunFor(txn.ArchiveRepairStatusLifetime * 3 / 4)
-	require.False(t, f.readStatus().IsComplete)
-	f.World.RunFor(time.Second)
-	require.True(t, f.readStatus().IsComplete)
 }
 
 // runRepairUntil returns the stages that the head has passed through when isReached holds for it.
@@ -243,7 +376,7 @@ func TestEvidenceIsCheckedAgainOnceASilentReplicaIsEqual(t *testing.T) {
 	f.startRepair(f.gateway, false)
 	f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsIndexChecked })
 	f.Nodes[2].SetPaused(false)
-	require.Equal(t, []archiverepair.Stage{archiverepair.StageConfirm, archiverepair.StageEvidence, archiverepair.StageConfirm}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
+	require.Equal(t, []archiverepair.Stage{archiverepair.StageConfirm, archiverepair.StageEvidence, archiverepair.StageConfirm, archiverepair.StageLostKeys}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
 	f.World.RunFor(time.Second) // The gateway reads the head again.
 	f.requireReplays()
 }
@@ -251,11 +384,11 @@ func TestEvidenceIsCheckedAgainOnceASilentReplicaIsEqual(t *testing.T) {
 func TestRestartedRepairPassesAllStagesAgain(t *testing.T) {
 	f := newFixture(t)
 	f.startRepair(f.gateway, false)
-	f.runRepairUntil(func(current archiverepair.Head) bool { return current.RequiresIndexRebuild })
+	f.runRepairUntil(func(current archiverepair.Head) bool { return current.Stage == archiverepair.StageConfirm })
 	f.runTask(func(client placement.Client) {
 		require.NoError(t, archiverepair.RestartRepair(client.Task, f.gateway.Transactions, client.Timing))
 	})
-	require.Equal(t, []archiverepair.Stage{archiverepair.StageUnite, archiverepair.StageEvidence, archiverepair.StageConfirm}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
+	require.Equal(t, []archiverepair.Stage{archiverepair.StageUnite, archiverepair.StageEvidence, archiverepair.StageConfirm, archiverepair.StageLostKeys}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
 }
 
 func TestAnotherGatewayContinuesTheRepair(t *testing.T) {
@@ -271,13 +404,69 @@ func TestAnotherGatewayContinuesTheRepair(t *testing.T) {
 	f.requireReplays()
 }
 
-func TestForcedRepairRestoresTheRowsThatAnErasedNodeHasDeleted(t *testing.T) {
+func TestGatewayUpgradedFirstBeginsNoRepairIfTheFirstTransferHasVersion5(t *testing.T) {
+	t.Parallel()
+	f := startFixtureAfter(t, func(f *fixture) { require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("first").Outcome) }, func(*fixture) {})
+	// That is the list of a placement leader of b2df62df, whichever release has created the cluster.
+	f.isEvidenceHeld, f.processes = true, newProcessList(newNode(), newNode(), newNode())
+	f.startRepair(f.gateway, false)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+	f.requireNoPayment()
+	f.processes.InitialVersion = versions.Extensions
+	f.World.RunFor(time.Second)
+	require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true}, f.readStatus())
+}
+
+func TestFailedReadOfTheHeadIsNoAbsentRepair(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"RunningGateway": false, "NewGateway": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			// The index check fails on this node for good.
+			f.GetNode(0).GetKeyIndex().RequireRebuild()
+			f.World.RunFor(10 * time.Second)
+			f.isEvidenceHeld = true
+			f.startRepair(f.gateway, false)
+			f.World.RunFor(time.Second)
+			f.processes = newProcessList(newDirectNode())
+			f.setNodesPaused(true)
+			if isRestarted {
+				f.gateway, f.savedState = f.Gateways[1], txn.ArchiveUnknown
+				f.startRepair(f.gateway, false)
+			}
+			f.World.RunFor(5 * time.Second)
+			require.Error(t, f.gateway.Transactions.CheckArchiveState())
+			f.setNodesPaused(false)
+			f.World.RunFor(10 * time.Second)
+			require.False(t, f.readStatus().IsComplete)
+			f.requireNoPayment()
+		})
+	}
+}
+
+func (f *fixture) setNodesPaused(isPaused bool) {
+	for _, node := range f.Nodes {
+		node.SetPaused(isPaused)
+	}
+}
+
+func TestSavedStateAppliesOnlyWhileTheHeadIsUnavailable(t *testing.T) {
 	f := newFixture(t)
-	f.forcesRepair, f.processes = true, newProcessList(newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute, placement.DirectUpgradeAttribute))
+	f.isEvidenceHeld = true
 	f.startRepair(f.gateway, false)
 	f.World.RunFor(5 * time.Second)
-	require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true, RequiresIndexRebuild: true}, f.readStatus())
-	f.requireReplays()
+	require.Equal(t, txn.ArchiveUnderRepair, f.savedState)
+
+	restarted := f.Gateways[1]
+	f.setNodesPaused(true)
+	f.savedState = txn.ArchiveComplete
+	f.startRepair(restarted, false)
+	require.Error(t, restarted.Transactions.CheckArchiveState())
+	f.World.RunFor(5 * time.Second)
+	require.NoError(t, restarted.Transactions.CheckArchiveState())
+	f.setNodesPaused(false)
+	f.World.RunFor(10 * time.Second)
+	f.gateway = restarted
+	f.requireNoPayment()
 }
 
 func TestClusterThatBeganAtVersion5IsNotScanned(t *testing.T) {

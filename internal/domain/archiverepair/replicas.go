@@ -18,6 +18,20 @@ import (
 // replicaTimeout, before scaling, exceeds the time for which the pacers of both ends delay a page.
 const replicaTimeout = 5 * time.Second
 
+func (r *repairer) getReplicaDeadline() time.Duration {
+	return r.Loop.Now() + r.Timing.Apply(replicaTimeout)
+}
+
+// describeRange returns the current descriptor of the range of key, and caches its route for the reads of named replicas.
+func (r *repairer) describeRange(key []byte) (protocol.Descriptor, error) {
+	status, err := r.newPlacementClient().DescribeRange(key)
+	if err != nil {
+		return protocol.Descriptor{}, err
+	}
+	r.Router.AddRoutes([]protocol.Route{status.Route})
+	return *status.Descriptor, nil
+}
+
 func getEndKey() []byte { return keyspace.AppendArchiveKey(nil, keyspace.TableRequest.GetEndKey()) }
 
 // uniteReplicas writes the rows of one page that a replica lacks and another has, and advances next.Cursor.
@@ -30,22 +44,19 @@ func (r *repairer) uniteReplicas(next *head) error {
 		next.Cursor = nil
 		return nil
 	}
-	status, err := r.newPlacementClient().DescribeRange(startKey)
+	descriptor, err := r.describeRange(startKey)
 	if err != nil {
 		return err
 	}
-	descriptor := status.Descriptor
 	if !keyspace.IsArchiveKey(descriptor.StartKey) {
 		next.Cursor = nil // No pass has created the first cold range.
 		return nil
 	}
-	r.Router.AddRoutes([]protocol.Route{status.Route})
 	endKey := slices.MinFunc([][]byte{descriptor.EndKey, getEndKey()}, bytes.Compare)
 	var pages [][]mvcc.Row
 	for _, replica := range descriptor.Replicas {
 		page, err := eventloop.Await(r.task, func(done func([]mvcc.Row, error)) {
-			deadline := r.Loop.Now() + r.Timing.Apply(replicaTimeout)
-			txn.ScanArchivedRequests(r.Router.NewReplicaSender(replica.Address), deadline, startKey, endKey, next.Timestamp, func(rows []mvcc.Row, resumeKey []byte, err error) {
+			txn.ScanArchivedRequests(r.Router.NewReplicaSender(replica.Address), r.getReplicaDeadline(), startKey, endKey, next.Timestamp, func(rows []mvcc.Row, resumeKey []byte, err error) {
 				if err == nil && len(resumeKey) > 0 {
 					endKey = bytes.Clone(resumeKey)
 				}
@@ -64,10 +75,9 @@ func (r *repairer) uniteReplicas(next *head) error {
 	r.task.RunBlocking(func() { lacking, maxLackingCount = findLackingRows(pages, keyspace.GetHotKey(endKey)) })
 	// A silent replica may lack a row too.
 	silentCount := len(descriptor.Replicas) - len(pages)
-	if len(lacking) > 0 && maxLackingCount+silentCount >= keyindex.SourceCount {
-		if err := raiseFlag(&next.DefersIndexRebuild); err != nil {
-			return err
-		}
+	if len(lacking) > 0 && maxLackingCount+silentCount >= keyindex.SourceCount && !next.MayIndexesLackKeys {
+		next.MayIndexesLackKeys = true
+		return errDamageNotStored
 	}
 	if err := r.writeRows(next, lacking); err != nil {
 		return err

@@ -33,13 +33,16 @@ const (
 	// messagePage has the page's end and the differences of its prefixes, as uvarints.
 	messagePage
 	messageRefusal
-	// messageRebuiltRequest is a messageRequest that only a rebuilt partition may serve.
+	// messageRebuiltRequest is a messageRequest that only a rebuilt or verified partition may serve.
 	messageRebuiltRequest
 )
 
+// ErrArchiveIncomplete reports cold ranges that may lack request keys.
+var ErrArchiveIncomplete = errors.New("the archive may lack request keys")
+
 var (
 	errNotCovered = errors.New("the peer's key index does not cover the page")
-	errNoHistory  = errors.New("they lack the history before the restore, so no request key of this part is accepted until `kalden restore-history` has attached it")
+	errNoHistory  = fmt.Errorf("%w until `kalden restore-history` has attached the history before the restore", ErrArchiveIncomplete)
 	errNoSource   = errors.New("too few peers have served the missing part; lookups use the cold ranges")
 )
 
@@ -98,10 +101,16 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 		return fmt.Errorf("range_id=%d: %w", replica.rangeID, errNoSource)
 	}
 	request.source = c.newArchiveSource(gap.firstPeriod, request.periodID).readWithRetries
-	if err := x.addRun(task, request); err != nil {
+	copyCount, err := &x.statistics.ArchiveCopyCount, x.addRun(task, request)
+	// The index of a single peer is then the only proof of absence anyway, and would be lost with that peer's replica.
+	if errors.Is(err, ErrArchiveIncomplete) && len(sources) == 1 {
+		request.source = sources[0]
+		copyCount, err = &x.statistics.PeerCopyCount, x.addRun(task, request)
+	}
+	if err != nil {
 		return fmt.Errorf("range_id=%d: build from the cold ranges: %w", replica.rangeID, err)
 	}
-	x.statistics.ArchiveCopyCount++
+	*copyCount++
 	if !x.hasGap(replica) {
 		replica.failedCopyCount = 0
 	}
@@ -226,7 +235,8 @@ func (x *Index) servePage(peer string, requestID uint64, requested coverage, per
 		history := replica.history.Load()
 		return replica.span.containsPrefix(requested.start) && history.containsID(periodID) && history.containsID(runs.getPeriodID())
 	}
-	if runs == nil || runs.getPeriodCount() < requested.periodCount || needsRebuilt && !runs[0].isRebuilt || !slices.ContainsFunc(x.replicas, sharesHistory) {
+	if runs == nil || runs.getPeriodCount() < requested.periodCount || !x.isUsable(runs) || needsRebuilt && !runs[0].isRebuilt && !x.isVerified ||
+		!slices.ContainsFunc(x.replicas, sharesHistory) {
 		x.options.Network.Send(peer, frame)
 		return
 	}

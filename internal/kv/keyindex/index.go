@@ -50,8 +50,10 @@ type Options struct {
 	MemoryBytes int64
 	// ListPeers returns the addresses of the other replicas of a range, if the store still runs one.
 	ListPeers func(rangeID protocol.RangeID) (addresses []string, isRunning bool)
+	// IsAbandoned, if set, reports whether the partition of a request key must be deleted at once if no replica needs it.
+	IsAbandoned func(key []byte) bool
 	// ScanArchive yields a page of the archived request keys in [startKey, endKey), of at least the
-	// periods up to purgedID.
+	// periods up to purgedID. It fails with ErrArchiveIncomplete if the archive is known to be no source for now.
 	ScanArchive func(startKey, endKey []byte, purgedID uint64, done func(KeyPage, error))
 }
 
@@ -70,10 +72,12 @@ type Index struct {
 	// partitions is replaced by the loop, and read by any goroutine.
 	partitions    atomic.Pointer[partitionList]
 	hasRunsOnDisk atomic.Bool
-	isLoaded      bool
+	isLoaded      atomic.Bool
 	// requiresRebuild excludes the partitions whose base is not rebuilt.
 	requiresRebuild atomic.Bool
 	isSuspended     atomic.Bool
+	// isVerified lets all partitions serve a peer that rebuilds its index.
+	isVerified bool
 	// maxPartitionBlockCount is the size above which a merge halves a partition.
 	maxPartitionBlockCount int
 	baseLimitBytes         int64
@@ -149,7 +153,7 @@ func (x *Index) LimitResidentBases(byteCount int64) {
 }
 
 // RequireRebuild discards, once in the life of the store, the partitions that may have been built from an
-// archive that lacked rows. Their successors come from the archive, or from peers that have rebuilt theirs.
+// archive that lacked rows. Their successors come from the archive, or from peers that have rebuilt or verified theirs.
 func (x *Index) RequireRebuild() {
 	if !x.requiresRebuild.Swap(true) {
 		x.scheduleWork()
@@ -158,6 +162,18 @@ func (x *Index) RequireRebuild() {
 
 // SuspendLookups sets whether the partitions that are not rebuilt prove nothing. Unlike RequireRebuild, it keeps them.
 func (x *Index) SuspendLookups(isSuspended bool) { x.isSuspended.Store(isSuspended) }
+
+// SetVerified sets whether the partitions that RequireRebuild does not discard are known to have all their keys.
+// It also evaluates Options.IsAbandoned again.
+func (x *Index) SetVerified(isVerified bool) {
+	x.isVerified = isVerified
+	x.scheduleWork()
+}
+
+// isUsable is safe on any goroutine.
+func (x *Index) isUsable(member partition) bool {
+	return member[0].isRebuilt || !x.requiresRebuild.Load() && !x.isSuspended.Load()
+}
 
 // isOutdated is safe on any goroutine.
 func (x *Index) isOutdated(member partition) bool {
@@ -170,7 +186,7 @@ func (x *Index) startWorkers() {
 		return !isRunning
 	})
 	for index := range x.workers {
-		if started := &x.workers[index]; x.isLoaded && !started.isRunning {
+		if started := &x.workers[index]; x.isLoaded.Load() && !started.isRunning {
 			started.isRunning = true
 			eventloop.Spawn(x.options.Loop, func(task *eventloop.Task) { x.runWorker(task, started) })
 		}

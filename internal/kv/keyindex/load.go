@@ -48,7 +48,7 @@ func (x *Index) loadFiles(task *eventloop.Task) {
 	if err := errors.Join(errs...); err != nil {
 		x.options.Logger.Warn("discarded incomplete or damaged key index files", "error", err)
 	}
-	x.isLoaded = true
+	x.isLoaded.Store(true)
 	x.scheduleWork()
 }
 

@@ -49,7 +49,7 @@ func (x *Index) RunLookups(lookups []Lookup) {
 // searchMemory appends the reads that remain to reads.
 func (x *Index) searchMemory(l *Lookup, partitions partitionList, reads []blockRead) []blockRead {
 	runs := partitions.findPartition(l.prefix)
-	if runs == nil || x.isOutdated(runs) || x.isSuspended.Load() && !runs[0].isRebuilt {
+	if runs == nil || !x.isUsable(runs) {
 		return reads
 	}
 	l.periodID = runs.getPeriodID()
@@ -73,11 +73,16 @@ func (r *Replica) ProveAbsence(lookup Lookup, purgedID uint64) bool {
 	switch x := r.index; {
 	case lookup.isMatch:
 		x.matchCount.Add(1)
-	case lookup.periodID < purgedID || !r.history.Load().containsID(lookup.periodID):
+	case !r.isCovered(lookup, purgedID):
 		x.uncoveredCount.Add(1)
 	default:
 		x.absentCount.Add(1)
 		return true
 	}
 	return false
+}
+
+// isCovered reports whether lookup has searched the periods of r up to purgedID.
+func (r *Replica) isCovered(lookup Lookup, purgedID uint64) bool {
+	return lookup.periodID >= purgedID && r.history.Load().containsID(lookup.periodID)
 }

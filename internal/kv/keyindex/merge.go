@@ -53,6 +53,9 @@ func (x *Index) hasExpired(base *run) bool {
 		base.unusedSince = 0
 		return false
 	}
+	if isAbandoned := x.options.IsAbandoned; isAbandoned != nil && isAbandoned(GetLowestKey(base.start)) {
+		return true
+	}
 	if base.unusedSince == 0 {
 		base.unusedSince = loop.Now()
 		loop.After(retention, x.scheduleWork)

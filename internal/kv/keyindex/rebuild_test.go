@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,5 +38,73 @@ func TestRebuildReplacesPartitionsFromAnIncompleteArchiveOnce(t *testing.T) {
 		c.world.RunFor(time.Second)
 		c.requireComplete(n)
 		require.Zero(t, n.index.GetStatistics().ArchiveCopyCount+n.index.GetStatistics().PeerCopyCount)
+	}
+}
+
+func TestRebuiltIndexIsCopiedOnlyFromVerifiedPeers(t *testing.T) {
+	for _, isVerified := range []bool{false, true} {
+		c := newTestCluster(t, 1, 3, smallMemoryBytes)
+		c.runPasses(3, 3000)
+		for _, n := range c.nodes {
+			n.index.SetVerified(isVerified)
+		}
+		rebuilt := c.nodes[0]
+		rebuilt.index.RequireRebuild()
+		c.world.RunFor(time.Minute)
+		c.requireComplete(rebuilt)
+		statistics := rebuilt.index.GetStatistics()
+		require.Equal(t, []bool{isVerified, !isVerified}, []bool{statistics.PeerCopyCount > 0, statistics.ArchiveCopyCount > 0})
+	}
+}
+
+func TestAbandonedPartitionsDoNotAwaitTheReturnOfTheirReplica(t *testing.T) {
+	for _, isAbandoned := range []bool{false, true} {
+		c := newTestCluster(t, 1, 3, smallMemoryBytes)
+		c.runPasses(3, 3000)
+		n := c.nodes[0]
+		n.index.options.IsAbandoned = func([]byte) bool { return isAbandoned }
+		n.index.SetVerified(false)
+		c.world.RunFor(time.Second)
+		c.requireComplete(n)
+		n.replicas[c.ranges[0]].Close()
+		c.world.RunFor(time.Second)
+		require.Equal(t, isAbandoned, len(n.listFiles()) == 0)
+	}
+}
+
+func TestProbeTellsAnAbsentKeyFromAnIndexThatProvesNothing(t *testing.T) {
+	c := newTestCluster(t, 1, 3, smallMemoryBytes)
+	c.runPasses(3, 3000)
+	n, archived := c.nodes[0], c.ranges[0]
+	keys, purgedID := [][]byte{archived.periods[0][0], c.drawKey(archived)}, archived.history.GetNewestID()
+	probeKeys := func(purgedID uint64) []Verdict { return n.replicas[archived].ProbeKeys(keys, purgedID) }
+	require.Equal(t, []Verdict{VerdictMatch, VerdictAbsent}, probeKeys(purgedID))
+	require.Equal(t, []Verdict{VerdictMatch, VerdictUnknown}, probeKeys(purgedID+1), "behind")
+	n.index.SuspendLookups(true)
+	require.Equal(t, []Verdict{VerdictUnknown, VerdictUnknown}, probeKeys(purgedID), "suspended")
+	c.restartNode(n, nil)
+	require.Equal(t, []Verdict{VerdictUnknown, VerdictUnknown}, probeKeys(purgedID), "loading")
+	c.world.RunFor(time.Second)
+	n.index.RequireRebuild()
+	require.Equal(t, []Verdict{VerdictUnindexed, VerdictUnindexed}, probeKeys(purgedID))
+}
+
+func TestPagesOfPrefixesHaveEachKeyOfTheReplica(t *testing.T) {
+	c := newTestCluster(t, 1, 3, smallMemoryBytes)
+	c.runPasses(4, 50000)
+	c.splitRange(0)
+	c.world.RunFor(time.Minute)
+	for _, archived := range c.ranges {
+		var expected, actual []uint64
+		for _, key := range slices.Concat(archived.periods...) {
+			expected = append(expected, GetPrefix(key))
+		}
+		for startKey := archived.StartKey; startKey != nil; {
+			prefixes, endKey, err := c.nodes[0].replicas[archived].ReadPrefixes(startKey)
+			require.NoError(t, err)
+			actual, startKey = append(actual, prefixes...), endKey
+		}
+		slices.Sort(expected)
+		require.True(t, slices.Equal(expected, actual), "expected prefix_count=%d, got %d", len(expected), len(actual))
 	}
 }

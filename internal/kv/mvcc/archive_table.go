@@ -22,7 +22,7 @@ func (m *Machine) AllowsReplicaReads(operations []byte) bool {
 	_, isCold := m.table.(*archiveTable)
 	reader := codec.NewReader(operations)
 	firstCode, _, _ := cutOperation(reader.ReadBytes())
-	return isCold || firstCode == codeDigestFrozenRows && reader.Len() == 0
+	return isCold || firstCode == codeDigestFrozenRows && reader.Len() == 0 || readsOnlyKeyIndex(operations)
 }
 
 // AppendArchiveRows encodes the write of all rows of periodID in the span [startKey, endKey) of archive keys,
@@ -166,6 +166,9 @@ func (t *archiveTable) readArchivedRow(key []byte, purgedID uint64, foundStatus 
 	}
 	if id, isCell := keyspace.ParseCellKey(keyspace.GetHotKey(key)); isCell {
 		return t.appendAbsence(result, id.RecordID)
+	}
+	if foundStatus == StatusFinal && t.hasLostRequest(key) {
+		return append(appendStatus(result, StatusFinal), lostRequest...)
 	}
 	return t.appendAbsence(result, 0)
 }

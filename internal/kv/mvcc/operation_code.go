@@ -58,6 +58,8 @@ const (
 	codeAttachHistory
 	codeWriteIndex
 	codeScanIndex
+	codeProbeKeyIndex
+	codeReadKeyIndex
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -168,6 +170,8 @@ var operationDescriptions = [256]operationDescription{
 	codeAttachHistory:        {"attach_history", classWrite, inEvidence | inJournals, 0},
 	codeWriteIndex:           {"write_index", classWrite, inJournals, 0},
 	codeScanIndex:            {"scan_index", classRead, inJournals, 0},
+	codeProbeKeyIndex:        {"probe_key_index", classRead, inRequests, 0},
+	codeReadKeyIndex:         {"read_key_index", classRead, inRequests, 0},
 }
 
 func (c code) String() string { return operationDescriptions[c].name }

@@ -49,6 +49,10 @@ func (t *requestTable) executeQuery(operationCode code, key, arguments, result [
 	switch {
 	case operationCode == codeReadRequest && len(key) == requestKeySize:
 		return t.readRequest(key, &reader, result, wait)
+	case operationCode == codeProbeKeyIndex:
+		return t.probeKeyIndex(key, &reader, result)
+	case operationCode == codeReadKeyIndex && len(arguments) == 0:
+		return t.readKeyIndex(key, result)
 	case operationCode == codeScan:
 		return t.scanRows(key, &reader, result, wait)
 	default:

@@ -83,7 +83,10 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 		done(reply{status: answer.status, checkedID: purgedID})
 		return
 	}
-	findArchivedRequest(sender, deadline, digest, purgedID, state != ArchiveComplete && answer.status != mvcc.StatusArchived, func(archived reply) {
+	if answer.status == mvcc.StatusArchived {
+		state = ArchiveComplete
+	}
+	lookUpArchivedRequest(sender, deadline, digest, purgedID, state, func(archived reply) {
 		switch {
 		case archived.status != mvcc.StatusNotFound:
 			done(archived)
@@ -133,7 +136,7 @@ func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(row
 			return
 		}
 		// A backup takes the cancellations of storage format 1 from this scan, and never repeats it.
-		if scan.Kind == mvcc.ScanUncommittedByDigest && c.getArchiveState() != ArchiveComplete {
+		if scan.Kind == mvcc.ScanUncommittedByDigest && c.getArchiveState() > ArchiveUnderReview {
 			done(rowPage{}, ErrArchiveUnderRepair)
 			return
 		}

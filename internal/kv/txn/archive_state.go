@@ -22,8 +22,10 @@ const ArchiveRepairStatusLifetime = 2 * time.Second
 type ArchiveRepairStatus struct {
 	// IsComplete means that every replica of the archive has the row of each purged request.
 	IsComplete bool `json:"is_complete,omitempty"`
-	// RequiresIndexRebuild means that a key index may have been built from replicas that all lacked a row.
-	RequiresIndexRebuild bool `json:"requires_index_rebuild,omitempty"`
+	// AreIndexesVerified means that each key index has the key of every archived outcome in the evidence table.
+	AreIndexesVerified bool `json:"are_indexes_verified,omitempty"`
+	// DistrustedStoreIDs had a key index that lacked such a key, or that could not be checked. Each discards its index once.
+	DistrustedStoreIDs []protocol.StoreID `json:"distrusted_store_ids,omitempty"`
 }
 
 // ArchiveState tells a Client whether a key without an archived row is new.
@@ -32,7 +34,10 @@ type ArchiveState uint32
 const (
 	// ArchiveComplete is the state of a new Client.
 	ArchiveComplete ArchiveState = iota
-	// ArchiveUnderRepair makes a key without a row fail with ErrArchiveUnderRepair, unless the key index lacks it.
+	// ArchiveUnderReview is ArchiveUnderRepair for an archive without any sign of damage. It also accepts a key whose
+	// prefix another archived key has, and lets a backup begin.
+	ArchiveUnderReview
+	// ArchiveUnderRepair makes a key without a row fail with ErrArchiveUnderRepair, unless the key index of a replica lacks it.
 	ArchiveUnderRepair
 	// ArchiveUnchecked does so whatever the key index says, and fails every transaction.
 	ArchiveUnchecked

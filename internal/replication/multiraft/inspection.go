@@ -30,6 +30,9 @@ func (s *Store) ListOtherMembers(rangeID protocol.RangeID) (addresses []string, 
 	return addresses, true
 }
 
+// HasReplica reports whether a replica of the store contains key.
+func (s *Store) HasReplica(key []byte) bool { return s.byStartKey.findReplica(key) != nil }
+
 // GetReplicaCount returns the number of replicas on the store.
 func (s *Store) GetReplicaCount() int { return len(s.replicas) }
 

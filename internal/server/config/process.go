@@ -88,9 +88,6 @@ type Gateway struct {
 	// TrustKeyIndex lets the gateway post before the archive repair has checked the key indexes. It ends that outage, but
 	// a key can pay again if b2df62df has built an index from replicas that lacked it (journal/upgrade-deleted-archived-requests.md).
 	TrustKeyIndex bool `json:"trust_key_index,omitempty"`
-	// ForceArchiveRepair repairs the archive although every node that ran b2df62df has been erased or removed.
-	// It has an effect only before the first upgraded gateway has decided against a repair.
-	ForceArchiveRepair bool `json:"force_archive_repair,omitempty"`
 	// APITLS holds the server certificate of the API and the CA of client certificates.
 	APITLS          TLSFiles `json:"api_tls"`
 	CredentialsFile string   `json:"credentials_file"`

@@ -83,9 +83,11 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	openRackFile(settings, string(clusterID), logic.Recovery)
 	outcomes := newOutcomeFile(settings, clusterID)
 	outcomes.loadOutcomes(logic.Transactions)
+	archiveState := newArchiveStateFile(settings, clusterID)
 	archiverepair.Start(archiverepair.Options{
 		Loop: loop, Logger: slog.Default(), Timing: logic.Timing, Router: logic.Router, Transactions: logic.Transactions, RandomReads: logic.RandomReads,
-		ListProcesses: placement.Client.ListProcesses, TrustsKeyIndex: settings.TrustKeyIndex, ForcesRepair: settings.ForceArchiveRepair,
+		ListProcesses: placement.Client.ListProcesses, TrustsKeyIndex: settings.TrustKeyIndex, ReadUncommittedFrom: logic.Sealer.ReadUncommittedFrom,
+		LoadState: archiveState.loadState, SaveState: archiveState.saveState,
 	})
 	loop.Post(logic.Proofs.StartPolling)
 	loop.Post(logic.Search.StartIndexing)

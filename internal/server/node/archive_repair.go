@@ -1,10 +1,12 @@
 package node
 
 import (
-	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/replication/multiraft"
@@ -13,23 +15,33 @@ import (
 // repairPollInterval, before scaling, is the time between two reads of the status of the archive repair.
 const repairPollInterval = 250 * time.Millisecond
 
-var errArchiveUnderRepair = errors.New("no gateway has confirmed yet that the archive has all request rows")
+var errArchiveUnderRepair = fmt.Errorf("%w until a gateway has confirmed that it has all request rows", keyindex.ErrArchiveIncomplete)
 
 // watchArchiveRepair keeps the key index from being built from the archive until that is complete.
 func (n *Node) watchArchiveRepair(options Options) {
 	n.mayLackArchivedRows = true
-	// An index that b2df62df has built is used only while the status is known not to require its rebuild.
+	// An index that b2df62df has built is used only while the status is known not to distrust it, until it is verified.
 	isNew, isUpgraded := multiraft.ReadOrigin(options.FS, options.DataDirectory)
 	isExposed := !isNew && !isUpgraded
 	n.KeyIndex.SuspendLookups(isExposed)
 	options.Loop.Post(func() {
 		eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
-			for ; ; task.Sleep(options.Timing.Apply(repairPollInterval)) {
+			for readTime := options.Loop.Now(); ; task.Sleep(options.Timing.Apply(repairPollInterval)) {
+				// The status has expired if the process was paused.
+				if options.Loop.Now()-readTime >= options.Timing.Apply(txn.ArchiveRepairStatusLifetime) {
+					n.KeyIndex.SuspendLookups(isExposed)
+				}
+				readTime = options.Loop.Now()
 				status, err := eventloop.Await(task, func(done func(txn.ArchiveRepairStatus, error)) {
 					txn.ReadArchiveRepairStatus(n.router, options.Loop.Now()+options.Timing.Apply(txn.ArchiveRepairStatusLifetime/2), done)
 				})
-				if err == nil && status.RequiresIndexRebuild {
-					n.KeyIndex.RequireRebuild()
+				if err == nil {
+					if slices.Contains(status.DistrustedStoreIDs, n.Store.GetID()) {
+						n.KeyIndex.RequireRebuild()
+					}
+					n.hasUnverifiedIndex = !status.AreIndexesVerified && !status.IsComplete
+					n.KeyIndex.SetVerified(!n.hasUnverifiedIndex)
+					isExposed = isExposed && n.hasUnverifiedIndex
 				}
 				if n.KeyIndex.SuspendLookups(isExposed && err != nil); err == nil && status.IsComplete {
 					n.mayLackArchivedRows = false

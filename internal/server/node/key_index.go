@@ -24,6 +24,8 @@ func (n *Node) openKeyIndex(options Options) *keyindex.Index {
 		Loop: options.Loop, Network: options.Network, Logger: options.Logger, Timing: options.Timing, Pacer: n.Store.GetPacer(),
 		FS: n.Store.GetFS(), Directory: options.FS.PathJoin(n.Store.GetDirectory(), keyindex.DirectoryName), StoreID: n.Store.GetID(),
 		MemoryBytes: cmp.Or(options.KeyIndexBytes, options.MemoryBytes/keyIndexDivisor), ListPeers: n.Store.ListOtherMembers,
+		// The archive repair checks only the partitions of replicas, so no other may await the return of one.
+		IsAbandoned: func(key []byte) bool { return n.hasUnverifiedIndex && n.Store.IsHealthy() && !n.Store.HasReplica(key) },
 		ScanArchive: func(startKey, endKey []byte, purgedID uint64, done func(keyindex.KeyPage, error)) {
 			if n.mayLackArchivedRows {
 				done(keyindex.KeyPage{}, errArchiveUnderRepair)

@@ -104,6 +104,8 @@ type Node struct {
 	agent    *placement.Agent
 	// mayLackArchivedRows is set until the archive repair is known to be complete.
 	mayLackArchivedRows bool
+	// hasUnverifiedIndex is set while the archive repair is known not to have verified the key indexes.
+	hasUnverifiedIndex bool
 }
 
 // Open recovers the store and starts the node. Call it on the loop, or before the loop runs.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -35,3 +36,6 @@ func (r *run) countKeyIndexEvents(n *Node) {
 		r.counts["key_index_"+name] += int(count)
 	}
 }
+
+// GetKeyIndex returns the key index of a running node.
+func (n *Node) GetKeyIndex() *keyindex.Index { return n.opened.KeyIndex }

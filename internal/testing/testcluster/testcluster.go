@@ -84,6 +84,9 @@ func (c *Cluster) StartGateway() *Gateway {
 	return started
 }
 
+// GetNode returns the components of the node whose process is Nodes[index].
+func (c *Cluster) GetNode(index int) *simulation.Node { return c.simulated.Nodes[index] }
+
 // StepClock adds step to the wall clocks of all nodes, and then steps the ledger clock to them.
 func (g *Gateway) StepClock(step time.Duration) {
 	c, isDone := g.cluster, false

@@ -28,8 +28,8 @@ func init() {
 	for _, targeted := range []struct{ name, test, original, replacement string }{
 		{
 			"key_index_behind_is_trusted", "TestIndexThatIsBehindProvesNothing",
-			"case lookup.periodID < purgedID || ",
-			"case ",
+			"return lookup.periodID >= purgedID && ",
+			"return ",
 		},
 		{
 			"key_index_ignores_block_checksum", "TestDamageIsDetectedAndRepaired",
@@ -78,8 +78,8 @@ func init() {
 		},
 		{
 			"key_index_trusts_lost_period", "TestLostPeriodWithHigherIDProvesNothing",
-			"!r.history.Load().containsID(lookup.periodID):",
-			"!r.history.Load().containsID(purgedID):",
+			"r.history.Load().containsID(lookup.periodID)",
+			"r.history.Load().containsID(purgedID)",
 		},
 		{
 			"key_index_extends_lost_period", "TestPeriodOfLostEntriesIsReplaced",

@@ -1,0 +1,119 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/keyindex"
+	"github.com/kalden/kalden/internal/replication/storage"
+)
+
+// Any replica of a request range answers the reads of this file from the key index of its store. A release up to b2df62df
+// yields StatusMalformed, or redirects to the leader.
+
+// AppendProbeKeyIndex encodes a read of the keyindex.Verdict of each digest for the periods up to purgedID. Its payload has
+// one byte per digest. It yields StatusRejected unless the range of the first digest has all of them.
+func AppendProbeKeyIndex(buffer []byte, digests []Digest, purgedID uint64) []byte {
+	buffer = codec.AppendUvarint(beginOperation(buffer, codeProbeKeyIndex, keyspace.AppendRequestKey(nil, digests[0])), purgedID)
+	for _, digest := range digests[1:] {
+		buffer = keyspace.AppendRequestKey(buffer, digest)
+	}
+	return buffer
+}
+
+// AppendReadKeyIndex encodes a read of a page of the key index from startKey on. Its payload is for DecodeKeyIndexPage.
+// It yields StatusRejected while the index cannot be read.
+func AppendReadKeyIndex(buffer, startKey []byte) []byte {
+	return beginOperation(buffer, codeReadKeyIndex, startKey)
+}
+
+// DecodeKeyIndexPage returns ascending prefixes, and the key at which the next page starts.
+func DecodeKeyIndexPage(payload []byte) (prefixes []uint64, endKey []byte, _ error) {
+	reader := codec.NewReader(payload)
+	endKey = bytes.Clone(reader.ReadBytes())
+	for prefix := uint64(0); reader.Len() > 0; prefixes = append(prefixes, prefix) {
+		prefix += reader.ReadUvarint()
+	}
+	return prefixes, endKey, reader.Finish()
+}
+
+// readsOnlyKeyIndex is shown length-prefixed operations.
+func readsOnlyKeyIndex(operations []byte) bool {
+	for reader := codec.NewReader(operations); reader.Len() > 0; {
+		if operationCode, _, _ := cutOperation(reader.ReadBytes()); operationCode != codeProbeKeyIndex && operationCode != codeReadKeyIndex {
+			return false
+		}
+	}
+	return len(operations) > 0
+}
+
+func (t *requestTable) probeKeyIndex(key []byte, reader *codec.Reader, result []byte) []byte {
+	purgedID, replica := reader.ReadUvarint(), t.indexedReplica
+	joinedKeys := slices.Concat(key, reader.ReadRest())
+	if reader.Err() != nil || len(key) != requestKeySize || len(joinedKeys)%requestKeySize != 0 {
+		return appendStatus(result, StatusMalformed)
+	}
+	keys := slices.Collect(slices.Chunk(joinedKeys, requestKeySize))
+	if replica == nil || slices.ContainsFunc(keys, func(key []byte) bool { return !t.span.ContainsKey(key) }) {
+		return appendStatus(result, StatusRejected)
+	}
+	t.detachIndexRead(key, func() []byte {
+		result := appendStatus(nil, StatusOK)
+		for _, verdict := range replica.ProbeKeys(keys, purgedID) {
+			result = append(result, byte(verdict))
+		}
+		return result
+	})
+	return result
+}
+
+func (t *requestTable) readKeyIndex(key, result []byte) []byte {
+	replica, startKey, rangeEndKey := t.indexedReplica, bytes.Clone(key), t.span.EndKey
+	if replica == nil {
+		return appendStatus(result, StatusRejected)
+	}
+	t.detachIndexRead(key, func() []byte {
+		prefixes, endKey, err := replica.ReadPrefixes(startKey)
+		if err != nil {
+			return appendStatus(nil, StatusRejected)
+		} else if endKey == nil {
+			endKey = rangeEndKey
+		}
+		result, previous := codec.AppendBytes(appendStatus(nil, StatusOK), endKey), uint64(0)
+		for _, prefix := range prefixes {
+			result, previous = codec.AppendUvarint(result, prefix-previous), prefix
+		}
+		return result
+	})
+	return result
+}
+
+// detachIndexRead answers the current read outside the range's own work, because the index may be on disk. The host expects rows to close.
+func (t *requestTable) detachIndexRead(key []byte, compute func() []byte) {
+	t.detachedRows, t.detachedScan = t.rows.NewScanSnapshot(storage.ColumnData, key, append(slices.Clip(key), 0)), compute
+}
+
+// lostRequest is the archived row of the lowest digest of a prefix whose real row is lost. The archive repair writes it for a
+// cancellation or refusal of storage format 1, of which only the key indexes have a trace. No other row has its timestamp.
+var lostRequest = (&Request{State: RequestCancelled, StartTimestamp: 1, Timestamp: 1}).EncodeRow()
+
+// NewLostRequestRow returns the row with which a cold range answers for each request key of prefix that has no row.
+func NewLostRequestRow(prefix uint64) Row {
+	return Row{Key: keyindex.GetLowestKey(prefix), Value: lostRequest}
+}
+
+// hasLostRequest reports whether the range has the result of NewLostRequestRow for the prefix of an archive key.
+func (t *archiveTable) hasLostRequest(key []byte) bool {
+	hotKey := keyspace.GetHotKey(key)
+	if len(hotKey) != requestKeySize {
+		return false
+	}
+	lostKey := keyspace.AppendArchiveKey(nil, keyindex.GetLowestKey(keyindex.GetPrefix(hotKey)))
+	if !t.span.ContainsKey(lostKey) {
+		return false
+	}
+	row, _ := t.rows.Get(storage.ColumnData, lostKey)
+	return bytes.Equal(row, lostRequest)
+}

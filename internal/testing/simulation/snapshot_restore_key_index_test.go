@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/keyindex"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/replication/multiraft"
+)
+
+// startWithOneKeyIndex returns a cluster without history in which the leader has lost its key index, and one follower is down.
+func startWithOneKeyIndex(t *testing.T, prepareLeader func(*Node)) (_ *restoreStepTest, leader *Node) {
+	c := startRestoreStepTest(t)
+	c.writeLedger()
+	c.replaceCluster(nil)
+	require.NoError(t, c.waitForRepair())
+	leader, downNode := c.Nodes[0], c.Nodes[1]
+	c.killNode(leader, true)
+	c.killNode(downNode, true)
+	files := leader.disk.files
+	require.NoError(t, files.RemoveAll(files.PathJoin(multiraft.GetStoreDirectory(files, dataDirectory), keyindex.DirectoryName)))
+	c.startNode(leader)
+	require.True(t, c.World.RunUntil(stageTimeout, func() bool { return leader.opened != nil }))
+	prepareLeader(leader)
+	c.World.RunFor(5 * time.Second)
+	require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
+		_, err := admin.CompleteAdmin(protocol.AdminRequest{
+			Action: protocol.ActionTransferLeader, Key: keyspace.TableRequest.GetStartKey(), Targets: []protocol.Location{leader.GetLocation()},
+		})
+		return err
+	}))
+	c.World.RunFor(time.Second)
+	return c, leader
+}
+
+func TestLeaderWithoutKeyIndexUsesThatOfAFollower(t *testing.T) {
+	// No peer serves a copy to a node that rebuilds its index.
+	c, leader := startWithOneKeyIndex(t, func(leader *Node) { leader.GetKeyIndex().RequireRebuild() })
+	for range 20 {
+		c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
+	}
+	require.Zero(t, leader.GetKeyIndex().GetStatistics().AbsentCount)
+	require.NotZero(t, leader.GetKeyIndex().GetStatistics().UncoveredCount)
+}
+
+func TestKeyIndexIsCopiedFromItsOnlyReplicaWithoutTheHistory(t *testing.T) {
+	c, leader := startWithOneKeyIndex(t, func(*Node) {})
+	c.World.RunFor(30 * time.Second)
+	require.Zero(t, leader.GetKeyIndex().GetStatistics().IncompleteReplicaCount)
+	c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
+}
