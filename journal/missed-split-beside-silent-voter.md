@@ -6,12 +6,14 @@ One node of six was down during a split. After a power cut, another ran and coul
 **Cause.** The voter that had missed the split had no replica, so its answer did not count. It is asked again, and offered another snapshot, only in a new round.
 A new round began only once every live member had answered, which the silent voter never did.
 
-**Fix.** A partial round with an uncounted answer times out after 3 s, and a new one begins. The timeout doubles up to 24 s, so that a slow voter can still complete a round.
+**A failed fix** let a partial round with an uncounted answer time out after 3 s, doubling up to 24 s. The independent test of the operator's tools, a model, then missed ten successive splits, and no money moved for 195 s.
+The lagging voter gets each range only by applying its parent's split, so each range cost one whole timeout.
+
+**Fix.** A round keeps asking a voter whose answer does not count, and starts again as soon as an answer of that voter would count. A replica that a split creates also inherits that its parent has stalled, which saves 3 s per split.
 Replacing the uncounted answer within its round was rejected by reading: it would change which answers complete a round.
 
-**Why it is safe.** The change only discards answers, as any member that goes down or comes up already does.
+**Why it is safe.** The change only discards answers, as any member that goes down or comes up already does. The [quorum model](six-voter-rules.md#results) has that step.
 
-**Cost.** In the simulation the range resumes after 12 s, against less than 5 s beside a dead voter. While such a range waits, the status omits the silent voter for the first 3 s of each round.
-A voter that needs more than 24 s for every answer no longer completes a round that has an uncounted answer.
+**Cost.** One query per uncounted voter at most every 2 s. Each missed split still adds about that much.
 
-**Tests.** `TestVoterThatMissedSplitCountsBesideVoterThatCannotJoin` and `rejoin/testdata/silent_voter_missing_replica`.
+**Tests.** `TestVoterThatMissedSplitCountsBesideVoterThatCannotJoin`, `TestEachMissedSplitAddsLittleDelayBesideVoterThatCannotJoin` and `rejoin/testdata/silent_voter_missing_replica`.

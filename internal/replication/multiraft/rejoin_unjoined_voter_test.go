@@ -74,3 +74,22 @@ func TestVoterThatMissedSplitCountsBesideVoterThatCannotJoin(t *testing.T) {
 	c.world.RunFor(anchorHangDuration)
 	c.requireOneHistory(keys)
 }
+
+// E gets each range only by applying the split of its parent, which must first have a leader.
+func TestEachMissedSplitAddsLittleDelayBesideVoterThatCannotJoin(t *testing.T) {
+	c := startSixVoterTest(t)
+	c.crashNodes(c.getNode('E'))
+	for _, prefix := range "13579b" {
+		c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: newNamedKey(string(prefix))})
+		c.splitCount++
+	}
+	keys := c.writeKeysWithPrefix("f", 1)
+	c.crashNodes(c.nodes...)
+	c.rebootWithHungAnchor('F')
+	c.rebootNodes(c.listNodes("ABCDE")...)
+	c.world.RunFor(anchorHangDuration - 3*time.Second)
+	c.requireKeys(keys)
+	require.True(t, c.getNode('F').store.IsPassive(1), "the last range has waited until F joined")
+	c.world.RunFor(anchorHangDuration)
+	c.requireOneHistory(keys)
+}

@@ -29,8 +29,8 @@ type Machine struct {
 	queryTick, queryTickCount int
 	// The replica has lacked answers since silentSinceTick, and a leader since leaderlessSinceTick.
 	silentSinceTick, leaderlessSinceTick int
-	// hasStalled is set from a stalled round until the next complete one.
-	hasStalled bool
+	// hasStalled is set from a stalled round until the next complete one. hasEverStalled stays set.
+	hasStalled, hasEverStalled bool
 	// leaderID is the last leader that has contacted the passive replica, or zero.
 	leaderID protocol.ReplicaID
 	// conflict, unless it is zero, is a store whose committed entries differ.
@@ -48,7 +48,9 @@ func NewMachine(replicaID protocol.ReplicaID, random rand.Source, view *View) *M
 }
 
 // InheritTimeout counts the wait of parent, from whose replica a split or a snapshot has made this one.
-func (m *Machine) InheritTimeout(parent *Machine) { m.silentSinceTick = parent.silentSinceTick }
+func (m *Machine) InheritTimeout(parent *Machine) {
+	m.silentSinceTick, m.hasStalled = parent.silentSinceTick, parent.hasEverStalled
+}
 
 // IsPassive reports whether the replica must stay out of Raft.
 func (m *Machine) IsPassive() bool { return m.isPassive }
@@ -88,6 +90,7 @@ func (m *Machine) HandleTick(view *View) (effects Effects) {
 		m.leaderlessSinceTick = view.Tick
 	}
 	m.hasStalled = m.needsAnswers(view) && (m.hasStalled || m.round.isStalled(view))
+	m.hasEverStalled = m.hasEverStalled || m.hasStalled
 	if m.round.id != 0 && m.round.partial.minTerm == 0 && (partialRule{}).appliesTo(m.getMembers(view)) {
 		m.discardRound()
 	}

@@ -73,9 +73,13 @@ type partialAnswers struct {
 	lowestTerm uint64
 }
 
-// addAnswer omits a sender that has lost entries, and one that is not running, which cannot tell whether its descriptor is newer.
+// omitsAnswer is true for a sender that has lost entries, and for one that is not running, which cannot tell whether its descriptor is newer.
+func (p *partialAnswers) omitsAnswer(answer Answer) bool {
+	return p.minTerm == 0 || answer.Term < p.minTerm || answer.Last.Index == 0 || answer.Committed.Term == 0
+}
+
 func (p *partialAnswers) addAnswer(senderID protocol.ReplicaID, answer Answer) {
-	if p.minTerm == 0 || answer.Term < p.minTerm || answer.Last.Index == 0 || answer.Committed.Term == 0 {
+	if p.omitsAnswer(answer) {
 		return
 	}
 	if len(p.counted) == 0 || answer.Term < p.lowestTerm {

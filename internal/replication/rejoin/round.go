@@ -16,15 +16,10 @@ const (
 // stallTickCount is the age from which a round is stalled. A voter can be up and still not answer, as one whose store cannot join does.
 const stallTickCount = 3 * AnswerTickCount
 
-// maxTimeoutDoublingCount bounds the timeout of a round at 8 times stallTickCount.
-const maxTimeoutDoublingCount = 3
-
 type round struct {
 	// id is zero until the first query.
 	id        uint64
 	startTick int
-	// timeoutCount is the number of consecutive rounds before this one that have timed out.
-	timeoutCount int
 	// rules applied at that time. A round without any only finds newer descriptors and conflicts.
 	rules    []rule
 	answered []protocol.ReplicaID
@@ -42,11 +37,9 @@ func (r *round) isStalled(view *View) bool {
 	return r.id != 0 && view.Tick-r.startTick >= stallTickCount
 }
 
-// hasTimedOut reports whether a stalled partial round has an uncounted answer. Its sender may have received a snapshot
-// since, and only a new round asks it again. The timeout doubles, so that the answer of a slow voter can still arrive.
-func (r *round) hasTimedOut(view *View) bool {
-	return r.partial.minTerm != 0 && len(r.partial.counted) < len(r.answered) &&
-		view.Tick-r.startTick >= stallTickCount<<min(r.timeoutCount, maxTimeoutDoublingCount)
+// hasUncountedAnswer reports whether replicaID has given an answer that does not count in this partial round.
+func (r *round) hasUncountedAnswer(replicaID protocol.ReplicaID) bool {
+	return r.partial.minTerm != 0 && r.hasAnswer(replicaID) && !slices.Contains(r.partial.counted, replicaID)
 }
 
 func (m *Machine) discardRound() { m.round, m.queryTick, m.queryTickCount = round{}, 0, 0 }
@@ -65,22 +58,25 @@ func (m *Machine) startRound(view *View) Effects {
 	return m.sendQueries(view)
 }
 
-// sendQueries asks the members that are up and have not answered. If there are none, or the round has timed out, it starts a round.
+// sendQueries asks the members that are up and have not answered, and again those whose answers do not count.
+// If all have answered, it starts a round.
 func (m *Machine) sendQueries(view *View) Effects {
 	isPending := func(replicaID protocol.ReplicaID) bool { return !m.round.hasAnswer(replicaID) }
-	timeoutCount := 0
-	if m.round.hasTimedOut(view) {
-		timeoutCount = m.round.timeoutCount + 1
-	}
-	if m.round.id == 0 || timeoutCount > 0 || !slices.ContainsFunc(view.LiveMembers, isPending) || m.queryTickCount == maxQueryTickCount && len(m.round.rules) == 0 {
-		m.round = round{id: m.random.Uint64() | 1, startTick: view.Tick, timeoutCount: timeoutCount, rules: selectRules(m.getMembers(view))}
+	if m.round.id == 0 || !slices.ContainsFunc(view.LiveMembers, isPending) || m.queryTickCount == maxQueryTickCount && len(m.round.rules) == 0 {
+		m.round = round{id: m.random.Uint64() | 1, startTick: view.Tick, rules: selectRules(m.getMembers(view))}
 		if slices.Contains(m.round.rules, rule(partialRule{})) {
 			m.round.partial.minTerm = max(m.skip.requestedTerm, 1)
 		}
 	}
 	m.queryTickCount = min(max(2*m.queryTickCount, minQueryTickCount), maxQueryTickCount)
 	m.queryTick = view.Tick + m.queryTickCount
-	return m.finishRoundIfComplete(view, m.RepeatQuery(view.LiveMembers...))
+	effects := m.RepeatQuery(view.LiveMembers...)
+	for _, replicaID := range view.LiveMembers {
+		if m.round.hasUncountedAnswer(replicaID) {
+			effects.Recipients = append(effects.Recipients, replicaID)
+		}
+	}
+	return m.finishRoundIfComplete(view, effects)
 }
 
 // RepeatQuery asks those of replicaIDs that have not answered in the current round.
@@ -98,6 +94,9 @@ func (m *Machine) RepeatQuery(replicaIDs ...protocol.ReplicaID) Effects {
 func (m *Machine) HandleAnswer(view *View, senderID protocol.ReplicaID, answer Answer, lacksMatch bool) Effects {
 	r := &m.round
 	isRefused := func(applied rule) bool { return !applied.acceptsAnswer(answer) }
+	if answer.RoundID == r.id && r.hasUncountedAnswer(senderID) {
+		return m.handleRepeatedAnswer(view, senderID, answer)
+	}
 	if answer.RoundID == 0 || answer.RoundID != r.id || r.hasAnswer(senderID) || slices.ContainsFunc(r.rules, isRefused) {
 		return Effects{}
 	}
@@ -119,11 +118,23 @@ func (m *Machine) HandleAnswer(view *View, senderID protocol.ReplicaID, answer A
 	if hasApplied := m.adoptDescriptor(view.Descriptor); m.adoptDescriptor(answer.Descriptor) || hasApplied {
 		return Effects{NewDescriptor: m.descriptor}
 	}
-	var effects Effects
+	return m.finishRoundIfComplete(view, m.offerSnapshotIfDue(view, senderID, answer))
+}
+
+// handleRepeatedAnswer starts a round once the answer of senderID would count, as it does after a split or a snapshot has
+// created its replica. A member that is up and silent would otherwise keep the current round from ever ending.
+func (m *Machine) handleRepeatedAnswer(view *View, senderID protocol.ReplicaID, answer Answer) Effects {
+	if !m.round.partial.omitsAnswer(answer) {
+		return m.startRound(view)
+	}
+	return m.offerSnapshotIfDue(view, senderID, answer)
+}
+
+func (m *Machine) offerSnapshotIfDue(view *View, senderID protocol.ReplicaID, answer Answer) (effects Effects) {
 	if m.shouldOfferSnapshot(view, senderID, answer) {
 		effects.SnapshotRecipient = senderID
 	}
-	return m.finishRoundIfComplete(view, effects)
+	return effects
 }
 
 // finishRoundIfComplete adds the Activation to effects, or replaces their queries by those of the next partial round.
