@@ -11,7 +11,8 @@ import (
 
 // rebootAfterLearnerRemoval lets rebooted lead, remove a learner beside the fenced node dead, and lose power once the
 // learner has deleted its replica. survivor stores the removal, and learns of its commit only if isCommitDelivered.
-func rebootAfterLearnerRemoval(t *testing.T, isCommitDelivered bool) (f *fenceTest, key []byte) {
+// With restartsLearner, the learner's store forgets it too.
+func rebootAfterLearnerRemoval(t *testing.T, isCommitDelivered, restartsLearner bool) (f *fenceTest, key []byte) {
 	f = startFenceTest(t, 1, 5)
 	learner := f.nodes[8]
 	f.setReplicas(f.rebooted, f.survivor, f.dead, learner)
@@ -29,16 +30,26 @@ func rebootAfterLearnerRemoval(t *testing.T, isCommitDelivered bool) (f *fenceTe
 	require.True(t, f.world.RunUntil(time.Second, isRemovalCommitted))
 	require.True(t, f.world.RunUntil(time.Second, func() bool { return learner.getStatus().Descriptor == nil }))
 	f.healNetwork()
+	f.crashNodes(f.rebooted)
+	if restartsLearner {
+		f.world.RunFor(100 * time.Millisecond) // The deletion becomes durable.
+		f.restartNodes(learner)
+	}
 	f.rebootNodes(f.rebooted)
 	return f, key
 }
 
 func TestRebootDoesNotWaitForLearnerWhoseRemovalIsKnown(t *testing.T) {
-	f, key := rebootAfterLearnerRemoval(t, true)
+	f, key := rebootAfterLearnerRemoval(t, true, true)
+	f.requireKeys([][]byte{key})
+}
+
+func TestRebootDuringLearnerRemovalNeedsNoOperator(t *testing.T) {
+	f, key := rebootAfterLearnerRemoval(t, false, false)
 	f.requireKeys([][]byte{key})
 }
 
 func TestWaitForDeletedLearnerEndsWhenTheFencedVoterReturns(t *testing.T) {
-	f, key := rebootAfterLearnerRemoval(t, false)
+	f, key := rebootAfterLearnerRemoval(t, false, true)
 	f.requireWaitUntilReturn(key, f.rebooted, f.dead)
 }

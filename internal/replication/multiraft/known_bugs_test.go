@@ -13,9 +13,9 @@ import (
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
-func TestKnownBugRebootDuringLearnerRemovalNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "a round without a fenced voter needs every learner, and one that has deleted its replica never answers", `range did not answer before the deadline`, func(t *testing.T) {
-		f, key := rebootAfterLearnerRemoval(t, false)
+func TestKnownBugRebootBesideRestartedLearnerNeedsNoOperator(t *testing.T) {
+	knownbug.ExpectFailure(t, "a round without a fenced voter needs every learner, and one that has deleted its replica and restarted never answers", `range did not answer before the deadline`, func(t *testing.T) {
+		f, key := rebootAfterLearnerRemoval(t, false, true)
 		f.requireKeys([][]byte{key})
 	})
 }

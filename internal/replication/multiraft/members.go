@@ -70,6 +70,7 @@ const minRemovalNoticeInterval, maxRemovalNoticeInterval = 500 * time.Millisecon
 
 func (ms *membership) announceRemoval(m *member, interval time.Duration) {
 	r, options := ms.replica, &ms.replica.store.options
+	r.sendMessage(m, messageRemovalDescriptor, r.descriptor.AppendTo(nil))
 	if r.sendMessage(m, messageRemoved, r.log.termGaps.appendTo(nil)); interval > maxRemovalNoticeInterval {
 		return
 	}

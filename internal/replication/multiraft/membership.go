@@ -191,6 +191,7 @@ func (ms *membership) applyMembershipChange(data []byte, previous position) {
 	if isRemoved(next, r.id) {
 		// A flush that precedes the deletion must not record this entry as applied.
 		r.applied = previous
+		r.rememberRemoval(next)
 		r.destroyReplica()
 		return
 	}

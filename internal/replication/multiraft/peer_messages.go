@@ -19,6 +19,8 @@ type peerRouter struct {
 	store *Store
 	// earlyMessages holds recent messages for ranges that a split may be about to create.
 	earlyMessages []earlyMessage
+	// removals has the descriptors that have removed replicas of this store since the process started.
+	removals map[protocol.RangeID]*protocol.Descriptor
 }
 
 // earlyMessage is a vote request that arrived before the split that creates its recipient.
@@ -228,6 +230,8 @@ func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body [
 	switch header.kind {
 	case messageMissing:
 		r.replicator.handleMissing(m)
+	case messageRemovalDescriptor:
+		r.handleRemovalDescriptor(body)
 	case messageRemoved:
 		r.handleRemoved(m, body)
 	case messageCheckLeader:

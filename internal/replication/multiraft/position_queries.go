@@ -19,6 +19,8 @@ const (
 	messagePosition
 	// messageConflict tells a replica that its committed entries differ from the sender's.
 	messageConflict
+	// messageRemovalDescriptor precedes messageRemoved. It has a committed descriptor that lacks the recipient. Earlier releases ignore it.
+	messageRemovalDescriptor
 )
 
 func (r *replica) sendPositionQuery(query rejoin.Query, recipients []protocol.ReplicaID) {
@@ -50,14 +52,21 @@ func (r *replica) raiseTerm(minTerm uint64) bool {
 }
 
 // answerPositionQuery also answers for a replica that the store has yet to create or to repair, but not
-// for one that it has deleted, whose acknowledgements are gone.
+// for one that it has deleted, whose acknowledgements are gone. It then only passes on the descriptor that has removed it.
 func (pr *peerRouter) answerPositionQuery(peer *liveness.Peer, header envelope, body []byte) {
 	s := pr.store
 	query, err := rejoin.DecodeQuery(body)
-	if err != nil || header.to <= s.tombstones[header.rangeID] {
+	if err != nil {
 		return
 	}
 	answer := rejoin.Answer{RoundID: query.RoundID}
+	if header.to <= s.tombstones[header.rangeID] {
+		// A newer descriptor ends the round, so this answer never counts.
+		if answer.Descriptor = pr.removals[header.rangeID]; query.RoundID != 0 && answer.Descriptor != nil && answer.Descriptor.Generation > query.Generation {
+			s.frameSender.sendMessage(peer, header.newReply(messagePosition), answer.EncodeBody())
+		}
+		return
+	}
 	if failed := s.repairer.FindFailure(header.rangeID); s.replicas[header.rangeID] == nil || failed != nil && failed.NeedsSnapshot() {
 		if log := s.logs[header.rangeID]; log != nil && log.replicaID == header.to {
 			log.fillAnswer(&answer)
