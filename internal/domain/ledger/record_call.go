@@ -14,6 +14,9 @@ import (
 // maxConflictDelay bounds the random pause after a conflict, which keeps two calls from rejecting each other again.
 const maxConflictDelay = 16 * time.Millisecond
 
+// claimDelay is the age from which a call that has had a conflict makes younger calls yield to it.
+const claimDelay = 50 * time.Millisecond
+
 // draft is what a call has decided to write.
 type draft struct {
 	// record has no header. It is nil if refusal applies to every attempt.
@@ -64,14 +67,25 @@ type recordCall struct {
 	result             txn.Result
 	// needsExtensions is set if the request has a tagged field. Any other such field of a draft follows from an earlier record with one.
 	needsExtensions bool
+	// claim has no RecordID unless the call changes a cell of an earlier record.
+	claim txn.CellClaim
+	// isRepeatable means that any number of such calls can commit on that record. Only those can starve another call.
+	isRepeatable bool
+	startTime    time.Duration
 }
 
 // newRecordCall takes a record with the fields that the request determines.
 func newRecordCall(caller, requestKey string, requested *evidence.Record, draftRecord drafter) Call[*kaldenv1.TransferResult] {
-	return &recordCall{
+	call := &recordCall{
 		caller: caller, requestKey: requestKey, digest: evidence.ComputeRequestDigest(caller, requestKey),
 		fingerprint: computeFingerprint(requested), draftRecord: draftRecord, needsExtensions: tagged.HasBlock(requested.AppendBody(make([]byte, 0, inputBufferSize))),
 	}
+	if change := requested.GetHoldChange(); change != nil {
+		call.claim.RecordID, call.isRepeatable = change.HoldID, requested.Type == evidence.TypeHoldUpdate || requested.Transfer.Capture != nil && !requested.Transfer.Capture.IsFinal
+	} else {
+		call.claim.RecordID, call.isRepeatable = requested.Transfer.Reverses, len(requested.Transfer.GetReversal().Amounts) > 0
+	}
+	return call
 }
 
 // newCompleteRecordCall is newRecordCall for a record that depends on no read.
@@ -92,29 +106,65 @@ func (c *recordCall) Start(ledger *Ledger, deadline time.Duration, done func()) 
 		done()
 		return
 	}
-	c.draftRecord(ledger.transactions, deadline, func(drafted draft, err error) {
-		if err != nil {
-			c.result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}
-			done()
-			return
-		}
-		write := newRecordWrite(c.caller, c.digest, c.fingerprint, drafted)
-		var holdCount int64
-		if drafted.record != nil && drafted.record.Type == evidence.TypeHold {
-			holdCount = 1
-		}
-		ledger.runningHoldCount.Add(holdCount)
-		write.Start(ledger, deadline, func() {
-			ledger.runningHoldCount.Add(-holdCount)
-			if c.result, c.timeline = write.result, write.transaction.Timeline; c.result.Outcome != txn.OutcomeConflict {
-				done()
-				return
-			}
-			c.conflictCount++
-			loop, maxDelay := ledger.transactions.GetLoop(), min(time.Duration(c.conflictCount)*2*time.Millisecond, maxConflictDelay)
-			loop.After(time.Duration(loop.GetRandom().Int64N(int64(maxDelay))), func() { c.Start(ledger, deadline, done) })
-		})
+	c.startTime = ledger.transactions.GetLoop().Now()
+	c.startDraft(ledger, deadline, func() {
+		ledger.transactions.ReleaseCellClaim(&c.claim)
+		done()
 	})
+}
+
+// startDraft checks the claim while it drafts.
+func (c *recordCall) startDraft(ledger *Ledger, deadline time.Duration, done func()) {
+	var drafted draft
+	var draftErr error
+	pendingCount, mustYield := 1, false
+	finishStep := func() {
+		switch pendingCount--; {
+		case pendingCount > 0:
+		case draftErr != nil:
+			c.result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: draftErr}
+			done()
+		case mustYield && drafted.record != nil:
+			c.retryDraft(ledger, deadline, done)
+		default:
+			c.commitDraft(ledger, drafted, deadline, done)
+		}
+	}
+	if c.claim.RecordID != 0 && (c.isRepeatable || c.conflictCount > 0) {
+		pendingCount++
+		acquires := c.conflictCount > 0 && ledger.transactions.GetLoop().Now()-c.startTime >= claimDelay
+		ledger.transactions.CheckCellClaim(&c.claim, acquires, deadline, func(hasOlderClaim bool) {
+			mustYield = hasOlderClaim
+			finishStep()
+		})
+	}
+	c.draftRecord(ledger.transactions, deadline, func(result draft, err error) {
+		drafted, draftErr = result, err
+		finishStep()
+	})
+}
+
+func (c *recordCall) commitDraft(ledger *Ledger, drafted draft, deadline time.Duration, done func()) {
+	write := newRecordWrite(c.caller, c.digest, c.fingerprint, drafted)
+	var holdCount int64
+	if drafted.record != nil && drafted.record.Type == evidence.TypeHold {
+		holdCount = 1
+	}
+	ledger.runningHoldCount.Add(holdCount)
+	write.Start(ledger, deadline, func() {
+		ledger.runningHoldCount.Add(-holdCount)
+		if c.result, c.timeline = write.result, write.transaction.Timeline; c.result.Outcome == txn.OutcomeConflict {
+			c.retryDraft(ledger, deadline, done)
+		} else {
+			done()
+		}
+	})
+}
+
+func (c *recordCall) retryDraft(ledger *Ledger, deadline time.Duration, done func()) {
+	c.conflictCount++
+	loop, maxDelay := ledger.transactions.GetLoop(), min(time.Duration(c.conflictCount)*2*time.Millisecond, maxConflictDelay)
+	loop.After(time.Duration(loop.GetRandom().Int64N(int64(maxDelay))), func() { c.startDraft(ledger, deadline, done) })
 }
 
 // GetTimeline returns the phases of the last transaction of a finished call.

@@ -22,6 +22,7 @@ type accountTable struct {
 	prepared hashIndex[account]
 	// overtakenAdds is indexed by account key.
 	overtakenAdds map[string]overtakenAdd
+	cellClaims    map[string]cellClaim
 	// preparedPages has the results of the latest of the preparedPageCount calls of scanPage. A follower
 	// can be asked for the digest of a page before it has advanced its cursor over the previous ones.
 	preparedPages     [4]atomic.Pointer[retainedPage]
@@ -67,6 +68,8 @@ func (t *accountTable) executeQuery(operationCode code, key, arguments, result [
 		return t.readEntries(key, &reader, result, wait)
 	case operationCode == codeAwaitAdmission && isAccountKey(key, 0):
 		return t.awaitAdmission(key, &reader, result, wait)
+	case operationCode == codeAwaitAdmission && keyspace.IsInCellShard(key):
+		return appendStatus(result, t.executeCellClaim(key, &reader))
 	case operationCode == codeReadCell:
 		return t.readCell(key, &reader, result, wait)
 	case operationCode == codeReadLoad:

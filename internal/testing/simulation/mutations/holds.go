@@ -17,6 +17,7 @@ func init() {
 		{"hold_forced_debit_ignores_locks", mvccDirectory, "", "case f.isForced && f.debitSum == f.forcedSum:", "case f.isForced:"},
 		{"hold_cell_ignores_purge", mvccDirectory, "", " && t.periods.PurgedBound <= absenceBound", ""},
 		{"hold_update_has_no_barrier", mvccDirectory, "", "case sums.barrierCount > 0:", "case false:"},
+		{"hold_change_ignores_claim", ledgerDirectory, "", "case mustYield && drafted.record != nil:", "case mustYield && false:"},
 		{"hold_ignores_later_credit_status", "internal/kv/txn", "", "(m.IsCheck || m.Blocked != 0 ||", "(m.Blocked != 0 ||"},
 	}...)
 	for name, pattern := range map[string]string{
@@ -26,5 +27,6 @@ func init() {
 	} {
 		targetedTests[name] = targetedTest{mvccDirectory, pattern}
 	}
+	targetedTests["hold_change_ignores_claim"] = targetedTest{ledgerDirectory, "^TestPartialReversalsStarveNoOtherReversal$"}
 	targetedTests["hold_ignores_later_credit_status"] = targetedTest{"internal/kv/txn", "^TestHoldDependsOnTheStatusAtItsCommitTimestamp$"}
 }
