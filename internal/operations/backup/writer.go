@@ -222,6 +222,8 @@ func (w *Writer) loadManifest(locationID string) (stored, base backupformat.Mani
 		return stored, *previous, nil
 	case errors.Is(err, fs.ErrNotExist):
 		return stored, backupformat.Manifest{BackupID: w.drawBackupID(), LocationID: locationID}, nil
+	case backupformat.IsLost(err):
+		err = fmt.Errorf("%w; if it cannot be recovered, delete it, and a new backup ID then continues the stored records", err)
 	}
 	return stored, stored, err
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+
 	"github.com/kalden/kalden/evidence/tiles"
 )
 
@@ -99,7 +101,24 @@ func (s *lockedS3Store) ReadFile(path string) ([]byte, error) {
 	if isReplacedFile(path) && (err == nil || errors.Is(err, fs.ErrNotExist)) {
 		err = cmp.Or(s.recordETag(path, etag), err)
 	}
+	// The manifest has a copy of the checkpoint, so a writer can also replace one that it has never read.
+	if _, expectedETag := s.getETags(path); path == tiles.CheckpointPath && expectedETag == "" && errors.Is(err, errUnreadable) {
+		err = cmp.Or(s.recordStoredETag(path), err)
+	}
 	return content, err
+}
+
+// recordStoredETag needs only the metadata of path.
+func (s *lockedS3Store) recordStoredETag(path string) error {
+	var info minio.ObjectInfo
+	err := s.withRetryTimeout(unreadableTimeout).sendWithRetries(operationRead, path, func(ctx context.Context, key string) (err error) {
+		info, err = s.client.StatObject(ctx, s.bucket, key, minio.StatObjectOptions{})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.recordETag(path, info.ETag)
 }
 
 // readRepairableFile waits for the end of an outage, but not for one file that the server cannot read, which the writer can store again.

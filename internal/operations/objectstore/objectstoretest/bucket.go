@@ -88,12 +88,13 @@ func (b *Bucket) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	stored, isPresent := b.objects[request.URL.Path]
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 	switch expectedETag := request.Header.Get("If-Match"); {
 	case request.URL.Query().Has("prefix"):
 		NewErrorHandler(http.StatusForbidden, "AccessDenied")(response, request)
-	case request.Method == http.MethodGet && !isPresent:
+	case isRead && !isPresent:
 		NewErrorHandler(http.StatusNotFound, "NoSuchKey")(response, request)
-	case request.Method == http.MethodGet:
+	case isRead:
 		response.Header().Set("Last-Modified", stored.writeTime.UTC().Format(http.TimeFormat))
 		response.Header().Set("ETag", stored.getETag())
 		_, _ = response.Write(stored.content)
