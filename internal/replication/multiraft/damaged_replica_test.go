@@ -221,3 +221,24 @@ func TestRowsWithoutStoreIDAreRetired(t *testing.T) {
 	c.startNode(node)
 	require.Zero(t, node.store.GetReplicaCount())
 }
+
+func TestDamagedReplicaIsRebuiltByALeaderThatJoinedAfterItsFailure(t *testing.T) {
+	c := startLostRowCluster(t)
+	damaged, added, route := c.nodes[2], c.nodes[3], c.world.Route
+	c.writeKeys(1500)
+	c.world.RunFor(time.Minute) // The entries are flushed.
+	c.world.Route = func(from, to string, frame []byte) []time.Duration {
+		if from == damaged.address || to == damaged.address {
+			return nil
+		}
+		return route(from, to, frame)
+	}
+	c.damageLargestTable(damaged, 0.05)
+	c.waitUntilDamageIsFound(damaged)
+	c.runAdmin(newReplicaChange(added, c.nodes[0], c.nodes[1], damaged))
+	c.runAdmin(protocol.AdminRequest{Action: protocol.ActionTransferLeader, Key: c.key, Targets: []protocol.Location{added.getLocation()}})
+	c.world.Route = route
+	c.world.RunFor(10 * time.Second)
+	require.Zero(t, damaged.store.GetStatistics().RebuildingReplicaCount)
+	c.requireRow(damaged)
+}

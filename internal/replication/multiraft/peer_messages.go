@@ -127,6 +127,8 @@ func (pr *peerRouter) findRecipient(peer *liveness.Peer, header envelope) (*repl
 		// A follower grants no vote until it has forgotten its leader, also if that one has been removed.
 		if header.kind == messageCheckLeader {
 			s.frameSender.sendMessage(peer, header.newReply(messageNotLeader), nil)
+		} else if header.kind == messageRaft && s.missesFailureNotices(header) {
+			s.frameSender.sendMessage(peer, header.newReply(messageMissing), nil)
 		}
 		return nil, nil
 	case header.to > r.id:

@@ -80,6 +80,13 @@ func (s *Store) detectFailedReplicaRemoval(header envelope) {
 	}
 }
 
+// missesFailureNotices reports whether header is addressed to a replica that needs a snapshot, by a member that was added after its failure.
+func (s *Store) missesFailureNotices(header envelope) bool {
+	failure := s.repairer.FindFailure(header.rangeID)
+	return failure != nil && failure.NeedsSnapshot() && header.to == failure.Replica.id &&
+		!slices.ContainsFunc(failure.Replica.members, func(m *member) bool { return m.ID == header.from })
+}
+
 func (s *Store) deleteFailedReplica(failure *repair.Failure[*failedReplica]) {
 	switch r := failure.Replica; failure.GetState() {
 	case repair.StateViolated, repair.StateDamaged:
