@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,7 +10,7 @@ import (
 )
 
 // Data of less than maxCopiedBytes is copied into a chunk, which has twice the capacity of the one
-// before, up to maxChunkBytes. Larger data is a chunk of its own.
+// before, up to maxChunkBytes. Larger data is a chunk of its own, after which the capacity starts again at zero.
 const (
 	maxCopiedBytes = 1 << 10
 	maxChunkBytes  = 8 << 10
@@ -33,13 +34,13 @@ type entryItem struct {
 func (l *entryList) appendEntry(entry *raftpb.Entry) {
 	data := entry.GetData()
 	var last []byte
-	if len(l.chunks) > 0 {
+	if len(l.items) > 0 && l.items[len(l.items)-1].length < maxCopiedBytes {
 		last = l.chunks[len(l.chunks)-1]
 	}
 	switch {
 	case len(data) >= maxCopiedBytes:
 		l.chunks = append(l.chunks, slices.Clip(data))
-	case len(l.chunks) == 0 || len(data) > cap(last)-len(last):
+	case last == nil || len(data) > cap(last)-len(last):
 		l.chunks = append(l.chunks, append(make([]byte, 0, max(len(data), min(2*cap(last), maxChunkBytes))), data...))
 	default:
 		l.chunks[len(l.chunks)-1] = append(last, data...)
@@ -49,6 +50,16 @@ func (l *entryList) appendEntry(entry *raftpb.Entry) {
 		term: entry.GetTerm(), entryType: entry.GetType(),
 		chunk: l.firstChunk + uint32(chunkIndex), offset: uint32(len(l.chunks[chunkIndex]) - len(data)), length: uint32(len(data)),
 	})
+}
+
+// detachEntries copies the data that appendEntry would keep. A received entry would otherwise keep its whole frame
+// in memory, with the entries of other ranges that have been dropped or compacted.
+func detachEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if len(entry.GetData()) >= maxCopiedBytes {
+			entry.Data = bytes.Clone(entry.GetData())
+		}
+	}
 }
 
 func (l *entryList) prefetchTail() {

@@ -43,3 +43,16 @@ func TestRangeLogMatchesSliceOfEntries(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallEntriesBetweenLargeOnesReserveNoSpareMemory(t *testing.T) {
+	log := &rangeLog{base: initialPosition}
+	for index := range 1000 {
+		size := []int{4 * maxCopiedBytes, 50, 50, 50}[index%4]
+		log.appendEntries([]*raftpb.Entry{newEntry(raftpb.EntryNormal, position{Index: log.getLastIndex() + 1, Term: 1}, make([]byte, size))})
+	}
+	capacityBytes := 0
+	for _, chunk := range log.entries.chunks {
+		capacityBytes += cap(chunk)
+	}
+	require.LessOrEqual(t, capacityBytes, log.getMemoryBytes())
+}

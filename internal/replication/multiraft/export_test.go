@@ -159,3 +159,12 @@ func (s *Store) MeasureUnappliedBytes() (byteCount int) {
 	}
 	return byteCount
 }
+
+// DeliverOutcomes gives each replica the outcomes of the entry at index, and returns the size of all that they hold.
+func (s *Store) DeliverOutcomes(index uint64, outcomes []byte) (heldBytes int) {
+	for _, r := range s.replicas {
+		r.applier.handleOutcomes(append(codec.AppendUvarint(codec.AppendUvarint(nil, index), 1), outcomes...))
+		heldBytes += r.applier.heldOutcomeBytes
+	}
+	return heldBytes
+}

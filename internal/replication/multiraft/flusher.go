@@ -12,6 +12,7 @@ const flushTickCount = 600
 
 // minBacklogLimitBytes is the least limit on the unapplied entries of all replicas together. Once they exceed it, each
 // replica still accepts 1/backlogShareCount of that limit, so that a slow range does not stop the others.
+// Beyond twice the limit, a replica accepts entries only after it has applied all committed ones.
 const (
 	minBacklogLimitBytes = 16 << 20
 	backlogShareCount    = 256
@@ -32,8 +33,8 @@ type flusher struct {
 	bufferedBytes     int
 	unflushedLogBytes int
 	lastTick          int
-	// backlogBytes estimates the unapplied entries of all replicas at the last tick.
-	backlogBytes int
+	// backlogBytes estimates the unapplied entries of all replicas at the last tick, and heldOutcomeBytes is the size of their outcomes.
+	backlogBytes, heldOutcomeBytes int
 	// earlyBytes advances the next flush at random. Replicas apply the same entries, and would
 	// otherwise all flush and compact at once, leaving no fast quorum.
 	earlyBytes int
@@ -118,12 +119,14 @@ func (f *flusher) isApplyBehind(r *replica) bool {
 	backlogLimit := max(limit, minBacklogLimitBytes)
 	return r.log.entryBytes >= limit && r.log.measureAfter(r.applied.Index) >= limit ||
 		f.isBufferFull() && f.unflushedLogBytes >= 4*limit ||
-		f.backlogBytes >= backlogLimit && r.log.estimateBytesAfter(r.applied.Index) >= backlogLimit/backlogShareCount
+		f.backlogBytes >= backlogLimit && r.log.estimateBytesAfter(r.applied.Index) >= backlogLimit/backlogShareCount ||
+		f.backlogBytes >= 2*backlogLimit
 }
 
 func (f *flusher) measureBacklog() {
-	f.backlogBytes = 0
+	f.backlogBytes, f.heldOutcomeBytes = 0, 0
 	for _, r := range f.store.replicas {
+		f.heldOutcomeBytes += r.applier.heldOutcomeBytes
 		if len(r.applier.committed) > 0 {
 			f.backlogBytes += r.log.estimateBytesAfter(r.applied.Index)
 		}

@@ -14,6 +14,8 @@ const (
 	// it reads from storage, and so falls further behind. An entry counts for entryOutcomesBytes more than their size.
 	maxHeldOutcomeBytes = 2 << 20
 	entryOutcomesBytes  = 64
+	// maxStoreOutcomeBytes bounds those of all replicas together. A replica that holds none still takes the next, so that it can catch up.
+	maxStoreOutcomeBytes = 16 << 20
 	// A follower repeats its request for outcomes every outcomeRequestInterval. The leader then sends
 	// those of every entry for outcomeRequestLifetime.
 	outcomeRequestInterval = 250 * time.Millisecond
@@ -58,7 +60,8 @@ func (a *applier) handleOutcomes(body []byte) {
 	if received.Index > a.latestOutcomeIndex {
 		a.latestOutcomeIndex, a.outcomeDeadline = received.Index, a.replica.store.now+outcomeTimeout
 	}
-	if received.Index > a.replica.applied.Index && a.heldOutcomeBytes < maxHeldOutcomeBytes {
+	hasRoom := a.heldOutcomeBytes == 0 || a.heldOutcomeBytes < maxHeldOutcomeBytes && a.replica.store.flusher.heldOutcomeBytes < maxStoreOutcomeBytes
+	if received.Index > a.replica.applied.Index && hasRoom {
 		received.outcomes = bytes.Clone(received.outcomes) // The body would keep its whole frame in memory.
 		a.outcomes, a.heldOutcomeBytes = append(a.outcomes, received), a.heldOutcomeBytes+entryOutcomesBytes+len(received.outcomes)
 	}

@@ -193,6 +193,7 @@ func (r *replica) stepMemberMessage(m *member, message *raftpb.Message) {
 		batch.holdResponses(heldResponses{r, []*raftpb.Message{message}})
 		return
 	}
+	detachEntries(message.GetEntries())
 	r.stepRaft(message)
 	if b := m.backlog; b != nil && b.HasAppends() && message.GetType() == raftpb.MsgAppResp {
 		r.runOnLoop(b.SendAppends)
