@@ -13,7 +13,10 @@ Any other start discards the list, and so does an earlier release. A split passe
 | Trust the store once all but its history has caught up | It needs placement's list with each range's class, and helps no other waiting range. |
 | List the replicas that wait | A snapshot can create a replica between two log batches, which would then be trusted. |
 
-**Cost.** An untrusted store visits its replicas at each tick, and syncs one more batch in a tick in which some have caught up. The file in memory grows by 24 bytes per replica. No durable format changes.
+**A regression.** The first version appended the list to the anchor's own file. An independent test of range recovery, a model, showed that the previous release then ignored that file after a rollback,
+so that each of its restarts counted as a reboot. The list now has a file of its own, and `TestCatchUpsAreAppendedRecreatedAndDiscarded` checks the anchor's size.
+
+**Cost.** An untrusted store visits its replicas at each tick, and syncs one more batch in a tick in which some have caught up. The list takes 24 bytes of `/dev/shm` per replica. No durable format changes.
 
 **Checks.** The [quorum model](six-voter-rules.md#results) now restarts the restored voters. On real processes, two nodes that had caught up were set back to images that no running peer could detect, with and without a reboot, and restarted twice.
 In both runs no hot range was trusted, no balance was served until the current voters returned, and nothing was lost.

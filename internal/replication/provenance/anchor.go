@@ -75,20 +75,12 @@ func (r record) encodeSector() []byte {
 }
 
 // readRecord returns the zero record, which is no store's, if path is missing or damaged.
-func readRecord(fs vfs.FS, path string) record {
-	content, err := ReadFile(fs, path)
-	if err != nil {
+func readRecord(fs vfs.FS, path string) (stored record) {
+	sector, err := ReadFile(fs, path)
+	if err != nil || len(sector) != sectorSize {
 		return record{}
 	}
-	return decodeRecord(content)
-}
-
-// decodeRecord reads the first sector of content.
-func decodeRecord(content []byte) (stored record) {
-	if len(content) < sectorSize {
-		return record{}
-	}
-	body, checksum := content[:sectorSize-crc32.Size], content[sectorSize-crc32.Size:sectorSize]
+	body, checksum := sector[:sectorSize-crc32.Size], sector[sectorSize-crc32.Size:]
 	if crc32.ChecksumIEEE(body) == binary.BigEndian.Uint32(checksum) {
 		_, _ = binary.Decode(body, binary.BigEndian, &stored) // It fails only for a short buffer.
 	}

@@ -2,6 +2,7 @@ package provenance
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"log/slog"
 
@@ -10,9 +11,12 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// CatchUp states that one replica of an untrusted store has caught up since the machine started. The catch-ups follow
-// the record of the volatile anchor, which has their length and checksum. They are only appended, and before that
-// record changes, so the file is valid wherever the process stops.
+// CatchUpSuffix follows Options.VolatileFile in the path of the catch-ups. Earlier releases ignore a volatile anchor that exceeds one sector.
+const CatchUpSuffix = ".catch-ups"
+
+// CatchUp states that one replica of an untrusted store has caught up since the machine started. The record of the
+// volatile anchor has the length and checksum of the catch-ups. They only grow, and before that record changes,
+// so the two files agree wherever the process stops.
 type CatchUp struct {
 	RangeID   protocol.RangeID
 	ReplicaID protocol.ReplicaID
@@ -26,12 +30,12 @@ func (a *VolatileAnchor) ReadCatchUps(store protocol.StoreID) []CatchUp {
 	if a.path == "" {
 		return nil
 	}
-	content, err := ReadFile(a.fs, a.path)
-	stored := decodeRecord(content)
-	if err != nil || stored.Store != store || len(content) < sectorSize+int(stored.CatchUpBytes) {
+	stored := readRecord(a.fs, a.path)
+	content, err := ReadFile(a.fs, a.path+CatchUpSuffix)
+	if err != nil || stored.Store != store || len(content) < int(stored.CatchUpBytes) {
 		return nil
 	}
-	encoded := content[sectorSize:][:stored.CatchUpBytes]
+	encoded := content[:stored.CatchUpBytes]
 	catchUps := make([]CatchUp, len(encoded)/binary.Size(CatchUp{}))
 	if _, err := binary.Decode(encoded, binary.BigEndian, catchUps); err != nil || crc32.ChecksumIEEE(encoded) != stored.CatchUpChecksum {
 		return nil
@@ -39,13 +43,17 @@ func (a *VolatileAnchor) ReadCatchUps(store protocol.StoreID) []CatchUp {
 	return catchUps
 }
 
-// appendCatchUps omits catchUps if the file cannot grow. Their replicas are then untrusted after a restart.
-func (a *VolatileAnchor) appendCatchUps(file vfs.File, catchUps []CatchUp) {
-	encoded, _ := binary.Append(nil, binary.BigEndian, catchUps) // It fails only for a type without a fixed size.
-	if _, err := file.WriteAt(encoded, int64(sectorSize+len(a.encodedCatchUps))); err != nil {
-		slog.Warn("cannot record the replicas that have caught up, so they are untrusted after a restart", "path", a.path, "error", err)
+// writeCatchUps stores all catch-ups for the next record. If that fails, the replicas that it adds are untrusted after a restart.
+func (a *VolatileAnchor) writeCatchUps() {
+	encoded, _ := binary.Append(nil, binary.BigEndian, a.catchUps) // It fails only for a type without a fixed size.
+	file, err := a.fs.OpenReadWrite(a.path+CatchUpSuffix, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.WriteAt(encoded, 0)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		slog.Warn("cannot record the replicas that have caught up, so they are untrusted after a restart", "path", a.path+CatchUpSuffix, "error", err)
 		return
 	}
-	a.encodedCatchUps = append(a.encodedCatchUps, encoded...)
-	a.latest.CatchUpBytes, a.latest.CatchUpChecksum = uint32(len(a.encodedCatchUps)), crc32.ChecksumIEEE(a.encodedCatchUps)
+	a.latest.CatchUpBytes, a.latest.CatchUpChecksum = uint32(len(encoded)), crc32.ChecksumIEEE(encoded)
 }

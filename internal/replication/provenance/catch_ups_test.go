@@ -23,18 +23,24 @@ func TestCatchUpsAreAppendedRecreatedAndDiscarded(t *testing.T) {
 	require.Equal(t, catchUps, anchor.ReadCatchUps(storeID))
 	require.Empty(t, anchor.ReadCatchUps(storeID+1))
 
+	content, err := provenance.ReadFile(files, options.VolatileFile)
+	require.NoError(t, err)
+	require.Len(t, content, sectorSize, "an earlier release accepts no other size")
+
+	catchUpFile := options.VolatileFile + provenance.CatchUpSuffix
 	require.NoError(t, files.Remove(options.VolatileFile))
+	require.NoError(t, files.Remove(catchUpFile))
 	isRecreated, err := anchor.RecreateDeletedFile()
 	require.NoError(t, err)
 	require.True(t, isRecreated)
 	require.Equal(t, catchUps, anchor.ReadCatchUps(storeID))
 
-	file, err := files.OpenReadWrite(options.VolatileFile, vfs.WriteCategoryUnspecified)
+	file, err := files.OpenReadWrite(catchUpFile, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	_, err = file.WriteAt([]byte{1}, sectorSize)
+	_, err = file.WriteAt([]byte{1}, 0)
 	require.NoError(t, err)
 	require.Empty(t, anchor.ReadCatchUps(storeID), "a damaged catch-up is accepted")
-	_, err = file.WriteAt([]byte{0}, sectorSize)
+	_, err = file.WriteAt([]byte{0}, 0)
 	require.NoError(t, err)
 	require.Equal(t, catchUps, anchor.ReadCatchUps(storeID))
 

@@ -21,8 +21,8 @@ type VolatileAnchor struct {
 	mutex sync.Mutex
 	file  vfs.File
 	// latest is the record of the last WriteCounter.
-	latest          record
-	encodedCatchUps []byte
+	latest   record
+	catchUps []CatchUp
 }
 
 // NewVolatileAnchor returns the anchor in options.VolatileFile. It does no I/O.
@@ -53,7 +53,8 @@ func (a *VolatileAnchor) WriteCounter(store protocol.StoreID, counter uint64, is
 		a.file, err = a.fs.OpenReadWrite(a.path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil && len(catchUps) > 0 {
-		a.appendCatchUps(a.file, catchUps)
+		a.catchUps = append(a.catchUps, catchUps...)
+		a.writeCatchUps()
 	}
 	if err == nil {
 		_, err = a.file.WriteAt(a.latest.encodeSector(), 0)
@@ -79,7 +80,10 @@ func (a *VolatileAnchor) RecreateDeletedFile() (isRecreated bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if _, err = file.WriteAt(append(a.latest.encodeSector(), a.encodedCatchUps...), 0); err == nil {
+	if len(a.catchUps) > 0 {
+		a.writeCatchUps()
+	}
+	if _, err = file.WriteAt(a.latest.encodeSector(), 0); err == nil {
 		a.file, file = file, a.file
 	}
 	return err == nil, errors.Join(err, file.Close())

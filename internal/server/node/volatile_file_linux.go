@@ -55,7 +55,7 @@ func RemoveVolatileFile(dataDirectory string) error {
 	links, _ := filepath.Glob(filepath.Join(getVolatileDirectory(sharedMemoryDirectory), "*"+linkSuffix)) // It fails only for a malformed pattern.
 	for _, link := range links {
 		if target, _ := os.Readlink(link); target == dataDirectory {
-			err = errors.Join(err, os.RemoveAll(strings.TrimSuffix(link, linkSuffix)), os.Remove(link))
+			err = errors.Join(err, removeLinkedFiles(link))
 		}
 	}
 	return err
@@ -85,7 +85,12 @@ func removeOrphanedFiles(directory string) {
 			continue
 		}
 		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
-			_, _ = os.Remove(path), os.Remove(link) // Another node may be first.
+			_ = removeLinkedFiles(link) // Another node may be first.
 		}
 	}
+}
+
+func removeLinkedFiles(link string) error {
+	path := strings.TrimSuffix(link, linkSuffix)
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+provenance.CatchUpSuffix), os.Remove(link))
 }
