@@ -123,7 +123,9 @@ type Sealer struct {
 	certificates  map[evidence.KeyID]*evidence.KeyChange
 	// searchedTimestamps holds, for an absent lock of an undecided attempt, the timestamp up to which it has not committed.
 	searchedTimestamps map[txn.LockID]uint64
-	isSuperseded       bool
+	// lockedSearchTimestamps holds, for a present lock of one, the timestamp of the last search.
+	lockedSearchTimestamps map[txn.LockID]uint64
+	isSuperseded           bool
 }
 
 // Start returns a Sealer whose background tasks run until the loop stops. It may be called before
@@ -133,7 +135,7 @@ func Start(options Options) *Sealer {
 	options.MaxRoundSize = cmp.Or(options.MaxRoundSize, defaultMaxRoundSize)
 	s := &Sealer{
 		options: options, sealerID: options.Loop.GetRandom().Uint64(), head: &Head{},
-		searchedTimestamps: map[txn.LockID]uint64{}, certificates: map[evidence.KeyID]*evidence.KeyChange{},
+		searchedTimestamps: map[txn.LockID]uint64{}, lockedSearchTimestamps: map[txn.LockID]uint64{}, certificates: map[evidence.KeyID]*evidence.KeyChange{},
 	}
 	s.createPollers()
 	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.runSealing) })

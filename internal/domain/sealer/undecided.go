@@ -36,13 +36,14 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 	}
 	deadline = min(deadline, s.options.Loop.Now()+s.options.Timing.Apply(inspectionTimeout))
 	maps.DeleteFunc(s.searchedTimestamps, func(id txn.LockID, _ uint64) bool { return id.StartTimestamp < s.head.RescanTimestamp })
+	maps.DeleteFunc(s.lockedSearchTimestamps, func(id txn.LockID, _ uint64) bool { return id.StartTimestamp < s.head.RescanTimestamp })
 	ids, records, err := s.listAccountLocks(task, rows, deadline)
 	if err != nil {
 		return err
 	}
 	for index, lock := range s.inspectLocks(task, ids, deadline) {
 		id, locked := ids[index], records[index]
-		if !lock.IsAbsent || locked.row.Committed != nil {
+		if locked.row.Committed != nil || !lock.IsAbsent && (!lock.IsPresent || locked.record.Type == evidence.TypeOpening || !s.beginSearchBesideLock(id, timestamp)) {
 			continue
 		}
 		minTimestamp := max(id.StartTimestamp, s.searchedTimestamps[id]) + 1
@@ -56,7 +57,7 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 		// After an error the attempt stays undecided, and the next round repeats the search.
 		if err == nil && commitTimestamp != 0 {
 			locked.row.Committed = &mvcc.Evidence{StartTimestamp: id.StartTimestamp, CommitTimestamp: commitTimestamp, Value: locked.stored}
-		} else if err == nil {
+		} else if err == nil && lock.IsAbsent {
 			s.searchedTimestamps[id] = timestamp
 		}
 	}
@@ -69,6 +70,16 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 		}
 	}
 	return nil
+}
+
+// beginSearchBesideLock reports whether to search an account that has the lock id, which a delayed copy of a prewrite can take again after the commit.
+// That commit can follow any search, so each starts at the attempt's start. It is due once the attempt's age has doubled, which bounds the total work.
+func (s *Sealer) beginSearchBesideLock(id txn.LockID, timestamp uint64) (isDue bool) {
+	last := max(s.lockedSearchTimestamps[id], id.StartTimestamp)
+	if isDue = timestamp >= last+(last-id.StartTimestamp); isDue {
+		s.lockedSearchTimestamps[id] = timestamp
+	}
+	return isDue
 }
 
 // listAccountLocks returns the account locks of the locked rows' attempts, and for each its record.

@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/testcluster"
@@ -102,4 +103,37 @@ func TestUndecidedImportIsReportedWithItsDigest(t *testing.T) {
 	position, isValid := ledger.ParseImportDigest(page.UndecidedImports[0].RequestDigest)
 	require.True(t, isValid)
 	require.Zero(t, position.Offset)
+}
+
+// duplicatingSender is crashingSender that keeps the prewrite of its account.
+type duplicatingSender struct {
+	crashingSender
+	prewrite *[]byte
+}
+
+func (s duplicatingSender) SendQueued(deadline time.Duration, minSequence uint64, operation protocol.QueuedOperation) {
+	if bytes.Equal(operation.GetKey(), keyspace.AppendAccountKey(nil, s.committedAccountID)) {
+		*s.prewrite = operation.AppendTo(nil)
+	}
+	s.crashingSender.SendQueued(deadline, minSequence, operation)
+}
+
+func TestUndecidedAttemptIsDecidedByEntryBehindDuplicateLock(t *testing.T) {
+	h := newHarness(t, 1, 1)
+	gateway, prewrite := h.Gateways[0], []byte(nil)
+	gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
+		Loop: gateway.Process, Sender: duplicatingSender{crashingSender{gateway.Router, "alice"}, &prewrite}, Oracle: gateway.Oracle, SignRecords: gateway.RecordSigner.SignRecords,
+	}), gateway.RecordSigner.GetKeyID())
+	committed := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
+	h.World.RunFor(50 * time.Millisecond)
+	page, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+		status, err := eventloop.Await(task, func(done func(mvcc.Status, error)) {
+			gateway.Transactions.ExecuteOperation(protocol.KindWrite, mvcc.GetOperationKey(prewrite), prewrite, deadline, func(status mvcc.Status, _ []byte, err error) { done(status, err) })
+		})
+		require.NoError(t, err)
+		require.Equal(t, mvcc.StatusOK, status)
+		return gateway.Sealer.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: []uint64{committed.TransferId}}, deadline)
+	})
+	require.NoError(t, err)
+	require.Len(t, page.Leaves, 1)
 }

@@ -21,7 +21,7 @@ type LockID struct {
 
 // InspectedLock is the state of a lock. It is the zero value if its range did not answer.
 type InspectedLock struct {
-	IsAbsent bool
+	IsAbsent, IsPresent bool
 	// Value is that of a present lock: for an evidence row, the signed record.
 	Value []byte
 }
@@ -39,7 +39,7 @@ func (c *Client) InspectLocks(ids []LockID, deadline time.Duration, done func([]
 			return
 		}
 		c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadLock(nil, key, id.StartTimestamp), func(answer reply) {
-			done(InspectedLock{IsAbsent: answer.status == mvcc.StatusNotFound, Value: answer.payload}, nil)
+			done(InspectedLock{IsAbsent: answer.status == mvcc.StatusNotFound, IsPresent: answer.status == mvcc.StatusLocked, Value: answer.payload}, nil)
 		})
 	}, done)
 }

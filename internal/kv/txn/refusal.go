@@ -49,6 +49,12 @@ func (a *attempt) storeRefusal(timestamp uint64) {
 		refusal.AccountID = a.transaction.Refusal.Subject
 	}
 	transaction, start := a.transaction, a.identity.StartTimestamp
+	// The reason shows the state of the refusing account, and its precedence that of the others.
+	for index := range a.secondaries {
+		if other := &a.secondaries[index]; other.getAccountMutation() != nil {
+			transaction.client.rememberRead(other.key, timestamp)
+		}
+	}
 	if transaction.link != nil {
 		a.endWithUnstoredRefusal(refusal)
 		return

@@ -789,7 +789,11 @@ func (c *rangeLossTest) sendUnansweredPosting(sender *Gateway, requestKey, debit
 }
 
 func (c *rangeLossTest) sendUnansweredRequest(sender *Gateway, requestKey string, request proto.Message, deliversCommit bool) {
-	key, route, isCut := keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest(callers[0], requestKey)), c.World.Route, false
+	c.sendUnansweredCall(sender, evidence.ComputeRequestDigest(callers[0], requestKey), request, deliversCommit)
+}
+
+func (c *rangeLossTest) sendUnansweredCall(sender *Gateway, digest mvcc.Digest, request proto.Message, deliversCommit bool) {
+	key, route, isCut := keyspace.AppendRequestKey(nil, digest), c.World.Route, false
 	commit := mvcc.AppendCommitRequest(nil, key, 1, 2)
 	c.World.Route = func(from, to string, frame []byte) []time.Duration {
 		isCommit := !isCut && bytes.Contains(frame, commit[:bytes.Index(commit, key)+len(key)])

@@ -52,6 +52,9 @@ type logCheck struct {
 	// chainOffsets has the lowest and the highest offset of each chain among those commits.
 	chainOffsets    map[decision.ChainPrefix][2]int
 	isDigestMissing map[mvcc.Digest]bool
+	// abandonedIDs and abandonedDigests have the undecided attempts that the plan rolls back.
+	abandonedIDs     map[uint64]bool
+	abandonedDigests map[mvcc.Digest]uint64
 	// violation is the first that was found.
 	violation error
 }
@@ -61,13 +64,17 @@ func (c *planChecker) checkLog() (missingRecords, error) {
 	check := &logCheck{
 		planChecker: c, missing: missingRecords{}, tree: c.scope.sealedPrefix.Clone(), checkpoints: c.scope.checkpoints, lastCommit: c.scope.prefixTimestamp, traceLow: c.scope.windowLow,
 		isDigestMissing: map[mvcc.Digest]bool{}, requiredIDs: map[uint64]uint64{}, requiredDigests: map[mvcc.Digest]uint64{}, requiredAccountIDs: map[mvcc.Digest]string{},
-		chainOffsets: map[decision.ChainPrefix][2]int{}, successorIDs: map[decision.SuccessionKey]uint64{},
+		chainOffsets: map[decision.ChainPrefix][2]int{}, successorIDs: map[decision.SuccessionKey]uint64{}, abandonedIDs: map[uint64]bool{}, abandonedDigests: map[mvcc.Digest]uint64{},
 	}
 	for _, next := range c.plan.Verdicts {
 		if next.LacksRecord() {
 			check.missing[next.StartTimestamp], check.isDigestMissing[next.Digest] = describeAttempt(next), true
 		} else if next.Outcome.State == mvcc.RequestCommitted && next.Record != nil && decision.GetPredecessorID(next.Record) != 0 {
 			check.successorIDs[decision.GetSuccessionKey(next.Record)] = next.StartTimestamp
+		} else if next.IsUndecided && !next.Outcome.State.IsFinal() {
+			if err := check.addAbandonedAttempt(next); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if err := c.visitRecords(c.scope.interval, c.plan.ListCommittedRecords(), check.appendRecord, nil); err != nil {
@@ -83,6 +90,17 @@ func (c *planChecker) checkLog() (missingRecords, error) {
 		}
 	}
 	return check.missing, check.violation
+}
+
+// addAbandonedAttempt omits a repeated opening of an account of a restored snapshot, whose first one may not be attached.
+func (c *logCheck) addAbandonedAttempt(abandoned *decision.Verdict) error {
+	if record := abandoned.Record; record != nil && record.Type == evidence.TypeOpening {
+		if isRestored, err := c.isRestoredAccount(record.Opening.AccountID, c.scope.historyBound); err != nil || isRestored {
+			return err
+		}
+	}
+	c.abandonedIDs[abandoned.StartTimestamp], c.abandonedDigests[abandoned.Digest] = true, abandoned.StartTimestamp
+	return nil
 }
 
 func (c *logCheck) addViolation(format string, arguments ...any) {
@@ -108,7 +126,7 @@ func (c *logCheck) compareCheckpoints(timestamp uint64) {
 
 // appendRecord runs outside the loop.
 func (c *logCheck) appendRecord(row *mvcc.Evidence) error {
-	if err := c.checkSuccessor(row); err != nil || row.CommitTimestamp <= c.scope.prefixTimestamp {
+	if err := c.checkReferences(row); err != nil || row.CommitTimestamp <= c.scope.prefixTimestamp {
 		return err
 	}
 	if c.compareCheckpoints(row.CommitTimestamp); row.CommitTimestamp == c.lastCommit {
@@ -129,15 +147,47 @@ func (c *logCheck) appendRecord(row *mvcc.Evidence) error {
 	return err
 }
 
-func (c *logCheck) checkSuccessor(row *mvcc.Evidence) error {
-	if len(c.successorIDs) == 0 {
+// checkReferences tests a record against the attempts of the plan. It also applies if no evidence range is lost.
+func (c *logCheck) checkReferences(row *mvcc.Evidence) error {
+	if len(c.successorIDs)+len(c.abandonedIDs) == 0 {
 		return nil
 	}
 	_, record, err := evidence.ParseStored(row.Value)
+	if err != nil {
+		return err
+	}
 	if otherID := c.successorIDs[decision.GetSuccessionKey(&record)]; otherID != 0 && otherID != row.StartTimestamp {
 		c.addViolation("transfer_id=%d and transfer_id=%d would both follow transfer_id=%d", otherID, row.StartTimestamp, decision.GetPredecessorID(&record))
 	}
-	return err
+	delete(c.abandonedDigests, record.RequestDigest) // Another attempt of that request has committed.
+	var neededID uint64
+	if predecessorID := decision.GetPredecessorID(&record); c.abandonedIDs[predecessorID] {
+		neededID = predecessorID
+	}
+	for _, digest := range listRequiredDigests(&record) {
+		if abandonedID := c.abandonedDigests[digest]; abandonedID != 0 && abandonedID < row.CommitTimestamp {
+			neededID = abandonedID
+		}
+	}
+	if neededID != 0 {
+		c.addViolation("transfer_id=%d needs transfer_id=%d, whose commit no source has", row.StartTimestamp, neededID)
+	}
+	return nil
+}
+
+// listRequiredDigests returns those of the certificate, the opening and the state secret that must precede record.
+func listRequiredDigests(record *evidence.Record) (digests []mvcc.Digest) {
+	if record.Type != evidence.TypeKeyChange {
+		digests = append(digests, evidence.ComputeKeyChangeDigest(evidence.ActionCertify, record.KeyID))
+	}
+	if record.Hold != nil {
+		digests = append(digests, evidence.ComputeOpeningDigest(record.Hold.CreditAccountID))
+	} else if record.Type == evidence.TypeStateSecret {
+		if number := findSecretNumber(record.RequestDigest); number > 1 {
+			digests = append(digests, evidence.ComputeSecretDigest(number-1))
+		}
+	}
+	return digests
 }
 
 // findSecretNumber inverts evidence.ComputeSecretDigest, or returns 0.
@@ -153,19 +203,14 @@ func findSecretNumber(digest mvcc.Digest) int {
 
 // addDependencies notes the earlier records that the rules of a valid log require, and that no account enforces.
 func (c *logCheck) addDependencies(record *evidence.Record) {
-	if record.Type != evidence.TypeKeyChange {
-		c.requiredDigests[evidence.ComputeKeyChangeDigest(evidence.ActionCertify, record.KeyID)] = record.TransferID
+	for _, digest := range listRequiredDigests(record) {
+		c.requiredDigests[digest] = record.TransferID
 	}
 	switch {
 	case decision.GetPredecessorID(record) != 0:
 		c.requiredIDs[decision.GetPredecessorID(record)] = record.TransferID
 	case record.Hold != nil:
-		digest := evidence.ComputeOpeningDigest(record.Hold.CreditAccountID)
-		c.requiredDigests[digest], c.requiredAccountIDs[digest] = record.TransferID, record.Hold.CreditAccountID
-	case record.Type == evidence.TypeStateSecret:
-		if number := findSecretNumber(record.RequestDigest); number > 1 {
-			c.requiredDigests[evidence.ComputeSecretDigest(number-1)] = record.TransferID
-		}
+		c.requiredAccountIDs[evidence.ComputeOpeningDigest(record.Hold.CreditAccountID)] = record.Hold.CreditAccountID
 	case record.StateRoot != nil:
 		// Its secrets are among the records up to its cutoff.
 		if unverified := c.plan.UnverifiedTimestamp; unverified != 0 && record.StateRoot.CutoffTimestamp > max(unverified, c.scope.journal.sealedTimestamp, c.scope.backup.RecoveryPoint) {

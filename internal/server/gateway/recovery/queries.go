@@ -72,7 +72,8 @@ func (c *rangeClient) inspectSecondaries(record *evidence.Record, low, high uint
 		status, err = awaitCall(c, func(deadline time.Duration, done func(mvcc.Status, error)) {
 			c.transactions.ExecuteOperation(protocol.KindRead, key, mvcc.AppendReadLock(nil, key, start), deadline, func(status mvcc.Status, _ []byte, err error) { done(status, err) })
 		})
-		if err != nil || status == mvcc.StatusLocked {
+		// A delayed copy of a prewrite can lock an account again after its commit, unless that has opened it.
+		if err != nil || status == mvcc.StatusLocked && writes.Put != nil {
 			continue
 		}
 		commit, err = awaitCall(c, func(deadline time.Duration, done func(uint64, error)) {
@@ -82,7 +83,7 @@ func (c *rangeClient) inspectSecondaries(record *evidence.Record, low, high uint
 				c.transactions.FindEntryCommit(id, low, high, deadline, done)
 			}
 		})
-		hasReleasedLock = hasReleasedLock || !c.ranges.mayLackRows(key)
+		hasReleasedLock = hasReleasedLock || status != mvcc.StatusLocked && !c.ranges.mayLackRows(key)
 	}
 	return commit, hasReleasedLock, err
 }

@@ -44,13 +44,21 @@ func ApplyUpToWatermark(accounts map[string]*Account, record *evidence.Record, c
 
 func (m *Account) admitsAdd(add txn.Add) bool {
 	modifiers := cmp.Or(add.Modifiers, &txn.Modifiers{})
-	change := add.Amount - modifiers.HeldChange
-	if isClosing(add) {
-		return m.Exists && m.Balance == 0 && m.Held == 0
-	} else if change >= 0 || modifiers.IsForced {
-		return m.Exists && (add.Amount == 0 || m.Status != mvcc.AccountFrozen)
+	switch change := add.Amount - modifiers.HeldChange; {
+	case !m.Exists || m.Status == mvcc.AccountClosed:
+		return false
+	case modifiers.IsUpdate():
+		return !isClosing(add) || m.Balance == 0 && m.Held == 0
+	case modifiers.IsFrozenBy(m.Status, add.Amount) || m.isOutOfRange(add):
+		return false
+	default:
+		return change >= 0 || modifiers.IsForced || m.Minimum == math.MinInt64 || m.Balance-m.Held+change >= m.GetDebitFloor()
 	}
-	return m.Exists && m.Status == mvcc.AccountOpen && (m.Minimum == math.MinInt64 || m.Balance-m.Held+change >= m.GetDebitFloor())
+}
+
+// isOutOfRange reports whether add would overflow the balance or the held amount, or make the latter negative.
+func (m *Account) isOutOfRange(add txn.Add) bool {
+	return (m.Balance+add.Amount < m.Balance) != (add.Amount < 0) || add.Modifiers != nil && m.Held+add.Modifiers.HeldChange < 0
 }
 
 func (m *Account) applyAdd(add txn.Add) {
@@ -76,6 +84,8 @@ func (m *Account) ApplyEvent(event *Event) (isAdmitted bool) {
 		return m.HashState() == event.observation.StateHash
 	case event.requiresPurgedState:
 		return m.MatchesPurgedState()
+	case event.requiresOpening:
+		return m.Exists
 	case event.opened == nil && !m.admitsAdd(event.Add):
 		return false
 	case event.opened == nil:
@@ -92,12 +102,12 @@ func isClosing(add txn.Add) bool {
 }
 
 // Event is what a record, or its candidate, writes to one account. An opening has only Add.AccountID.
-// So have an observation and requiresPurgedState, which the account refuses unless it has that state.
+// So have an observation, requiresPurgedState and requiresOpening, which the account refuses unless it has that state.
 type Event struct {
-	Add                 txn.Add
-	opened              *txn.Account
-	observation         *txn.Observation
-	requiresPurgedState bool
+	Add                                  txn.Add
+	opened                               *txn.Account
+	observation                          *txn.Observation
+	requiresPurgedState, requiresOpening bool
 	// ListEvents sets neither timestamp nor candidate.
 	timestamp uint64
 	candidate *Verdict
@@ -112,6 +122,9 @@ func ListEvents(record *evidence.Record) (events []Event) {
 	for _, add := range writes.Adds {
 		add.AccountID, add.Guard = strings.Clone(add.AccountID), ""
 		events = append(events, Event{Add: add})
+	}
+	if record.Hold != nil {
+		events = append(events, Event{Add: txn.Add{AccountID: strings.Clone(record.Hold.CreditAccountID)}, requiresOpening: true})
 	}
 	return events
 }

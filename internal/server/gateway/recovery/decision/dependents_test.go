@@ -1,6 +1,7 @@
 package decision
 
 import (
+	"math"
 	"testing"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -78,4 +79,12 @@ func TestCheckpointSelectsUnansweredCommit(t *testing.T) {
 		"matching root hash": {facts: newFacts(sealed.ComputeRoot(nil)), expected: []string{"rolled back", "committed at 25"}},
 		"other root hash":    {facts: newFacts(tlog.Hash{9}), expected: []string{"rolled back", "rolled back"}},
 	})
+}
+
+func TestCreditNeedsDebitThatPreventsItsOverflow(t *testing.T) {
+	debit := newAttempt(10, withSentCommit(15), func(a *Attempt) { a.Record = newTransfer("alice", "bank") })
+	runScenarios(t, map[string]scenario{"highest balance": {
+		facts: Facts{Attempts: []*Attempt{debit}}, balances: map[string]int64{"alice": math.MaxInt64},
+		records: map[uint64]*evidence.Record{30: newTransfer("bank", "alice")}, expected: []string{"committed at 15, loss"},
+	}})
 }

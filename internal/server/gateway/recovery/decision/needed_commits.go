@@ -178,6 +178,8 @@ func (e *Event) mayEnable(refused *Event, account *Account) bool {
 		return true
 	case !account.Exists:
 		return e.opened != nil
+	case account.isOutOfRange(refused.Add):
+		return true
 	case isClosing(refused.Add) && account.Balance > 0:
 		return e.Add.Amount < 0
 	}
