@@ -383,6 +383,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 		for _, s := range d.streams {
 			s.throttle.handleTick()
 			s.expireCalls()
+			s.updateWindow()
 			s.leaveUnreadyGateway()
 			s.endHungSession()
 		}
@@ -412,6 +413,9 @@ func (d *dispatcher[Request, Result]) detectSilence() {
 			problem = "answered no probe, and finished no call"
 		} else if !isSilent {
 			problem = "is not ready, and finished no call"
+		}
+		if isSilent || isStalled {
+			s.recordSilence()
 		}
 		s.session.Load().cancel(status.Errorf(codes.Unavailable, "gateway %s %s for SilenceTimeout=%s", s.getURL(), problem, d.silenceTimeout))
 	}

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -140,18 +139,20 @@ const (
 
 // newUnaryLimit keeps waiting unary calls from taking the part of a connection that its streams need to open.
 func newUnaryLimit(streamCount int) *unaryLimit {
-	maxCount := int64(max(maxConnectionCallCount-reservedCallCount*streamCount, maxConnectionCallCount/8))
-	return &unaryLimit{permits: semaphore.NewWeighted(maxCount), maxCount: maxCount}
+	maxCount := max(maxConnectionCallCount-reservedCallCount*streamCount, maxConnectionCallCount/8)
+	return &unaryLimit{maxCount: maxCount, queuesByMethod: map[string]*methodQueue{}}
 }
 
 func (c *Client) invokeInSession(ctx context.Context, current *session, gatewayIndex int, method string, request, response any) error {
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
-	err := status.FromContextError(c.unaryLimits[gatewayIndex].acquirePermit(attemptCtx)).Err()
+	err := status.FromContextError(c.unaryLimits[gatewayIndex].acquirePermit(attemptCtx, method)).Err()
 	if err == nil {
 		err = c.connections[gatewayIndex].Invoke(attemptCtx, method, request, response)
-		c.unaryLimits[gatewayIndex].releasePermit(status.Code(err) == codes.Canceled && ctx.Err() == nil)
+		c.unaryLimits[gatewayIndex].releasePermit(method)
+	} else if status.Code(err) == codes.DeadlineExceeded {
+		return status.Errorf(codes.DeadlineExceeded, "gateway %s has too many unary calls in flight, so method=%s was not sent to it", c.options.URLs[gatewayIndex], method)
 	}
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
 		return status.Error(codes.Unavailable, status.Convert(context.Cause(current.ctx)).Message())

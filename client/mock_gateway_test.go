@@ -41,6 +41,7 @@ type mockGateway struct {
 	answerReads         func(*kaldenv1.StreamReadsRequest) *kaldenv1.StreamReadsResponse
 	failOpenAccount     func(context.Context) error
 	interceptStream     grpc.StreamServerInterceptor
+	handleUnknownMethod grpc.StreamHandler
 	isSilent, isUnready atomic.Bool
 	rank                atomic.Uint32
 	itemCount           atomic.Int64
@@ -66,8 +67,12 @@ func (g *mockGateway) startServer(t testing.TB) *mockGateway {
 	require.NoError(t, err)
 	g.address = listener.Addr().String()
 	certificate := getTestCertificate()
-	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificate)), grpc.ForceServerCodecV2(kaldenv1.Codec{}), grpc.MaxConcurrentStreams(maxConnectionCallCount),
-		grpc.StreamInterceptor(g.interceptStream))
+	options := []grpc.ServerOption{grpc.Creds(credentials.NewServerTLSFromCert(&certificate)), grpc.ForceServerCodecV2(kaldenv1.Codec{}), grpc.MaxConcurrentStreams(maxConnectionCallCount),
+		grpc.StreamInterceptor(g.interceptStream)}
+	if g.handleUnknownMethod != nil {
+		options = append(options, grpc.UnknownServiceHandler(g.handleUnknownMethod))
+	}
+	server := grpc.NewServer(options...)
 	kaldenv1.RegisterLedgerServer(server, g)
 	if g.admin != nil {
 		kaldenv1.RegisterAdminServer(server, g.admin)

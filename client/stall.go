@@ -223,6 +223,15 @@ func (s *stream[Request, Result]) endHungSession() {
 		hung = s.session.Load()
 	}
 	if hung != nil && (isMessageOverdue || s.silentTickCount.Load() > int64(timeout/tickInterval)) {
+		s.recordSilence()
 		hung.cancel(status.Errorf(codes.Unavailable, "gateway %s sent nothing for timeout=%s", s.getURL(), timeout))
+	}
+}
+
+// recordSilence precedes the end of a silent or stalled session, whose unary calls can be the cause.
+func (s *stream[Request, Result]) recordSilence() {
+	if s.isOpen.Load() && s.unaryBytes.Load()+s.adminCallCount.Load() > 0 {
+		silence := time.Duration(max(s.messageWaitTickCount.Load(), s.unansweredTickCount.Load())) * tickInterval
+		s.dispatcher.client.unaryLimits[s.gatewayIndex].recordSilence(time.Since(s.session.Load().openTime) - silence)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -194,17 +195,22 @@ func TestStreamToAnOnlyAddressIsReopenedWhileItsGatewayIsNotReady(t *testing.T) 
 
 func TestWaitingUnaryCallsNeitherBlockABatchNorEndAtAnUnreadyGateway(t *testing.T) {
 	var startedCount, endedCount atomic.Int64
-	gateway := &mockGateway{answerTransfer: commitTransfer, failOpenAccount: func(ctx context.Context) error {
+	gateway := &mockGateway{answerTransfer: commitTransfer, handleUnknownMethod: func(_ any, rpc grpc.ServerStream) error {
+		if method, _ := grpc.Method(rpc.Context()); !strings.HasPrefix(method, "/test.Waiting/") {
+			return status.Error(codes.Unimplemented, method)
+		}
 		startedCount.Add(1)
-		<-ctx.Done()
+		<-rpc.Context().Done()
 		endedCount.Add(1)
-		return ctx.Err()
+		return rpc.Context().Err()
 	}}
 	c := connectClient(t, Options{}, gateway.startServer(t))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	for range maxConnectionCallCount {
-		go func() { _, _ = c.Ledger.OpenAccount(ctx, &kaldenv1.OpenAccountRequest{}) }()
+	for index := range maxConnectionCallCount { // One method cannot take the whole limit.
+		go func() {
+			_ = c.Invoke(ctx, "/test.Waiting/Method"+strconv.Itoa(index), &kaldenv1.OpenAccountRequest{}, &kaldenv1.Account{})
+		}()
 	}
 	waitUntil(t, func() bool { return startedCount.Load() >= maxConnectionCallCount-reservedCallCount })
 	gateway.isUnready.Store(true)

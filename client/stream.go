@@ -71,6 +71,8 @@ type stream[Request, Result any] struct {
 	// receivedBytes is that of the connection at the latest tick, and surplusBytes the part beyond heartbeats that has not
 	// counted as progress yet. They belong to runTimers.
 	receivedBytes, surplusBytes int64
+	// backlogTickCount counts the ticks at which window has been full since unsent was last empty. It belongs to runTimers.
+	backlogTickCount int64
 	// finishedCount counts the final results since the latest tick.
 	finishedCount atomic.Int64
 	// unansweredCount is the size of unsent and inFlight after the latest call or result.
@@ -82,6 +84,7 @@ type stream[Request, Result any] struct {
 	mutex       sync.Mutex
 	unsent      []*call[Request, Result]
 	inFlight    inFlightTable[call[Request, Result]]
+	window      sendWindow
 	// minDeadline is a lower bound of the deadlines in unsent.
 	minDeadline time.Duration
 	// unaryBytesByTimeout divides unaryBytes by the timeouts of the calls.
@@ -92,6 +95,8 @@ type stream[Request, Result any] struct {
 type session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// openTime is that of the first heartbeat.
+	openTime time.Time
 	// isEnding makes the sender hold back new calls, and end the session once none is in flight.
 	isEnding atomic.Bool
 }
@@ -174,11 +179,12 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	}
 	s.openErr.Store(nil)
 	s.recordGatewayState(state)
-	s.session.Store(&session{ctx: ctx, cancel: cancel})
+	s.session.Store(&session{ctx: ctx, cancel: cancel, openTime: time.Now()})
 	s.resetSilence(0)
 	s.unansweredTickCount.Store(0)
 	s.unreadyTickCount.Store(0)
 	s.mutex.Lock()
+	s.window = sendWindow{receivedBytes: state.GetReceivedBytes()}
 	s.isOpen.Store(true)
 	s.mutex.Unlock()
 	d.dispatchDelayed()
@@ -243,28 +249,34 @@ func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.
 	}
 }
 
-// takeBatch moves the next calls from unsent to inFlight, and appends them to batch.
+// takeBatch moves the next calls from unsent to inFlight, as far as the window permits, and appends them to batch.
 func (s *stream[Request, Result]) takeBatch(batch []*call[Request, Result]) (_ []*call[Request, Result], firstID uint64, lingerDelay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	byteCount, minDeadline := 0, time.Duration(math.MaxInt64)
+	takenCount, byteCount, minDeadline := 0, 0, time.Duration(math.MaxInt64)
+	maxBytes := min(maxBatchBytes, s.window.getFreeBytes())
 	for _, c := range s.unsent {
-		if len(batch) == maxBatchItemCount || byteCount >= maxBatchBytes {
+		if len(batch) == maxBatchItemCount || byteCount >= maxBytes {
 			break
+		}
+		if takenCount++; c.isAbandoned.Load() {
+			s.dispatcher.delayCalls(c)
+			continue
 		}
 		c.attemptCount++
 		c.lastGatewayIndex = s.gatewayIndex
-		byteCount, minDeadline = byteCount+c.size, min(minDeadline, c.deadline)
+		byteCount, minDeadline = byteCount+c.size+minItemOverheadBytes, min(minDeadline, c.deadline)
 		batch = append(batch, c)
 	}
 	if len(batch) > 0 {
 		firstID = s.inFlight.addMessage(slices.Clone(batch), minDeadline)
+		s.window.recordMessage(firstID, byteCount)
 	}
-	clear(s.unsent[:len(batch)])
-	if len(batch) == len(s.unsent) {
+	clear(s.unsent[:takenCount])
+	if takenCount == len(s.unsent) {
 		s.unsent = s.unsent[:0]
 	} else {
-		s.unsent = s.unsent[len(batch):]
+		s.unsent = s.unsent[takenCount:]
 	}
 	if len(s.unsent) == 0 && s.inFlight.callCount >= lingerCallCount {
 		lingerDelay = min(time.Duration(s.inFlight.callCount)*lingerPerCall, maxLingerDelay)
@@ -297,6 +309,10 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		s.mutex.Lock()
 		for _, item := range results {
 			calls = append(calls, s.inFlight.removeCall(item.id))
+			s.window.recordResult(item.id)
+		}
+		if s.window.recordResponse(uploadedBytes); len(s.unsent) > 0 {
+			s.wakeSender()
 		}
 		s.updateUnansweredCount()
 		s.mutex.Unlock()

@@ -1,64 +1,104 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // A proxy that ends TLS opens a connection for each unary call, so a burst can delay the heartbeats until their stream ends, which
-// repeats the burst. Such an end reduces the limit to reducedUnaryCallCount, from which it grows by one per unaryLimitGrowthInterval.
+// repeats the burst on the next stream. A stream that falls silent within maxBurstDelay of its opening therefore reduces the limit to
+// reducedUnaryCallCount, from which it grows by one per unaryLimitGrowthInterval.
 const (
+	maxBurstDelay            = 3 * time.Second
 	reducedUnaryCallCount    = 64
 	unaryLimitGrowthInterval = 20 * time.Millisecond
 )
 
+// A method has at most maxCallsPerFreePermit calls in flight for each permit that remains, so waiting calls leave room for other methods.
+const maxCallsPerFreePermit = 8
+
 // unaryLimit bounds the unary calls in flight to one gateway.
 type unaryLimit struct {
-	permits  *semaphore.Weighted
-	maxCount int64
+	maxCount int
 
 	mutex sync.Mutex
-	// callCount permits belong to calls. withheldCount permits are held to reduce the limit.
-	callCount, withheldCount int64
-	// reductionTime is zero before the first reduction.
-	reductionTime time.Time
+	// The limit is maxCount minus withheldCount.
+	callCount, withheldCount int
+	queuesByMethod           map[string]*methodQueue
 }
 
-func (l *unaryLimit) acquirePermit(ctx context.Context) error {
+type methodQueue struct {
+	callCount int
+	// waiters holds, oldest first, a channel for each waiting call. It is closed when the call has its permit.
+	waiters list.List
+}
+
+func (l *unaryLimit) acquirePermit(ctx context.Context, method string) error {
+	isGranted := make(chan struct{})
 	l.mutex.Lock()
-	l.adjustPermits(0)
+	queue := l.queuesByMethod[method]
+	if queue == nil {
+		queue = new(methodQueue)
+		l.queuesByMethod[method] = queue
+	}
+	waiter := queue.waiters.PushBack(isGranted)
+	l.grantPermits()
 	l.mutex.Unlock()
-	if err := l.permits.Acquire(ctx, 1); err != nil {
-		return err
+	select {
+	case <-isGranted:
+		return nil
+	case <-ctx.Done():
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.callCount++
-	return nil
+	select {
+	case <-isGranted:
+		return nil
+	default:
+		queue.waiters.Remove(waiter)
+		return ctx.Err()
+	}
 }
 
-// releasePermit takes whether the end of its stream has cancelled the call.
-func (l *unaryLimit) releasePermit(hasStreamEnded bool) {
+func (l *unaryLimit) releasePermit(method string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if hasStreamEnded && l.callCount > reducedUnaryCallCount {
-		l.reductionTime = time.Now()
-	}
 	l.callCount--
-	l.adjustPermits(1)
+	l.queuesByMethod[method].callCount--
+	l.grantPermits()
 }
 
-// adjustPermits takes over freedCount permits, and then withholds as many as the present limit requires. The caller holds mutex.
-func (l *unaryLimit) adjustPermits(freedCount int64) {
-	requiredCount := max(0, l.maxCount-reducedUnaryCallCount-int64(time.Since(l.reductionTime)/unaryLimitGrowthInterval))
-	if l.withheldCount += freedCount; l.withheldCount > requiredCount {
-		l.permits.Release(l.withheldCount - requiredCount)
-		l.withheldCount = requiredCount
+// grantPermits requires mutex.
+func (l *unaryLimit) grantPermits() {
+	for _, queue := range l.queuesByMethod {
+		for queue.waiters.Len() > 0 && queue.callCount < maxCallsPerFreePermit*(l.maxCount-l.withheldCount-l.callCount) {
+			l.callCount++
+			queue.callCount++
+			close(queue.waiters.Remove(queue.waiters.Front()).(chan struct{}))
+		}
 	}
-	for l.withheldCount < requiredCount && l.permits.TryAcquire(1) {
-		l.withheldCount++
+}
+
+// recordSilence precedes the end of a silent stream, whose latest message came responsiveDuration after its first.
+func (l *unaryLimit) recordSilence(responsiveDuration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.callCount <= reducedUnaryCallCount || responsiveDuration >= maxBurstDelay && l.withheldCount == 0 {
+		return
 	}
+	if l.withheldCount == 0 {
+		time.AfterFunc(unaryLimitGrowthInterval, l.growLimit)
+	}
+	l.withheldCount = l.maxCount - reducedUnaryCallCount
+}
+
+func (l *unaryLimit) growLimit() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.withheldCount--; l.withheldCount > 0 {
+		time.AfterFunc(unaryLimitGrowthInterval, l.growLimit)
+	}
+	l.grantPermits()
 }

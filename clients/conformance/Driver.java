@@ -15,7 +15,11 @@ import java.util.Base64;
 final class Driver {
   public static void main(String[] arguments) throws Exception {
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-    try (var client = new KaldenClient(Options.load(Path.of(arguments[0])).setMaxPendingCalls(Integer.parseInt(arguments[1])))) {
+    Options options = Options.load(Path.of(arguments[0])).setMaxPendingCalls(Integer.parseInt(arguments[1]));
+    if (!arguments[2].equals("0")) {
+      options.setSilenceTimeout(Duration.ofMillis(Long.parseLong(arguments[2])));
+    }
+    try (var client = new KaldenClient(options)) {
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         String[] fields = line.split(" ", -1);
         var method = findMethod(fields[1]);

@@ -5,7 +5,7 @@ import { createInterface } from "node:readline";
 
 import { Client, loadOptions } from "../typescript/dist/index.js";
 
-const client = new Client({ ...loadOptions(argv[2]), maxPendingCalls: Number(argv[3]) });
+const client = new Client({ ...loadOptions(argv[2]), maxPendingCalls: Number(argv[3]), silenceTimeoutMs: Number(argv[4]) || undefined });
 const modules = {};
 
 for await (const line of createInterface({ input: stdin })) {

@@ -46,24 +46,29 @@ var driverCommands = map[string][]string{
 type openFunc func(*config.Cluster) grpc.ClientConnInterface
 
 func runForEachClient(t *testing.T, test func(*testing.T, openFunc)) {
+	runWithSilenceTimeout(t, 0, test)
+}
+
+// runWithSilenceTimeout is runForEachClient with silenceTimeout, of which 0 is each client's default.
+func runWithSilenceTimeout(t *testing.T, silenceTimeout time.Duration, test func(*testing.T, openFunc)) {
 	for _, language := range []string{"go", "java", "typescript"} {
 		t.Run(language, func(t *testing.T) {
 			test(t, func(cluster *config.Cluster) grpc.ClientConnInterface {
 				clusterFile := filepath.Join(t.TempDir(), "cluster.json")
 				require.NoError(t, config.WriteJSON(clusterFile, cluster, config.SecretMode))
 				if language == "go" {
-					return openGoClient(t, clusterFile)
+					return openGoClient(t, clusterFile, silenceTimeout)
 				}
-				return startDriver(t, driverCommands[language], clusterFile)
+				return startDriver(t, driverCommands[language], clusterFile, silenceTimeout)
 			})
 		})
 	}
 }
 
-func openGoClient(t *testing.T, clusterFile string) *client.Client {
+func openGoClient(t *testing.T, clusterFile string, silenceTimeout time.Duration) *client.Client {
 	options, err := client.LoadOptions(clusterFile)
 	require.NoError(t, err)
-	options.MaxPendingCalls, options.Timeout = maxPendingCalls, defaultTimeout
+	options.MaxPendingCalls, options.Timeout, options.SilenceTimeout = maxPendingCalls, defaultTimeout, silenceTimeout
 	opened, err := client.New(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
@@ -78,8 +83,9 @@ type driver struct {
 	resultsByID sync.Map
 }
 
-func startDriver(t *testing.T, command []string, clusterFile string) *driver {
-	process := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], []string{clusterFile, strconv.Itoa(maxPendingCalls)})...)
+func startDriver(t *testing.T, command []string, clusterFile string, silenceTimeout time.Duration) *driver {
+	arguments := []string{clusterFile, strconv.Itoa(maxPendingCalls), fmt.Sprint(silenceTimeout.Milliseconds())}
+	process := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], arguments)...)
 	input, err := process.StdinPipe()
 	require.NoError(t, err)
 	output, err := process.StdoutPipe()

@@ -6,6 +6,7 @@ import type { Failure } from "./error.js";
 import type { Gateway } from "./gateway.js";
 import type { StreamTransfersResponse } from "./generated/kalden/v1/ledger.js";
 import type { Protocol, StreamResponse } from "./protocol.js";
+import { SendWindow } from "./send-window.js";
 
 export const TICK_MS = 20;
 const REOPEN_DELAY_MS = 100;
@@ -16,9 +17,13 @@ const MAX_MESSAGE_BYTES = 1 << 20;
 const MAX_UNARY_CALL_COUNT = 1000;
 /**
  * A proxy that ends TLS opens a connection for each unary call, so a burst can delay the heartbeats until the stream ends, which
- * repeats the burst. Such an end reduces the limit to this, from which it grows by one per tick.
+ * repeats the burst on the next stream. A stream that falls silent within MAX_BURST_DELAY_MS of its opening therefore reduces the
+ * limit to this, from which it grows by one per tick.
  */
 const REDUCED_UNARY_CALL_COUNT = 64;
+const MAX_BURST_DELAY_MS = 3000;
+/** A method has at most this many calls in flight for each that the limit still permits, so waiting calls leave room for other methods. */
+const MAX_CALLS_PER_FREE_PERMIT = 8;
 /** A gateway ends a stream with these codes only after it has answered every item that it started. */
 const DRAINED_CODES = [status.ABORTED, status.UNAUTHENTICATED, status.PERMISSION_DENIED];
 
@@ -36,6 +41,13 @@ const isStreamReset = ({ code, details }: StatusObject): boolean => code === sta
 /** The gateway times out first, so that its result arrives by the deadline. */
 const getAttemptTimeoutMs = (call: Call, now: number): number => Math.ceil(Math.max((call.deadline - now) * 0.9, call.deadline - now - 100, 1));
 
+/** The unary calls of one method. */
+interface MethodQueue extends NonNullable<Call["request"]["unaryMethod"]> {
+  inFlightCount: number;
+  /** The calls that wait for the limit, by item ID and oldest first. */
+  readonly waitingCalls: Map<number, Call>;
+}
+
 /** One stream to one gateway, which is reopened whenever it ends, and the calls in flight that depend on it. */
 export class Stream {
   /** The newest message. It is undefined until the first heartbeat, before which the stream takes no call. */
@@ -44,15 +56,20 @@ export class Stream {
   failure?: Failure;
   readonly callsByItemId = new Map<number, Call>();
   readonly #unaryCalls = new Set<ClientUnaryCall>();
-  /** The unary calls that wait for #unaryLimit, by item ID and oldest first. */
-  readonly #waitingCalls = new Map<number, { call: Call } & NonNullable<Call["request"]["unaryMethod"]>>();
+  readonly #queuesByPath = new Map<string, MethodQueue>();
+  /** The items that wait for #window, by item ID and oldest first. */
+  readonly #unsentItems = new Map<number, Call>();
+  #window!: SendWindow;
   #unaryLimit = MAX_UNARY_CALL_COUNT;
   #rpc?: ClientDuplexStream<Uint8Array, StreamResponse>;
   #nextItemId = 0;
-  /** The items from this ID on were sent after the newest result had arrived. */
+  /** The items from this ID on were started after the newest result had arrived. */
   #unansweredItemId = 0;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   #silenceMs = 0;
+  /** When the first and the newest message arrived, on the clock of performance.now. */
+  #openTime = 0;
+  #responseTime = 0;
   /** How long the gateway may still take for any result, once an item without one has expired. It counts ticks too. */
   #stallTimeoutMs = Infinity;
   /** How long the gateway has been unready with calls in flight, without finishing one. */
@@ -75,6 +92,7 @@ export class Stream {
     const rpc = this.gateway.openStream(this.protocol.path, this.protocol.decode);
     let ending: StatusObject;
     this.#rpc = rpc;
+    this.#window = new SendWindow(this.silenceTimeoutMs);
     this.#silenceMs = 0;
     rpc.on("data", (response: StreamResponse) => this.#rpc === rpc && this.#handleResponse(response));
     rpc.on("error", () => undefined); // The event "status" has the same information.
@@ -95,84 +113,107 @@ export class Stream {
     this.failure = failure;
     for (const [itemId, call] of this.callsByItemId) {
       if (!isRejected || !call.request.unaryMethod) {
-        this.#endAttempt(itemId, { ...failure, isAmbiguous: this.protocol.isWriting && !isDrained });
+        this.#endAttempt(itemId, { ...failure, isAmbiguous: this.protocol.isWriting && !isDrained && !this.#unsentItems.has(itemId) });
       }
     }
     rpc?.cancel();
     if (!isRejected) {
-      if (this.#unaryCalls.size > REDUCED_UNARY_CALL_COUNT) {
-        this.#unaryLimit = REDUCED_UNARY_CALL_COUNT;
-      }
       this.#unaryCalls.forEach((unaryCall) => unaryCall.cancel());
     }
+  }
+
+  /** Returns the map that holds call until it is sent. */
+  #getUnsentCalls({ request: { unaryMethod } }: Call): Map<number, Call> {
+    if (!unaryMethod) {
+      return this.#unsentItems;
+    }
+    const queue = this.#queuesByPath.get(unaryMethod.path) ?? { ...unaryMethod, inFlightCount: 0, waitingCalls: new Map() };
+    this.#queuesByPath.set(unaryMethod.path, queue);
+    return queue.waitingCalls;
   }
 
   #endAttempt(itemId: number, attempt: Attempt): void {
     const call = this.callsByItemId.get(itemId);
     if (call) {
       this.callsByItemId.delete(itemId);
-      this.#waitingCalls.delete(itemId);
+      this.#getUnsentCalls(call).delete(itemId);
       this.onAttempt(call, attempt);
     }
   }
 
   #handleResponse(response: StreamResponse): void {
+    this.#responseTime = performance.now();
+    if (!this.lastResponse) {
+      this.#openTime = this.#responseTime;
+    }
     this.lastResponse = response;
     this.failure = undefined;
     this.#silenceMs = 0;
+    this.#window.recordResponse(Number(response.receivedBytes));
     for (const result of response.results) {
       const itemId = Number(result.itemId);
+      this.#window.recordResult(itemId);
       this.#unansweredItemId = this.#nextItemId;
       this.#stallTimeoutMs = Infinity;
       this.#stuckMs = 0;
       this.#endAttempt(itemId, this.protocol.classifyResult(result, this.callsByItemId.get(itemId)?.isAmbiguous ?? false));
     }
+    this.#sendItems();
   }
 
   sendCalls(calls: Call[], now: number): void {
-    let writer = new BinaryWriter(), itemCount = 0, byteCount = 0;
-    const sendMessage = (): void => {
-      this.#rpc?.write(writer.raw(this.protocol.header).finish());
-      writer = new BinaryWriter();
-      itemCount = byteCount = 0;
-    };
     for (const call of calls) {
-      const { unaryMethod, bodyWithoutAllRemaining } = call.request;
-      const body = bodyWithoutAllRemaining && !(this.lastResponse as StreamTransfersResponse).acceptsAllRemaining ? bodyWithoutAllRemaining : call.request.body;
       const itemId = this.#nextItemId++;
       call.attemptCount++;
       call.lastStream = this;
       call.sendTime = now;
       this.callsByItemId.set(itemId, call);
-      if (unaryMethod) {
-        this.#waitingCalls.set(itemId, { call, ...unaryMethod });
-        continue;
-      }
-      writer.tag(ITEMS_FIELD, WireType.LengthDelimited).fork();
-      writer.tag(ITEM_ID_FIELD, WireType.Varint).uint64(itemId).tag(TIMEOUT_FIELD, WireType.Varint).uint32(getAttemptTimeoutMs(call, now)).raw(body).join();
-      byteCount += body.length;
-      if (++itemCount === MAX_MESSAGE_ITEM_COUNT || byteCount >= MAX_MESSAGE_BYTES) {
-        sendMessage();
-      }
+      this.#getUnsentCalls(call).set(itemId, call);
     }
-    if (itemCount > 0) {
-      sendMessage();
-    }
+    this.#sendItems();
     this.#startUnaryCalls();
   }
 
-  #startUnaryCalls(): void {
-    for (const [itemId, { call, path, decode }] of this.#waitingCalls) {
-      if (this.#unaryCalls.size >= this.#unaryLimit) {
-        return;
+  /** Sends the unsent items, as far as the window permits. */
+  #sendItems(): void {
+    while (this.#unsentItems.size > 0 && this.#window.freeBytes > 0) {
+      const writer = new BinaryWriter(), now = performance.now(), maxBytes = Math.min(MAX_MESSAGE_BYTES, this.#window.freeBytes);
+      const [firstItemId = 0] = this.#unsentItems.keys();
+      let itemCount = 0, byteCount = 0;
+      for (const [itemId, call] of this.#unsentItems) {
+        const { bodyWithoutAllRemaining } = call.request;
+        const body = bodyWithoutAllRemaining && !(this.lastResponse as StreamTransfersResponse).acceptsAllRemaining ? bodyWithoutAllRemaining : call.request.body;
+        this.#unsentItems.delete(itemId);
+        call.sendTime = now;
+        writer.tag(ITEMS_FIELD, WireType.LengthDelimited).fork();
+        writer.tag(ITEM_ID_FIELD, WireType.Varint).uint64(itemId).tag(TIMEOUT_FIELD, WireType.Varint).uint32(getAttemptTimeoutMs(call, now)).raw(body).join();
+        byteCount += body.length;
+        if (++itemCount === MAX_MESSAGE_ITEM_COUNT || byteCount >= maxBytes) {
+          break;
+        }
       }
-      this.#waitingCalls.delete(itemId);
-      const unaryCall = this.gateway.callUnary(path, call.request.body, decode, getAttemptTimeoutMs(call, performance.now()), (error, response) => {
-        this.#unaryCalls.delete(unaryCall);
-        this.#endAttempt(itemId, error ? { code: isStreamReset(error) ? status.UNAVAILABLE : error.code, message: error.details, isAmbiguous: false } : { response });
-        this.#startUnaryCalls();
-      });
-      this.#unaryCalls.add(unaryCall);
+      const message = writer.raw(this.protocol.header).finish();
+      this.#window.recordMessage(firstItemId, message.length);
+      this.#rpc?.write(message);
+    }
+  }
+
+  #startUnaryCalls(): void {
+    for (const queue of this.#queuesByPath.values()) {
+      for (const [itemId, call] of queue.waitingCalls) {
+        if (queue.inFlightCount >= MAX_CALLS_PER_FREE_PERMIT * (this.#unaryLimit - this.#unaryCalls.size)) {
+          break;
+        }
+        queue.waitingCalls.delete(itemId);
+        queue.inFlightCount++;
+        const unaryCall = this.gateway.callUnary(queue.path, call.request.body, queue.decode, getAttemptTimeoutMs(call, performance.now()), (error, response) => {
+          queue.inFlightCount--;
+          this.#unaryCalls.delete(unaryCall);
+          this.#endAttempt(itemId, error ? { code: isStreamReset(error) ? status.UNAVAILABLE : error.code, message: error.details, isAmbiguous: false } : { response });
+          this.#startUnaryCalls();
+        });
+        this.#unaryCalls.add(unaryCall);
+      }
     }
   }
 
@@ -190,8 +231,12 @@ export class Stream {
         // An item can expire within a round trip of being sent. Its result shows a stall only if it takes longer than an opening may.
         this.#stallTimeoutMs = Math.min(this.#stallTimeoutMs, Math.max(this.silenceTimeoutMs, call.sendTime + openTimeoutMs - now));
       }
-      this.#endAttempt(itemId, { code: status.DEADLINE_EXCEEDED, message: `gateway ${this.gateway.url} has not answered`, isAmbiguous: this.protocol.isWriting });
+      const isSent = !this.#getUnsentCalls(call).has(itemId);
+      const message = isSent ? `gateway ${this.gateway.url} has not answered` : `the call has waited behind others to gateway ${this.gateway.url}, and was not sent to it`;
+      this.#endAttempt(itemId, { code: status.DEADLINE_EXCEEDED, message, isAmbiguous: this.protocol.isWriting && isSent });
     }
+    this.#window.handleTick(TICK_MS, this.#unsentItems.size > 0);
+    this.#sendItems();
     this.#unaryLimit = Math.min(this.#unaryLimit + 1, MAX_UNARY_CALL_COUNT);
     this.#startUnaryCalls();
     this.#silenceMs += TICK_MS;
@@ -201,6 +246,10 @@ export class Stream {
         this.#open();
       }
     } else if (this.#stallTimeoutMs < 0 || this.#silenceMs > (this.lastResponse ? this.silenceTimeoutMs : openTimeoutMs)) {
+      const isBurst = this.#responseTime - this.#openTime < MAX_BURST_DELAY_MS || this.#unaryLimit < MAX_UNARY_CALL_COUNT;
+      if (isBurst && this.#unaryCalls.size > REDUCED_UNARY_CALL_COUNT) {
+        this.#unaryLimit = REDUCED_UNARY_CALL_COUNT;
+      }
       this.end(status.UNAVAILABLE, "no response");
     } else if (hasReadyStream && this.#stuckMs > this.silenceTimeoutMs) {
       this.end(status.UNAVAILABLE, "not ready, and has finished no call");

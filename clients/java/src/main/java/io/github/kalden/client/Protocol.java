@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** What differs between the two streams of the service Ledger. */
-interface Protocol<RequestT, ResponseT> {
+interface Protocol<RequestT extends Message, ResponseT> {
   int UNREADY_RANK = Integer.MAX_VALUE;
 
   record Item(long id, int timeoutMs, Message request) {}
@@ -27,6 +27,8 @@ interface Protocol<RequestT, ResponseT> {
 
   /** Returns the rank of the gateway that has sent response. The lowest rank gets the calls. */
   int getRank(ResponseT response);
+
+  long getReceivedBytes(ResponseT response);
 
   /** Returns the fields of item by the type of their request. */
   static Map<Descriptor, FieldDescriptor> indexRequestFields(Descriptor item) {

@@ -51,6 +51,11 @@ final class ReadProtocol implements Protocol<StreamReadsRequest, StreamReadsResp
     return response.getIsGatewayUnready() ? UNREADY_RANK : response.getGatewayRank();
   }
 
+  @Override
+  public long getReceivedBytes(StreamReadsResponse response) {
+    return response.getReceivedBytes();
+  }
+
   private static Attempt classifyResult(ReadItemResult result) {
     return switch (result.getResponseCase()) {
       case ERROR -> Attempt.createFailure(Status.fromCodeValue(result.getError().getCode()).withDescription(result.getError().getMessage()), false);

@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** One stream to one gateway, which is reopened whenever it ends, and the calls in flight that depend on it. It runs on the client's thread. */
-final class Stream<RequestT, ResponseT> {
+final class Stream<RequestT extends Message, ResponseT> {
   static final int TICK_MS = 20;
   private static final int REOPEN_DELAY_MS = 100;
   private static final int MIN_OPEN_TIMEOUT_MS = 2000;
@@ -33,13 +33,24 @@ final class Stream<RequestT, ResponseT> {
   private static final int MAX_UNARY_CALL_COUNT = 1000;
   /**
    * A proxy that ends TLS opens a connection for each unary call, so a burst can delay the heartbeats until the stream ends, which
-   * repeats the burst. Such an end reduces the limit to this, from which it grows by one per tick.
+   * repeats the burst on the next stream. A stream that falls silent within MAX_BURST_DELAY_MS of its opening therefore reduces the
+   * limit to this, from which it grows by one per tick.
    */
   private static final int REDUCED_UNARY_CALL_COUNT = 64;
+  private static final int MAX_BURST_DELAY_MS = 3000;
+  /** A method has at most this many calls in flight for each that the limit still permits, so waiting calls leave room for other methods. */
+  private static final int MAX_CALLS_PER_FREE_PERMIT = 8;
   /** The client's thread decodes at most this many responses of one stream before its other tasks run. */
   private static final int MAX_REQUESTED_MESSAGE_COUNT = 4;
   private static final long NO_TIMEOUT = Long.MAX_VALUE;
   private static final Pattern RESET_PATTERN = Pattern.compile("RST_STREAM closed stream|Received Rst Stream");
+
+  /** The unary calls of one method. */
+  private static final class MethodQueue {
+    /** The item IDs of the calls that wait for unaryLimit, oldest first. */
+    final Set<Long> waitingItemIds = new LinkedHashSet<>();
+    int inFlightCount;
+  }
 
   private final Gateway gateway;
   private final Protocol<RequestT, ResponseT> protocol;
@@ -47,18 +58,23 @@ final class Stream<RequestT, ResponseT> {
   private final BiConsumer<Call, Attempt> onAttempt;
   private final Map<Long, Call> callsByItemId = new HashMap<>();
   private final Set<ClientCall<?, ?>> unaryCalls = new HashSet<>();
-  /** The item IDs of the unary calls that wait for unaryLimit, oldest first. */
-  private final Set<Long> waitingItemIds = new LinkedHashSet<>();
+  private final Map<String, MethodQueue> queuesByMethod = new HashMap<>();
+  /** The IDs of the items that wait for window, oldest first. */
+  private final Set<Long> unsentItemIds = new LinkedHashSet<>();
+  private SendWindow window;
   private int unaryLimit = MAX_UNARY_CALL_COUNT;
   private ClientCall<RequestT, ResponseT> rpc;
   /** It is null until the first heartbeat, before which the stream takes no call. */
   private ResponseT lastResponse;
   private Status failure = Status.OK;
   private long nextItemId;
-  /** The items from this ID on were sent after the newest result had arrived. */
+  /** The items from this ID on were started after the newest result had arrived. */
   private long unansweredItemId;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   private long silenceMs = REOPEN_DELAY_MS;
+  /** When the first and the newest response arrived, on the clock of System.nanoTime. */
+  private long openNanos;
+  private long responseNanos;
   /** How long the gateway may still take for any result, once an item without one has expired. It counts ticks too. */
   private long stallTimeoutMs = NO_TIMEOUT;
   /** How long the gateway has been unready with calls in flight, without finishing one. */
@@ -69,6 +85,7 @@ final class Stream<RequestT, ResponseT> {
     this.protocol = protocol;
     this.silenceTimeoutMs = silenceTimeoutMs;
     this.onAttempt = onAttempt;
+    window = new SendWindow(silenceTimeoutMs);
   }
 
   boolean isOpen() {
@@ -117,14 +134,21 @@ final class Stream<RequestT, ResponseT> {
   }
 
   private void handleResponse(ResponseT response) {
+    responseNanos = System.nanoTime();
+    if (!isOpen()) {
+      openNanos = responseNanos;
+    }
     lastResponse = response;
     failure = Status.OK;
     silenceMs = 0;
+    window.recordResponse(protocol.getReceivedBytes(response));
     protocol.deliverResults(response, this);
+    sendItems();
   }
 
   /** Ends the attempt of an item. The result of one that has expired still shows that the gateway receives items. */
   void handleResult(long itemId, Function<Call, Attempt> getAttempt) {
+    window.recordResult(itemId);
     unansweredItemId = nextItemId;
     stallTimeoutMs = NO_TIMEOUT;
     stuckMs = 0;
@@ -143,15 +167,13 @@ final class Stream<RequestT, ResponseT> {
     }
     rpc = null;
     lastResponse = null;
+    window = new SendWindow(silenceTimeoutMs);
     silenceMs = 0;
     stuckMs = 0;
     stallTimeoutMs = NO_TIMEOUT;
     // With these codes a gateway rejects only the stream. It still answers the unary calls, which may need other roles.
     boolean isRejected = status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
     if (!isRejected) {
-      if (unaryCalls.size() > REDUCED_UNARY_CALL_COUNT) {
-        unaryLimit = REDUCED_UNARY_CALL_COUNT;
-      }
       unaryCalls.forEach(unaryCall -> unaryCall.cancel("the stream has ended", null));
     }
     String cause = status.getCause() == null ? "" : ": " + status.getCause();
@@ -159,7 +181,8 @@ final class Stream<RequestT, ResponseT> {
     // A gateway ends a stream with these codes only after it has answered every item that it started.
     boolean isDrained = isRejected || status.getCode() == Status.Code.ABORTED;
     for (long itemId : listItemIds(call -> !isRejected || call.unaryMethod == null)) {
-      endAttempt(itemId, call -> Attempt.createFailure(failure, protocol.isWriting() && !isDrained));
+      boolean isSent = !unsentItemIds.contains(itemId);
+      endAttempt(itemId, call -> Attempt.createFailure(failure, protocol.isWriting() && isSent && !isDrained));
     }
   }
 
@@ -167,40 +190,53 @@ final class Stream<RequestT, ResponseT> {
     return callsByItemId.entrySet().stream().filter(entry -> isSelected.test(entry.getValue())).map(Map.Entry::getKey).toList();
   }
 
+  /** Returns the set that holds the item ID of call until it is sent. */
+  private Set<Long> getUnsentIds(Call call) {
+    if (call.unaryMethod == null) {
+      return unsentItemIds;
+    }
+    return queuesByMethod.computeIfAbsent(call.unaryMethod.getFullMethodName(), name -> new MethodQueue()).waitingItemIds;
+  }
+
   /** Does nothing if the attempt has already ended. */
   private void endAttempt(long itemId, Function<Call, Attempt> getAttempt) {
     Call call = callsByItemId.remove(itemId);
     if (call != null) {
-      waitingItemIds.remove(itemId);
+      getUnsentIds(call).remove(itemId);
       onAttempt.accept(call, getAttempt.apply(call));
     }
   }
 
   void sendCalls(List<Call> calls, long nowNanos) {
-    List<Protocol.Item> items = new ArrayList<>();
-    int byteCount = 0;
     for (Call call : calls) {
-      var item = createItem(nextItemId++, call, nowNanos);
+      long itemId = nextItemId++;
       call.attemptCount++;
       call.lastStream = this;
       call.sendNanos = nowNanos;
-      callsByItemId.put(item.id(), call);
-      if (call.unaryMethod != null) {
-        waitingItemIds.add(item.id());
-        continue;
-      }
-      items.add(item);
-      byteCount += call.request.getSerializedSize();
-      if (items.size() == MAX_MESSAGE_ITEM_COUNT || byteCount >= MAX_MESSAGE_BYTES) {
-        rpc.sendMessage(protocol.buildMessage(items, lastResponse));
-        items.clear();
-        byteCount = 0;
-      }
+      callsByItemId.put(itemId, call);
+      getUnsentIds(call).add(itemId);
     }
-    if (!items.isEmpty()) {
-      rpc.sendMessage(protocol.buildMessage(items, lastResponse));
-    }
+    sendItems();
     startUnaryCalls();
+  }
+
+  /** Sends the unsent items, as far as the window permits. */
+  private void sendItems() {
+    while (!unsentItemIds.isEmpty() && window.getFreeBytes() > 0) {
+      List<Protocol.Item> items = new ArrayList<>();
+      long nowNanos = System.nanoTime();
+      long freeBytes = Math.min(MAX_MESSAGE_BYTES, window.getFreeBytes());
+      for (var itemIds = unsentItemIds.iterator(); itemIds.hasNext() && items.size() < MAX_MESSAGE_ITEM_COUNT && freeBytes > 0; itemIds.remove()) {
+        long itemId = itemIds.next();
+        Call call = callsByItemId.get(itemId);
+        call.sendNanos = nowNanos;
+        items.add(createItem(itemId, call, nowNanos));
+        freeBytes -= call.request.getSerializedSize();
+      }
+      RequestT message = protocol.buildMessage(items, lastResponse);
+      window.recordMessage(items.get(0).id(), message.getSerializedSize());
+      rpc.sendMessage(message);
+    }
   }
 
   private static Protocol.Item createItem(long itemId, Call call, long nowNanos) {
@@ -210,17 +246,20 @@ final class Stream<RequestT, ResponseT> {
   }
 
   private void startUnaryCalls() {
-    while (!waitingItemIds.isEmpty() && unaryCalls.size() < unaryLimit) {
-      long itemId = waitingItemIds.iterator().next();
-      waitingItemIds.remove(itemId);
-      Call call = callsByItemId.get(itemId);
-      sendUnary(call, createItem(itemId, call, System.nanoTime()));
+    for (MethodQueue queue : queuesByMethod.values()) {
+      while (!queue.waitingItemIds.isEmpty() && queue.inFlightCount < MAX_CALLS_PER_FREE_PERMIT * (unaryLimit - unaryCalls.size())) {
+        long itemId = queue.waitingItemIds.iterator().next();
+        queue.waitingItemIds.remove(itemId);
+        Call call = callsByItemId.get(itemId);
+        sendUnary(queue, call, createItem(itemId, call, System.nanoTime()));
+      }
     }
   }
 
-  private void sendUnary(Call call, Protocol.Item item) {
+  private void sendUnary(MethodQueue queue, Call call, Protocol.Item item) {
     var unaryCall = gateway.channel().newCall(call.unaryMethod, CallOptions.DEFAULT.withDeadlineAfter(item.timeoutMs(), TimeUnit.MILLISECONDS));
     unaryCalls.add(unaryCall);
+    queue.inFlightCount++;
     ClientCalls.asyncUnaryCall(unaryCall, call.request, new StreamObserver<Message>() {
       @Override
       public void onNext(Message response) {
@@ -236,6 +275,7 @@ final class Stream<RequestT, ResponseT> {
       @Override
       public void onCompleted() {
         unaryCalls.remove(unaryCall);
+        queue.inFlightCount--;
         startUnaryCalls();
       }
     });
@@ -262,9 +302,13 @@ final class Stream<RequestT, ResponseT> {
         // An item can expire within a round trip of being sent. Its result shows a stall only if it takes longer than an opening may.
         stallTimeoutMs = Math.min(stallTimeoutMs, Math.max(silenceTimeoutMs, openTimeoutMs - TimeUnit.NANOSECONDS.toMillis(nowNanos - expired.sendNanos)));
       }
-      Status status = Status.DEADLINE_EXCEEDED.withDescription("gateway " + gateway.url() + " has not answered");
-      endAttempt(itemId, call -> Attempt.createFailure(status, protocol.isWriting()));
+      boolean isSent = !getUnsentIds(expired).contains(itemId);
+      Status status = Status.DEADLINE_EXCEEDED.withDescription(
+          isSent ? "gateway " + gateway.url() + " has not answered" : "the call has waited behind others to gateway " + gateway.url() + ", and was not sent to it");
+      endAttempt(itemId, call -> Attempt.createFailure(status, protocol.isWriting() && isSent));
     }
+    window.handleTick(!unsentItemIds.isEmpty());
+    sendItems();
     unaryLimit = Math.min(unaryLimit + 1, MAX_UNARY_CALL_COUNT);
     startUnaryCalls();
     silenceMs += TICK_MS;
@@ -274,6 +318,10 @@ final class Stream<RequestT, ResponseT> {
         open();
       }
     } else if (stallTimeoutMs < 0 || silenceMs > (isOpen() ? silenceTimeoutMs : openTimeoutMs)) {
+      boolean isBurst = TimeUnit.NANOSECONDS.toMillis(responseNanos - openNanos) < MAX_BURST_DELAY_MS || unaryLimit < MAX_UNARY_CALL_COUNT;
+      if (isBurst && unaryCalls.size() > REDUCED_UNARY_CALL_COUNT) {
+        unaryLimit = REDUCED_UNARY_CALL_COUNT;
+      }
       end(Status.UNAVAILABLE.withDescription("no response"));
     } else if (hasReadyStream && stuckMs > silenceTimeoutMs) {
       end(Status.UNAVAILABLE.withDescription("not ready, and has finished no call"));

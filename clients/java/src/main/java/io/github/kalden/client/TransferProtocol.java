@@ -63,6 +63,11 @@ record TransferProtocol(boolean isBulk) implements Protocol<StreamTransfersReque
     return response.getIsGatewayUnready() ? UNREADY_RANK : response.getGatewayRank();
   }
 
+  @Override
+  public long getReceivedBytes(StreamTransfersResponse response) {
+    return response.getReceivedBytes();
+  }
+
   private static Attempt classifyResult(TransferResult result, boolean isAmbiguous) {
     // Gateways can differ in roles and validation, so only the outcome of another body disproves an earlier attempt.
     if (result.getIsFinal() || result.getOutcome() == Outcome.INVALID && (!isAmbiguous || result.getReason() == Reason.REQUEST_KEY_REUSED)) {

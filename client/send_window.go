@@ -1,0 +1,120 @@
+package client
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	minWindowBytes = 16 << 10
+	// minWindowPeriod must exceed a round trip. A longer SilenceTimeout replaces it.
+	minWindowPeriod = time.Second
+	// maxSaturatedPeriodCount is the number of periods with a backlog after which a stream drains.
+	maxSaturatedPeriodCount = 4
+	// minItemOverheadBytes is the least that a message adds to the size of each request.
+	minItemOverheadBytes = 8
+	// After maxBacklogTickCount ticks behind the window, unsent calls move to another gateway.
+	maxBacklogTickCount = int64(250 * time.Millisecond / tickInterval)
+)
+
+// sendWindow limits the bytes that a stream has sent and its gateway has not received to what the link carries in one period.
+// The transport cannot take bytes back, so a longer queue in it would delay new calls behind expired ones.
+//
+// received_bytes also counts framing and the other calls of the connection. The window therefore never waits for bytes that
+// have arrived, but can admit too many. A drain removes that excess: it sends nothing until the latest message has a result.
+type sendWindow struct {
+	// receivedBytes is that of the latest response. A gateway that reports 0 has no limit.
+	receivedBytes uint64
+	// The window is the larger of sizeBytes and minWindowBytes.
+	sizeBytes, unreceivedBytes int
+	// lastMessageItemID is the first item ID of the latest message.
+	lastMessageItemID    uint64
+	isDraining           bool
+	saturatedPeriodCount int
+	period               windowPeriod
+}
+
+type windowPeriod struct {
+	duration           time.Duration
+	receivedBytes      int
+	wasIdle, hasResult bool
+}
+
+func (w *sendWindow) getFreeBytes() int {
+	if w.receivedBytes == 0 {
+		return math.MaxInt
+	} else if w.isDraining {
+		return 0
+	}
+	return max(w.sizeBytes, minWindowBytes) - w.unreceivedBytes
+}
+
+func (w *sendWindow) recordMessage(firstItemID uint64, byteCount int) {
+	w.period.wasIdle = w.period.wasIdle || w.unreceivedBytes == 0
+	w.lastMessageItemID = firstItemID
+	w.unreceivedBytes += byteCount
+}
+
+func (w *sendWindow) recordResponse(receivedBytes uint64) {
+	addedBytes := int(min(max(receivedBytes, w.receivedBytes)-w.receivedBytes, uint64(w.unreceivedBytes)))
+	w.receivedBytes = receivedBytes
+	w.unreceivedBytes -= addedBytes
+	w.period.receivedBytes += addedBytes
+	w.sizeBytes = max(w.sizeBytes, w.period.receivedBytes)
+}
+
+func (w *sendWindow) recordResult(itemID uint64) {
+	w.period.hasResult = true
+	w.isDraining = w.isDraining && itemID < w.lastMessageItemID
+}
+
+func (w *sendWindow) handleTick(periodDuration time.Duration, hasBacklog bool) {
+	if w.period.duration += tickInterval; w.period.duration < periodDuration {
+		return
+	}
+	isBusy := !w.period.wasIdle && w.unreceivedBytes > 0
+	if isBusy {
+		w.sizeBytes = w.period.receivedBytes
+	}
+	if w.saturatedPeriodCount++; !isBusy || !hasBacklog || w.isDraining {
+		w.saturatedPeriodCount = 0
+	}
+	// The latest message can wait in the gateway, so a period without any result ends a drain too.
+	w.isDraining = w.period.hasResult && (w.isDraining || w.saturatedPeriodCount >= maxSaturatedPeriodCount)
+	w.period = windowPeriod{}
+}
+
+// updateWindow counts a tick, and moves the calls that the window has held back for too long to a gateway without such calls.
+func (s *stream[Request, Result]) updateWindow() {
+	d := s.dispatcher
+	s.mutex.Lock()
+	hasBacklog := len(s.unsent) > 0
+	s.window.handleTick(max(minWindowPeriod, d.silenceTimeout), hasBacklog)
+	isFull := s.window.getFreeBytes() <= 0
+	s.mutex.Unlock()
+	if !hasBacklog {
+		s.backlogTickCount = 0
+		return
+	} else if !isFull {
+		s.wakeSender()
+		return
+	} else if s.backlogTickCount++; s.backlogTickCount < maxBacklogTickCount {
+		return
+	}
+	var target *stream[Request, Result]
+	for _, other := range d.streams {
+		if other.gatewayIndex != s.gatewayIndex && other.isReady() && other.backlogTickCount == 0 && (target == nil || other.rank.Load() < target.rank.Load()) {
+			target = other
+		}
+	}
+	if target == nil {
+		return
+	}
+	s.mutex.Lock()
+	calls := s.unsent
+	s.unsent, s.backlogTickCount = nil, 0
+	s.updateUnansweredCount()
+	s.mutex.Unlock()
+	d.delayCalls(slices.DeleteFunc(calls, target.enqueueCall)...)
+}

@@ -1,0 +1,143 @@
+//go:build clients
+
+package conformance
+
+import (
+	"context"
+	"encoding/pem"
+	"net"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/server/config"
+)
+
+// linkGateway is a mock that reports received_bytes, and whose link and flow control are not those of package http.
+type linkGateway struct {
+	kaldenv1.UnimplementedLedgerServer
+	kaldenv1.UnimplementedEvidenceServer
+	uploadTimePerByte time.Duration
+	// A new fault affects the read streams that are open.
+	fault                              atomic.Pointer[streamFault]
+	receiptCallCount, endedStreamCount atomic.Int64
+	requestKeys, connectionsByAddress  sync.Map
+}
+
+// streamFault ends a stream with err, or silences it if err is nil.
+type streamFault struct{ err error }
+
+type linkListener struct {
+	net.Listener
+	gateway *linkGateway
+}
+
+type linkConnection struct {
+	net.Conn
+	uploadTimePerByte time.Duration
+	receivedBytes     atomic.Uint64
+}
+
+func (l linkListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	connection := &linkConnection{Conn: accepted, uploadTimePerByte: l.gateway.uploadTimePerByte}
+	l.gateway.connectionsByAddress.Store(accepted.RemoteAddr().String(), connection)
+	return connection, nil
+}
+
+func (c *linkConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	time.Sleep(time.Duration(byteCount) * c.uploadTimePerByte)
+	c.receivedBytes.Add(uint64(byteCount))
+	return byteCount, err
+}
+
+func (g *linkGateway) startServer(t *testing.T) *config.Cluster {
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	const maxBytes = 32 << 20
+	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificateSource.TLS.Certificates[0])), grpc.MaxConcurrentStreams(1024),
+		grpc.MaxRecvMsgSize(maxBytes), grpc.StaticStreamWindowSize(maxBytes), grpc.StaticConnWindowSize(maxBytes),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Millisecond, PermitWithoutStream: true}))
+	kaldenv1.RegisterLedgerServer(server, g)
+	kaldenv1.RegisterEvidenceServer(server, g)
+	go func() { _ = server.Serve(linkListener{listener, g}) }()
+	t.Cleanup(server.Stop)
+	cluster := &config.Cluster{CAFile: filepath.Join(t.TempDir(), "ca.crt"), Token: "token", Gateways: []config.ClusterGateway{{URL: "https://" + listener.Addr().String()}}}
+	require.NoError(t, os.WriteFile(cluster.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw}), 0o600))
+	return cluster
+}
+
+func (g *linkGateway) getReceivedBytes(ctx context.Context) uint64 {
+	client, _ := peer.FromContext(ctx)
+	connection, _ := g.connectionsByAddress.Load(client.Addr.String())
+	return connection.(*linkConnection).receivedBytes.Load()
+}
+
+// StreamTransfers commits every transfer.
+func (g *linkGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServer) error {
+	results := make(chan []*kaldenv1.TransferItemResult, maxPendingCalls)
+	go func() {
+		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
+			var batch []*kaldenv1.TransferItemResult
+			for _, item := range message.Items {
+				g.requestKeys.Store(item.Transfer.RequestKey, true)
+				batch = append(batch, &kaldenv1.TransferItemResult{ItemId: item.ItemId, Result: committed})
+			}
+			results <- batch
+		}
+	}()
+	for {
+		response := new(kaldenv1.StreamTransfersResponse)
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case response.Results = <-results:
+		}
+		response.ReceivedBytes = g.getReceivedBytes(stream.Context())
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+}
+
+// StreamReads sends only heartbeats.
+func (g *linkGateway) StreamReads(stream kaldenv1.Ledger_StreamReadsServer) error {
+	defer g.endedStreamCount.Add(1)
+	for earlierFault := g.fault.Load(); g.fault.Load() == earlierFault; time.Sleep(50 * time.Millisecond) {
+		if err := stream.Send(&kaldenv1.StreamReadsResponse{ReceivedBytes: g.getReceivedBytes(stream.Context())}); err != nil {
+			return err
+		}
+	}
+	if err := g.fault.Load().err; err != nil {
+		return err
+	}
+	<-stream.Context().Done()
+	return nil
+}
+
+func (*linkGateway) OpenAccount(context.Context, *kaldenv1.OpenAccountRequest) (*kaldenv1.Account, error) {
+	return new(kaldenv1.Account), nil
+}
+
+// GetReceipt waits until its caller leaves.
+func (g *linkGateway) GetReceipt(ctx context.Context, _ *kaldenv1.GetReceiptRequest) (*kaldenv1.TransferReceipt, error) {
+	g.receiptCallCount.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}

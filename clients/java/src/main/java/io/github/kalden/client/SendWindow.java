@@ -1,0 +1,79 @@
+package io.github.kalden.client;
+
+/**
+ * Limits the bytes that a stream has sent and its gateway has not received to what the link carries in one period.
+ * The transport cannot take bytes back, so a longer queue in it would delay new calls behind expired ones.
+ *
+ * <p>received_bytes also counts framing and the other calls of the connection. The window therefore never waits for bytes that
+ * have arrived, but can admit too many. A drain removes that excess: it sends nothing until the latest message has a result.
+ */
+final class SendWindow {
+  private static final long MIN_WINDOW_BYTES = 16 << 10;
+  /** It must exceed a round trip. A longer silence timeout replaces it. */
+  private static final long MIN_PERIOD_MS = 1000;
+  /** The number of periods with a backlog after which a stream drains. */
+  private static final int MAX_SATURATED_PERIOD_COUNT = 4;
+
+  private static final class Period {
+    long durationMs;
+    long receivedBytes;
+    boolean wasIdle;
+    boolean hasResult;
+  }
+
+  private final long periodMs;
+  /** That of the latest response. A gateway that reports 0 has no limit. */
+  private long receivedBytes;
+  private long sizeBytes = MIN_WINDOW_BYTES;
+  private long unreceivedBytes;
+  /** The first item ID of the latest message. */
+  private long lastMessageItemId;
+  private boolean isDraining;
+  private int saturatedPeriodCount;
+  private Period period = new Period();
+
+  SendWindow(long silenceTimeoutMs) {
+    periodMs = Math.max(MIN_PERIOD_MS, silenceTimeoutMs);
+  }
+
+  long getFreeBytes() {
+    if (receivedBytes == 0) {
+      return Long.MAX_VALUE;
+    }
+    return isDraining ? 0 : sizeBytes - unreceivedBytes;
+  }
+
+  void recordMessage(long firstItemId, int byteCount) {
+    period.wasIdle |= unreceivedBytes == 0;
+    lastMessageItemId = firstItemId;
+    unreceivedBytes += byteCount;
+  }
+
+  void recordResponse(long reportedBytes) {
+    long addedBytes = Math.min(Math.max(reportedBytes - receivedBytes, 0), unreceivedBytes);
+    receivedBytes = reportedBytes;
+    unreceivedBytes -= addedBytes;
+    period.receivedBytes += addedBytes;
+    sizeBytes = Math.max(sizeBytes, period.receivedBytes);
+  }
+
+  void recordResult(long itemId) {
+    period.hasResult = true;
+    isDraining &= itemId < lastMessageItemId;
+  }
+
+  void handleTick(boolean hasBacklog) {
+    period.durationMs += Stream.TICK_MS;
+    if (period.durationMs < periodMs) {
+      return;
+    }
+    boolean isBusy = !period.wasIdle && unreceivedBytes > 0;
+    if (isBusy) {
+      sizeBytes = Math.max(MIN_WINDOW_BYTES, period.receivedBytes);
+    }
+    saturatedPeriodCount = isBusy && hasBacklog && !isDraining ? saturatedPeriodCount + 1 : 0;
+    // The latest message can wait in the gateway, so a period without any result ends a drain too.
+    isDraining = period.hasResult && (isDraining || saturatedPeriodCount >= MAX_SATURATED_PERIOD_COUNT);
+    period = new Period();
+  }
+}

@@ -1,0 +1,68 @@
+const MIN_WINDOW_BYTES = 16 << 10;
+/** It must exceed a round trip. A longer silence timeout replaces it. */
+const MIN_PERIOD_MS = 1000;
+/** The number of periods with a backlog after which a stream drains. */
+const MAX_SATURATED_PERIOD_COUNT = 4;
+
+const createPeriod = () => ({ durationMs: 0, receivedBytes: 0, wasIdle: false, hasResult: false });
+
+/**
+ * Limits the bytes that a stream has sent and its gateway has not received to what the link carries in one period.
+ * The transport cannot take bytes back, so a longer queue in it would delay new calls behind expired ones.
+ *
+ * received_bytes also counts framing and the other calls of the connection. The window therefore never waits for bytes that
+ * have arrived, but can admit too many. A drain removes that excess: it sends nothing until the latest message has a result.
+ */
+export class SendWindow {
+  /** That of the latest response. A gateway that reports 0 has no limit. */
+  #receivedBytes = 0;
+  #sizeBytes = MIN_WINDOW_BYTES;
+  #unreceivedBytes = 0;
+  /** The first item ID of the latest message. */
+  #lastMessageItemId = 0;
+  #isDraining = false;
+  #saturatedPeriodCount = 0;
+  #period = createPeriod();
+
+  constructor(private readonly silenceTimeoutMs: number) {}
+
+  get freeBytes(): number {
+    if (this.#receivedBytes === 0) {
+      return Infinity;
+    }
+    return this.#isDraining ? 0 : this.#sizeBytes - this.#unreceivedBytes;
+  }
+
+  recordMessage(firstItemId: number, byteCount: number): void {
+    this.#period.wasIdle ||= this.#unreceivedBytes === 0;
+    this.#lastMessageItemId = firstItemId;
+    this.#unreceivedBytes += byteCount;
+  }
+
+  recordResponse(receivedBytes: number): void {
+    const addedBytes = Math.min(Math.max(receivedBytes - this.#receivedBytes, 0), this.#unreceivedBytes);
+    this.#receivedBytes = receivedBytes;
+    this.#unreceivedBytes -= addedBytes;
+    this.#period.receivedBytes += addedBytes;
+    this.#sizeBytes = Math.max(this.#sizeBytes, this.#period.receivedBytes);
+  }
+
+  recordResult(itemId: number): void {
+    this.#period.hasResult = true;
+    this.#isDraining &&= itemId < this.#lastMessageItemId;
+  }
+
+  handleTick(tickMs: number, hasBacklog: boolean): void {
+    if ((this.#period.durationMs += tickMs) < Math.max(MIN_PERIOD_MS, this.silenceTimeoutMs)) {
+      return;
+    }
+    const isBusy = !this.#period.wasIdle && this.#unreceivedBytes > 0;
+    if (isBusy) {
+      this.#sizeBytes = Math.max(MIN_WINDOW_BYTES, this.#period.receivedBytes);
+    }
+    this.#saturatedPeriodCount = isBusy && hasBacklog && !this.#isDraining ? this.#saturatedPeriodCount + 1 : 0;
+    // The latest message can wait in the gateway, so a period without any result ends a drain too.
+    this.#isDraining = this.#period.hasResult && (this.#isDraining || this.#saturatedPeriodCount >= MAX_SATURATED_PERIOD_COUNT);
+    this.#period = createPeriod();
+  }
+}
