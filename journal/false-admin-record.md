@@ -7,6 +7,6 @@
 **Cause.** A refused action stayed in the queue. The file had no checksum. `formatParameters` looked only at the top level.
 
 **Fix.** A refused action is withdrawn. If its commit is already in flight, nobody can know the outcome in time, and the error says so.
-The file has a SHA-256 digest; a file of the previous release, which has none, is still read. A field with bytes at any depth becomes a digest.
+The action has a SHA-256 digest, which later moved to [its own file](forged-pending-action.md). A field with bytes at any depth becomes a digest.
 
 **Test.** `TestRefusedActionGetsNoRecord`, `TestNoFlippedBitChangesASavedAction` and `TestParametersOmitNestedBytes`.

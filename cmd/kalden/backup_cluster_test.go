@@ -37,18 +37,19 @@ func TestDetachedBackupDelaysNothingAndNeedsAllowFork(t *testing.T) {
 	attached, secondCopy := t.TempDir(), t.TempDir()
 	directory := filepath.Dir(cluster.GetClusterFile())
 	runKalden(t, "credential", "create", "backup", "--directory", directory, "--roles=backup")
+	waitUntil(t, "the credential has its record", func() bool { return strings.Contains(runKalden(t, "evidence", "actions"), "LoadCredentials") })
 	killBackup := startBackup(t, []string{attached, "--cluster", filepath.Join(directory, "clients", "backup", "cluster.json")})
 	requireKaldenFailure(t, "another export may be writing", "backup", "run", attached)
 	waitUntil(t, "the status shows a scan", func() bool { return strings.Contains(runKalden(t, "status"), "the last complete pass") })
 	killBackup()
 	runKalden(t, "account", "open", "alice", "--currency=EUR")
-	require.Subset(t, runKaldenJSON(t, "backup", "run", "--once", secondCopy), map[string]any{"tree_size": "3", "is_attached": false})
-	require.NotEqual(t, "3", runKaldenJSON(t, "evidence", "checkpoint", "--no-wait")["tree_size"])
+	require.Subset(t, runKaldenJSON(t, "backup", "run", "--once", secondCopy), map[string]any{"tree_size": "4", "is_attached": false})
+	require.NotEqual(t, "4", runKaldenJSON(t, "evidence", "checkpoint", "--no-wait")["tree_size"])
 	requireKaldenFailure(t, "but the attached backup has", "backup", "detach", secondCopy)
 	require.Contains(t, runKalden(t, "status"), "Backup")
 	runKalden(t, "backup", "detach", attached)
 	require.NotContains(t, runKalden(t, "status"), "Backup")
-	require.Equal(t, "3", runKaldenJSON(t, "evidence", "checkpoint", "--no-wait")["tree_size"])
+	require.Equal(t, "4", runKaldenJSON(t, "evidence", "checkpoint", "--no-wait")["tree_size"])
 
 	restoreArgs := []string{
 		"restore", attached, "--root-key=" + settings.EvidenceRootKeyFile, "--directory", filepath.Join(t.TempDir(), "restored"),

@@ -218,6 +218,11 @@ func (r *Recorder) commitAction(task *eventloop.Task, queued *queuedAction) erro
 			return fmt.Errorf("commit number=%d: %w", action.Number, err)
 		} else if isCommitted {
 			r.lastNumber, queued.isCommitted = action.Number, true
+		} else if r.savedByTime[queued.RequestTime] == queued {
+			// The Store marks an action that it cannot authenticate, so the last attempt of an earlier process can have another body.
+			if err := r.findEarlierCommits(task, action.Number+1); err != nil {
+				return fmt.Errorf("compare the saved actions with the log: %w", err)
+			}
 		}
 	}
 	return nil

@@ -144,6 +144,11 @@ func loadCredentialIndex(path string) (*credentialIndex, error) {
 	return &index, nil
 }
 
+// ObserveVersions calls observe with the current credentials, and with each later list before that is accepted. observe must not block.
+func (c *Credentials) ObserveVersions(observe func([]*Credential)) {
+	c.index.observeValues(func(index *credentialIndex) { observe(slices.Collect(maps.Values(*index))) })
+}
+
 // ListCredentials returns the accepted credentials, in no particular order.
 func (c *Credentials) ListCredentials() ([]*Credential, error) {
 	index, err := c.index.getValue()

@@ -26,6 +26,7 @@ type reloader[T any] struct {
 	value     *T
 	fileInfos []os.FileInfo
 	errorLog  rate.Sometimes
+	observe   func(*T)
 }
 
 type reloadResult[T any] struct {
@@ -81,8 +82,18 @@ func (r *reloader[T]) reloadFiles() error {
 	if err != nil {
 		return err
 	}
-	r.value, r.fileInfos = value, fileInfos
+	if r.value, r.fileInfos = value, fileInfos; r.observe != nil {
+		r.observe(value)
+	}
 	return nil
+}
+
+// observeValues calls observe with the last value that could be loaded, and then with each new one.
+func (r *reloader[T]) observeValues(observe func(*T)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.observe = observe
+	observe(r.value)
 }
 
 func isSameVersion(a, b os.FileInfo) bool {

@@ -14,7 +14,7 @@ import (
 )
 
 func TestActionDirectoryKeepsOrderAndRefusesDamage(t *testing.T) {
-	directory := actionDirectory(filepath.Join(t.TempDir(), "actions"))
+	directory := actionDirectory{path: filepath.Join(t.TempDir(), "actions")}
 	newAction := func(requestTime, number uint64) adminlog.PendingAction {
 		return adminlog.PendingAction{Identity: "operator", AdminAction: evidence.AdminAction{RequestTime: requestTime, Number: number, Method: "Drain", Parameters: `{"a":"<ä>"}`}}
 	}
@@ -37,7 +37,7 @@ func TestActionDirectoryKeepsOrderAndRefusesDamage(t *testing.T) {
 }
 
 func TestNoFlippedBitChangesASavedAction(t *testing.T) {
-	directory := actionDirectory(t.TempDir())
+	directory := actionDirectory{path: t.TempDir()}
 	action := adminlog.PendingAction{Identity: "operator", AdminAction: evidence.AdminAction{RequestTime: 7, Method: "Drain", Parameters: `{"names":["node-3"]}`}}
 	require.NoError(t, directory.SaveAction(action))
 	content, err := os.ReadFile(directory.getPath(7))
@@ -47,12 +47,49 @@ func TestNoFlippedBitChangesASavedAction(t *testing.T) {
 		damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
 		require.NoError(t, os.WriteFile(directory.getPath(7), damaged, 0o600))
 		if actions, err := directory.loadActions(); err == nil {
+			actions[0].Number = 0 // The recorder ignores it.
 			require.Equal(t, []adminlog.PendingAction{action}, actions, "%s", damaged)
 		}
 	}
+}
 
-	require.NoError(t, config.WriteJSON(directory.getPath(7), action, config.SecretMode))
+func TestActionThatTheKeyDoesNotAuthenticateIsMarked(t *testing.T) {
+	directory := actionDirectory{t.TempDir(), []byte("key")}
+	action := adminlog.PendingAction{Identity: "operator", AdminAction: evidence.AdminAction{RequestTime: 7, Credential: "operator-1", Method: "Drain"}}
+	requireCredential := func(expected string) {
+		t.Helper()
+		actions, err := directory.loadActions()
+		require.NoError(t, err)
+		require.Len(t, actions, 1)
+		require.Equal(t, expected, actions[0].Credential)
+	}
+	require.NoError(t, directory.SaveAction(action))
+	requireCredential("operator-1")
+	require.NoError(t, actionDirectory{directory.path, []byte("guess")}.SaveAction(action))
+	requireCredential("operator-1 (unverified)")
+	require.NoError(t, os.Remove(directory.getDigestPath(7)))
+	requireCredential("operator-1 (unverified)")
+}
+
+func TestPreviousReleaseCanReadAndRewriteASavedAction(t *testing.T) {
+	directory := actionDirectory{t.TempDir(), []byte("key")}
+	require.NoError(t, directory.SaveAction(adminlog.PendingAction{Identity: "operator", AdminAction: evidence.AdminAction{RequestTime: 7, Method: "Drain"}}))
+	paths, err := filepath.Glob(filepath.Join(directory.path, "*.json"))
+	require.NoError(t, err)
+	require.Equal(t, []string{directory.getPath(7)}, paths)
+	var previous struct {
+		Version  int    `json:"version"`
+		Identity string `json:"identity"`
+		evidence.AdminAction
+	}
+	require.NoError(t, config.ReadJSON(paths[0], &previous))
+	previous.Number = 3
+	require.NoError(t, config.WriteJSON(paths[0], previous, config.SecretMode))
 	actions, err := directory.loadActions()
-	require.NoError(t, err, "a file of the previous release has no digest")
-	require.Equal(t, []adminlog.PendingAction{action}, actions)
+	require.NoError(t, err)
+	require.Equal(t, []adminlog.PendingAction{{Identity: "operator", AdminAction: previous.AdminAction}}, actions)
+	require.NoError(t, directory.RemoveAction(7))
+	entries, err := os.ReadDir(directory.path)
+	require.NoError(t, err)
+	require.Empty(t, entries)
 }

@@ -49,11 +49,13 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	member, memberErr := membership.Open(&settings.Process)
 	describe, describeErr := membership.DescribeGateway(settings, clusterTLS, apiTLS, clientCredentials)
 	clusterID, clusterIDErr := settings.LoadClusterID()
-	actions := newActionDirectory(settings)
+	actions, keyErr := newActionDirectory(settings)
+	credentialChanges, credentialLogErr := newCredentialLog(settings)
 	savedActions, actionsErr := actions.loadActions()
-	if err := errors.Join(memberErr, describeErr, clusterIDErr, actionsErr); err != nil {
+	if err := errors.Join(memberErr, describeErr, clusterIDErr, keyErr, actionsErr, credentialLogErr); err != nil {
 		return err
 	}
+	clientCredentials.ObserveVersions(credentialChanges.addVersion)
 	if err := member.CheckRunningCluster(ctx, clusterTLS); err != nil {
 		return err
 	}
@@ -91,18 +93,20 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	})
 	loop.Post(logic.Proofs.StartPolling)
 	loop.Post(logic.Search.StartIndexing)
+	recorder := adminlog.NewRecorder(adminlog.Options{
+		Loop: loop, Logger: slog.Default(), Ledger: logic.Ledger, Transactions: logic.Transactions, GatewayName: settings.Name, Store: actions, SavedActions: savedActions,
+	})
 	server := apiserver.New(apiserver.Options{
 		Settings: settings, Credentials: clientCredentials, Loop: loop, Core: logic,
-		Registry: monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS, "api": apiTLS}),
-		ActionRecorder: adminlog.NewRecorder(adminlog.Options{
-			Loop: loop, Logger: slog.Default(), Ledger: logic.Ledger, Transactions: logic.Transactions, GatewayName: settings.Name, Store: actions, SavedActions: savedActions,
-		}),
+		Registry:       monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS, "api": apiTLS}),
+		ActionRecorder: recorder,
 	})
 
 	// The loop and the network outlive ctx, until the API has drained.
 	coreCtx, stopCore := context.WithCancel(context.WithoutCancel(ctx))
 	group, apiCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return member.Run(apiCtx, loop, logic.Router, describe) })
+	go credentialChanges.recordVersions(apiCtx, clientCredentials, logic, recorder)
 	group.Go(func() error { return network.Run(coreCtx, logic) })
 	group.Go(func() error {
 		defer stopCore()

@@ -1,0 +1,185 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/adminlog"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/core"
+)
+
+const (
+	// loadCredentialsMethod names the action of a gateway that has begun to accept other credentials or authorities.
+	loadCredentialsMethod = "/kalden.Gateway/LoadCredentials"
+	// maxChangesPerRecord keeps a record below the size of that of a call.
+	maxChangesPerRecord = 24
+	// credentialPollInterval is the time between two reads of the credentials file of an idle gateway.
+	credentialPollInterval = time.Second
+	recordTimeout          = 5 * time.Second
+)
+
+// accessChange describes a credential, or a certificate authority, in a record. It has no digest of a token.
+type accessChange struct {
+	Name      string        `json:"name"`
+	IsRemoved bool          `json:"is_removed,omitempty"`
+	Identity  string        `json:"identity,omitempty"`
+	Roles     []config.Role `json:"roles,omitempty"`
+	// PrefixCounts are those of the debit, credit and read prefixes, which can be too large for a record. nil is no limit.
+	PrefixCounts []*int `json:"prefix_counts,omitempty"`
+	// SHA256 covers the whole entry, or the authority's file.
+	SHA256 string `json:"sha256,omitempty"`
+}
+
+func countPrefixes(prefixes config.Prefixes) *int {
+	if prefixes == nil {
+		return nil
+	}
+	return new(len(prefixes))
+}
+
+// recordedAccess is the file with the SHA256 of each name, as of the last record.
+type recordedAccess struct {
+	Version int               `json:"version"`
+	Digests map[string]string `json:"digests"`
+}
+
+// credentialLog records each change of the clients that a gateway accepts. It never delays a call, so a revocation works during an outage.
+type credentialLog struct {
+	path, gatewayName string
+	authorities       []accessChange
+	// recordedDigests is nil until the first start of the gateway has set it.
+	recordedDigests map[string]string
+	// mutex guards versions, which has each loaded list that is not recorded yet.
+	mutex    sync.Mutex
+	versions [][]*config.Credential
+	loaded   chan struct{}
+}
+
+func newCredentialLog(settings *config.Gateway) (*credentialLog, error) {
+	l := &credentialLog{path: filepath.Join(filepath.Dir(settings.StateFile), "recorded-credentials.json"), gatewayName: settings.Name, loaded: make(chan struct{}, 1)}
+	// No credential's name has a space.
+	for name, path := range map[string]string{"cluster CA": settings.ClusterTLS.CAFile, "API CA": settings.APITLS.CAFile} {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		l.authorities = append(l.authorities, accessChange{Name: name, SHA256: config.GetDigest(content)})
+	}
+	var recorded recordedAccess
+	if err := config.ReadJSON(l.path, &recorded); err == nil {
+		l.recordedDigests = recorded.Digests
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("recording all credentials again", "error", err)
+		l.recordedDigests = map[string]string{}
+	}
+	return l, nil
+}
+
+// addVersion does not block.
+func (l *credentialLog) addVersion(credentials []*config.Credential) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.versions = append(l.versions, credentials)
+	select {
+	case l.loaded <- struct{}{}:
+	default:
+	}
+}
+
+// recordVersions runs until ctx is done. credentials must call addVersion.
+func (l *credentialLog) recordVersions(ctx context.Context, credentials *config.Credentials, logic *core.Core, recorder *adminlog.Recorder) {
+	recordAction := func(action adminlog.PendingAction) error {
+		callCtx, cancel := context.WithTimeout(ctx, recordTimeout)
+		defer cancel()
+		_, err := core.RunTask(callCtx, logic, func(task *eventloop.Task, deadline time.Duration) (struct{}, error) {
+			return struct{}{}, recorder.RecordAction(task, action, deadline)
+		})
+		return err
+	}
+	for ctx.Err() == nil {
+		if err := l.recordQueuedVersions(recordAction); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot record a change of the credentials yet", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-l.loaded:
+		case <-time.After(credentialPollInterval):
+			_, _ = credentials.ListCredentials() // That reloads a changed file, and logs any error.
+		}
+	}
+}
+
+func (l *credentialLog) recordQueuedVersions(recordAction func(adminlog.PendingAction) error) error {
+	l.mutex.Lock()
+	versions := l.versions
+	l.mutex.Unlock()
+	for _, credentials := range versions {
+		if err := l.recordChanges(credentials, recordAction); err != nil {
+			return err
+		}
+		l.mutex.Lock()
+		l.versions = l.versions[1:]
+		l.mutex.Unlock()
+	}
+	return nil
+}
+
+// recordChanges can record a change again after a crash, but omits none. What a gateway has at its first start is no change.
+func (l *credentialLog) recordChanges(credentials []*config.Credential, recordAction func(adminlog.PendingAction) error) error {
+	entries, digests := map[string]accessChange{}, map[string]string{}
+	for name := range l.recordedDigests {
+		entries[name] = accessChange{Name: name, IsRemoved: true}
+	}
+	for _, authority := range l.authorities {
+		entries[authority.Name], digests[authority.Name] = authority, authority.SHA256
+	}
+	for _, credential := range credentials {
+		digests[credential.Name] = config.GetDigest(protocol.EncodeJSON(credential))
+		entries[credential.Name] = accessChange{
+			Name: credential.Name, Identity: credential.Identity, Roles: credential.Roles, SHA256: digests[credential.Name],
+			PrefixCounts: []*int{countPrefixes(credential.DebitPrefixes), countPrefixes(credential.CreditPrefixes), countPrefixes(credential.ReadPrefixes)},
+		}
+	}
+	var changes []accessChange
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if l.recordedDigests != nil && l.recordedDigests[name] != digests[name] {
+			changes = append(changes, entries[name])
+		}
+	}
+	// After a crash the log may have either state of these names, so the next process records them whatever they then are.
+	for _, change := range changes {
+		l.recordedDigests[change.Name] = "unknown"
+	}
+	if len(changes) > 0 {
+		l.saveDigests()
+	}
+	for chunk := range slices.Chunk(changes, maxChangesPerRecord) {
+		parameters := protocol.EncodeJSON(map[string][]accessChange{"changes": chunk})
+		if err := recordAction(adminlog.PendingAction{Identity: l.gatewayName, AdminAction: evidence.AdminAction{Method: loadCredentialsMethod, Parameters: string(parameters)}}); err != nil {
+			return err
+		}
+	}
+	if l.recordedDigests == nil || len(changes) > 0 {
+		l.recordedDigests = digests
+		l.saveDigests()
+	}
+	return nil
+}
+
+func (l *credentialLog) saveDigests() {
+	if err := config.WriteJSON(l.path, recordedAccess{config.FormatVersion, l.recordedDigests}, config.SecretMode); err != nil {
+		slog.Warn("cannot save the recorded credentials", "error", err)
+	}
+}
