@@ -14,6 +14,9 @@ the backup of an evidence range, which it reads once in advance, or the history 
 **Rejected.** Cutting the range out of the stale replica: normal operation destroys that copy as soon as the first range sends it a snapshot.
 Forcing the stale replica with its whole span would replace the routes of the intact ranges in between.
 
+**A bug of the fix.** The independent test of it, a model, lost both parts of one account's history together with placement. Without the directory they formed one span and passed the plan.
+With it they were two, and were refused after the exclusion. They now form one span in both cases (`TestLostPartsOfOneHistoryFormOneEmptyReplica`).
+
 **Cost.** The replay reads the whole evidence table. The journal and the search index still need a survivor; they have six voters by default.
 
 **Tests.** `TestThreeLostOfSixHoldTheArchive`, `TestThreeLostOfSixHoldAFinalEvidenceRange`, `TestRangeBehindStaleReplicaContinuesFromEmptyReplica`, `TestHotRangeWithoutSurvivorRegainsPurgedRows`,

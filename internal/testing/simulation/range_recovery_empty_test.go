@@ -169,6 +169,25 @@ func TestHotRangeWithoutSurvivorRegainsPurgedRows(t *testing.T) {
 	}
 }
 
+func TestLostPartsOfOneHistoryFormOneEmptyReplica(t *testing.T) {
+	for _, losesPlacement := range []bool{false, true} {
+		t.Run(fmt.Sprint("loses_placement=", losesPlacement), func(t *testing.T) {
+			c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+			c.postNumberedTransfers(false)
+			splitKey := keyspace.AppendDescending(keyspace.AppendAccountKey(nil, "payee"), c.postTransfer("numbered-9", 1).CommitTimestamp)
+			c.isolateOnVictims(splitKey)
+			c.splitRange(splitKey)
+			if c.World.RunFor(time.Second); losesPlacement {
+				c.moveTo(keyspace.TablePlacement.GetStartKey(), append([]*Node{c.survivor}, c.victims...))
+			}
+			c.killVictims()
+			c.World.RunFor(3 * time.Second)
+			c.requireEmptyReplica(keyspace.TableAccount.GetStartKey())
+			c.requireNumberedTransfers()
+		})
+	}
+}
+
 // A gateway that has found no archived row has committed the key again.
 func TestKeyWithTwoSealedOutcomesBlocksNoRecovery(t *testing.T) {
 	for name, key := range map[string][]byte{"request": keyspace.TableRequest.GetStartKey(), "archive": keyspace.GetArchiveStartKey()} {

@@ -167,13 +167,16 @@ func TestRestoredClusterDecidesStartOfImportWithoutItsHistory(t *testing.T) {
 			for _, accountID := range []string{"employer", "employee"} {
 				callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR"})
 			}
+			c.loss.chooseVictims(keyspace.AppendRequestKey(nil, record.RequestDigest), true)
 			if staged := c.loss.stageAttempt(record, true); isCommitted {
-				c.loss.appendToSurvivorOnly(staged.encodeCommit())
+				c.loss.isolateSurvivor()
+				c.loss.sendWrites(staged.encodeCommit())
 				expectedBalance++
 			}
 			c.loss.loseDisks()
 			c.loss.command.IsWithoutBackup = true
-			c.restartGateways()
+			c.loss.command.LostNames = []string{"https://silent"}
+			c.loss.command.GatewayURLs = c.loss.command.LostNames
 			require.NotEmpty(t, c.requireRecovery())
 			require.EqualValues(t, expectedBalance, callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: "employee"}).Balance)
 		})

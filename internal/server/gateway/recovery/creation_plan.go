@@ -71,6 +71,7 @@ func (p creationPlanner) planCreations() error {
 
 // listMissingSpans returns the spans for which no replica of current stands. One that has missed splits stands only for
 // the keys up to the next range that has replicas of its own. A span has the ID of the directory's range that starts with it.
+// Lost parts of one account's history form one span, as they do without the directory.
 func (p creationPlanner) listMissingSpans(current []*protocol.Descriptor) (spans []*protocol.Descriptor) {
 	key := keyspace.TablePlacement.GetStartKey()
 	for _, next := range append(slices.Clip(current), &protocol.Descriptor{StartKey: keyspace.TableJournal.GetEndKey()}) {
@@ -79,7 +80,7 @@ func (p creationPlanner) listMissingSpans(current []*protocol.Descriptor) (spans
 			for _, listed := range p.directory {
 				if bytes.Equal(listed.StartKey, key) {
 					span.ID = listed.ID
-				} else if span.ContainsKey(listed.StartKey) {
+				} else if span.ContainsKey(listed.StartKey) && !dividesAccount(listed.StartKey) {
 					span.EndKey = listed.StartKey
 				}
 			}
@@ -88,6 +89,10 @@ func (p creationPlanner) listMissingSpans(current []*protocol.Descriptor) (spans
 		key = next.EndKey
 	}
 	return spans
+}
+
+func dividesAccount(key []byte) bool {
+	return keyspace.GetTable(key) == keyspace.TableAccount && isInsideHistory(key)
 }
 
 // isDerivable is false for an account range that has only a part of an account's history, because a replay writes to the range of the account's key.
