@@ -123,6 +123,8 @@ type repairer struct {
 	observedTime, nextLogTime time.Duration
 	// isUnaffected is set once placement has shown that the cluster has lost no rows.
 	isUnaffected bool
+	// hasEnded is set once runSteps has returned.
+	hasEnded bool
 	// lacksEarlierOutcomes is set once hasEarlierOutcomes has returned false.
 	lacksEarlierOutcomes bool
 	// savedState is the content of Options.SaveState, and hasState is set once a head or placement has given a state.
@@ -134,15 +136,18 @@ type repairer struct {
 }
 
 // Start must precede the first call of options.Transactions. It repairs the archive, unless that is complete or another gateway does.
-func Start(options Options) {
+// A range recovery calls forgetHead on the loop if it has set the head back.
+func Start(options Options) (forgetHead func(*eventloop.Task)) {
+	r := &repairer{Options: options}
 	options.Transactions.SetArchiveState(txn.ArchiveUnknown)
 	options.Loop.Post(func() {
 		eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
-			r := &repairer{Options: options, task: task, repairerID: options.Loop.GetRandom().Uint64()}
+			r.task, r.repairerID = task, options.Loop.GetRandom().Uint64()
 			task.RunBlocking(func() { r.savedState = options.LoadState() })
 			r.runSteps()
 		})
 	})
+	return r.forgetHead
 }
 
 // RestartRepair makes an unfinished repair begin again, because the survivor of a cold range may lack the rows that it has restored.
@@ -171,6 +176,7 @@ func (r *repairer) runSteps() {
 		}
 		if err == nil && current.IsComplete {
 			r.setState(txn.ArchiveComplete)
+			r.hasEnded = true
 			return
 		}
 		isIdle, err := r.runStep(current, err)
@@ -204,7 +210,7 @@ func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
 		r.isUnaffected = processes.InitialVersion >= versions.Extensions
 		hasEarlierRelease = slices.ContainsFunc(processes.Processes, runsEarlierRelease)
 		// A repair that has begun may have seen a node of b2df62df, which has been removed since.
-		current.IsPrecautionary = (current.Stage == "" || current.IsPrecautionary) && isDirectUpgrade(processes)
+		current.IsPrecautionary = (current.Stage == "" || current.IsPrecautionary) && !current.MayIndexesLackKeys && isDirectUpgrade(processes)
 	}
 	if r.isUnaffected {
 		r.setState(txn.ArchiveComplete)

@@ -22,6 +22,9 @@ const surveySendCount = 5
 
 // RecoveryClient reaches the nodes without any Raft group.
 type RecoveryClient struct {
+	// ForgetArchiveRepair is the result of archiverepair.Start, or nil if the gateway runs no repair.
+	ForgetArchiveRepair func(*eventloop.Task)
+
 	options Options
 	router  *router.Router
 	lastID  uint64

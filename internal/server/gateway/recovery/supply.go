@@ -11,6 +11,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/archiverepair"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -74,6 +75,9 @@ func (r *recoveryRequest) supplyRecentOutcomes() (*gatewayState, error) {
 		return state, nil
 	}
 	gateway.Ledger.RescanHolds() // No scan of a lost range succeeds from here to its release.
+	if err := r.client.distrustArchiveRepair(); err != nil {
+		return nil, err
+	}
 	recent := gateway.Transactions.ListRecentOutcomes()
 	supplier, now, err := r.prepareSupply() // Its timestamp follows those of recent, so their tails are known.
 	if err != nil {
@@ -90,6 +94,21 @@ func (r *recoveryRequest) supplyRecentOutcomes() (*gatewayState, error) {
 		return nil, err
 	}
 	return state, supplier.supplyGatewayMemory(state, recent)
+}
+
+// distrustArchiveRepair keeps this gateway from relying on the key indexes if the survivor of the journal may have missed a part of that repair.
+func (c *rangeClient) distrustArchiveRepair() error {
+	forgetRepair := c.gateway.Recovery.ForgetArchiveRepair
+	if forgetRepair == nil || c.ranges.findRange(archiverepair.GetHeadKey()) == nil {
+		return nil
+	}
+	return c.completeCall(func(time.Duration) error {
+		isComplete, err := archiverepair.DistrustHead(c.task, c.transactions, c.gateway.Timing)
+		if err == nil && !isComplete {
+			forgetRepair(c.task)
+		}
+		return err
+	})
 }
 
 // supplyGatewayMemory stores the outcomes of recent, completes state, and stores that too.
