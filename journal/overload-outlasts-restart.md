@@ -43,3 +43,18 @@ The late threshold was 500 ms in all but the last four runs. In two runs of the 
 The cluster no longer collapses, but in about half of the runs it still refuses calls at the end. Without faults, the two cores carry the rate with little to spare, at a median of 25 to 100 ms.
 After the faults they also move hundreds of replicas to the two added nodes. Those moves have no bytes to speak of, so the pacer does not slow them.
 Stopping them under overload was rejected: adding nodes is the operator's remedy for it. The script remains an expected failure.
+
+## The moves are not the main cause
+
+A later attempt separated the script's two faults, with one run each on two cores of a busy host. It changed no code.
+
+| Run | Result | Transfers a second near the end |
+|---|---|---|
+| Three nodes, no fault | Passed twice. In the run that measured it, the cores had no idle time | About 1,300 |
+| Three nodes, only the restarts | Passed | About 1,400 |
+| Only the added nodes | Failed | 500 to 950 |
+| **Five nodes from the start, no fault** | Failed | 400 to 1,000 |
+| Both faults | Failed twice, once with about two moves a second | 300 to 1,100 |
+
+Five nodes that share two cores thus cannot carry the rate, with or without a restart, and slower moves would not make the script pass. Its control has only three nodes, and does not show that.
+What remains is that goodput falls to about half once the load exceeds the capacity.
