@@ -86,6 +86,12 @@ func (e *environment) Send(_ int, message proto.Message, onResponse func(proto.M
 		startUnaryCall(e.ctx, e.client.Import.ImportTransfers, request, done)
 	case *kaldenv1.FeedRequest:
 		startUnaryCall(e.ctx, e.client.Feed.ReadFeed, request, done)
+	case *kaldenv1.ListAccountsRequest:
+		startUnaryCall(e.ctx, e.client.Search.ListAccounts, request, done)
+	case *kaldenv1.ListHoldsRequest:
+		startUnaryCall(e.ctx, e.client.Search.ListHolds, request, done)
+	case *kaldenv1.GetTrialBalanceRequest:
+		startUnaryCall(e.ctx, e.client.Search.GetTrialBalance, request, done)
 	default:
 		done(nil, status.Errorf(codes.Unimplemented, "request type %T is not supported", message))
 	}

@@ -27,6 +27,8 @@ const (
 	// contendedRate is the transfers per second between nearly empty accounts, up to maxContendedShare.
 	contendedRate     = 250
 	maxContendedShare = 0.1
+	// searchRate is the searches per second.
+	searchRate = 5
 	// sampleSize is checker.Options.SampleSize.
 	sampleSize = 50_000
 	maxRate    = 1_000_000
@@ -113,7 +115,7 @@ func Run(ctx context.Context, cluster *client.Client, local *devcluster.Cluster,
 	traffic := checker.NewTraffic(connection, checker.Options{
 		Seed: options.Seed, AccountCount: options.AccountCount, Callers: []string{options.Identity}, RootKey: options.RootKey,
 		ContentionRate: min(contendedRate/options.Rate, maxContendedShare), HasHiddenRetries: true, SampleSize: sampleSize,
-		OperationRate: min(contendedRate/options.Rate, maxContendedShare) / 2,
+		OperationRate: min(contendedRate/options.Rate, maxContendedShare) / 2, SearchRate: min(searchRate/options.ReadRate, 1),
 	})
 	if err := waitForCallback(ctx, traffic.Prepare); err != nil {
 		return nil, fmt.Errorf("prepare accounts: %w", err)

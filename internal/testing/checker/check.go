@@ -26,6 +26,7 @@ const (
 	CheckCheckpoints = "checkpoints"
 	CheckImports     = "imports"
 	CheckFeed        = "feed"
+	CheckSearches    = "searches"
 	CheckProgress    = "progress"
 )
 
@@ -64,6 +65,7 @@ type checker struct {
 	report          Report
 	violationCounts map[string]int
 	ledger          ledgerModel
+	search          searchModel
 	keys            []keyState
 	imports         []importState
 	order           realTimeOrder
@@ -78,6 +80,7 @@ func Check(history *History) Report {
 		c.addViolation(CheckResponses, "%s", message)
 	}
 	c.listTargets()
+	c.prepareSearchModel()
 	c.replayLog()
 	c.checkSignatures()
 	c.checkAdminActions()
@@ -94,6 +97,7 @@ func Check(history *History) Report {
 	c.checkOpenings()
 	c.checkSnapshots()
 	c.checkStatements()
+	c.checkSearches()
 	c.checkAudits()
 	c.checkEvidence()
 	c.checkCheckpoints()

@@ -38,7 +38,7 @@ type entryModel struct {
 func hashExpectedDetails(leaf *Leaf, transfer *evidence.Transfer, account uint32) uint64 {
 	entry := &kaldenv1.Entry{
 		CommitTime: time.Unix(0, int64(leaf.CommitTimestamp)).UTC().Format("2006-01-02T15:04:05.000000000Z"), Reference: transfer.Reference, ValueDate: transfer.ValueDate,
-		OriginalTime: transfer.OriginalTime, Reverses: transfer.Reverses, CounterpartyAccountIds: transfer.ListCounterparties(formatAccountID(account)),
+		OriginalTime: transfer.OriginalTime, ExternalId: transfer.ExternalID, Reverses: transfer.Reverses, CounterpartyAccountIds: transfer.ListCounterparties(formatAccountID(account)),
 	}
 	if transfer.Capture != nil {
 		entry.HoldId = transfer.Capture.HoldID
@@ -116,8 +116,11 @@ func (c *checker) replayLog() {
 		for _, change := range committed.changes {
 			c.replayChange(leaf, &committed.record.Transfer, change)
 		}
-		c.replayLinks(leaf, &committed)
+		if c.replayLinks(leaf, &committed); committed.record.Type == evidence.TypeTransfer {
+			c.search.replayTransfer(leaf, &committed.record.Transfer)
+		}
 	}
+	c.search.saveTotalsBefore(math.MaxUint64)
 	slices.SortFunc(c.ledger.leavesByID, func(left, right uint32) int { return cmp.Compare(c.Log[left].TransferID, c.Log[right].TransferID) })
 }
 

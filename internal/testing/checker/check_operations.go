@@ -17,9 +17,9 @@ import (
 type recordModel struct {
 	postings  []Posting
 	valueDate string
-	// The next two fields belong to a hold.
-	reference       string
-	expireTimestamp uint64
+	// The next three fields belong to a hold.
+	reference, externalID string
+	expireTimestamp       uint64
 	// versions starts with that of the record itself.
 	versions []recordVersion
 }
@@ -84,6 +84,7 @@ func (c *checker) planBody(key uint32, body Body, timestamp uint64) plan {
 	case KindHold:
 		posting := p.postings[0]
 		p.record.Type, p.record.Hold = evidence.TypeHold, &evidence.Hold{Posting: p.record.Transfer.Postings[0], TimeoutSeconds: operation.Seconds, Reference: p.record.Transfer.Reference}
+		p.record.Hold.ExternalID = c.formatExternalID(key)
 		p.changes = []change{
 			{account: posting.Debit, currencyMask: 1 << posting.Currency, heldChange: posting.Amount},
 			{account: posting.Credit, currencyMask: 1 << posting.Currency, isCheck: true},
@@ -142,6 +143,7 @@ func (c *checker) planHoldChange(p *plan, operation Operation, timestamp uint64)
 	}
 	p.postings = []Posting{posting}
 	p.record.Transfer = convertTransfer(formatPostings(p.postings), "", hold.reference)
+	p.record.Transfer.ExternalID = hold.externalID
 	p.record.Transfer.Capture = &evidence.Capture{HoldChange: holdChange, IsRemainder: !operation.HasAmount, IsFinal: operation.IsFinal}
 }
 
@@ -189,7 +191,7 @@ func (c *checker) replayLinks(leaf *Leaf, p *plan) {
 	record := &recordModel{postings: p.postings, valueDate: p.record.Transfer.ValueDate, versions: []recordVersion{{leaf: leaf}}}
 	record.versions[0].PreviousReversalID = p.record.Transfer.GetReversal().PreviousID
 	if c.ledger.records[leaf.TransferID] = record; hold != nil {
-		record.reference, record.expireTimestamp = hold.Reference, leaf.TransferID+uint64(hold.TimeoutSeconds)*uint64(time.Second)
+		record.reference, record.externalID, record.expireTimestamp = hold.Reference, hold.ExternalID, leaf.TransferID+uint64(hold.TimeoutSeconds)*uint64(time.Second)
 		record.versions[0].State, record.versions[0].Amount, record.versions[0].remaining = kaldenv1.Hold_PENDING, hold.Amount, hold.Amount
 	}
 }

@@ -27,13 +27,14 @@ var encodeHistory = sync.OnceValues(func() ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("seed=%d: %w", seed, err)
 		}
-		if result.Counts["record_imported"] >= minImportedCount && slices.ContainsFunc(slices.Collect(result.History.FeedCalls.IterateRows()), isLaterFeedPage) {
+		if result.Counts["record_imported"] >= minImportedCount && slices.ContainsFunc(slices.Collect(result.History.FeedCalls.IterateRows()), isLaterFeedPage) &&
+			slices.ContainsFunc(slices.Collect(result.History.SearchCalls.IterateRows()), isTrialBalance) {
 			var encoded bytes.Buffer
 			err = result.History.Write(&encoded)
 			return encoded.Bytes(), err
 		}
 	}
-	return nil, fmt.Errorf("none of seedCount=%d histories has minImportedCount=%d imported records and a later feed page", seedCount, minImportedCount)
+	return nil, fmt.Errorf("none of seedCount=%d histories has minImportedCount=%d imported records, a later feed page and a trial balance", seedCount, minImportedCount)
 })
 
 // forger alters a copy of the correct history.
@@ -113,6 +114,14 @@ func (f forger) findFeedPage() *checker.FeedCall {
 	return findLast(f, &f.FeedCalls, isLaterFeedPage)
 }
 
+func (f forger) findTrialBalance() *checker.SearchCall {
+	return findLast(f, &f.SearchCalls, isTrialBalance)
+}
+
+func isTrialBalance(call *checker.SearchCall) bool {
+	return call.Kind == checker.SearchTrialBalance && call.RowCount > 0
+}
+
 func isLaterFeedPage(call *checker.FeedCall) bool { return call.RecordCount > 0 && call.StartIndex > 0 }
 
 func (f forger) findLeaf(transferID uint64) int {
@@ -156,7 +165,7 @@ func TestSuccessfulOpeningOfAClosedAccountFails(t *testing.T) {
 func TestCorrectHistoryPasses(t *testing.T) {
 	report := checker.Check(newForger(t).History)
 	require.NoError(t, report.Err())
-	for _, name := range []string{"transfer_committed", "transfer_refused", "transfer_invalid", "cancel", "snapshot", "statement_page", "evidence", "checkpoint", "record_imported", "feed_record"} {
+	for _, name := range []string{"transfer_committed", "transfer_refused", "transfer_invalid", "cancel", "snapshot", "statement_page", "evidence", "checkpoint", "record_imported", "feed_record", "search_row"} {
 		require.Positive(t, report.Counts[name], name)
 	}
 }
@@ -332,6 +341,14 @@ func TestForgedHistoriesFail(t *testing.T) {
 				Call: checker.Call{Span: getLaterSpan()}, FirstRow: f.findImport().FirstRow, Count: 1, IsCompareOnly: true, Failure: checker.Result{Outcome: kaldenv1.Outcome_NOT_FOUND},
 			})
 		}},
+
+		{"altered trial balance", checker.CheckSearches, "differs from the log", func(f forger) { f.findTrialBalance().Digest++ }},
+		{"omitted row of a trial balance", checker.CheckSearches, "wrong length", func(f forger) { f.findTrialBalance().RowCount-- }},
+		{"search at another timestamp", checker.CheckSearches, "first page", func(f forger) { f.findTrialBalance().RequestedTimestamp = 1 }},
+		{"stale search", checker.CheckSearches, "is older", func(f forger) {
+			f.SearchCalls.Append(checker.SearchCall{Call: checker.Call{Span: getLaterSpan()}, Timestamp: 1})
+		}},
+		{"search of the future", checker.CheckSearches, "was not reached", func(f forger) { f.findTrialBalance().Timestamp += uint64(time.Hour) }},
 
 		{"feed skips a record", checker.CheckFeed, "differs from the log", func(f forger) { f.findFeedPage().StartIndex-- }},
 		{"feed ahead of the log", checker.CheckFeed, "wrong length", func(f forger) { f.findFeedPage().RemainingCount += uint64(len(f.Log)) }},

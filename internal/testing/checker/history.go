@@ -22,7 +22,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 )
 
-const historyVersion = 4
+const historyVersion = 5
 
 // History is every call of a run, including those of the final read-out. Accounts and request keys
 // are indexes from which their names follow. The large tables hold no pointers.
@@ -57,6 +57,7 @@ type History struct {
 	LinkCalls       Table[LinkCall]
 	ImportCalls     Table[ImportCall]
 	FeedCalls       Table[FeedCall]
+	SearchCalls     Table[SearchCall]
 	AcceptedActions []AcceptedAction
 
 	// Log is the sealed log, read after every request key had a final outcome.

@@ -27,11 +27,12 @@ var styles = []struct{ valueDate, suffix string }{
 	{"", "Zoë 支払 \u2028🧾"},
 }
 
-// accountPrefixes spreads the accounts over the key space, so that they fall into several ranges.
-const accountPrefixes = "0Aa7Mmz"
+// accountPrefixes spreads the accounts over the key space, so that they fall into several ranges. Two of them are
+// classes, so that the debits and the credits of a trial balance's row differ.
+var accountPrefixes = [...]string{"0-", "A:", "a-", "7-", "M-", "m-", "z:"}
 
 func formatAccountID(account uint32) string {
-	return string(accountPrefixes[account%uint32(len(accountPrefixes))]) + "-" + strconv.FormatUint(uint64(account), 10)
+	return accountPrefixes[account%uint32(len(accountPrefixes))] + strconv.FormatUint(uint64(account), 10)
 }
 
 func parseIndex(text string) uint32 {
@@ -43,8 +44,7 @@ func parseIndex(text string) uint32 {
 }
 
 func parseAccountID(accountID string) uint32 {
-	_, number, _ := strings.Cut(accountID, "-")
-	if account := parseIndex(number); formatAccountID(account) == accountID {
+	if account := parseIndex(accountID[strings.IndexAny(accountID, "-:")+1:]); formatAccountID(account) == accountID {
 		return account
 	}
 	return unknownIndex
@@ -140,7 +140,7 @@ func getHashPrefix(hash [32]byte) uint64 { return binary.BigEndian.Uint64(hash[:
 // hashDetails covers the fields that a statement takes from the record of entry.
 func hashDetails(entry *kaldenv1.Entry) uint64 {
 	encoded := binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 256), entry.Reverses), entry.HoldId)
-	for _, text := range append([]string{entry.CommitTime, entry.Reference, entry.ValueDate, entry.OriginalTime}, entry.CounterpartyAccountIds...) {
+	for _, text := range append([]string{entry.CommitTime, entry.Reference, entry.ValueDate, entry.OriginalTime, entry.ExternalId}, entry.CounterpartyAccountIds...) {
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(text))), text...)
 	}
 	return xxhash.Sum64(encoded)

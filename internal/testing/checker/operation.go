@@ -118,7 +118,7 @@ func (h *History) buildOperationRequest(key uint32, body Body) proto.Message {
 		posting := transfer.Postings[0]
 		return &kaldenv1.CreateHoldRequest{
 			RequestKey: requestKey, DebitAccountId: posting.DebitAccountId, CreditAccountId: posting.CreditAccountId, Amount: posting.Amount,
-			Currency: posting.Currency, TimeoutSeconds: operation.Seconds, Reference: transfer.Reference,
+			Currency: posting.Currency, TimeoutSeconds: operation.Seconds, Reference: transfer.Reference, ExternalId: transfer.ExternalId,
 		}
 	case KindCapture:
 		return &kaldenv1.CaptureHoldRequest{RequestKey: requestKey, HoldId: operation.TargetID, Amount: operation.getAmount(), FinalCapture: new(operation.IsFinal)}

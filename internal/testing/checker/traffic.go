@@ -33,6 +33,8 @@ type Options struct {
 	HasHiddenRetries bool
 	// HasSearchFields gives each account an owner ID, and most transfers an external ID.
 	HasSearchFields bool
+	// SearchRate is the fraction of reads beside which a search starts, up to maxSearchCallCount pages.
+	SearchRate float64
 	// SampleSize bounds the request keys and records that the read-out reads a second time, and the
 	// signatures that are checked. Zero selects all. The log and all statements are always read.
 	SampleSize int

@@ -12,6 +12,9 @@ const maxCheckpointCallCount = 100
 func (t *Traffic) StartRead() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.options.SearchRate > 0 && t.history.SearchCalls.Length < maxSearchCallCount && t.drawChance(t.options.SearchRate) {
+		t.startSearch()
+	}
 	switch choice := t.random.IntN(100); {
 	case choice < 6 && t.feed.readCount < maxFeedReadCount:
 		t.startFeedRead()

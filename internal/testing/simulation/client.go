@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/domain/search"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/apiserver"
@@ -136,7 +137,7 @@ func startCall(target *Gateway, caller string, message proto.Message, deadline t
 	}
 }
 
-// callSealer stands in for the Evidence and Feed services, whose handlers block on goroutines.
+// callSealer stands in for the Evidence, Feed and Search services, whose handlers block on goroutines.
 func callSealer(task *eventloop.Task, target *Gateway, message proto.Message, deadline time.Duration) (proto.Message, error) {
 	switch request := message.(type) {
 	case *kaldenv1.GetCheckpointRequest:
@@ -167,6 +168,14 @@ func callSealer(task *eventloop.Task, target *Gateway, message proto.Message, de
 			return nil, err
 		}
 		return apiserver.ConvertFeedPage(page)
+	case *kaldenv1.ListAccountsRequest:
+		return callSearch(task, target, search.NewAccountsQuery, request, deadline)
+	case *kaldenv1.ListTransfersRequest:
+		return callSearch(task, target, search.NewTransfersQuery, request, deadline)
+	case *kaldenv1.ListHoldsRequest:
+		return callSearch(task, target, search.NewHoldsQuery, request, deadline)
+	case *kaldenv1.GetTrialBalanceRequest:
+		return callSearch(task, target, search.NewTrialBalanceQuery, request, deadline)
 	}
 	return nil, fmt.Errorf("request type %T is not supported", message)
 }

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -79,19 +81,20 @@ func (m *searchModel) listHolds(accountID string) (lines []string) {
 	return append(lines, fmt.Sprintln(held))
 }
 
-// listTotals relies on account IDs without a class, so that debits equal credits in each row.
 func (m *searchModel) listTotals() (lines []string) {
-	sums := map[string]*big.Int{}
+	sums := map[[2]string]*[2]big.Int{}
 	for _, leaf := range m.transfers {
 		for _, posting := range leaf.Transfer.Postings {
-			if sums[posting.Currency] == nil {
-				sums[posting.Currency] = new(big.Int)
+			for side, accountID := range []string{posting.DebitAccountID, posting.CreditAccountID} {
+				key := [2]string{accountID[:max(strings.Index(accountID, ":"), 0)], posting.Currency}
+				sums[key] = cmp.Or(sums[key], new([2]big.Int))
+				sums[key][side].Add(&sums[key][side], big.NewInt(posting.Amount))
 			}
-			sums[posting.Currency].Add(sums[posting.Currency], big.NewInt(posting.Amount))
 		}
 	}
-	for _, currency := range slices.Sorted(maps.Keys(sums)) {
-		lines = append(lines, fmt.Sprintln("", currency, 0, sums[currency], sums[currency]))
+	for _, key := range slices.SortedFunc(maps.Keys(sums), func(left, right [2]string) int { return slices.Compare(left[:], right[:]) }) {
+		debits, credits := &sums[key][0], &sums[key][1]
+		lines = append(lines, fmt.Sprintln(key[0], key[1], new(big.Int).Sub(credits, debits), debits, credits))
 	}
 	return lines
 }
