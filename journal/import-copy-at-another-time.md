@@ -17,13 +17,12 @@ A run with `--allow-equal-rows` now keeps its write condition if it checks exter
 | A new field of the record | It needs a cluster version and new verifiers, and does nothing for what is imported already. |
 | Refuse only within a window of time | A swapped day and month moves a row by up to 11 months, and an edit by any time. |
 | Ignore the value date and the reference too | Every salary then matches, so every file needs the flag, which protects nothing. |
-| Delete `checkOtherFormats` too | An export that generates its external IDs would be posted twice under another zone. |
+| Delete `checkOtherFormats` too | An export that generates its external IDs would be posted twice under another zone. It now runs only for a first row with an external ID, and refuses it only if an import began with that row. It reads the statement instead of probing 210 identities, which missed a renumbered file. |
 
 **What remains.** A copy whose reference, value date or `external_id` was changed as well looks like the next payment (`TestKnownBugImportRepeatsAnEditedRowWithoutExternalID`).
-That includes a file with new IDs, new external IDs and another zone, which `checkShiftedCopy` refused at the price of the standing order.
 
 **Cost.** Files whose standing orders have neither external IDs nor value dates need the flag. A file for accounts with history reads the shorter statement of each row,
 and the transfer of each entry whose three fields may match.
 
-**Tests.** `TestImportRefusesARowThatOnlyItsTimeTellsApart`, `TestResumedImportTellsItsOwnRecurringRowsFromThoseOfAnotherFile`, `TestConcurrentImportsWithEqualRowsPostAnExternalIDOnce`,
+**Tests.** `TestImportRefusesARowThatOnlyItsTimeTellsApart`, `TestResumedImportTellsItsOwnRecurringRowsFromThoseOfAnotherFile`, `TestConcurrentImportsWithEqualRowsPostAnExternalIDOnce`, `TestImportRefusesAnotherFormatWithOtherExternalIDs`,
 and the scripts `import-with-other-zone-and-joining-posts-twice` and `import-refuses-standing-order-with-another-external-id`.

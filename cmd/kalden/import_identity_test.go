@@ -210,10 +210,16 @@ func TestImportWithAnIDContinuesOneWithoutOnlyByItsFlag(t *testing.T) {
 func TestImportRefusesAnotherFormatWithOtherExternalIDs(t *testing.T) {
 	t.Parallel()
 	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
-	buildArgs := func(timeZone, externalID string) []string {
-		content := strings.Replace(importHeader, "reference", "external_id", 1) + "bank,EUR,true,,,,,\nshop,EUR,,,,,,\n,EUR,,bank,shop,5,2019-03-01," + externalID
-		return []string{"import", clusterFlag, "--time-zone", timeZone, writeTemporaryFile(t, content)}
+	buildArgs := func(timeZone, rows string, flags ...string) []string {
+		content := strings.Replace(importHeader, "reference", "external_id", 1) + "bank,EUR,true,,,,,\nshop,EUR,,,,,,\n" + rows
+		return append([]string{"import", clusterFlag, "--time-zone", timeZone, writeTemporaryFile(t, content)}, flags...)
 	}
-	runKalden(t, buildArgs("Europe/Berlin", "export-1")...)
-	requireKaldenFailure(t, "line 4: an earlier import starts with this transfer", buildArgs("UTC", "export-2")...)
+	formatRows := func(id, externalID string) string {
+		return id + ",EUR,,bank,shop,5,2019-03-01," + externalID + "\n" + id + ",EUR,,bank,shop,7,2019-03-01," + externalID + "\n"
+	}
+	runKalden(t, buildArgs("Europe/Berlin", formatRows("1", "export-1")+"2,EUR,,bank,shop,9,2019-03-01,E2E-2", "--join-rows")...)
+	for _, id := range []string{"1", "101", ""} {
+		requireKaldenFailure(t, "line 4: an earlier import starts with this transfer", buildArgs("UTC", formatRows(id, "export-2"), "--allow-repeated-ids")...)
+	}
+	runKalden(t, buildArgs("UTC", "3,EUR,,bank,shop,9,2019-03-01,E2E-3")...)
 }

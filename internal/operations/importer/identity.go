@@ -5,9 +5,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -115,36 +115,53 @@ func (i *importer) checkEnd(ctx context.Context) error {
 	return err
 }
 
-// checkOtherFormats refuses a file that was imported with another Location or DateOrder, which gave it another identity.
-// checkStoredCopies misses such a file if its export has also generated new external IDs.
+// checkOtherFormats refuses a file with whose first transfer an import has begun under another Location or DateOrder.
+// checkStoredCopies misses such a file only if its export has also generated new external IDs.
 func (i *importer) checkOtherFormats(ctx context.Context) error {
-	if i.ImportID != "" || i.report.TransferCount == 0 || i.report.ExistingTransferCount > 0 {
+	first := i.firstTransfer.transfer
+	if i.ImportID != "" || i.report.ExistingTransferCount > 0 || normalizeExternalID(first.GetExternalId()) == "" {
 		return nil
 	}
-	originalTimes := map[string]string{}
+	// checkHistory has refused the file if the ledger has the transfer at a later time.
+	labelsByTime, minTime := map[string][]string{}, first.OriginalTime
 	for offset := minZoneOffset; offset <= maxZoneOffset; offset += zoneOffsetStep {
 		for _, dateOrder := range [...]string{"dmy", "mdy"} {
 			format, other := Format{Location: time.FixedZone("", int(offset.Seconds())), DateOrder: dateOrder}, i.firstTransfer
-			if other.transfer = proto.CloneOf(other.transfer); format.parseDates(&other) == nil {
-				for _, importID := range other.listImportIDs() {
-					originalTimes[importID] = other.transfer.OriginalTime
-				}
+			if other.transfer = proto.CloneOf(first); format.parseDates(&other) == nil && other.time.Before(i.firstTransfer.time) {
+				otherTime := other.transfer.OriginalTime
+				labelsByTime[otherTime], minTime = append(labelsByTime[otherTime], listSameTimeLabels(other.transfer)...), min(minTime, otherTime)
 			}
 		}
 	}
-	for _, importID := range i.firstTransfer.listImportIDs() {
-		delete(originalTimes, importID)
+	shorter, _ := i.sortAccounts(first.Postings[0])
+	if len(labelsByTime) == 0 || shorter.entryCount == 0 {
+		return nil
 	}
-	calls, callCtx := errgroup.WithContext(ctx)
-	for importID, originalTime := range originalTimes {
-		calls.Go(func() error {
-			isCommitted, err := i.isIndexCommitted(callCtx, importID, 0)
-			if isCommitted {
-				i.addFault(newLineError(i.firstTransfer.line, "an earlier import starts with this transfer at original_time=%s, as another --time-zone or --date-order reads it; "+
-					"if this row is not a copy of it, set --import-id=%s", originalTime, i.report.ImportID))
+	hashes, copyIDs := hashEntries(first)[shorter.id], []uint64(nil)
+	err := i.scanStatement(ctx, newEntryWindow(), statementScan{
+		accountID: shorter.id, entryCount: shorter.entryCount,
+		selectEntry: func(entry *kaldenv1.Entry) (isSelected, hasMore bool) {
+			return labelsByTime[entry.OriginalTime] != nil, entry.OriginalTime >= minTime || isSameSecond(entry.OriginalTime, minTime)
+		},
+		visitTransfer: func(transferID uint64, stored *kaldenv1.ImportedTransfer) {
+			if slices.Contains(labelsByTime[stored.OriginalTime], listSameTimeLabels(stored)[0]) &&
+				slices.ContainsFunc(hashEntries(stored)[shorter.id], func(hash entryHash) bool { return slices.Contains(hashes, hash) }) {
+				copyIDs = append(copyIDs, transferID)
 			}
-			return err
-		})
+		},
+	})
+	for index := 0; index < len(copyIDs) && err == nil && len(i.faults) == 0; index++ {
+		err = i.retryCall(ctx, func(ctx context.Context) error { return i.checkImportStart(ctx, copyIDs[index]) })
 	}
-	return calls.Wait()
+	return err
+}
+
+// checkImportStart adds a fault if transferID may be the first of its import. The digest has its position only within a segment.
+func (i *importer) checkImportStart(ctx context.Context, transferID uint64) error {
+	signed, err := i.Ledger.GetEvidence(ctx, &kaldenv1.GetEvidenceRequest{TransferId: transferID})
+	if position, isValid := ledger.ParseImportDigest(signed.GetRequestDigest()); isValid && position.Offset == 0 {
+		i.addFault(newLineError(i.firstTransfer.line, "an earlier import starts with this transfer and another external_id, as transfer_id=%d, at a time that another --time-zone or --date-order gives it; "+
+			"if this row is not a copy of it, set --import-id=%s", transferID, i.report.ImportID))
+	}
+	return err
 }

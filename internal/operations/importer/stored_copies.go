@@ -144,15 +144,21 @@ func (i *importer) checkStoredCopies(ctx context.Context) error {
 // hasOtherEntries reports whether an account with new rows has an entry that is not of this import.
 func (a *account) hasOtherEntries() bool { return a.entryCount > a.committedEntryCount }
 
+// sortAccounts orders the accounts of posting by the length of their statements.
+func (i *importer) sortAccounts(posting *kaldenv1.Posting) (shorter, longer *account) {
+	shorter, longer = i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]
+	if shorter.entryCount > longer.entryCount {
+		return longer, shorter
+	}
+	return shorter, longer
+}
+
 // selectStatements adds transfer to filter, and selects the accounts whose statements show any earlier copy of one of its postings.
 // A copy is in those of both its accounts, so the shorter one suffices, and none if one has only entries of this import.
 func (i *importer) selectStatements(transfer *kaldenv1.ImportedTransfer, selected map[*account]bool, filter *rowFilter) {
 	hashes := hashEntries(transfer)
 	for _, posting := range transfer.Postings {
-		shorter, longer := i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]
-		if shorter.entryCount > longer.entryCount {
-			shorter, longer = longer, shorter
-		}
+		shorter, longer := i.sortAccounts(posting)
 		if shorter.hasOtherEntries() && longer.hasOtherEntries() {
 			selected[shorter] = true
 			filter.addRow(shorter.id, longer.id, getRowDetails(transfer), hashes[shorter.id])

@@ -244,3 +244,24 @@ func TestHungDiskBlocksNoAdministrativeCall(t *testing.T) {
 	f.waitUntilStoreIsEmpty(g)
 	f.requireParameters("first", "second")
 }
+
+// The attempt of another gateway stands for a delayed one of the crashed process.
+func TestMarkedActionIsNotRecordedBesideItsLateOriginal(t *testing.T) {
+	f := newActionFixture(t)
+	g, other := f.Gateways[0], f.Gateways[1]
+	var expected []string
+	for index := range 40 {
+		original := newTestAction(fmt.Sprint(index))
+		original.Number, original.RequestTime, original.Gateway = uint64(index+1), uint64(index+1), g.name
+		marked := original
+		marked.Credential, expected = "(unverified)", append(expected, original.Parameters)
+		g.ActionStore.Actions[marked.RequestTime] = marked
+		f.crashGateway(g)
+		other.Process.After(time.Duration(index)*2*time.Millisecond, func() {
+			ledger.Run(other.Ledger, ledger.NewAdminActionCall(original.Identity, original.AdminAction), other.Process.Now()+defaultCallTimeout, func(bool, error) {})
+		})
+		f.waitUntilStoreIsEmpty(g)
+		f.World.RunFor(200 * time.Millisecond)
+		f.requireParameters(expected...)
+	}
+}
