@@ -7,7 +7,8 @@
 **Cause.** [The check of titles](import-row-above-header.md) examined only lines with at least the header's number of fields, and only in its order.
 
 **Fix.** It examines shorter lines too, and refuses any title with a currency code among five values, whatever their order and separator. Refusing every title with a currency code was rejected: `Account;4711;EUR` is a usual one.
-The same test noted that references in two Unicode forms were not compared as equal; they now are.
+The first version knew only codes of three letters, and so still skipped rows in USDT, as the independent test of money movements, a model, showed.
+The first test also noted that references in two Unicode forms were not compared as equal; they now are.
 
 **Cost.** Such a title must be removed.
 

@@ -115,3 +115,21 @@ func TestImportStoresNoRoundedIDAndNoSecondHeader(t *testing.T) {
 	require.NoError(t, err)
 	runKalden(t, buildArgs(transfers+"shop,bank,1,EUR,2019-03-02T00:00:00Z,E2E-2\n", "--import-id=earlier")...)
 }
+
+func TestImportComparesTheNetAmountOfBothAccounts(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	buildArgs := func(rows string) []string {
+		const accounts = "bank,EUR,true,,,,,\nalice,EUR,true,,,,,\nshop,EUR,,,,,,\nfees,EUR,,,,,,\n"
+		return []string{"import", clusterFlag, "--time-zone=UTC", "--join-rows", writeTemporaryFile(t, importHeader+accounts+rows)}
+	}
+	formatOrder := func(id, date, reference string) string {
+		return fmt.Sprintf("%[1]s,EUR,,alice,shop,100,%[2]s,%[3]s\n%[1]s,EUR,,alice,shop,200,%[2]s,%[3]s\n%[1]s,EUR,,alice,fees,5,%[2]s,%[3]s\n", id, date, reference)
+	}
+	runKalden(t, buildArgs(strings.Repeat(",EUR,,bank,shop,1,2019-01-01,\n", 5)+formatOrder("1", "2019-02-01", "Order 1"))...)
+	requireKaldenFailure(t, "line 6: another file has imported this row", buildArgs("2,EUR,,alice,shop,300,2019-02-02,Order 1")...)
+	// A committed row is in the statements of alice and of fees, and counts once.
+	first := formatOrder("3", "2019-03-01", "Subscription")
+	runKalden(t, buildArgs(first)...)
+	runKalden(t, buildArgs(first+formatOrder("4", "2019-04-01", "Subscription"))...)
+}

@@ -33,6 +33,10 @@ func hashEntries(transfer *kaldenv1.ImportedTransfer) map[string][]entryHash {
 	return hashes
 }
 
+func listEntryHashes(transfer *kaldenv1.ImportedTransfer) []entryHash {
+	return slices.Concat(slices.Collect(maps.Values(hashEntries(transfer)))...)
+}
+
 // labelHashes returns a hash for each pair of one of hashes and one of labels.
 func labelHashes(hashes []entryHash, labels []string) (labelled []entryHash) {
 	input := make([]byte, 0, 256)
@@ -127,7 +131,7 @@ func (i *importer) checkEntryHashes(ctx context.Context, listStored labelLister,
 		if next.transfer == nil {
 			return true
 		}
-		hashes := slices.Concat(slices.Collect(maps.Values(hashEntries(next.transfer)))...)
+		hashes := listEntryHashes(next.transfer)
 		if transferCount++; transferCount <= i.report.ExistingTransferCount {
 			for _, hash := range labelHashes(hashes, listStored(next.transfer)) {
 				if transferIDs := i.laterEntries[hash]; len(transferIDs) > 0 {

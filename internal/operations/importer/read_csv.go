@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
 const separators = ",;\t|"
@@ -61,13 +63,16 @@ func findHeader(input *bufio.Reader, table columnTable) (names []string, separat
 // minTransferFieldCount is the number of required columns of a transfer.
 const minTransferFieldCount = 5
 
-var currencyCodePattern = regexp.MustCompile(`^\s*[A-Za-z]{3}\s*$`)
+// isCurrencyCode reports whether a row could have text as its currency.
+func isCurrencyCode(text string) bool {
+	return ledger.ValidateOpening(&kaldenv1.OpenAccountRequest{Id: "account", Currency: strings.ToUpper(strings.TrimSpace(text))}) == nil
+}
 
-// mayBeTransfer reports whether title has a currency code, a number and enough fields for a transfer, in any order and with any separator.
+// mayBeTransfer reports whether title has enough values for a transfer, with a digit and a currency code among them, in any order and with any separator.
 func mayBeTransfer(title string) bool {
 	return slices.ContainsFunc([]rune(separators), func(separator rune) bool {
 		values := slices.DeleteFunc(splitLine(title, separator), isBlank)
-		return len(values) >= minTransferFieldCount && slices.ContainsFunc(values, currencyCodePattern.MatchString) && strings.ContainsAny(title, "0123456789")
+		return len(values) >= minTransferFieldCount && slices.ContainsFunc(values, isCurrencyCode) && strings.ContainsAny(title, "0123456789")
 	})
 }
 
@@ -81,7 +86,7 @@ func checkTitles(titles []string, separator rune, columns []column) error {
 		}
 		if len(fields) < len(columns) && hasValue[columnCurrency] {
 			// A short line may be a label and its value, such as "Currency;EUR".
-			hasValue[columnCurrency] = currencyCodePattern.MatchString(fields[slices.Index(columns, columnCurrency)]) && !slices.ContainsFunc(fields, isCurrencyName)
+			hasValue[columnCurrency] = isCurrencyCode(fields[slices.Index(columns, columnCurrency)]) && !slices.ContainsFunc(fields, isCurrencyName)
 		}
 		if hasValue[columnCurrency] && (hasValue[columnID] || hasValue[columnAccountID] || hasValue[columnDebitAccountID] && hasValue[columnCreditAccountID]) || mayBeTransfer(title) {
 			return newLineError(titleIndex+1, "it has the fields of a row, but precedes the header at line %d; move it below the header, or remove it", len(titles)+1)

@@ -41,12 +41,15 @@ func (f *bloomFilter) mayHaveKey(key ...string) bool {
 // An entry has only a net amount, so details decides whether to read its transfer, and amounts whether to keep that.
 type rowFilter struct{ details, amounts bloomFilter }
 
-// addRow adds what the statement of accountID would show of a posting.
-func (f *rowFilter) addRow(accountID, counterpartyID string, details rowDetails, hashes []entryHash) {
+// addDetails adds what the statement of accountID would show of a posting.
+func (f *rowFilter) addDetails(accountID, counterpartyID string, details rowDetails) {
 	f.details.addKey(accountID, counterpartyID)
 	for index, value := range details {
 		f.details.addKey(accountID, counterpartyID, strconv.Itoa(index), value)
 	}
+}
+
+func (f *rowFilter) addAmounts(hashes []entryHash) {
 	for _, hash := range hashes {
 		f.amounts.addKey(string(hash[:]))
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -126,9 +127,10 @@ func (i *importer) checkStoredCopies(ctx context.Context) error {
 	readers.SetLimit(accountReaderCount)
 	window := newEntryWindow()
 	var readCount atomic.Int64
+	var keptIDs sync.Map
 	for checked := range selected {
 		readers.Go(func() error {
-			if err := i.collectStoredCopies(readerCtx, checked, filter, window); err != nil {
+			if err := i.collectStoredCopies(readerCtx, checked, filter, &keptIDs, window); err != nil {
 				return fmt.Errorf("read account %q: %w", checked.id, err)
 			}
 			i.OnProgress("reading earlier imports", readCount.Add(1), int64(len(selected)))
@@ -156,27 +158,35 @@ func (i *importer) sortAccounts(posting *kaldenv1.Posting) (shorter, longer *acc
 // selectStatements adds transfer to filter, and selects the accounts whose statements show any earlier copy of one of its postings.
 // A copy is in those of both its accounts, so the shorter one suffices, and none if one has only entries of this import.
 func (i *importer) selectStatements(transfer *kaldenv1.ImportedTransfer, selected map[*account]bool, filter *rowFilter) {
-	hashes := hashEntries(transfer)
+	isSelected := false
 	for _, posting := range transfer.Postings {
 		shorter, longer := i.sortAccounts(posting)
 		if shorter.hasOtherEntries() && longer.hasOtherEntries() {
-			selected[shorter] = true
-			filter.addRow(shorter.id, longer.id, getRowDetails(transfer), hashes[shorter.id])
-			delete(hashes, shorter.id)
+			selected[shorter], isSelected = true, true
+			filter.addDetails(shorter.id, longer.id, getRowDetails(transfer))
 		}
+	}
+	if isSelected {
+		filter.addAmounts(listEntryHashes(transfer))
 	}
 }
 
-// collectStoredCopies adds the entries of checked that pass filter to laterEntries.
-func (i *importer) collectStoredCopies(ctx context.Context, checked *account, filter *rowFilter, window *entryWindow) error {
+// collectStoredCopies adds the entries of checked that pass filter to laterEntries, with those of their other accounts:
+// a net amount can equal that of a new row on one side only. A transfer is in several statements, so keptIDs has those that are added.
+func (i *importer) collectStoredCopies(ctx context.Context, checked *account, filter *rowFilter, keptIDs *sync.Map, window *entryWindow) error {
 	return i.scanStatement(ctx, window, statementScan{
 		accountID: checked.id, entryCount: checked.entryCount,
 		selectEntry: func(entry *kaldenv1.Entry) (isSelected, hasMore bool) {
 			return filter.mayHaveExternalID(checked.id, entry) || i.checksRecurringRows() && filter.mayHaveDetails(checked.id, entry), true
 		},
 		visitTransfer: func(transferID uint64, transfer *kaldenv1.ImportedTransfer) {
-			hashes := slices.DeleteFunc(hashEntries(transfer)[checked.id], func(hash entryHash) bool { return !filter.mayHaveAmount(hash) })
-			i.addLaterEntries(transferID, labelHashes(hashes, listStoredLabels(transfer)))
+			hashes := slices.DeleteFunc(listEntryHashes(transfer), func(hash entryHash) bool { return !filter.mayHaveAmount(hash) })
+			if len(hashes) == 0 {
+				return
+			}
+			if _, isKept := keptIDs.LoadOrStore(transferID, nil); !isKept {
+				i.addLaterEntries(transferID, labelHashes(hashes, listStoredLabels(transfer)))
+			}
 		},
 	})
 }
