@@ -7,8 +7,11 @@ A node that the lost head had distrusted would keep a key index that lacks keys,
 
 **Cause.** A gateway stops reading the head once it is complete, and trusts the last one that it has read.
 
-**Fix.** If the survivor's head is not complete, each gateway that supplies its outcomes forgets its state, also on disk, and follows the head again. The head then states that an index may lack keys,
+**Fix.** If the survivor's head is not complete, each gateway that may have seen a later one forgets its state, also on disk, and follows the head again. The head then states that an index may lack keys,
 because the rows that have shown that may be restored already.
+
+**Failed attempt.** The first version did so for any incomplete head. In the middle of an upgrade no repair has begun, and the upgraded gateway then posted nothing until the last node was upgraded.
+The script `disks-lost-during-upgrade` showed it.
 
 **Cost.** In an upgraded cluster, no gateway posts from then until the indexes are checked again.
 

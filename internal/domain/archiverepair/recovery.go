@@ -1,12 +1,9 @@
 package archiverepair
 
 import (
-	"errors"
-
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // A range recovery can set the head back. It then lacks the distrusted stores, and the flag that precedes the restored rows.
@@ -14,24 +11,24 @@ import (
 // GetHeadKey returns the key of the repair's head.
 func GetHeadKey() []byte { return keyspace.AppendJournalKey(nil, txn.ArchiveRepairJournalID) }
 
-// DistrustHead stores that the key indexes may lack keys, unless the head is complete. transactions may reach an incomplete range.
-func DistrustHead(task *eventloop.Task, transactions *txn.Client, timing protocol.Timing) (isComplete bool, _ error) {
-	for r := (&repairer{Options: Options{Loop: transactions.GetLoop(), Timing: timing, Transactions: transactions}, task: task}); ; {
-		current, err := r.readHead()
-		if err != nil || current.IsComplete || current.MayIndexesLackKeys {
-			return current.IsComplete, err
-		}
-		current.MayIndexesLackKeys, current.IsPrecautionary = true, false
-		if err := r.writeHead(current); !errors.Is(err, txn.ErrJournalConflict) {
-			return false, err
-		}
+// checkRecoveredHead applies if the stored head may precede one from which this gateway has derived its state. It then stores that the
+// key indexes may lack keys, drops that state, and continues the steps if they have ended. transactions may reach an incomplete range.
+func (r *repairer) checkRecoveredHead(task *eventloop.Task, transactions *txn.Client) error {
+	// No head has shown a sign of damage.
+	if r.savedState == txn.ArchiveUnknown || r.savedState == txn.ArchiveUnderReview {
+		return nil
 	}
-}
-
-// forgetHead drops the state that a lost head has implied, and continues the steps if they have ended.
-func (r *repairer) forgetHead(task *eventloop.Task) {
-	if r.isUnaffected && !r.hasEnded {
-		return
+	recovering := &repairer{Options: r.Options, task: task}
+	recovering.Transactions = transactions
+	current, err := recovering.readHead()
+	if err != nil || current.IsComplete || r.appliedVersion != 0 && current.version >= r.appliedVersion {
+		return err
+	}
+	if !current.MayIndexesLackKeys {
+		current.MayIndexesLackKeys, current.IsPrecautionary = true, false
+		if err := recovering.writeHead(current); err != nil {
+			return err
+		}
 	}
 	r.setState(txn.ArchiveUnknown)
 	r.savedState = txn.ArchiveUnknown
@@ -42,4 +39,5 @@ func (r *repairer) forgetHead(task *eventloop.Task) {
 			r.runSteps()
 		})
 	}
+	return nil
 }

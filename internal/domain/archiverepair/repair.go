@@ -123,6 +123,8 @@ type repairer struct {
 	observedTime, nextLogTime time.Duration
 	// isUnaffected is set once placement has shown that the cluster has lost no rows.
 	isUnaffected bool
+	// appliedVersion is that of the last head in applyHead, or zero.
+	appliedVersion uint64
 	// hasEnded is set once runSteps has returned.
 	hasEnded bool
 	// lacksEarlierOutcomes is set once hasEarlierOutcomes has returned false.
@@ -136,8 +138,8 @@ type repairer struct {
 }
 
 // Start must precede the first call of options.Transactions. It repairs the archive, unless that is complete or another gateway does.
-// A range recovery calls forgetHead on the loop if it has set the head back.
-func Start(options Options) (forgetHead func(*eventloop.Task)) {
+// A range recovery calls checkRecoveredHead on the loop while the head's range is incomplete, and repeats that after an error.
+func Start(options Options) (checkRecoveredHead func(*eventloop.Task, *txn.Client) error) {
 	r := &repairer{Options: options}
 	options.Transactions.SetArchiveState(txn.ArchiveUnknown)
 	options.Loop.Post(func() {
@@ -147,7 +149,7 @@ func Start(options Options) (forgetHead func(*eventloop.Task)) {
 			r.runSteps()
 		})
 	})
-	return r.forgetHead
+	return r.checkRecoveredHead
 }
 
 // RestartRepair makes an unfinished repair begin again, because the survivor of a cold range may lack the rows that it has restored.
@@ -278,6 +280,7 @@ func (r *repairer) setState(state txn.ArchiveState) {
 // applyHead sets and saves the state of a repair that has begun.
 func (r *repairer) applyHead(current head) {
 	state := r.chooseState(current)
+	r.appliedVersion = current.version
 	if r.setState(state); state != r.savedState {
 		r.savedState = state
 		r.task.RunBlocking(func() { r.SaveState(state) })

@@ -86,7 +86,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	outcomes := newOutcomeFile(settings, clusterID)
 	outcomes.loadOutcomes(logic.Transactions)
 	archiveState := newArchiveStateFile(settings, clusterID)
-	logic.Recovery.ForgetArchiveRepair = archiverepair.Start(archiverepair.Options{
+	logic.Recovery.CheckArchiveRepair = archiverepair.Start(archiverepair.Options{
 		Loop: loop, Logger: slog.Default(), Timing: logic.Timing, Router: logic.Router, Transactions: logic.Transactions, RandomReads: logic.RandomReads,
 		ListProcesses: placement.Client.ListProcesses, TrustsKeyIndex: settings.TrustKeyIndex, ReadUncommittedFrom: logic.Sealer.ReadUncommittedFrom,
 		LoadState: archiveState.loadState, SaveState: archiveState.saveState,

@@ -26,7 +26,7 @@ func TestRecoveryOfJournalRepeatsArchiveRepairThatItHasLost(t *testing.T) {
 				c.killNode(c.survivor, true)
 			}
 			g, savedStates := c.Gateways[0], []txn.ArchiveState{txn.ArchiveUnknown}
-			g.Recovery.ForgetArchiveRepair = archiverepair.Start(archiverepair.Options{
+			g.Recovery.CheckArchiveRepair = archiverepair.Start(archiverepair.Options{
 				Loop: g.Process, Logger: slog.New(slog.DiscardHandler), Router: g.Router, Transactions: g.Transactions, RandomReads: g.RandomReads,
 				ReadUncommittedFrom: func(*eventloop.Task, time.Duration) (uint64, error) { return 1, nil },
 				LoadState:           func() txn.ArchiveState { return txn.ArchiveUnknown },

@@ -10,6 +10,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/router"
+	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
 )
@@ -22,8 +23,8 @@ const surveySendCount = 5
 
 // RecoveryClient reaches the nodes without any Raft group.
 type RecoveryClient struct {
-	// ForgetArchiveRepair is the result of archiverepair.Start, or nil if the gateway runs no repair.
-	ForgetArchiveRepair func(*eventloop.Task)
+	// CheckArchiveRepair is the result of archiverepair.Start, or nil if the gateway runs no repair.
+	CheckArchiveRepair func(*eventloop.Task, *txn.Client) error
 
 	options Options
 	router  *router.Router

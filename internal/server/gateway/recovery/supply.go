@@ -98,17 +98,11 @@ func (r *recoveryRequest) supplyRecentOutcomes() (*gatewayState, error) {
 
 // distrustArchiveRepair keeps this gateway from relying on the key indexes if the survivor of the journal may have missed a part of that repair.
 func (c *rangeClient) distrustArchiveRepair() error {
-	forgetRepair := c.gateway.Recovery.ForgetArchiveRepair
-	if forgetRepair == nil || c.ranges.findRange(archiverepair.GetHeadKey()) == nil {
+	checkHead := c.gateway.Recovery.CheckArchiveRepair
+	if checkHead == nil || c.ranges.findRange(archiverepair.GetHeadKey()) == nil {
 		return nil
 	}
-	return c.completeCall(func(time.Duration) error {
-		isComplete, err := archiverepair.DistrustHead(c.task, c.transactions, c.gateway.Timing)
-		if err == nil && !isComplete {
-			forgetRepair(c.task)
-		}
-		return err
-	})
+	return c.completeCall(func(time.Duration) error { return checkHead(c.task, c.transactions) })
 }
 
 // supplyGatewayMemory stores the outcomes of recent, completes state, and stores that too.
