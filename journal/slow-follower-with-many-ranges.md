@@ -12,6 +12,6 @@
   The test's guess, that each range exceeds its share by whole messages, was not the cause. Two bounds were still per range, however: that share, and 2 MiB of the leader's outcomes.
 - **Fix:** a follower copies the large entries that it accepts. A chunk after a large entry starts at the size of its first entry.
   A store holds 16 MiB of outcomes, and beyond twice the limit of unapplied entries, a range accepts none until it has applied its committed ones.
-- **Result:** peaks of 424 and 467 MiB in two runs, on four shared vCPUs with 130,000 and 151,000 transfers. The run before the fix had passed 512 MiB after 78,000.
+- **Result:** peaks of 434 and 467 MiB in two runs, on four shared vCPUs with 132,000 and 151,000 transfers. The run before the fix had passed 512 MiB after 78,000.
 - **Cost:** one allocation and copy for each large entry on a follower.
 - **Test:** `TestRetainedEntriesKeepNoFrameInMemory`, `TestSmallEntriesBetweenLargeOnesReserveNoSpareMemory`, `TestFollowerBoundsTheOutcomesOfAllRanges`, `TestSharesOfManyRangesDoNotRaiseTheBoundOfUnappliedEntries`.

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"sync/atomic"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -31,7 +33,9 @@ type replica struct {
 	machine StateMachine
 	// hasRefusedSnapshot is set once a snapshot has lacked a permanent row of this replica.
 	hasRefusedSnapshot bool
-	applied            position
+	// hasLoggedLostRows is set by the job that has found fewer evidence rows than their count.
+	hasLoggedLostRows atomic.Bool
+	applied           position
 
 	listBits uint16
 	// isOverwritten is set on a stopped replica once a snapshot has replaced its stored rows.

@@ -1,6 +1,12 @@
 package multiraft
 
 import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/kalden/kalden/internal/replication/snapshot"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -35,4 +41,31 @@ func (d *snapshotDestination) ReportMissingRow(err error) {
 		r.hasRefusedSnapshot = true
 		d.store.options.Logger.Error("refused a snapshot whose sender has lost rows; the range waits for another voter", "range_id", r.rangeID, "sender", d.peer.Address, "error", err)
 	}
+}
+
+// countedRows ends an unconfirmed snapshot of a replica that has lost evidence rows.
+type countedRows struct {
+	storage.CountedSnapshot
+	logger *slog.Logger
+	// hasLoggedLoss belongs to the replica, which repeats its snapshot.
+	hasLoggedLoss *atomic.Bool
+}
+
+// openRows returns the rows of the snapshot. A sole voter sends whatever it has, because no better copy can return.
+func (o *outgoingSnapshot) openRows() snapshot.Rows {
+	r := o.replica
+	if o.member.isSourceVerified || r.isSoleVoter() {
+		return r.rows.NewSnapshot()
+	}
+	return &countedRows{storage.CountedSnapshot{Snapshot: r.rows.NewSnapshot()}, r.store.options.Logger.With("range_id", r.rangeID), &r.hasLoggedLostRows}
+}
+
+func (c *countedRows) AppendChunk(buffer []byte, maxBytes int) (extended []byte, isLast bool, err error) {
+	if extended, isLast, err = c.CountedSnapshot.AppendChunk(buffer, maxBytes); errors.Is(err, storage.ErrRowMissing) {
+		if !c.hasLoggedLoss.Swap(true) {
+			c.logger.Error("sent no snapshot, because this replica has lost rows; the range waits for another voter", "error", err)
+		}
+		err = fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
+	}
+	return extended, isLast, err
 }

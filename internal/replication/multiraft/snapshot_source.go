@@ -11,7 +11,7 @@ import (
 // A snapshot copies whatever its sender has lost without an error, and so could turn one incomplete replica into
 // a majority. A leader therefore sends one only after another voter has reported the same checksum as its own.
 // The exception is a range that can commit nothing, not even the checksum entry, until the member has the snapshot.
-// That member then compares the snapshot with its own rows (snapshot_check.go).
+// The leader then compares its evidence with its own counts, and that member the snapshot with its own rows (snapshot_check.go).
 
 // maxCommitWaitTickCount is the time without a commit after which a range counts as dependent on the snapshots of its voters.
 const maxCommitWaitTickCount = 40
@@ -63,12 +63,15 @@ func (o *outgoingSnapshot) updateExemption() {
 	if r.log.commit != o.commitIndex || r.log.commit == r.log.getLastIndex() {
 		o.commitIndex, o.commitTick = r.log.commit, tick
 	}
-	isSoleVoter := r.descriptor.HasQuorum(func(listed protocol.Replica) bool { return listed.ID == r.id })
 	// A voter can be up and yet store no entries, as when its replica is passive or stopped.
 	canCommit := tick-o.commitTick < maxCommitWaitTickCount && r.descriptor.HasQuorum(func(listed protocol.Replica) bool {
 		return listed.ID == r.id || r.membership.findMember(listed.ID).canReportChecksum()
 	})
-	o.isExempt = !r.checksummer.isDisputed() && (isSoleVoter || !r.isLeader() || !canCommit && o.member.Role.CanVote())
+	o.isExempt = !r.checksummer.isDisputed() && (r.isSoleVoter() || !r.isLeader() || !canCommit && o.member.Role.CanVote())
+}
+
+func (r *replica) isSoleVoter() bool {
+	return r.descriptor.HasQuorum(func(listed protocol.Replica) bool { return listed.ID == r.id })
 }
 
 func (m *member) canReportChecksum() bool { return m.isUp() && !m.needsSnapshot() }

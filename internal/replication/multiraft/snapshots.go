@@ -95,7 +95,7 @@ func (ss *snapshots) startSnapshots() {
 		o.index, weight = metadata.applied.Index, weight+o.weight
 		o.startBacklog(jobs)
 		o.transfer = ss.sender.StartTransfer(snapshot.Offer{
-			Recipient: o, Metadata: metadata.encodeValue(), Rows: o.replica.rows.NewSnapshot(), IsUnconfirmed: !o.member.isSourceVerified, Weight: o.weight, Jobs: jobs,
+			Recipient: o, Metadata: metadata.encodeValue(), Rows: o.openRows(), IsUnconfirmed: !o.member.isSourceVerified, Weight: o.weight, Jobs: jobs,
 		})
 		return true
 	})

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -325,8 +326,14 @@ func (e *Engine) ingestFiles(paths []string) error {
 }
 
 // writeFiles is commitFiles for a flush or a replacement, after which it starts the background work that is due.
-func (e *Engine) writeFiles(paths []string, metadata []MetadataWrite, change func(*runList) bool) error {
-	if err := e.commitFiles(paths, metadata, change); err != nil {
+func (e *Engine) writeFiles(paths []string, metadata []MetadataWrite, counts countChange, change func(*runList) bool) error {
+	writer := e.newTableWriter()
+	err := e.stageCounts(&writer, counts)
+	if err == nil {
+		err = e.commitFiles(slices.Concat(paths, writer.paths), metadata, change)
+	}
+	if err != nil {
+		writer.removeFiles()
 		return err
 	}
 	e.maintainRuns()

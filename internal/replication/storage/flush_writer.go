@@ -155,12 +155,16 @@ func (f *Flush) Write() error {
 	err := tasks.Wait()
 	if err == nil {
 		var paths []string
+		changes := rowCounts{}
 		for index, writer := range writers {
+			for changed, change := range writer.countChanges {
+				changes[changed] += change
+			}
 			if paths = append(paths, writer.paths...); writer.rows != nil {
 				groups[index][0].output.addOutput(writer.rows)
 			}
 		}
-		err = f.engine.writeFiles(paths, f.metadata, func(list *runList) bool { return f.changeRuns(list, outputs) })
+		err = f.engine.writeFiles(paths, f.metadata, countChange{f.listClearedKeys(), changes}, func(list *runList) bool { return f.changeRuns(list, outputs) })
 	}
 	if err != nil {
 		for _, writer := range writers {
@@ -169,6 +173,16 @@ func (f *Flush) Write() error {
 		return fmt.Errorf("flush bufferCount=%d: %w", len(f.buffers), err)
 	}
 	return nil
+}
+
+// listClearedKeys returns the spans whose ColumnData the flush replaces.
+func (f *Flush) listClearedKeys() (cleared []keyInterval) {
+	for _, frozen := range f.buffers {
+		if frozen.isCleared && frozen.column == ColumnData {
+			cleared = append(cleared, keyInterval{frozen.startKey, frozen.endKey})
+		}
+	}
+	return cleared
 }
 
 // changeRuns masks the cleared spans, and then adds the new runs.
@@ -192,18 +206,20 @@ type groupWriter struct {
 	*tableWriter
 	// rows is nil for the base.
 	rows *runWriter
+	// countChanges is nil for a run.
+	countChanges rowCounts
 }
 
 func (e *Engine) newGroupWriter(first *flushPart) groupWriter {
 	if first.output == nil {
-		return groupWriter{tableWriter: new(e.newTableWriter())}
+		return groupWriter{tableWriter: new(e.newTableWriter()), countChanges: rowCounts{}}
 	}
 	policy := filterPolicy
 	if region, _ := findRegion(first.column, first.startKey); region == accountRegion {
 		policy = largeFilterPolicy
 	}
 	rows := e.newRunWriter(first.output.id, policy)
-	return groupWriter{&rows.tables, rows}
+	return groupWriter{tableWriter: &rows.tables, rows: rows}
 }
 
 func (w groupWriter) writeParts(group []flushPart) error {
@@ -218,7 +234,7 @@ func (w groupWriter) writeParts(group []flushPart) error {
 	base := baseProbe{iterator: w.engine.newIterator()}
 	defer closeIterator(base.iterator)
 	for index := range group {
-		if err := group[index].writeToBase(w.tableWriter, &base); err != nil {
+		if err := group[index].writeToBase(w.tableWriter, &base, w.countChanges); err != nil {
 			return err
 		}
 	}
@@ -242,7 +258,7 @@ func (p *flushPart) writeToRun(writer *runWriter) error {
 	return nil
 }
 
-func (p *flushPart) writeToBase(writer *tableWriter, base *baseProbe) error {
+func (p *flushPart) writeToBase(writer *tableWriter, base *baseProbe, countChanges rowCounts) error {
 	if p.isCleared {
 		if err := writer.deleteRange(p.column, p.startKey, p.endKey); err != nil {
 			return err
@@ -265,7 +281,15 @@ func (p *flushPart) writeToBase(writer *tableWriter, base *baseProbe) error {
 		}
 		// The sealer has read most evidence from the buffer. A compaction will read the head and the tail.
 		writer.isRarelyRead = headCount <= index && index < tailStart
-		if writer.pebbleKey = appendPebbleKey(writer.pebbleKey[:0], p.column, key); value != nil || base.mayContain(writer.pebbleKey) {
+		if writer.pebbleKey = appendPebbleKey(writer.pebbleKey[:0], p.column, key); isCountedRow(p.column, key) {
+			// Evidence is mostly appended, so this probe rarely seeks.
+			if wasStored := !p.isCleared && base.mayContain(writer.pebbleKey); value != nil && !wasStored {
+				countChanges[findBucket(key)]++
+			} else if value == nil && wasStored {
+				countChanges[findBucket(key)]--
+			}
+		}
+		if value != nil || base.mayContain(writer.pebbleKey) {
 			if err := writer.addRow(writer.pebbleKey, value); err != nil {
 				return err
 			}

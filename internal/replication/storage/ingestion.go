@@ -25,6 +25,7 @@ type Ingestion struct {
 	// runs is in key order.
 	runs         []stagedRun
 	baseSuffixes suffixBounds
+	counts       rowCounts
 }
 
 type stagedRun struct {
@@ -35,7 +36,7 @@ type stagedRun struct {
 // NewIngestion starts staging a replacement for [startKey, endKey). It does no I/O.
 func (e *Engine) NewIngestion(startKey, endKey []byte) *Ingestion {
 	ingestion := &Ingestion{
-		writer: e.newTableWriter(), chunkReader: chunkReader{startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey)}, column: ColumnData,
+		writer: e.newTableWriter(), chunkReader: chunkReader{startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey)}, column: ColumnData, counts: rowCounts{},
 	}
 	ingestion.fileStartKey = ingestion.startKey
 	e.resources.Store(ingestion, func() {
@@ -65,6 +66,7 @@ func (i *Ingestion) addRow(column Column, pebbleKey, value []byte) error {
 		return err
 	}
 	key := pebbleKey[1:]
+	i.counts.addRow(column, key)
 	switch region, _ := findRegion(column, key); region {
 	case accountRegion:
 		return i.addRunRow(familyID{column, region}, key, value)
@@ -132,7 +134,7 @@ func (i *Ingestion) ingestFiles(metadata []MetadataWrite) error {
 		}
 		paths = append(paths, staged.tables.paths...)
 	}
-	return i.writer.engine.writeFiles(paths, metadata, i.changeRuns)
+	return i.writer.engine.writeFiles(paths, metadata, countChange{[]keyInterval{{i.startKey, i.endKey}}, i.counts}, i.changeRuns)
 }
 
 // changeRuns masks the span, and then adds the new runs. Runs with higher IDs may have been flushed while they were staged.

@@ -31,8 +31,10 @@ func (e *Engine) ReplaceSpans(spans []Span, metadata []MetadataWrite) error {
 
 // ingestSpans takes a writer for each column.
 func (e *Engine) ingestSpans(writers *[columnLimit]tableWriter, spans []Span, metadata []MetadataWrite) error {
+	counts := countChange{changes: rowCounts{}}
 	for _, span := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int { return bytes.Compare(a.StartKey, b.StartKey) }) {
-		if err := writeSpan(writers[:], span); err != nil {
+		counts.cleared = append(counts.cleared, keyInterval{span.StartKey, span.EndKey})
+		if err := writeSpan(writers[:], span, counts.changes); err != nil {
 			return fmt.Errorf("startKey=%x endKey=%x: %w", span.StartKey, span.EndKey, err)
 		}
 	}
@@ -43,10 +45,10 @@ func (e *Engine) ingestSpans(writers *[columnLimit]tableWriter, spans []Span, me
 		}
 		paths = append(paths, writers[index].paths...)
 	}
-	return e.writeFiles(paths, metadata, e.maskSpans(spans...))
+	return e.writeFiles(paths, metadata, counts, e.maskSpans(spans...))
 }
 
-func writeSpan(writers []tableWriter, span Span) error {
+func writeSpan(writers []tableWriter, span Span, counts rowCounts) error {
 	for _, column := range rangeColumns {
 		if err := writers[column].deleteRange(column, span.StartKey, span.EndKey); err != nil {
 			return err
@@ -55,6 +57,7 @@ func writeSpan(writers []tableWriter, span Span) error {
 	reader := chunkReader{startKey: span.StartKey, endKey: span.EndKey}
 	for _, chunk := range span.Chunks {
 		if err := reader.readChunk(chunk, func(column Column, pebbleKey, value []byte) error {
+			counts.addRow(column, pebbleKey[1:])
 			return writers[column].addRow(pebbleKey, value)
 		}); err != nil {
 			return err
