@@ -19,6 +19,9 @@ A run with `--allow-equal-rows` now keeps its write condition if it checks exter
 | Ignore the value date and the reference too | Every salary then matches, so every file needs the flag, which protects nothing. |
 | Delete `checkOtherFormats` too | An export that generates its external IDs would be posted twice under another zone. It now runs only for a first row with an external ID, and refuses it only if an import began with that row. It reads the statement instead of probing 210 identities, which missed a renumbered file. |
 
+The independent test of this fix, a model, found two side effects. Two new rows, of which one matched the amount and the other the fields of a million earlier transfers, kept them all in memory; a filter of whole rows now drops them
+(`TestFilterKeepsNoTransferThatMatchesOnlyPartsOfDifferentRows`). And a credential with prefixes is refused if it cannot read a transfer that may match. That stays, with a message that names the remedy: an entry shows only the sum of its postings.
+
 **What remains.** A copy whose reference, value date or `external_id` was changed as well looks like the next payment (`TestKnownBugImportRepeatsAnEditedRowWithoutExternalID`).
 
 **Cost.** Files whose standing orders have neither external IDs nor value dates need the flag. A file for accounts with history reads the shorter statement of each row,

@@ -38,8 +38,9 @@ func (f *bloomFilter) mayHaveKey(key ...string) bool {
 }
 
 // rowFilter summarizes the new rows in constant memory. It passes every entry that one of them may repeat.
-// An entry has only a net amount, so details decides whether to read its transfer, and amounts whether to keep that.
-type rowFilter struct{ details, amounts bloomFilter }
+// An entry has only a net amount, so details decides whether to read its transfer, and the others which of its hashes to keep.
+// labels is exact for a small file, and amounts has far fewer keys.
+type rowFilter struct{ details, amounts, labels bloomFilter }
 
 // addDetails adds what the statement of accountID would show of a posting.
 func (f *rowFilter) addDetails(accountID, counterpartyID string, details rowDetails) {
@@ -49,9 +50,13 @@ func (f *rowFilter) addDetails(accountID, counterpartyID string, details rowDeta
 	}
 }
 
-func (f *rowFilter) addAmounts(hashes []entryHash) {
+// addHashes takes the entries of a row, and the labels that a stored transfer must not share with it.
+func (f *rowFilter) addHashes(hashes []entryHash, labels []string) {
 	for _, hash := range hashes {
 		f.amounts.addKey(string(hash[:]))
+	}
+	for _, hash := range labelHashes(hashes, labels) {
+		f.labels.addKey(string(hash[:]))
 	}
 }
 
@@ -77,4 +82,8 @@ func (f *rowFilter) mayHaveDetails(accountID string, entry *kaldenv1.Entry) bool
 	})
 }
 
-func (f *rowFilter) mayHaveAmount(hash entryHash) bool { return f.amounts.mayHaveKey(string(hash[:])) }
+// selectHashes returns the labelled hashes of a stored transfer that a new row may have.
+func (f *rowFilter) selectHashes(stored *kaldenv1.ImportedTransfer) []entryHash {
+	hashes := slices.DeleteFunc(listEntryHashes(stored), func(hash entryHash) bool { return !f.amounts.mayHaveKey(string(hash[:])) })
+	return slices.DeleteFunc(labelHashes(hashes, listStoredLabels(stored)), func(hash entryHash) bool { return !f.labels.mayHaveKey(string(hash[:])) })
+}

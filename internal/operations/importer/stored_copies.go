@@ -3,13 +3,14 @@ package importer
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
@@ -130,7 +131,11 @@ func (i *importer) checkStoredCopies(ctx context.Context) error {
 	var keptIDs sync.Map
 	for checked := range selected {
 		readers.Go(func() error {
-			if err := i.collectStoredCopies(readerCtx, checked, filter, &keptIDs, window); err != nil {
+			err := i.collectStoredCopies(readerCtx, checked, filter, &keptIDs, window)
+			if status.Code(err) == codes.PermissionDenied {
+				return fmt.Errorf("a new row may repeat a posting of a transfer of account %q that also has other accounts; use a credential that can read them or, "+
+					"if no row is a copy, set --allow-recurring-rows and --import-id=%s: %w", checked.id, i.report.ImportID, err)
+			} else if err != nil {
 				return fmt.Errorf("read account %q: %w", checked.id, err)
 			}
 			i.OnProgress("reading earlier imports", readCount.Add(1), int64(len(selected)))
@@ -167,7 +172,7 @@ func (i *importer) selectStatements(transfer *kaldenv1.ImportedTransfer, selecte
 		}
 	}
 	if isSelected {
-		filter.addAmounts(listEntryHashes(transfer))
+		filter.addHashes(listEntryHashes(transfer), append(listConflictingLabels(transfer), listExternalIDLabels(transfer)...))
 	}
 }
 
@@ -180,12 +185,12 @@ func (i *importer) collectStoredCopies(ctx context.Context, checked *account, fi
 			return filter.mayHaveExternalID(checked.id, entry) || i.checksRecurringRows() && filter.mayHaveDetails(checked.id, entry), true
 		},
 		visitTransfer: func(transferID uint64, transfer *kaldenv1.ImportedTransfer) {
-			hashes := slices.DeleteFunc(listEntryHashes(transfer), func(hash entryHash) bool { return !filter.mayHaveAmount(hash) })
+			hashes := filter.selectHashes(transfer)
 			if len(hashes) == 0 {
 				return
 			}
 			if _, isKept := keptIDs.LoadOrStore(transferID, nil); !isKept {
-				i.addLaterEntries(transferID, labelHashes(hashes, listStoredLabels(transfer)))
+				i.addLaterEntries(transferID, hashes)
 			}
 		},
 	})
