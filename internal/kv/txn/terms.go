@@ -40,6 +40,11 @@ func (a *Add) findTermsReason(account *Account) Reason {
 	}
 }
 
+// BreaksTerms reports whether a coordinator refuses the Add because of the status, the minimum or the blocked amount of account.
+func (a *Add) BreaksTerms(account *Account) bool {
+	return a.findTermsReason(account) != 0 || findFundsReason(account, a.Amount, cmp.Or(a.Modifiers, &Modifiers{})) == ReasonBelowMinimum
+}
+
 // startTermsCheck reports whether the commit must wait for a read of an account's terms at the commit timestamp.
 func (a *attempt) startTermsCheck() bool {
 	for index := range a.secondaries {

@@ -41,6 +41,9 @@ func (d decider) assumeNeededCommits(candidates []*Verdict) {
 		search.events, search.evaluatedCount = slices.DeleteFunc(search.events, func(event Event) bool { return event.observation != nil }), 0
 		d.plan.hasFailedSearch = !search.searchCommits(map[*Verdict]bool{})
 	}
+	if !d.plan.hasFailedSearch {
+		search.assumeCommitsForTerms()
+	}
 	for _, candidate := range candidates {
 		if search.assumed[candidate.Digest] == candidate {
 			candidate.IsUndecided, candidate.MayBeAcknowledged = false, true
@@ -73,6 +76,9 @@ type commitSearch struct {
 	// hasSuccessor has the keys of the committed records that share a candidate's predecessor, or name a candidate.
 	hasSuccessor   map[SuccessionKey]bool
 	evaluatedCount int
+	// The events before termsEndIndex, except those of isExempt, must also obey the rules of terms.go.
+	termsEndIndex int
+	isExempt      map[int]bool
 }
 
 // assumeCommit adds candidate, which may be nil, and the candidates that it names to assumed. It returns the new keys.
@@ -115,7 +121,7 @@ func (s *commitSearch) findRefusal() (int, *Account) {
 			account = new(*s.accounts[event.Add.AccountID])
 			accounts[event.Add.AccountID] = account
 		}
-		if !account.ApplyEvent(&event) {
+		if s.breaksTerms(index, account) || !account.ApplyEvent(&event) {
 			return index, account
 		}
 	}
