@@ -11,4 +11,6 @@
 The manifest is still not replaced, on purpose. It alone has the backup's ID, attachment and attestation, and a later read may succeed. A damaged manifest on a disk is
 refused in the same way. The error now names the remedy.
 
-**Tests.** `TestNewWriterReplacesAnUnreadableCheckpoint` and `TestNewWriterKeepsAnUnreadableManifest`, the two cases of the former expected failure.
+The independent test of this fix, a model, found that the writer still fails if the metadata is unreadable too. It cannot know the version then, so that error now names the remedy as well.
+
+**Tests.** `TestNewWriterKeepsACheckpointWithoutMetadata`, and `TestNewWriterReplacesAnUnreadableCheckpoint` and `TestNewWriterKeepsAnUnreadableManifest`, the two cases of the former expected failure.

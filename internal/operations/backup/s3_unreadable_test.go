@@ -3,6 +3,7 @@ package backup_test
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -46,13 +47,13 @@ func TestRunningWriterReplacesAnUnreadableManifestOrCheckpoint(t *testing.T) {
 	}
 }
 
-// startWriterBesideUnreadableObject returns nil if a new writer completes a round while S3 fails each read of path.
-func startWriterBesideUnreadableObject(t *testing.T, path string) (startErr error) {
+// startWriterBesideUnreadableObject returns nil if a new writer completes a round while S3 fails each request for path with one of methods.
+func startWriterBesideUnreadableObject(t *testing.T, path string, methods ...string) (startErr error) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, bucket := backuptest.NewCluster(3), new(objectstoretest.Bucket)
 		var isUnreadable atomic.Bool
 		bucket.SetProxy(func(response http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == path && request.Method == http.MethodGet && isUnreadable.Load() {
+			if request.URL.Path == path && slices.Contains(methods, request.Method) && isUnreadable.Load() {
 				objectstoretest.NewErrorHandler(http.StatusInternalServerError, "InternalError")(response, request)
 				return
 			}
@@ -85,12 +86,17 @@ func startWriterBesideUnreadableObject(t *testing.T, path string) (startErr erro
 }
 
 func TestNewWriterReplacesAnUnreadableCheckpoint(t *testing.T) {
-	require.NoError(t, startWriterBesideUnreadableObject(t, "/bucket/checkpoint"))
+	require.NoError(t, startWriterBesideUnreadableObject(t, "/bucket/checkpoint", http.MethodGet))
 }
 
 // Only the manifest has the backup's ID and attachment, and its reads may succeed again.
 func TestNewWriterKeepsAnUnreadableManifest(t *testing.T) {
-	err := startWriterBesideUnreadableObject(t, "/bucket/manifest")
+	err := startWriterBesideUnreadableObject(t, "/bucket/manifest", http.MethodGet)
 	require.ErrorContains(t, err, "InternalError")
 	require.ErrorContains(t, err, "if it cannot be recovered, delete it")
+}
+
+// Without its version, a write could undo that of a successor.
+func TestNewWriterKeepsACheckpointWithoutMetadata(t *testing.T) {
+	require.ErrorContains(t, startWriterBesideUnreadableObject(t, "/bucket/checkpoint", http.MethodGet, http.MethodHead), "delete this object")
 }

@@ -116,7 +116,7 @@ func (s *lockedS3Store) recordStoredETag(path string) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; if that lasts, delete this object, and the writer stores it again", err)
 	}
 	return s.recordETag(path, info.ETag)
 }
