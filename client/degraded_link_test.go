@@ -72,3 +72,26 @@ func TestUploadStaysWhileTheOtherGatewayHasABacklogToo(t *testing.T) {
 	waitUntil(t, func() bool { return first.ctx.Err() != nil || degraded.receivedBytes.Load() > 120<<10 })
 	require.NoError(t, first.ctx.Err())
 }
+
+func TestLinkJustBelowItsLoadFailsNoTransfer(t *testing.T) {
+	degraded := &mockGateway{answerTransfer: commitTransfer}
+	c := connectClient(t, Options{Timeout: 5 * time.Second}, startProxy(t, degraded, func(isRequest bool, byteCount int) bool {
+		for ; isRequest && byteCount > 0; byteCount -= 256 { // 8 KB/s
+			time.Sleep(time.Duration(min(byteCount, 256)) * 125 * time.Microsecond)
+			degraded.receivedBytes.Add(uint64(min(byteCount, 256)))
+		}
+		return true
+	}), (&mockGateway{answerTransfer: commitTransfer}).startServer(t))
+	var callers sync.WaitGroup
+	ticks := time.Tick(4 * time.Millisecond)
+	for _, transfer := range buildTransfers(7500) {
+		transfer.Reference = strings.Repeat("x", 150)
+		callers.Go(func() {
+			assert.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostOperation(t.Context(), transfer).Outcome, "outcome beside the slow link")
+		})
+		if <-ticks; t.Failed() {
+			break
+		}
+	}
+	callers.Wait()
+}

@@ -13,9 +13,9 @@ func (s *stream[Request, Result]) recordGatewayState(state gatewayState) {
 
 func (s *stream[Request, Result]) isReady() bool { return s.isOpen.Load() && !s.isUnready.Load() }
 
-// takesNewCalls reports whether the stream is ready, and no ready one had a lower rank at the latest tick.
+// takesNewCalls reports whether the stream is ready and not lagging, and no ready one had a lower rank at the latest tick.
 func (s *stream[Request, Result]) takesNewCalls() bool {
-	return s.isReady() && s.rank.Load() <= s.dispatcher.lowestRank.Load()
+	return s.isReady() && !s.isLagging.Load() && s.rank.Load() <= s.dispatcher.lowestRank.Load()
 }
 
 // updateLowestRank runs at each tick.

@@ -146,7 +146,7 @@ func newUnaryLimit(streamCount int) *unaryLimit {
 func (c *Client) invokeInSession(ctx context.Context, current *session, gatewayIndex int, method string, request, response any) error {
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(current.ctx, cancel)()
+	defer context.AfterFunc(current.unaryCtx, cancel)()
 	err := status.FromContextError(c.unaryLimits[gatewayIndex].acquirePermit(attemptCtx, method)).Err()
 	if err == nil {
 		err = c.connections[gatewayIndex].Invoke(attemptCtx, method, request, response)
@@ -155,7 +155,7 @@ func (c *Client) invokeInSession(ctx context.Context, current *session, gatewayI
 		return status.Errorf(codes.DeadlineExceeded, "gateway %s has too many unary calls in flight, so method=%s was not sent to it", c.options.URLs[gatewayIndex], method)
 	}
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
-		return status.Error(codes.Unavailable, status.Convert(context.Cause(current.ctx)).Message())
+		return status.Error(codes.Unavailable, status.Convert(context.Cause(current.unaryCtx)).Message())
 	}
 	// A proxy resets the stream if its gateway fails during the response. gRPC has no error type for that.
 	if message := status.Convert(err).Message(); status.Code(err) == codes.Internal && strings.HasPrefix(message, "stream terminated by RST_STREAM") {

@@ -84,3 +84,19 @@ func TestFinishedUnaryCallNoLongerRaisesTheLongestTimeout(t *testing.T) {
 	require.Equal(t, codes.AlreadyExists, status.Code(err))
 	require.Equal(t, time.Minute, c.reads.streams[0].getLongestTimeout())
 }
+
+func TestReadsLeaveAnUnreadyGatewayBesideAUnaryCall(t *testing.T) {
+	gateway := &mockGateway{failOpenAccount: func(ctx context.Context) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}}
+	c := connectClient(t, Options{Timeout: time.Second}, gateway.startServer(t))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	go func() { _, _ = c.Ledger.OpenAccount(ctx, &kaldenv1.OpenAccountRequest{}) }()
+	s := c.reads.streams[0]
+	waitUntil(t, s.hasCallsInFlight)
+	first := s.session.Load()
+	gateway.isUnready.Store(true)
+	require.Eventually(t, func() bool { return s.session.Load() != first }, 4*time.Second, tickInterval, "the read stream has kept its session")
+}

@@ -33,6 +33,10 @@ type sendWindow struct {
 	isDraining           bool
 	saturatedPeriodCount int
 	period               windowPeriod
+	// While isTiming, no item from timedItemID on has had a result for lagDuration.
+	isTiming    bool
+	timedItemID uint64
+	lagDuration time.Duration
 }
 
 type windowPeriod struct {
@@ -52,6 +56,9 @@ func (w *sendWindow) getFreeBytes() int {
 
 func (w *sendWindow) recordMessage(firstItemID uint64, byteCount int) {
 	w.period.wasIdle = w.period.wasIdle || w.unreceivedBytes == 0
+	if !w.isTiming {
+		w.isTiming, w.timedItemID, w.lagDuration = true, firstItemID, 0
+	}
 	w.lastMessageItemID = firstItemID
 	w.unreceivedBytes += byteCount
 }
@@ -67,9 +74,20 @@ func (w *sendWindow) recordResponse(receivedBytes uint64) {
 func (w *sendWindow) recordResult(itemID uint64) {
 	w.period.hasResult = true
 	w.isDraining = w.isDraining && itemID < w.lastMessageItemID
+	w.isTiming = w.isTiming && itemID < w.timedItemID
+}
+
+// isLagging reports whether a message and all later ones have had no result for a period. Unlike the window, it also notices a link
+// that falls behind by less than the framing. A slow range can have the same effect, so it only guides the choice of a gateway.
+func (w *sendWindow) isLagging(periodDuration time.Duration) bool {
+	return w.isTiming && w.lagDuration > periodDuration
 }
 
 func (w *sendWindow) handleTick(periodDuration time.Duration, hasBacklog bool) {
+	wasLagging := w.isLagging(periodDuration)
+	if w.lagDuration += tickInterval; !wasLagging && w.isLagging(periodDuration) {
+		w.timedItemID = w.lastMessageItemID // The stream lags until its queue has drained.
+	}
 	if w.period.duration += tickInterval; w.period.duration < periodDuration {
 		return
 	}
@@ -90,7 +108,9 @@ func (s *stream[Request, Result]) updateWindow() {
 	d := s.dispatcher
 	s.mutex.Lock()
 	hasBacklog := len(s.unsent) > 0
-	s.window.handleTick(max(minWindowPeriod, d.silenceTimeout), hasBacklog)
+	periodDuration := max(minWindowPeriod, d.silenceTimeout)
+	s.window.handleTick(periodDuration, hasBacklog)
+	s.isLagging.Store(s.window.isLagging(periodDuration))
 	isFull := s.window.getFreeBytes() <= 0
 	s.mutex.Unlock()
 	if !hasBacklog {
@@ -104,7 +124,7 @@ func (s *stream[Request, Result]) updateWindow() {
 	}
 	var target *stream[Request, Result]
 	for _, other := range d.streams {
-		if other.gatewayIndex != s.gatewayIndex && other.isReady() && other.backlogTickCount == 0 && (target == nil || other.rank.Load() < target.rank.Load()) {
+		if other.gatewayIndex != s.gatewayIndex && other.isReady() && !other.isLagging.Load() && other.backlogTickCount == 0 && (target == nil || other.rank.Load() < target.rank.Load()) {
 			target = other
 		}
 	}

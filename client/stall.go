@@ -175,12 +175,12 @@ const (
 )
 
 // leaveUnreadyGateway ends a stream that finishes no call while no gateway is ready, because a load balancer can give the next stream
-// to another one. Until isDrainOverdue, it ends only without calls in flight, so none becomes ambiguous. An admin call in flight also restarts the second.
+// to another one. Until isDrainOverdue, it ends only without items in flight, so none becomes ambiguous. Unary calls continue.
 func (s *stream[Request, Result]) leaveUnreadyGateway() {
 	if !s.isOpen.Load() {
 		return
 	}
-	if !s.isUnready.Load() || s.adminCallCount.Load() > 0 || s.dispatcher.hasReadyGateway(s.gatewayIndex) {
+	if !s.isUnready.Load() || s.dispatcher.hasReadyGateway(s.gatewayIndex) {
 		s.unreadyTickCount.Store(0)
 	}
 	isEnding := s.unreadyTickCount.Add(1)%(reopenTickCount+drainTickCount) >= reopenTickCount

@@ -55,7 +55,7 @@ type stream[Request, Result any] struct {
 	// unreadyTickCount is stuckTickCount with or without calls in flight.
 	unreadyTickCount atomic.Int64
 	throttle         throttle
-	// unaryBytes is the size of the unary requests in flight, which end with the session. Each has at least 1, unless it is to stay.
+	// unaryBytes is the size of the unary requests in flight, which end with unaryCtx. Each has at least 1, unless it is to stay.
 	unaryBytes atomic.Int64
 	// adminCallCount counts those that are to stay.
 	adminCallCount atomic.Int64
@@ -73,6 +73,8 @@ type stream[Request, Result any] struct {
 	receivedBytes, surplusBytes int64
 	// backlogTickCount counts the ticks at which window has been full since unsent was last empty. It belongs to runTimers.
 	backlogTickCount int64
+	// isLagging is window.isLagging at the latest tick.
+	isLagging atomic.Bool
 	// finishedCount counts the final results since the latest tick.
 	finishedCount atomic.Int64
 	// unansweredCount is the size of unsent and inFlight after the latest call or result.
@@ -95,10 +97,12 @@ type stream[Request, Result any] struct {
 type session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// unaryCtx ends the unary calls. It passes to the next session if this one only leaves an unready gateway.
+	unaryCtx context.Context
 	// openTime is that of the first heartbeat.
 	openTime time.Time
-	// isEnding makes the sender hold back new calls, and end the session once none is in flight.
-	isEnding atomic.Bool
+	// isEnding makes the sender hold back new calls. Once none is in flight, it sets hasLeft and ends the session.
+	isEnding, hasLeft atomic.Bool
 }
 
 func newStream[Request, Result any](d *dispatcher[Request, Result], gatewayIndex int) *stream[Request, Result] {
@@ -148,15 +152,18 @@ func (s *stream[Request, Result]) updateUnansweredCount() {
 
 func (s *stream[Request, Result]) runSessions(ctx context.Context) {
 	for ctx.Err() == nil {
-		s.runSession(ctx)
-		select {
-		case <-ctx.Done():
-		case <-time.After(reopenDelay):
+		unaryCtx, cancelUnaryCalls := context.WithCancelCause(ctx)
+		keepsUnaryCalls, err := s.runSession(ctx, unaryCtx)
+		for keepsUnaryCalls && sleepUntilDone(ctx, reopenDelay) {
+			keepsUnaryCalls, err = s.runSession(ctx, unaryCtx)
 		}
+		cancelUnaryCalls(err)
+		sleepUntilDone(ctx, reopenDelay)
 	}
 }
 
-func (s *stream[Request, Result]) runSession(ctx context.Context) {
+// runSession returns whether the unary calls in flight outlive the session, and why it has ended.
+func (s *stream[Request, Result]) runSession(ctx, unaryCtx context.Context) (keepsUnaryCalls bool, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	d := s.dispatcher
@@ -175,11 +182,11 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	if err != nil {
 		err = s.describeError(credentials.handleRejection(presented, err))
 		s.openErr.Store(&err)
-		return
+		return s.adminCallCount.Load() > 0, err
 	}
 	s.openErr.Store(nil)
 	s.recordGatewayState(state)
-	s.session.Store(&session{ctx: ctx, cancel: cancel, openTime: time.Now()})
+	s.session.Store(&session{ctx: ctx, cancel: cancel, unaryCtx: unaryCtx, openTime: time.Now()})
 	s.resetSilence(0)
 	s.unansweredTickCount.Store(0)
 	s.unreadyTickCount.Store(0)
@@ -197,6 +204,7 @@ func (s *stream[Request, Result]) runSession(ctx context.Context) {
 	cancel(s.describeError(err))
 	sender.Wait()
 	s.returnCalls(context.Cause(ctx), isDrained)
+	return s.session.Load().hasLeft.Load(), context.Cause(ctx)
 }
 
 func (s *stream[Request, Result]) resetSilence(tickCount int64) {
@@ -215,8 +223,9 @@ func (s *stream[Request, Result]) describeError(err error) error {
 func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.CancelCauseFunc, rpc grpc.ClientStream, heartbeat gatewayState) {
 	var batch []*call[Request, Result]
 	for ctx.Err() == nil {
-		if s.session.Load().isEnding.Load() && s.unaryBytes.Load() == 0 && s.adminCallCount.Load() == 0 {
-			if !s.hasCallsInFlight() || s.isDrainOverdue() {
+		if current := s.session.Load(); current.isEnding.Load() {
+			if !s.hasItemsInFlight() || s.isDrainOverdue() {
+				current.hasLeft.Store(ctx.Err() == nil)
 				cancel(status.Errorf(codes.Unavailable, "gateway %s is not ready", s.getURL()))
 			}
 			s.waitForWakeup(ctx)
@@ -338,9 +347,13 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 }
 
 func (s *stream[Request, Result]) hasCallsInFlight() bool {
+	return s.hasItemsInFlight() || s.unaryBytes.Load() > 0
+}
+
+func (s *stream[Request, Result]) hasItemsInFlight() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.inFlight.callCount > 0 || s.unaryBytes.Load() > 0
+	return s.inFlight.callCount > 0
 }
 
 // countStuckTick updates and returns stuckTickCount.

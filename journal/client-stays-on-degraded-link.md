@@ -20,4 +20,4 @@ That script then still failed in five of six runs. Four times, one connection ha
 the backlog (`TestUploadStaysWhileTheOtherGatewayHasABacklogToo`). A connection that gets nothing for a second still counts as stalled, as it did before.
 
 **Open.** A stream moves all its calls or none, so one with a long deadline keeps the others on the link, as the next tester, a model, showed (`TestKnownBugLongCallKeepsOthersOnADegradedLink`).
-On a link that is only a little too slow, the oldest calls expire before the estimate and the probe move them (`TestKnownBugLinkJustBelowItsLoadFailsTransfers`). A lower threshold was the regression above.
+A link that is only a little too slow has [its own fix](client-link-just-below-its-load.md).
