@@ -90,7 +90,7 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 			s.adminCallCount.Add(adminCallCount)
 			credentials := c.transportCredentials[s.gatewayIndex]
 			presented := credentials.latest.Load()
-			lastErr = credentials.handleRejection(presented, c.invokeInSession(ctx, s.session.Load(), s.gatewayIndex, method, request, response))
+			lastErr = credentials.handleRejection(presented, c.invokeInSession(ctx, s.session.Load(), s.gatewayIndex, attemptCount > 1, method, request, response))
 			s.adminCallCount.Add(-adminCallCount)
 			if s.addUnaryBytes(-requestBytes, deadline.Sub(startTime)); lastErr == nil {
 				s.stuckTickCount.Store(0)
@@ -143,11 +143,11 @@ func newUnaryLimit(streamCount int) *unaryLimit {
 	return &unaryLimit{maxCount: maxCount, queuesByMethod: map[string]*methodQueue{}}
 }
 
-func (c *Client) invokeInSession(ctx context.Context, current *session, gatewayIndex int, method string, request, response any) error {
+func (c *Client) invokeInSession(ctx context.Context, current *session, gatewayIndex int, isRetry bool, method string, request, response any) error {
 	attemptCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.unaryCtx, cancel)()
-	err := status.FromContextError(c.unaryLimits[gatewayIndex].acquirePermit(attemptCtx, method)).Err()
+	err := status.FromContextError(c.unaryLimits[gatewayIndex].acquirePermit(attemptCtx, method, isRetry)).Err()
 	if err == nil {
 		err = c.connections[gatewayIndex].Invoke(attemptCtx, method, request, response)
 		c.unaryLimits[gatewayIndex].releasePermit(method)

@@ -31,11 +31,11 @@ type unaryLimit struct {
 
 type methodQueue struct {
 	callCount int
-	// waiters holds, oldest first, a channel for each waiting call. It is closed when the call has its permit.
-	waiters list.List
+	// These hold, oldest first, a channel for each waiting call, which is closed when it has its permit. Retries go first, because they have less time left.
+	retries, firstAttempts list.List
 }
 
-func (l *unaryLimit) acquirePermit(ctx context.Context, method string) error {
+func (l *unaryLimit) acquirePermit(ctx context.Context, method string, isRetry bool) error {
 	isGranted := make(chan struct{})
 	l.mutex.Lock()
 	queue := l.queuesByMethod[method]
@@ -43,7 +43,11 @@ func (l *unaryLimit) acquirePermit(ctx context.Context, method string) error {
 		queue = new(methodQueue)
 		l.queuesByMethod[method] = queue
 	}
-	waiter := queue.waiters.PushBack(isGranted)
+	waiters := &queue.firstAttempts
+	if isRetry {
+		waiters = &queue.retries
+	}
+	waiter := waiters.PushBack(isGranted)
 	l.grantPermits()
 	l.mutex.Unlock()
 	select {
@@ -57,7 +61,7 @@ func (l *unaryLimit) acquirePermit(ctx context.Context, method string) error {
 	case <-isGranted:
 		return nil
 	default:
-		queue.waiters.Remove(waiter)
+		waiters.Remove(waiter)
 		return ctx.Err()
 	}
 }
@@ -73,10 +77,12 @@ func (l *unaryLimit) releasePermit(method string) {
 // grantPermits requires mutex.
 func (l *unaryLimit) grantPermits() {
 	for _, queue := range l.queuesByMethod {
-		for queue.waiters.Len() > 0 && queue.callCount < maxCallsPerFreePermit*(l.maxCount-l.withheldCount-l.callCount) {
-			l.callCount++
-			queue.callCount++
-			close(queue.waiters.Remove(queue.waiters.Front()).(chan struct{}))
+		for _, waiters := range []*list.List{&queue.retries, &queue.firstAttempts} {
+			for waiters.Len() > 0 && queue.callCount < maxCallsPerFreePermit*(l.maxCount-l.withheldCount-l.callCount) {
+				l.callCount++
+				queue.callCount++
+				close(waiters.Remove(waiters.Front()).(chan struct{}))
+			}
 		}
 	}
 }

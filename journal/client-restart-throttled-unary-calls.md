@@ -7,6 +7,8 @@
 **Fix.** Only silence reduces the limit, and only within 3 s of the stream's opening or under a reduced limit. A repeated burst always meets a new stream, whereas a pause of a gateway usually meets an old one.
 Reducing at every silence was rejected, because a paused gateway would throttle as the restart did.
 
+On busy cores, Java then still failed up to 100 searches in two of six runs. While the indexer changed gateways, the searches exceeded the full limit, and retries waited behind newer calls. Retries now go first.
+
 **Cost.** A burst on an old stream is cancelled once more before the limit drops. A second pause within 3 s of the recovery from a first still reduces it.
 
-**Test.** `TestRestartOrPauseOfAGatewayKeepsTheLimitOfUnaryCalls`, for all three clients.
+**Tests.** `TestRestartOrPauseOfAGatewayKeepsTheLimitOfUnaryCalls` and `TestRetryGoesBeforeWaitingCalls`, for all three clients.

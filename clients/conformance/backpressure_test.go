@@ -24,8 +24,10 @@ const longSilenceTimeout = 3 * time.Second
 func startReceiptCalls(t *testing.T, connection grpc.ClientConnInterface, gateway *linkGateway, callCount int, expectedCount int64) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
-	for range callCount {
-		go func() { _, _ = kaldenv1.NewEvidenceClient(connection).GetReceipt(ctx, new(kaldenv1.GetReceiptRequest)) }()
+	for index := range uint64(callCount) {
+		go func() {
+			_, _ = kaldenv1.NewEvidenceClient(connection).GetReceipt(ctx, &kaldenv1.GetReceiptRequest{TransferId: index})
+		}()
 	}
 	require.Eventually(t, func() bool { return gateway.receiptCallCount.Load() >= expectedCount }, recoveryTimeout, 10*time.Millisecond)
 }
@@ -60,6 +62,22 @@ func TestWaitingCallsLeaveRoomForOtherMethods(t *testing.T) {
 		time.Sleep(time.Second) // The client takes the remaining calls.
 		_, err := kaldenv1.NewLedgerClient(connection).OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: "a"})
 		require.NoError(t, err)
+	})
+}
+
+func TestRetryGoesBeforeWaitingCalls(t *testing.T) {
+	t.Parallel()
+	runWithSilenceTimeout(t, longSilenceTimeout, func(t *testing.T, open openFunc) {
+		t.Parallel()
+		gateway := &linkGateway{receiptErrors: make(chan error)}
+		startReceiptCalls(t, open(gateway.startServer(t)), gateway, 1900, 850)
+		time.Sleep(time.Second) // The client takes the remaining calls.
+		// Each error frees one permit. About 1,000 calls wait for one.
+		for errorCount := 0; gateway.retryCount.Load() == 0; errorCount++ {
+			require.Less(t, errorCount, 500)
+			gateway.receiptErrors <- status.Error(codes.Unavailable, "injected")
+			time.Sleep(20 * time.Millisecond)
+		}
 	})
 }
 

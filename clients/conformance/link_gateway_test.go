@@ -32,6 +32,9 @@ type linkGateway struct {
 	// A new fault affects the read streams that are open.
 	fault                              atomic.Pointer[streamFault]
 	receiptCallCount, endedStreamCount atomic.Int64
+	retryCount                         atomic.Int64
+	receiptErrors                      chan error
+	failedTransferIDs                  sync.Map
 	requestKeys, connectionsByAddress  sync.Map
 }
 
@@ -135,9 +138,18 @@ func (*linkGateway) OpenAccount(context.Context, *kaldenv1.OpenAccountRequest) (
 	return new(kaldenv1.Account), nil
 }
 
-// GetReceipt waits until its caller leaves.
-func (g *linkGateway) GetReceipt(ctx context.Context, _ *kaldenv1.GetReceiptRequest) (*kaldenv1.TransferReceipt, error) {
+// GetReceipt waits until its caller leaves, or until it gets one of receiptErrors. It answers a transfer_id whose call has failed so.
+func (g *linkGateway) GetReceipt(ctx context.Context, request *kaldenv1.GetReceiptRequest) (*kaldenv1.TransferReceipt, error) {
 	g.receiptCallCount.Add(1)
-	<-ctx.Done()
-	return nil, ctx.Err()
+	if _, hasFailed := g.failedTransferIDs.Load(request.TransferId); hasFailed {
+		g.retryCount.Add(1)
+		return new(kaldenv1.TransferReceipt), nil
+	}
+	select {
+	case err := <-g.receiptErrors:
+		g.failedTransferIDs.Store(request.TransferId, true)
+		return nil, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }

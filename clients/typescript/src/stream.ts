@@ -44,8 +44,9 @@ const getAttemptTimeoutMs = (call: Call, now: number): number => Math.ceil(Math.
 /** The unary calls of one method. */
 interface MethodQueue extends NonNullable<Call["request"]["unaryMethod"]> {
   inFlightCount: number;
-  /** The calls that wait for the limit, by item ID and oldest first. */
-  readonly waitingCalls: Map<number, Call>;
+  /** The calls that wait for the limit, by item ID and oldest first. Retries go first, because they have less time left. */
+  readonly retries: Map<number, Call>;
+  readonly firstAttempts: Map<number, Call>;
 }
 
 /** One stream to one gateway, which is reopened whenever it ends, and the calls in flight that depend on it. */
@@ -123,13 +124,13 @@ export class Stream {
   }
 
   /** Returns the map that holds call until it is sent. */
-  #getUnsentCalls({ request: { unaryMethod } }: Call): Map<number, Call> {
+  #getUnsentCalls({ request: { unaryMethod }, attemptCount }: Call): Map<number, Call> {
     if (!unaryMethod) {
       return this.#unsentItems;
     }
-    const queue = this.#queuesByPath.get(unaryMethod.path) ?? { ...unaryMethod, inFlightCount: 0, waitingCalls: new Map() };
+    const queue = this.#queuesByPath.get(unaryMethod.path) ?? { ...unaryMethod, inFlightCount: 0, retries: new Map(), firstAttempts: new Map() };
     this.#queuesByPath.set(unaryMethod.path, queue);
-    return queue.waitingCalls;
+    return attemptCount > 1 ? queue.retries : queue.firstAttempts;
   }
 
   #endAttempt(itemId: number, attempt: Attempt): void {
@@ -200,20 +201,25 @@ export class Stream {
 
   #startUnaryCalls(): void {
     for (const queue of this.#queuesByPath.values()) {
-      for (const [itemId, call] of queue.waitingCalls) {
-        if (queue.inFlightCount >= MAX_CALLS_PER_FREE_PERMIT * (this.#unaryLimit - this.#unaryCalls.size)) {
-          break;
-        }
-        queue.waitingCalls.delete(itemId);
-        queue.inFlightCount++;
-        const unaryCall = this.gateway.callUnary(queue.path, call.request.body, queue.decode, getAttemptTimeoutMs(call, performance.now()), (error, response) => {
-          queue.inFlightCount--;
-          this.#unaryCalls.delete(unaryCall);
-          this.#endAttempt(itemId, error ? { code: isStreamReset(error) ? status.UNAVAILABLE : error.code, message: error.details, isAmbiguous: false } : { response });
-          this.#startUnaryCalls();
-        });
-        this.#unaryCalls.add(unaryCall);
+      this.#startWaitingCalls(queue, queue.retries);
+      this.#startWaitingCalls(queue, queue.firstAttempts);
+    }
+  }
+
+  #startWaitingCalls(queue: MethodQueue, waitingCalls: Map<number, Call>): void {
+    for (const [itemId, call] of waitingCalls) {
+      if (queue.inFlightCount >= MAX_CALLS_PER_FREE_PERMIT * (this.#unaryLimit - this.#unaryCalls.size)) {
+        return;
       }
+      waitingCalls.delete(itemId);
+      queue.inFlightCount++;
+      const unaryCall = this.gateway.callUnary(queue.path, call.request.body, queue.decode, getAttemptTimeoutMs(call, performance.now()), (error, response) => {
+        queue.inFlightCount--;
+        this.#unaryCalls.delete(unaryCall);
+        this.#endAttempt(itemId, error ? { code: isStreamReset(error) ? status.UNAVAILABLE : error.code, message: error.details, isAmbiguous: false } : { response });
+        this.#startUnaryCalls();
+      });
+      this.#unaryCalls.add(unaryCall);
     }
   }
 

@@ -47,8 +47,9 @@ final class Stream<RequestT extends Message, ResponseT> {
 
   /** The unary calls of one method. */
   private static final class MethodQueue {
-    /** The item IDs of the calls that wait for unaryLimit, oldest first. */
-    final Set<Long> waitingItemIds = new LinkedHashSet<>();
+    /** The item IDs of the calls that wait for unaryLimit, oldest first. Retries go first, because they have less time left. */
+    final Set<Long> retryIds = new LinkedHashSet<>();
+    final Set<Long> firstAttemptIds = new LinkedHashSet<>();
     int inFlightCount;
   }
 
@@ -195,7 +196,8 @@ final class Stream<RequestT extends Message, ResponseT> {
     if (call.unaryMethod == null) {
       return unsentItemIds;
     }
-    return queuesByMethod.computeIfAbsent(call.unaryMethod.getFullMethodName(), name -> new MethodQueue()).waitingItemIds;
+    MethodQueue queue = queuesByMethod.computeIfAbsent(call.unaryMethod.getFullMethodName(), name -> new MethodQueue());
+    return call.attemptCount > 1 ? queue.retryIds : queue.firstAttemptIds;
   }
 
   /** Does nothing if the attempt has already ended. */
@@ -247,11 +249,13 @@ final class Stream<RequestT extends Message, ResponseT> {
 
   private void startUnaryCalls() {
     for (MethodQueue queue : queuesByMethod.values()) {
-      while (!queue.waitingItemIds.isEmpty() && queue.inFlightCount < MAX_CALLS_PER_FREE_PERMIT * (unaryLimit - unaryCalls.size())) {
-        long itemId = queue.waitingItemIds.iterator().next();
-        queue.waitingItemIds.remove(itemId);
-        Call call = callsByItemId.get(itemId);
-        sendUnary(queue, call, createItem(itemId, call, System.nanoTime()));
+      for (Set<Long> itemIds : List.of(queue.retryIds, queue.firstAttemptIds)) {
+        while (!itemIds.isEmpty() && queue.inFlightCount < MAX_CALLS_PER_FREE_PERMIT * (unaryLimit - unaryCalls.size())) {
+          long itemId = itemIds.iterator().next();
+          itemIds.remove(itemId);
+          Call call = callsByItemId.get(itemId);
+          sendUnary(queue, call, createItem(itemId, call, System.nanoTime()));
+        }
       }
     }
   }
