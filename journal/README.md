@@ -28,6 +28,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 - [Accounts beyond the cache, and their archived entries](account-misses.md)
 - [A busy account could stay spilled and unreadable](account-stays-spilled.md)
+- [A garnishment committed and blocked nothing](blocked-amount-with-overdraft.md)
 - [Card payments, and the checks of the new records](card-payments.md)
 - [Five round trips per transfer](commit-round-trips.md)
 - [Concurrent updates of one account starved each other](concurrent-updates-starve.md)
@@ -37,6 +38,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Entries behind a lock in doubt exceeded `memory_mib`](entries-behind-lock-exceed-memory.md)
 - [Holds expired ever later while clients created them at a high rate](expiry-fell-behind-holds.md)
 - [No hold expired while the sealing gateway could not commit](expiry-takeover.md)
+- [A hold committed after its credit account had closed](hold-after-credit-account-closed.md)
 - [Holds, account updates and reversals](holds.md)
 - [A capture or void succeeded after the hold's deadline](late-capture.md)
 - [One lock in doubt stopped its account after 131,072 entries](lock-in-doubt-stops-its-account.md)
@@ -70,19 +72,19 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [An empty or null field moved the whole amount](empty-fields-widen-calls.md)
 - [An escaped slash in an ID selected another account](escaped-slash.md)
 - [Sharing a gateway between identities](fair-admission.md)
-- [A few calls with a field of 30 MiB took a gateway to 3 GiB](long-text-exhausts-gateway.md)
-- [Reads beside transfers](reads-beside-transfers.md)
 - [Bounding a gateway's memory](gateway-memory.md)
 - [A build with Go 1.27 deadlocked gRPC streams](go-1-27-deadlock.md)
 - [Standard gRPC tools and the OpenAPI document](grpc-conventions.md)
 - [Cancelled gRPC calls leaked their reservations](grpc-reservation-leak.md)
 - [An incomplete gRPC request never ended](incomplete-grpc-request.md)
 - [One large batch refused every other identity's transfers](large-batch-refusals.md)
+- [A few calls with a field of 30 MiB took a gateway to 3 GiB](long-text-exhausts-gateway.md)
 - [9,900 connections take a gateway beyond its stated memory](many-connections-exceed-gateway-memory.md)
 - [Overload outlasts a restart of the cluster](overload-outlasts-restart.md)
 - [Ten minutes at three times capacity](overload.md)
 - [An ID in the path silently replaced another in the body](path-id-conflict.md)
 - [Deadlines for progress](progress-deadlines.md)
+- [Reads beside transfers](reads-beside-transfers.md)
 - [A shutdown dropped the answer to a started batch](shutdown-drops-batch.md)
 - [Transfers that waited for one range caused refusals of others](stalled-transfers-refuse-others.md)
 - [Stream items and query parameters skipped documented checks](stream-item-checks.md)
@@ -94,10 +96,13 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Periods do not age while the ledger is ahead](archive-age-uses-wall-clock.md)
 - [A later period hid a lost one](archive-gap.md)
 - [No archive repair began after the only node of b2df62df was erased](archive-repair-skipped-after-erased-node.md)
+- [The archive repair stopped posting for weeks, and was skipped after an erased node](archive-repair-stopped-posting.md)
 - [Archiving history to cold ranges](archive.md)
 - [The size, spread and repair of cold ranges](cold-ranges.md)
 - [A recent import could not resume without the history](key-index-shared-fence.md)
 - [Checking that a request key is new](key-index.md)
+- [Without the history, a leader that lacked its key index refused all new keys](leader-without-key-index.md)
+- [A lost cancellation of the first release was new again](lost-cancellation-of-first-release.md)
 - [One replica's lost rows spread through the archive and the key index](lost-rows-spread-through-archive.md)
 - [A read error stops the key index for good](read-error-stops-key-index.md)
 - [The upgrade from storage format 3 deleted archived request rows](upgrade-deleted-archived-requests.md)
@@ -110,17 +115,17 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A delayed or paused writer undid a detach](backup-detach-undone.md)
 - [The backup fell behind a sustained load without bound](backup-falls-behind-sustained-load.md)
 - [A restarted writer released receipts beside a lost file](backup-forgets-lost-file.md)
-- [The role `backup` forged a snapshot](backup-role-forges-snapshot.md)
-- [The backup's writer fell behind on separate machines](backup-throughput.md)
 - [A hung read stopped a new backup writer](backup-hangs-on-a-read.md)
 - [Two clusters could write one backup](backup-of-two-clusters.md)
 - [A cancellation could be removed from a backup](backup-outcomes-were-unsigned.md)
 - [Splitting the package `backup`](backup-package-split.md)
 - [The second backup protocol](backup-protocol.md)
 - [A repair could overwrite a good bundle](backup-repair-trusts-cluster.md)
+- [The role `backup` forged a snapshot](backup-role-forges-snapshot.md)
 - [One unreadable object stopped the scan, but not the receipts](backup-scan-stops-at-unreadable-file.md)
 - [A backup had an opening that never committed](backup-stores-uncommitted-opening.md)
 - [A damaged bundle of a failed round stopped the backup](backup-stuck-on-damaged-bundle.md)
+- [The backup's writer fell behind on separate machines](backup-throughput.md)
 - [Backup and restore](backup.md)
 - [`--base-backup` refused a backup that had just become whole](base-backup-of-whole-backup.md)
 - [A restored cluster's first checkpoint was older than a released one](checkpoint-goes-back-after-restore.md)
@@ -141,6 +146,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Many prefixes stopped the backup](many-prefixes-stop-backup.md)
 - [Many reversals or captures stopped all snapshots](many-reversals-stop-snapshots.md)
 - [A new manifest took a partial export for a whole one](new-manifest-trusts-existing-export.md)
+- [A new writer failed beside an unreadable object on S3](new-writer-beside-unreadable-s3-object.md)
 - [A new writer converted the backup of a running cluster of the first release](new-writer-converts-first-release-backup.md)
 - [The old cluster acknowledged transfers after a restore](old-cluster-posts-after-restore.md)
 - [Parallel restore](parallel-restore.md)
@@ -157,6 +163,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A restore took an unreachable cluster for a stopped one](restore-beside-unreachable-cluster.md)
 - [A rehearsal's checkpoint let a backup do without its attestation](restore-checkpoint-removes-attestation.md)
 - [A parallel restore ended although a node had lost its store](restore-ends-without-lost-disk.md)
+- [A restore from a snapshot posts before it has its history](restore-from-snapshot.md)
 - [A restore issued a revoked `admin` credential again](restore-issues-revoked-admin.md)
 - [A new cluster kept the seeds of another cluster's topology](restore-keeps-old-seeds.md)
 - [A parallel restore kept the output of a damaged file](restore-keeps-unverified-task.md)
@@ -174,7 +181,6 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [`backup run --once` stored nothing beside a lost request range](single-backup-waits-for-sealer.md)
 - [With a large `timeout_scale`, a backup never got its attestation](slow-sealer-leaves-backup-unattested.md)
 - [State snapshots in the backup](state-snapshots.md)
-- [A restore from a snapshot posts before it has its history](restore-from-snapshot.md)
 - [A changed manifest started a restored ledger three years ahead](unattested-release-limit.md)
 - [An unreadable manifest on S3 stopped the receipts](unreadable-s3-manifest-stops-receipts.md)
 - [An unsealed revocation made the snapshots invalid](unsealed-revocation-refuses-snapshot-restore.md)
@@ -188,10 +194,12 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [`kalden bench` posted to the bank's ledger](bench-posts-to-ledger-of-environment.md)
 - [Changing servers](changing-servers.md)
 - [Directory commands skipped their checks if the cluster did not answer](checks-skipped-without-an-answer.md)
+- [A change of credentials had no record](credential-changes-without-record.md)
 - [Commands were denied to their documented roles](documented-roles-denied.md)
 - [An empty or repeated flag widened a command](empty-or-repeated-flag.md)
 - [A failed `init add` could not be repeated](failed-init-add-not-repeatable.md)
 - [Revocation, expiry and leaked connections](failing-closed.md)
+- [A rewritten pending action was signed as genuine](forged-pending-action.md)
 - [`credential grant` gave the role `post` to an identity that nobody had named](grant-gives-post-to-unnamed-identity.md)
 - [The key of a gateway that had never started could not be revoked](key-of-unstarted-gateway.md)
 - [A killed `kalden transfer` had not printed its request key](killed-command-hides-request-key.md)
@@ -215,24 +223,28 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 - [Administrative actions in the signed log](admin-actions.md)
 - [Some administrative calls got no record](admin-call-without-record.md)
+- [A rebuild of the search index ended an audit without a report](audit-during-index-rebuild.md)
+- [The audit hung beside waiting history](audit-hangs-beside-waiting-history.md)
 - [The audit printed no report for a missing sealed record](audit-missing-sealed-record.md)
 - [`kalden audit` passed without having read the search index](audit-passes-without-index.md)
+- [An audit took an unknown history for none](audit-waives-unknown-history.md)
 - [After ordinary batch payments, `kalden audit` could never pass again](batch-payments-stop-audit.md)
 - [One signature per record, or one per Merkle batch](batch-signatures.md)
-- [An export reported all records despite a lost file](export-ignores-lost-files.md)
-- [The log recorded actions that the gateway had not accepted](false-admin-record.md)
-- [A hung or full disk of a gateway refused its administrative calls](gateway-disk-blocks-admin-calls.md)
-- [The receipt of a partial reversal showed the amounts of denied postings](partial-reversal-reveals-postings.md)
-- [One evidence row for 16 records](record-groups.md)
 - [A checksum round took the index of a round that had timed out](checksum-round-takes-earlier-index.md)
 - [Cosigned calls ignored a change of a witness's key](cosigned-receipt-ignores-changed-policy.md)
 - [Cosigned calls failed although the quorum signed before their deadline](cosigned-wait.md)
 - [A checkpoint of detached witnesses was served as cosigned](detached-witness-checkpoint.md)
 - [The costs of sealing, verifying and storing evidence](evidence-costs.md)
 - [The sealed log](evidence-log.md)
+- [An export reported all records despite a lost file](export-ignores-lost-files.md)
+- [The log recorded actions that the gateway had not accepted](false-admin-record.md)
 - [The roles `backup` and `witness` could release a fork's checkpoint](foreign-checkpoint-released.md)
+- [A hung or full disk of a gateway refused its administrative calls](gateway-disk-blocks-admin-calls.md)
+- [Incremental audits never checked the search index or an unchanged open hold again](incremental-audit-skips-index-and-holds.md)
 - [Incremental audits](incremental-audit.md)
 - [One verifying reader of the log](log-reader.md)
+- [The receipt of a partial reversal showed the amounts of denied postings](partial-reversal-reveals-postings.md)
+- [One evidence row for 16 records](record-groups.md)
 - [A revoked signing key made valid records for 25 hours](revoked-key-signs-valid-records.md)
 - [Sealing a million records a second](sealer-speed.md)
 - [A sealer that kept falling behind was never replaced](slow-sealer.md)
@@ -248,19 +260,22 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 ## Go client and load balancers
 
 - [Answers that a client cannot misread](client-answers.md)
-- [Calls stayed at a site that was cut off](client-calls-at-unready-gateway.md)
-- [One denied read failed permitted calls](client-denied-stream.md)
-- [An operation threw an exception if its deadline had passed](client-expired-timeout.md)
-- [Clients in Java and TypeScript](client-in-java-and-typescript.md)
 - [A Go client's first batch waited behind its own receipts](client-batch-waits-behind-receipts.md)
-- [Small reads waited behind large ones in the Go client](client-bulk-reads.md)
+- [Balance reads waited behind statement pages](client-bulk-reads.md)
+- [Calls stayed at a site that was cut off](client-calls-at-unready-gateway.md)
 - [The longest timeout expired at once](client-deadline-overflow.md)
+- [One denied read failed permitted calls](client-denied-stream.md)
+- [A repeated batch never ended on a slow link](client-expired-calls-were-uploaded.md)
+- [An operation threw an exception if its deadline had passed](client-expired-timeout.md)
 - [A new client's first call went to a gateway that was not ready](client-first-call-at-unready-gateway.md)
+- [Clients in Java and TypeScript](client-in-java-and-typescript.md)
 - [The Go client returned INVALID for a committed transfer](client-invalid-after-commit.md)
+- [Transfers failed on a link that was a little too slow](client-link-just-below-its-load.md)
 - [The Go client merged the responses of two attempts](client-merged-responses.md)
 - [An oversized request was retried as an overload](client-oversized-request.md)
 - [The Java and TypeScript clients sent requests that encoding had altered](client-request-altered-by-encoding.md)
 - [A call that nginx reset was not repeated](client-reset-by-proxy-was-final.md)
+- [A gateway's restart throttled the clients' unary calls](client-restart-throttled-unary-calls.md)
 - [The Go client kept presenting a revoked certificate](client-revoked-certificate.md)
 - [A large result on a slow link counted as silence](client-slow-link.md)
 - [The client cancelled a slow upload that would have met its deadline](client-slow-upload-is-cancelled.md)
@@ -271,6 +286,9 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The Java and TypeScript clients never recovered from an outage](client-stream-reset-livelock.md)
 - [Unary calls stayed at an isolated gateway](client-unary-at-unready-gateway.md)
 - [A burst of unary calls never ended behind nginx](client-unary-burst.md)
+- [Unary calls kept the Go client's reads at an isolated gateway](client-unary-call-kept-reads-at-isolated-gateway.md)
+- [The TypeScript client took its own upload for silence](client-upload-hid-heartbeats.md)
+- [Waiting receipts failed a client's openings and cancellations](client-waiting-calls-blocked-other-methods.md)
 - [The Java client could not use a gateway that `init` had accepted](java-host-with-underscore.md)
 - [nginx kept sending calls to a gateway that hung](nginx-keeps-connections-to-hung-gateway.md)
 - [nginx kept a restarted gateway marked as failed](nginx-keeps-gateway-failed.md)
@@ -291,6 +309,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [`import` and `feed --follow=false` failed at 1 Mbit/s](import-and-feed-on-slow-link.md)
 - [With `--allow-equal-rows`, a corrected first row posted the whole file again](import-changed-first-row.md)
 - [An import ignored a changed time of an opening](import-changed-opening-time.md)
+- [An import posted a copy whose time had changed](import-copy-at-another-time.md)
 - [A cumulative file posted a day twice](import-cumulative-file.md)
 - [An import call and an account update waited for each other for 2 s](import-deadlocks-with-account-update.md)
 - [A denied import committed its first 4,096 rows](import-denied-after-first-rows.md)
@@ -301,6 +320,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Separate JSON lines became one transfer](import-merged-transfers.md)
 - [Overlapping runs mixed two versions of a file](import-mixed-versions.md)
 - [A JSON line's amount was posted once for each element of its postings](import-multiplies-amount-by-postings.md)
+- [An import missed a copy whose net amount matched on one side only](import-net-amount-on-one-side.md)
 - [A limited credential took over another's import](import-of-another-identity.md)
 - [Imports before the year 1426 were not ordered](import-order-before-1426.md)
 - [Importing in order on a busy account](import-order.md)
@@ -316,8 +336,12 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A cumulative file repeated another file's rows behind its own entry](import-repeats-row-behind-own-entry.md)
 - [A rerun of an import failed behind nginx](import-rerun-exhausts-proxy.md)
 - [Rows that were appended to an imported file overdrew an account](import-rerun-skips-funds-check.md)
+- [An import could not resume at 500 kbit/s](import-resume-on-slow-link.md)
+- [An import signed an external ID that a spreadsheet had rounded](import-rounded-external-id.md)
 - [Transfers with rounded IDs became one](import-rounded-ids.md)
 - [A row above the header was dropped](import-row-above-header.md)
+- [An import skipped rows that preceded a wider header](import-rows-before-wider-header.md)
+- [An import read a second header as an account](import-second-header.md)
 - [Two stray quotes dropped a transfer](import-stray-quote.md)
 - [A credential without the role `post` moved money through an import](import-without-role-post.md)
 - [The retry of a committed import was `INVALID` after a clock step](original-time-replay.md)
@@ -328,8 +352,8 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Testing alerts on their causes](alert-tests.md)
 - [The console linked a committed hold's ID, and then denied it](console-denies-committed-hold.md)
 - [The console misreported records, holds and latencies](console-misreports.md)
-- [Searches and partial reversals in the console](console-searches.md)
 - [The console rejected valid request keys](console-request-keys.md)
+- [Searches and partial reversals in the console](console-searches.md)
 - [The test of the overview waited for a lock by chance](console-test-lock.md)
 - [The console's test paused nodes that had left the oracle](console-test-paused-former-voters.md)
 - [The diagnosis called a cluster healthy while searches failed](diagnosis-omits-index-lag.md)
@@ -352,27 +376,27 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 - [Background work yields to transfers](background-work.md)
 - [The baseline](baseline.md)
+- [Larger batches at high load](batch-intervals.md)
+- [Starting calls in cohorts](cohorts.md)
 - [What the fixes after 0ed8e51 cost in speed](cost-of-fixes.md)
 - [What the restructuring costs](cost-of-the-restructuring.md)
 - [A CPU for each event loop](cpu-affinity.md)
-- [Separate machines before the hot set](earlier-deployments.md)
 - [Separate machines with three voters](deployments-with-three-voters.md)
+- [Separate machines before the hot set](earlier-deployments.md)
 - [Stalls measured on earlier commits](earlier-stalls.md)
 - [Fewer packets from a gateway](gateway-packets.md)
-- [CPU time of the gateway and the client](gateway-speed.md)
-- [Starting calls in cohorts](cohorts.md)
-- [Larger batches at high load](batch-intervals.md)
-- [Goodput behind a backlog of locks](overload-goodput.md)
 - [Coordinating on several threads of one gateway](gateway-shards.md)
+- [CPU time of the gateway and the client](gateway-speed.md)
 - [The cost of an idle node](idle-cost.md)
 - [Where a transfer's time goes on separate machines](latency-account.md)
 - [Latency of a transfer](latency.md)
 - [Thousands of active ranges on one node](many-ranges.md)
 - [Speed of the node](node-speed.md)
-- [Applying an entry as a batch](write-batches.md)
 - [A ledger of 180 million accounts, beyond memory](old-ledger.md)
+- [Goodput behind a backlog of locks](overload-goodput.md)
 - [1.2 million transfers a second](scale-out.md)
 - [The rate of long runs](sustained-rate.md)
+- [Applying an entry as a batch](write-batches.md)
 
 ## Placement
 
@@ -387,17 +411,17 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The oracle grew to four voters, and one rack's loss then stopped all transfers](oracle-grows-to-four-voters.md)
 - [Placement: schedule copysets, not ranges](placement.md)
 - [One definition of quorums and voter counts](quorum-package.md)
-- [Six voters in placement, final ranges, and history that resumes](six-voter-placement.md)
 - [A repair restarted its own timeout](repair-restarts-its-own-timeout.md)
 - [A repair waited 30 minutes for a node that its leader could not reach](repair-waited-for-unreachable-node.md)
-- [Orphan locks stayed for seconds while placement was down](routes-without-placement.md)
 - [Rolling restarts in batches](rolling-restart-batches.md)
+- [Orphan locks stayed for seconds while placement was down](routes-without-placement.md)
 - [When may an operator stop a node?](safe-to-stop.md)
 - [Scaling to a thousand nodes](scale.md)
 - [A system range could shrink onto two drained nodes](shrinking-kept-drained-voters.md)
 - [One cluster in three sites](sites.md)
-- [Three sites at the target rate](three-sites-at-the-target.md)
+- [Six voters in placement, final ranges, and history that resumes](six-voter-placement.md)
 - [The choice of a split key read the disk on the event loop](split-key-read-on-loop.md)
+- [Three sites at the target rate](three-sites-at-the-target.md)
 - [Six nodes in uneven racks silently had three voters](uneven-racks-get-three-voters.md)
 - [Waiting ranges starved the repair of others](waiting-ranges-starve-other-repairs.md)
 
@@ -408,7 +432,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [`accept-data-loss` rejected the address of an awaited node](accept-data-loss-rejects-address.md)
 - [`accept-data-loss` let ranges serve without their lost entries](accepted-data-loss.md)
 - [Gateways kept state that a recovery of the journal had set back](caches-outlive-journal-recovery.md)
-- [A cold range with a majority and a gap needs a restore](cold-range-gap-needs-a-restore.md)
+- [A cold range with a majority and a gap needed a restore](cold-range-gap-needs-a-restore.md)
 - [A recovery of the archive renumbered the entries of an account](cold-recovery-renumbers-split-history.md)
 - [A restarted gateway served the history of excluded stores](gateway-forgot-excluded-stores.md)
 - [An orderly restart of a gateway erased the only copy of records](gateway-restart-erased-records.md)
@@ -422,6 +446,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A range recovery attached the previous cluster's backup](recovery-attaches-restored-backup.md)
 - [Range recovery decides in a pure function](recovery-decision-function.md)
 - [A range recovery rolled back transfers that span the last checkpoint](recovery-disproves-later-commit.md)
+- [A range recovery dropped the opening of a hold's credit account](recovery-dropped-opening-that-a-hold-needs.md)
 - [A range recovery during an upgrade erased the gateways' records](recovery-during-upgrade.md)
 - [`range recover --dry-run` denied a loss while no survivor ran](recovery-empty-plan.md)
 - [A range recovery ended a conflict](recovery-ended-conflict.md)
@@ -430,20 +455,27 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A range recovery lost cancellations of storage format 1](recovery-format-1.md)
 - [A range recovery from the third replica misses a conflict](recovery-from-third-replica-misses-conflict.md)
 - [An accepted loss left purged transfers in the balances](recovery-gave-up-purged-commit.md)
-- [A range recovery in a restored cluster was refused after the exclusion](recovery-needs-unattached-history.md)
-- [Range recovery decides an unanswered commit by the state that its accounts have kept](recovery-reads-purged-state.md)
+- [A range recovery rolled back a commit that a block or a hold needed](recovery-ignored-rules-of-terms.md)
 - [A repeated range recovery ignored the backup, but reported its recovery point](recovery-late-backup.md)
+- [A recovery of the journal could lose what the archive repair had found](recovery-lost-archive-repair-head.md)
 - [Many unanswered commits blocked a range recovery](recovery-many-unanswered-commits.md)
 - [A range recovery lost records after a missed decrease of the tails](recovery-missed-decrease-of-tails.md)
+- [A range recovery applied half of a transfer behind a duplicate lock](recovery-missed-entry-behind-duplicate-lock.md)
 - [A range recovery missed a gateway that was removed during an upgrade](recovery-missed-removal-during-upgrade.md)
 - [Two ranges served one key after a range recovery](recovery-missed-split.md)
+- [A range recovery needed no erased disks for a gateway that only its key showed](recovery-missed-unregistered-gateway.md)
+- [A range recovery failed for a reopening that a netted transfer needed](recovery-model-admitted-netted-transfer.md)
 - [Traffic on other ranges made a range recovery report a possible loss](recovery-needs-acceptance-after-traffic.md)
+- [A range recovery in a restored cluster was refused after the exclusion](recovery-needs-unattached-history.md)
 - [The recovery of the journal forgot the attached backup](recovery-of-attachment.md)
 - [The recovery of the oracle forgot changes of the tails, and adopted a gateway's clock](recovery-of-oracle.md)
 - [A range recovery could not name a node that was replaced at a new address](recovery-previous-address.md)
+- [Range recovery decides an unanswered commit by the state that its accounts have kept](recovery-reads-purged-state.md)
 - [A range recovery was refused after it had excluded the last intact disks](recovery-refused-after-exclusion.md)
+- [A key with two outcomes blocked a range recovery](recovery-refused-repeated-key.md)
 - [A range recovery assumed a second void of one hold](recovery-released-hold-twice.md)
 - [The report of a range recovery exceeded the message limit](recovery-report-size.md)
+- [A range recovery silently rolled back a commit that a refusal had shown](recovery-rolled-back-commit-that-a-refusal-showed.md)
 - [A range recovery rolled back an unanswered commit that a read had shown](recovery-rolled-back-read-commit.md)
 - [A range recovery took a silent or restarted gateway for one without outcomes](recovery-silent-sources.md)
 - [A range recovery offered a loss, and was refused after its acceptance](recovery-spent-deposit.md)
@@ -456,15 +488,17 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A range recovery believed uncommitted request rows, and decided each attempt alone](recovery-unconfirmed-rows.md)
 - [A recovery never ended beside a drained node](recovery-waited-beside-drained-node.md)
 - [A range recovery misjudged what its survivor lacked](recovery-watermark.md)
-- [A range without a replica of its own needs a restore](recovery-without-own-survivor.md)
+- [A range without a replica of its own needed a restore](recovery-without-own-survivor.md)
 - [A second range recovery damaged the sealed log](second-recovery-repeats-journal-versions.md)
 
 ## Replication and networking
 
+- [A damaged replica was never rebuilt by a leader that had joined after its failure](damaged-replica-unknown-leader.md)
 - [Degradations and failovers with three voters](degradations-with-three-voters.md)
 - [Degraded nodes, links and gateways](degraded-nodes.md)
 - [A distant node kept a far slower one from handing over](distant-node-blocked-handover.md)
 - [A follower needs snapshots without end](endless-snapshots.md)
+- [A leader passed lost evidence on to a follower that never had it](evidence-row-counts.md)
 - [The time of a failover](failover-time.md)
 - [Failover at high load](failover-under-load.md)
 - [Failure detection, elections and old disks](failure-detector.md)
@@ -483,17 +517,18 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A cut link moved no leader after an earlier cut](second-cut-moved-no-leader.md)
 - [Send queues can exceed a node's memory](send-queues-exceed-memory.md)
 - [When an untrusted replica of six voters may resume](six-voter-rules.md)
-- [A follower with slow reads exceeded its `memory_mib`](slow-follower-exceeds-memory.md)
-- [An unconfirmed snapshot took rows from its receiver](unconfirmed-snapshot-took-rows.md)
-- [A voter that had missed a split kept a range of six waiting](voter-missed-split.md)
-- [Confirming the disks, and recovering from three of six](trusted-disks.md)
 - [A leader that was a few milliseconds slow kept its ranges](slightly-late-sender.md)
 - [A slow follower delayed the snapshots of ranges that it does not hold](slow-follower-blocks-other-snapshots.md)
+- [A follower with slow reads exceeded its `memory_mib`](slow-follower-exceeds-memory.md)
+- [A slow follower with many ranges still exceeded its `memory_mib`](slow-follower-with-many-ranges.md)
 - [A slow forwarded path failed again and again](slow-forwarded-path-failed-repeatedly.md)
 - [Slow reads move the leader without end](slow-reads-move-leader.md)
 - [Slow rounds on all nodes starve a repair](slow-rounds-starve-repair.md)
 - [A snapshot waited for the scan of an audit](snapshot-waits-for-audit.md)
 - [The term of a removed replica hid later leaders](term-of-removed-replica.md)
+- [Confirming the disks, and recovering from three of six](trusted-disks.md)
+- [An unconfirmed snapshot took rows from its receiver](unconfirmed-snapshot-took-rows.md)
+- [A voter that had missed a split kept a range of six waiting](voter-missed-split.md)
 
 ## Restarts and old copies of disks
 
@@ -501,6 +536,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Nodes with one data directory path shared a volatile anchor](containers-share-a-volatile-anchor.md)
 - [A copied store is never synced](copied-store-is-never-synced.md)
 - [The history check never ended between sites](history-check-times-out-between-sites.md)
+- [History waited for a voter that could not join](history-waits-for-voter-that-cannot-join.md)
 - [A lost server that returned first kept its replacement out](lost-server-returned-first.md)
 - [An image of a machine is trusted](machine-image-is-trusted.md)
 - [A power loss can keep neither of Pebble's markers](marker-lost-at-power-loss.md)
@@ -509,6 +545,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Old copies and foreign directories](old-copies.md)
 - [A shrinking oracle voids a fence](oracle-shrink-voids-fence.md)
 - [The original of a moved node took its name during a restart](original-took-name-during-restart.md)
+- [A power cut at a period's last page kept the archive waiting](power-cut-at-last-page.md)
 - [A rack on old images needs all four other voters](rack-on-images-needs-four-voters.md)
 - [Too few hosts hold a fence (open)](reboot-beside-earlier-death-is-not-fenced.md)
 - [A reboot beside a fenced voter waits for a deleted learner](reboot-waits-for-deleted-learner.md)
@@ -527,6 +564,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 - [The change feed](change-feed.md)
 - [A reference of NUL and `=` ran as a formula in a spreadsheet](csv-formula-after-nul.md)
+- [Details in statement entries](details-in-entries.md)
 - [An earlier export gave the salts of all later proofs](export-reveals-later-salts.md)
 - [`feed --follow=false` and `statement` failed for large records at 1 Mbit/s](feed-and-statement-of-large-records-on-slow-link.md)
 - [A failed read of the feed's end stopped the gateway](feed-from-end-panic.md)
@@ -536,10 +574,12 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [`kalden feed` exited if it started during an outage](feed-start-during-outage.md)
 - [The connection limit closed an active feed stream](feed-stream-connection-use.md)
 - [A search of holds never ended on a busy account](hold-search-never-ends.md)
+- [A large `timeout_scale` failed default searches](large-timeout-scale-fails-searches.md)
 - [The 1,025th class disabled the trial balance for good](many-classes-disable-trial-balance.md)
 - [The indexer stopped behind many ranges, or a waiting archive](many-index-ranges-stop-indexer.md)
 - [A past trial balance silently omitted imported history](past-trial-balance-omits-imports.md)
 - [A past trial balance timed out on large records](past-trial-balance-rereads-large-records.md)
+- [A statement proof omits the external ID](proof-omits-external-id.md)
 - [A proof without an end lacked history that was imported after its root](proof-omits-history-imported-after-cutoff.md)
 - [A revoked credential received later records](revoked-feed-stream.md)
 - [Hashes of a lost state secret were used again](rows-of-a-lost-state-secret.md)
@@ -550,9 +590,8 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The state root just after an upgrade kept the old secret](state-root-after-upgrade-keeps-old-secret.md)
 - [A state root included a transfer that a recovery had lost](state-root-includes-lost-transfer.md)
 - [The details of a statement's entries](statement-details.md)
-- [Details in statement entries](details-in-entries.md)
-- [The cost of a statement page](statement-page-cost.md)
 - [A reference became a formula after a line break](statement-formula.md)
+- [The cost of a statement page](statement-page-cost.md)
 - [Large statement pages ended read streams and exhausted a gateway's memory](statement-page-memory.md)
 - [A postdated import was booked outside its statement](statement-postdated-entry.md)
 - [A proof had other entries than its statement](statement-proof-period.md)
@@ -592,14 +631,15 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Bugs found](bugs-found.md)
 - [Faults on real processes](chaos.md)
 - [The history checker lacked import chains and the feed](checker-lacks-imports-and-feed.md)
+- [The history checker did not check searches or external IDs](checker-omitted-searches.md)
 - [Deliberate bugs without luck](deliberate-bugs.md)
 - [One fault injector](fault-injector.md)
 - [Four tests that failed now and then on 0ed8e51](intermittent-test-failures-of-0ed8e51.md)
 - [Run-time checks](invariants.md)
 - [Load generator](load-generator.md)
-- [One machine with default statement pages](one-machine-with-default-pages.md)
 - [Long runs on one machine](long-runs-on-one-machine.md)
 - [`TestLostRangesRecover` assumed that its backup was current](lost-ranges-test-had-a-stale-backup.md)
+- [One machine with default statement pages](one-machine-with-default-pages.md)
 - [The orphan-lock benchmark read wrong balances](orphan-benchmark-dropped-queue-positions.md)
 - [The test of short pauses counted a move for load balance](pause-test-counts-balancing.md)
 - [A restored test cluster lost its ports to another test](port-collision.md)
@@ -607,6 +647,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Nine reproductions that gave no pass](scripts-without-a-verdict.md)
 - [Measuring a network on one machine](simulated-load.md)
 - [The simulation ended every wait of a rebooted store](simulation-ended-every-reboot-wait.md)
+- [The simulation omitted the search indexer](simulation-omitted-the-indexer.md)
 - [Build tags for slow tests](test-build-tags.md)
 
 ## Timestamps and clocks
