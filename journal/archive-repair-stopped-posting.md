@@ -27,7 +27,7 @@ One run with a million transfers of `kalden bench --workload uniform`, three nod
 | First transfer | 4.1 |
 | End of the stages, which it formerly awaited | 34.0 |
 
-A direct upgrade now has the background load of the check and the stages. Until they end, no node builds an index from the cold ranges.
+A direct upgrade now has the background load of the check and the stages.
 
 ## Why an exposed ledger still waits
 
@@ -41,8 +41,8 @@ The evidence table alone has those keys, and it is ordered by time, so a proof o
 | Compare the size of the index with that of the log | Refusals and cancellations are not counted anywhere, and prefixes collide: about 40 times among one day's keys. |
 | Tell from the files how an index was built | A merge leaves no trace of it. Only the node's log does, which the manual now names for `trust_key_index`. |
 
-**Not proven during a review:** it trusts the indexes before their check, and accepts a key whose prefix another archived key has, because it would otherwise refuse 0.01% of the new keys per year of an intact ledger for weeks.
-A key pays again only if an erased node of b2df62df has damaged two replicas and an index was built from those, or has damaged all replicas and the key has such a collision.
+**Not proven during a review:** it trusts the indexes before their check, and accepts a key for which no replica has an index, or whose prefix another archived key has, because it would otherwise refuse 0.01% of the new keys per year of an intact ledger for weeks.
+A key pays again only if an erased node of b2df62df has damaged two replicas and an index was built from those, or has damaged all replicas and the key has such a collision or no index.
 
 **Case 4 remains** for a ledger whose first outcome is a refusal, a cancellation or a hold. No other state that b2df62df exposes shows its first version.
 

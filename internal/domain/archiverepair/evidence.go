@@ -39,7 +39,7 @@ func (r *repairer) checkEvidence(next *head) error {
 		return inspection.IsMissing || inspection.IsAbsentFromIndex
 	}) {
 		if next.IsPrecautionary || !next.MayIndexesLackKeys {
-			next.IsPrecautionary, next.MayIndexesLackKeys = false, true
+			next.recordLostKey()
 			return errDamageNotStored
 		}
 	}

@@ -66,7 +66,7 @@ func (r *repairer) runConcurrently(count int, run func(concurrent *repairer, ind
 	return cmp.Or(append(errs, nil)...)
 }
 
-// checkIndexes checks one page of each begun interval, and advances next.IndexCheck unless it has distrusted a store.
+// checkIndexes checks one page of each begun interval, and advances next.IndexCheck. After any error but errStoresDistrusted, next is invalid.
 func (r *repairer) checkIndexes(next *head) error {
 	// The check yields to transfers only if no gateway waits for it.
 	step, check := checkStep{transactions: r.Transactions.GetBackgroundClient(), distrustedStoreIDs: next.DistrustedStoreIDs}, next.IndexCheck
@@ -105,10 +105,26 @@ func (r *repairer) checkIndexes(next *head) error {
 	if len(lackingStoreIDs) > 0 {
 		return r.distrustStores(next, lackingStoreIDs)
 	}
-	if err == nil {
-		next.IndexCheck, next.AreIndexesVerified = check, len(check.Scans) == 0 && check.NextTimestamp > next.Timestamp
+	if next.IndexCheck = check; err == nil && len(check.Scans) == 0 && check.NextTimestamp > next.Timestamp {
+		next.AreIndexesVerified = true
+		next.VerifiedStoreIDs, err = r.listRequestStores()
 	}
 	return err
+}
+
+// listRequestStores returns the stores that have a replica of a request range.
+func (r *repairer) listRequestStores() (storeIDs []protocol.StoreID, _ error) {
+	for key := keyspace.TableRequest.GetStartKey(); keyspace.GetTable(key) == keyspace.TableRequest; {
+		descriptor, err := r.describeRange(key)
+		if err != nil {
+			return nil, err
+		}
+		for _, member := range descriptor.Replicas {
+			storeIDs = append(storeIDs, member.Store)
+		}
+		key = descriptor.EndKey
+	}
+	return slices.Compact(slices.Sorted(slices.Values(storeIDs))), nil
 }
 
 // distrustStores makes the nodes of storeIDs discard their key indexes. The same pages are then checked again.
@@ -118,7 +134,8 @@ func (r *repairer) distrustStores(next *head, storeIDs []protocol.StoreID) error
 		return fmt.Errorf("store_id=%d has not yet discarded a key index that lacks request keys", storeIDs[0])
 	}
 	r.Logger.Warn("key indexes lack request keys or cannot be checked, and are discarded", "store_ids", distrusted)
-	next.DistrustedStoreIDs, next.IsPrecautionary, next.MayIndexesLackKeys = distrusted, false, true
+	next.DistrustedStoreIDs = distrusted
+	next.recordLostKey()
 	return errStoresDistrusted
 }
 

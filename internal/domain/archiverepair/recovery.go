@@ -25,7 +25,7 @@ func (r *repairer) checkRecoveredHead(task *eventloop.Task, transactions *txn.Cl
 		return err
 	}
 	if !current.MayIndexesLackKeys {
-		current.MayIndexesLackKeys, current.IsPrecautionary = true, false
+		current.recordLostKey()
 		if err := recovering.writeHead(current); err != nil {
 			return err
 		}

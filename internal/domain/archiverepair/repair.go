@@ -87,11 +87,6 @@ type head struct {
 	Timestamp uint64 `json:"timestamp,omitempty"`
 	// IndexCheck advances before any stage, or beside the stages while it fails. It waits while IsProvisional is set.
 	IndexCheck indexCheck `json:"index_check,omitzero"`
-	// IsPrecautionary means that no present data directory has run b2df62df, and that no key is known to be lost.
-	// An erased directory may have passed its loss on.
-	IsPrecautionary bool `json:"is_precautionary,omitempty"`
-	// MayIndexesLackKeys means that an index has lacked a key, or that two cold replicas may have. Only IndexCheck then proves the indexes.
-	MayIndexesLackKeys bool `json:"may_indexes_lack_keys,omitempty"`
 	// NeedsEvidenceRecheck means that a replica was silent in stageUnite. stageEvidence may then have accepted a row that
 	// only this replica has, and loses before stageConfirm.
 	NeedsEvidenceRecheck bool `json:"needs_evidence_recheck,omitempty"`
@@ -320,8 +315,8 @@ func (r *repairer) beginRepair(previous head, isProvisional bool) error {
 		first = stageWait
 	}
 	return r.writeHead(head{
-		ArchiveRepairStatus: previous.ArchiveRepairStatus, Stage: first, Timestamp: timestamp, IsProvisional: isProvisional, IsPrecautionary: previous.IsPrecautionary,
-		IsIndexChecked: previous.IsIndexChecked, MayIndexesLackKeys: previous.MayIndexesLackKeys, RestoredRowCount: previous.RestoredRowCount, version: previous.version,
+		ArchiveRepairStatus: previous.ArchiveRepairStatus, Stage: first, Timestamp: timestamp, IsProvisional: isProvisional,
+		IsIndexChecked: previous.IsIndexChecked, RestoredRowCount: previous.RestoredRowCount, version: previous.version,
 	})
 }
 
@@ -331,10 +326,7 @@ func (r *repairer) continueIndexCheck(next head) error {
 		r.firstFailureTime = r.Loop.Now()
 	}
 	if r.checkErr = r.checkIndexes(&next); errors.Is(r.checkErr, errStoresDistrusted) {
-		err := r.writeHead(next)
-		// By then each node has read the head, or has stopped using its index and serving copies of it.
-		r.task.Sleep(r.Timing.Apply(txn.ArchiveRepairStatusLifetime))
-		return err
+		return r.publishDamage(next)
 	} else if r.checkErr != nil {
 		r.nextCheckTime = r.Loop.Now() + r.Timing.Apply(checkRetryDelay)
 		return nil
@@ -358,7 +350,7 @@ func (r *repairer) continueRepair(next head) (isIdle bool, err error) {
 		processPage = r.cancelLostKeys
 	}
 	if err := processPage(&next); errors.Is(err, errDamageNotStored) {
-		return false, r.writeHead(next)
+		return false, r.publishDamage(next)
 	} else if err != nil {
 		return true, err
 	}
@@ -391,6 +383,28 @@ func (r *repairer) continueRepair(next head) (isIdle bool, err error) {
 			"repeated_outcome_count", next.RepeatedOutcomeCount, "lost_key_count", next.LostKeyCount)
 	}
 	return isIdle, err
+}
+
+// recordDamage sets MayIndexesLackKeys. The index check starts again if nodes could build indexes from the archive until now.
+func (h *head) recordDamage() {
+	if h.HasNoSignOfDamage() {
+		h.AreIndexesVerified, h.VerifiedStoreIDs, h.IndexCheck = false, nil, indexCheck{}
+	}
+	h.MayIndexesLackKeys = true
+}
+
+// recordLostKey is recordDamage for a certain loss, which ends a review.
+func (h *head) recordLostKey() {
+	h.recordDamage()
+	h.IsPrecautionary = false
+}
+
+// publishDamage stores next, and waits until each node has read it, or has stopped using, serving and building an index that it excludes.
+func (r *repairer) publishDamage(next head) error {
+	r.setState(r.chooseState(next))
+	err := r.writeHead(next)
+	r.task.Sleep(r.Timing.Apply(txn.ArchiveRepairStatusLifetime))
+	return err
 }
 
 // errDamageNotStored ends a step that has set MayIndexesLackKeys, before it writes rows.

@@ -178,7 +178,13 @@ func (f *fixture) startRepair(gateway *testcluster.Gateway, trustsKeyIndex bool)
 	})
 }
 
-func (f *fixture) readStatus() (status txn.ArchiveRepairStatus) {
+// readStatus returns the progress, and the distrusted stores.
+func (f *fixture) readStatus() txn.ArchiveRepairStatus {
+	status := f.readWholeStatus()
+	return txn.ArchiveRepairStatus{IsComplete: status.IsComplete, AreIndexesVerified: status.AreIndexesVerified, DistrustedStoreIDs: status.DistrustedStoreIDs}
+}
+
+func (f *fixture) readWholeStatus() (status txn.ArchiveRepairStatus) {
 	f.runTask(func(client placement.Client) {
 		var err error
 		status, err = eventloop.Await(client.Task, func(done func(txn.ArchiveRepairStatus, error)) {
@@ -289,6 +295,54 @@ func TestIndexThatLacksAKeyIsDistrustedOnAnyReplica(t *testing.T) {
 	}
 }
 
+func TestStoreThatTheIndexCheckHasMissedIsDistrusted(t *testing.T) {
+	f := newFixture(t)
+	f.startRepair(f.gateway, false)
+	f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete })
+	status := f.readWholeStatus()
+	for index := range f.Nodes {
+		require.False(t, status.DistrustsStore(f.GetNode(index).GetStore().GetID()))
+	}
+	require.True(t, status.DistrustsStore(1<<40))
+}
+
+func TestReviewChecksTheIndexesAgainOnceItFindsDamage(t *testing.T) {
+	f := newFixture(t)
+	f.isEvidenceHeld, f.processes = true, newProcessList(newDirectNode())
+	f.startRepair(f.gateway, false)
+	f.runRepairUntil(func(current archiverepair.Head) bool {
+		return current.AreIndexesVerified && current.HasNoSignOfDamage()
+	})
+	node := f.GetNode(0)
+	node.GetKeyIndex().RequireRebuild()
+	f.World.RunFor(10 * time.Second)
+	require.NotZero(t, node.GetKeyIndex().GetStatistics().ArchiveCopyCount)
+	f.isEvidenceHeld = false
+	f.World.RunFor(20 * time.Second)
+	require.Equal(t, txn.ArchiveRepairStatus{DistrustedStoreIDs: []protocol.StoreID{node.GetStore().GetID()}}, f.readStatus())
+}
+
+func TestOnlyAReviewAcceptsANewKeyWhileNoReplicaHasAnIndex(t *testing.T) {
+	for name, isReview := range map[string]bool{"Review": true, "Repair": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			if f.isEvidenceHeld = true; isReview {
+				f.processes = newProcessList(newDirectNode())
+			}
+			f.startRepair(f.gateway, false)
+			f.runRepairUntil(func(current archiverepair.Head) bool { return current.AreIndexesVerified })
+			f.World.RunFor(time.Second)
+			for index := range f.Nodes {
+				f.GetNode(index).GetKeyIndex().RequireRebuild()
+			}
+			startTime := f.gateway.Process.Now()
+			isCommitted := f.postTransfer("new").Outcome == kaldenv1.Outcome_COMMITTED
+			// The nodes build new indexes after 2 s.
+			require.Equal(t, isReview, isCommitted && f.gateway.Process.Now()-startTime < time.Second)
+		})
+	}
+}
+
 func TestIndexCheckReadsEachOutcomeOnce(t *testing.T) {
 	t.Parallel()
 	const transferCount = 40
@@ -342,7 +396,9 @@ func (f *fixture) cancelWithoutCopy(requestKey string) {
 }
 
 func TestRepairCompletesOnlyWithoutANodeThatDeletesRows(t *testing.T) {
-	f := newFixture(t)
+	t.Parallel()
+	// A first transfer would show cluster version 5, and a later one can have a start timestamp below that of a cancellation.
+	f := startFixtureAfter(t, func(f *fixture) { f.postTransfer("refused") }, func(*fixture) {})
 	f.processes = newProcessList(newNode(placement.ClipsMasksAttribute), newNode())
 	f.startRepair(f.gateway, false)
 	f.World.RunFor(10 * time.Second)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -26,6 +27,23 @@ type ArchiveRepairStatus struct {
 	AreIndexesVerified bool `json:"are_indexes_verified,omitempty"`
 	// DistrustedStoreIDs had a key index that lacked such a key, or that could not be checked. Each discards its index once.
 	DistrustedStoreIDs []protocol.StoreID `json:"distrusted_store_ids,omitempty"`
+	// VerifiedStoreIDs had the request replicas when AreIndexesVerified was set.
+	VerifiedStoreIDs []protocol.StoreID `json:"verified_store_ids,omitempty"`
+	// IsPrecautionary means that no present data directory has run b2df62df, and that no key is known to be lost.
+	// An erased directory may have passed its loss on.
+	IsPrecautionary bool `json:"is_precautionary,omitempty"`
+	// MayIndexesLackKeys means that an index has lacked a key, or that two cold replicas may have. Only a check of each index then proves it.
+	MayIndexesLackKeys bool `json:"may_indexes_lack_keys,omitempty"`
+}
+
+// HasNoSignOfDamage reports whether a key index may be built from the archive before IsComplete. The first such sign restarts the check of the indexes.
+func (s *ArchiveRepairStatus) HasNoSignOfDamage() bool {
+	return s.IsPrecautionary && !s.MayIndexesLackKeys
+}
+
+// DistrustsStore reports whether the key index of storeID must be discarded. The check has missed a store that has returned after it.
+func (s *ArchiveRepairStatus) DistrustsStore(storeID protocol.StoreID) bool {
+	return slices.Contains(s.DistrustedStoreIDs, storeID) || s.AreIndexesVerified && !s.HasNoSignOfDamage() && !slices.Contains(s.VerifiedStoreIDs, storeID)
 }
 
 // ArchiveState tells a Client whether a key without an archived row is new.
@@ -34,8 +52,8 @@ type ArchiveState uint32
 const (
 	// ArchiveComplete is the state of a new Client.
 	ArchiveComplete ArchiveState = iota
-	// ArchiveUnderReview is ArchiveUnderRepair for an archive without any sign of damage. It also accepts a key whose
-	// prefix another archived key has, and lets a backup begin.
+	// ArchiveUnderReview is ArchiveUnderRepair for an archive without any sign of damage. It also accepts a key for which no
+	// replica has an index, or whose prefix another archived key has, and lets a backup begin.
 	ArchiveUnderReview
 	// ArchiveUnderRepair makes a key without a row fail with ErrArchiveUnderRepair, unless the key index of a replica lacks it.
 	ArchiveUnderRepair

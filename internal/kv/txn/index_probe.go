@@ -24,11 +24,18 @@ func hasVerdict(result []byte, verdict keyindex.Verdict) bool {
 	return bytes.Equal(result, []byte{byte(mvcc.StatusOK), byte(verdict)})
 }
 
-// proveAbsence reports whether the key index of any replica shows that the periods up to purgedID lack digest.
-func proveAbsence(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, done func(isAbsent bool)) {
+// probeAnyIndex yields whether the key index of any replica has digest, or lacks it in the periods up to purgedID.
+// If none can tell, it yields the verdict of the leader.
+func probeAnyIndex(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, done func(keyindex.Verdict)) {
 	sender.Send(protocol.KindReplicaRead, deadline, &absenceProbe{protocol.EncodedOperation{
 		Key: keyspace.AppendRequestKey(nil, digest), Payload: mvcc.AppendProbeKeyIndex(nil, []Digest{digest}, purgedID),
-		Done: func(result []byte, err error) { done(err == nil && hasVerdict(result, keyindex.VerdictAbsent)) },
+		Done: func(result []byte, err error) {
+			if answer := decodeReply(result, err); answer.err == nil && answer.status == mvcc.StatusOK && len(answer.payload) == 1 {
+				done(keyindex.Verdict(answer.payload[0]))
+			} else {
+				done(keyindex.VerdictUnknown)
+			}
+		},
 	}})
 }
 
@@ -67,11 +74,13 @@ func lookUpArchivedRequest(sender protocol.Sender, deadline time.Duration, diges
 				done(reply{status: archived.status, err: archived.err})
 			}
 		}
-		proveAbsence(sender, deadline, digest, purgedID, func(isAbsent bool) {
-			if !isAbsent && state == ArchiveUnderReview {
+		isUnderReview := state == ArchiveUnderReview && errors.Is(archived.err, ErrArchiveUnderRepair)
+		probeAnyIndex(sender, deadline, digest, purgedID, func(verdict keyindex.Verdict) {
+			if isUnderReview && verdict == keyindex.VerdictMatch {
 				findSharedPrefix(sender, deadline, digest, purgedID, finishLookup)
 			} else {
-				finishLookup(isAbsent)
+				// A range that has moved faster than its index has none on any replica.
+				finishLookup(verdict == keyindex.VerdictAbsent || isUnderReview && verdict == keyindex.VerdictUnindexed)
 			}
 		})
 	})

@@ -30,8 +30,11 @@ func (s *Store) ListOtherMembers(rangeID protocol.RangeID) (addresses []string, 
 	return addresses, true
 }
 
-// HasReplica reports whether a replica of the store contains key.
-func (s *Store) HasReplica(key []byte) bool { return s.byStartKey.findReplica(key) != nil }
+// HasReplica reports whether a replica of the store contains key, and is not being deleted.
+func (s *Store) HasReplica(key []byte) bool {
+	r := s.byStartKey.findReplica(key)
+	return r != nil && r.id > s.tombstones[r.rangeID]
+}
 
 // GetReplicaCount returns the number of replicas on the store.
 func (s *Store) GetReplicaCount() int { return len(s.replicas) }

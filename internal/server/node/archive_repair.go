@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -17,7 +16,7 @@ const repairPollInterval = 250 * time.Millisecond
 
 var errArchiveUnderRepair = fmt.Errorf("%w until a gateway has confirmed that it has all request rows", keyindex.ErrArchiveIncomplete)
 
-// watchArchiveRepair keeps the key index from being built from the archive until that is complete.
+// watchArchiveRepair keeps the key index from being built from the archive while that may be damaged.
 func (n *Node) watchArchiveRepair(options Options) {
 	n.mayLackArchivedRows = true
 	// An index that b2df62df has built is used only while the status is known not to distrust it, until it is verified.
@@ -30,21 +29,22 @@ func (n *Node) watchArchiveRepair(options Options) {
 				// The status has expired if the process was paused.
 				if options.Loop.Now()-readTime >= options.Timing.Apply(txn.ArchiveRepairStatusLifetime) {
 					n.KeyIndex.SuspendLookups(isExposed)
+					n.mayLackArchivedRows = true
 				}
 				readTime = options.Loop.Now()
 				status, err := eventloop.Await(task, func(done func(txn.ArchiveRepairStatus, error)) {
 					txn.ReadArchiveRepairStatus(n.router, options.Loop.Now()+options.Timing.Apply(txn.ArchiveRepairStatusLifetime/2), done)
 				})
 				if err == nil {
-					if slices.Contains(status.DistrustedStoreIDs, n.Store.GetID()) {
+					if status.DistrustsStore(n.Store.GetID()) {
 						n.KeyIndex.RequireRebuild()
 					}
 					n.hasUnverifiedIndex = !status.AreIndexesVerified && !status.IsComplete
 					n.KeyIndex.SetVerified(!n.hasUnverifiedIndex)
 					isExposed = isExposed && n.hasUnverifiedIndex
 				}
+				n.mayLackArchivedRows = err != nil || !status.IsComplete && !status.HasNoSignOfDamage()
 				if n.KeyIndex.SuspendLookups(isExposed && err != nil); err == nil && status.IsComplete {
-					n.mayLackArchivedRows = false
 					return
 				}
 			}

@@ -102,7 +102,7 @@ type Node struct {
 	router   *router.Router
 	resolver *txn.Resolver
 	agent    *placement.Agent
-	// mayLackArchivedRows is set until the archive repair is known to be complete.
+	// mayLackArchivedRows is set unless the archive repair is known to be complete, or to have no sign of damage.
 	mayLackArchivedRows bool
 	// hasUnverifiedIndex is set while the archive repair is known not to have verified the key indexes.
 	hasUnverifiedIndex bool
