@@ -40,6 +40,10 @@ type Attachment struct {
 	ConfirmedTimestamp uint64 `json:"confirmed_timestamp,omitempty"`
 	// ChangeTimestamp is that of the kaldenv1.ConfirmBackupRequest that set ConfirmedTimestamp. An earlier release leaves it zero.
 	ChangeTimestamp uint64 `json:"change_timestamp,omitempty"`
+	// HeadTreeSize and HeadRescanTimestamp are those of the head at the last confirmation: a backup with that many records has every
+	// commit that started below that timestamp. An earlier release leaves both zero.
+	HeadTreeSize        uint64 `json:"head_tree_size,omitempty"`
+	HeadRescanTimestamp uint64 `json:"head_rescan_timestamp,omitempty"`
 	// IsSuperseded is set once another cluster has been restored from the backup. Gateways then sign no record.
 	IsSuperseded bool `json:"is_superseded,omitempty"`
 

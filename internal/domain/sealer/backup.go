@@ -232,7 +232,7 @@ func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBa
 		}
 		current.Release = Release{SignedCheckpoint: []byte(request.Checkpoint), TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}
 		current.ScanTimestamp, current.ConfirmedTimestamp, current.ChangeTimestamp = request.ScanTimestamp, checkpoint.Timestamp, request.ChangeTimestamp
-		current.SnapshotTimestamp = request.SnapshotTimestamp
+		current.SnapshotTimestamp, current.HeadTreeSize, current.HeadRescanTimestamp = request.SnapshotTimestamp, head.Tree.Size, head.RescanTimestamp
 		return true
 	})
 }

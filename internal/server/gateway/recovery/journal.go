@@ -79,6 +79,10 @@ func (v *journalView) computeBackupCoverage(backup *BackupState) decision.Backup
 				coveredStart = max(coveredStart, max(head.RescanTimestamp, 1)-1)
 			}
 		}
+		// The log can have grown since the loss, as by the records of this command.
+		if attachment := v.newest.Attachment; attachment.HeadTreeSize <= backup.Release.TreeSize {
+			coveredStart = max(coveredStart, max(attachment.HeadRescanTimestamp, 1)-1)
+		}
 	}
 	return decision.BackupCoverage{
 		CheckpointTimestamp: backup.Release.Timestamp, RecoveryPoint: recoveryPoint,

@@ -31,6 +31,17 @@ func TestEarlierStateOfABackupDoesNotCoverALaterCancellation(t *testing.T) {
 	}
 }
 
+func TestIdleBackupCoversItsLastConfirmationAfterTheLogHasGrown(t *testing.T) {
+	journal := journalView{heads: []*sealer.Head{{Tree: evidence.Tree{Size: 9}, RescanTimestamp: 301}}}
+	backup := &BackupState{ID: 1, Release: sealer.Release{TreeSize: 5}, RecoveryPoint: 100, MinUncoveredTimestamp: 101}
+	for headTreeSize, expected := range map[uint64]uint64{5: 140, 6: 100} {
+		journal.newest.Attachment = sealer.Attachment{
+			BackupID: 1, Release: sealer.Release{TreeSize: 5, Timestamp: 150}, ConfirmedTimestamp: 150, ChangeTimestamp: 100, HeadTreeSize: headTreeSize, HeadRescanTimestamp: 141,
+		}
+		require.Equal(t, expected, journal.computeBackupCoverage(backup).CoveredStart)
+	}
+}
+
 func TestInheritedKeyDoesNotIdentifyBackup(t *testing.T) {
 	backup := &BackupState{ID: 1, CheckpointKeyID: 7, RecoveryPoint: 10}
 	require.False(t, backup.isKnownTo(sealer.JournalState{Head: &sealer.Head{Timestamp: 20, ActiveKeys: map[evidence.KeyID][]byte{7: {1}}}}))
