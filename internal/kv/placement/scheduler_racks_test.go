@@ -149,3 +149,21 @@ func TestNewLeaderBesideReplacedNodesKeepsTheVotersOfTheOracle(t *testing.T) {
 		m.runFor(time.Minute)
 	}
 }
+
+// The three remaining voters of a system range can include both nodes of one rack.
+func TestDecommissioningOfTwoNodesShrinksTheSystemRanges(t *testing.T) {
+	for first := range 6 {
+		for second := range first {
+			if first%3 == second%3 {
+				continue
+			}
+			m := newRackModel(t, "abcabc", 3)
+			names := []string{m.nodes[first].Name, m.nodes[second].Name}
+			require.True(t, m.commitChange(StateDecommissioning, m.checkChange(StateDecommissioning, names...).Check, names...))
+			m.runWithoutMajorityRack(time.Minute)
+			for _, table := range []keyspace.Table{keyspace.TableOracle, keyspace.TablePlacement} {
+				require.False(t, m.isSystemMember(table, m.nodes[first]) || m.isSystemMember(table, m.nodes[second]), "table=%s keeps one of names=%v", table, names)
+			}
+		}
+	}
+}

@@ -161,6 +161,13 @@ func (s *scheduler) resizeVoters(set *copysetState, kept []*storeState, voterCou
 	if voterCount == quorum.MaxSystemVoterCount && len(voters) < voterCount && (currentCount <= quorum.MinVoterCount || currentCount > voterCount) {
 		return s.resizeVoters(set, kept, quorum.MinVoterCount)
 	}
+	if currentCount > voterCount && s.createsMajorityRack(set, voters, voterCount) {
+		// The voters that a shrink keeps can share a rack, so it also replaces one of them.
+		spread := s.addCandidates(set, removeSurplusVoters(set, slices.Clone(voters), len(voters)-1), voterCount)
+		if len(spread) == voterCount {
+			voters = spread
+		}
+	}
 	return voters, voterCount
 }
 
