@@ -204,3 +204,20 @@ func TestIncrementalAuditPassesWhileHoldsChange(t *testing.T) {
 		require.Empty(t, l.runIncrementalAudit(options), changes)
 	}
 }
+
+func TestAuditReportsTotalsThatAnEarlierReleaseHasDropped(t *testing.T) {
+	t.Parallel()
+	l := startIndexedLedger(t)
+	l.takeSnapshot()
+	require.Empty(t, l.runIncrementalAudit(l.options))
+	l.options.Search = hookedIndex{l.api.Search, func(page *kaldenv1.ScanIndexResponse) {
+		if len(page.Rows) > 0 && page.Rows[0].Kind == kaldenv1.IndexRow_TOTALS {
+			page.Rows[0].ExceedsLimit, page.Rows[0].Totals = true, nil
+		}
+	}}
+	const problem = "the search index was not checked: an earlier release has dropped some of its totals"
+	report, err := audit.Run(t.Context(), l.options.Options)
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(report.Problems, "\n"), problem)
+	require.Contains(t, l.runIncrementalAudit(l.options), problem)
+}

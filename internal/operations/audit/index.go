@@ -116,7 +116,9 @@ func (a *auditor) scanIndex(ctx context.Context, report *Report, visit func(fact
 			return err
 		}
 		if request.PageToken = page.NextPageToken; len(request.PageToken) == 0 {
-			a.index.isScanned = true
+			if a.index.isScanned = true; a.index.totalsEnd != math.MaxUint64 {
+				a.reportUncheckedIndex(report, errors.New("an earlier release has dropped some of its totals, which `kalden search rebuild` restores"))
+			}
 			return a.index.visitListedRows(visit)
 		}
 	}

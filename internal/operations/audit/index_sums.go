@@ -72,10 +72,7 @@ func (a *incrementalAuditor) checkIndex(ctx context.Context, report *Report) (er
 	if difference.Rows != 0 {
 		report.addProblem("search index: the rows " + remedy)
 	}
-	if a.index.totalsEnd != math.MaxUint64 {
-		a.IsIndexDue = true
-		a.reportUncheckedIndex(report, errors.New("an earlier release has dropped some of its totals, which `kalden search rebuild` restores"))
-	} else if difference.SideTotals != 0 || a.index.listedPairs == nil && difference.Totals != 0 {
+	if a.IsIndexDue = report.IndexError != ""; !a.IsIndexDue && (difference.SideTotals != 0 || a.index.listedPairs == nil && difference.Totals != 0) {
 		report.addProblem("search index: the totals " + remedy)
 	}
 	return nil
