@@ -35,6 +35,7 @@ func TestImportRefusesARowThatOnlyItsTimeTellsApart(t *testing.T) {
 		{earlier: "1:5::2019-01-02:", later: "1:5::2019-02-01:", isRefused: true},
 		{earlier: "1:5:E1:2019-01-02:Rent", later: "1:5:::", isRefused: true},
 		{earlier: "1:5:::", later: "1:5:E1:2019-01-02:Rent", isRefused: true},
+		{earlier: "1:5:::NOTPROVIDED", later: "1:5:::Rent", isRefused: true},
 		{earlier: "1:5:::2.01903E+15", later: "1:5:::2019030100012345", isRefused: true},
 		{earlier: "1:5:E1::Rent", later: "1:5:NOTPROVIDED:2019-01-02:Rent", isRefused: true},
 		{earlier: "1:5:E1::Rent", later: "1:5:E1::Rent", options: importer.Options{AllowRepeatedExternalIDs: true}, isRefused: true},

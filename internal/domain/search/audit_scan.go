@@ -55,6 +55,9 @@ func (s *store) beginScan(head Head, timestamp uint64) (*kaldenv1.ScanIndexRespo
 	if err != nil {
 		return nil, err
 	}
+	if head.Totals.ExceedsLimit { // A replay can still have the totals that a trial balance lacks.
+		totals = &Totals{ExceedsLimit: true}
+	}
 	return &kaldenv1.ScanIndexResponse{
 		Rows:          []*kaldenv1.IndexRow{{Kind: kaldenv1.IndexRow_TOTALS, Totals: totals.ConvertRows(), ExceedsLimit: totals.isBeyondLimit()}},
 		NextPageToken: protocol.EncodeJSON(scanToken{head.IndexPosition, getTotalsName(timestamp)}),

@@ -27,10 +27,7 @@ func newRowDetails(externalID, reference, valueDate string) rowDetails {
 		month, day := valueDate[5:7], valueDate[8:]
 		valueDate = valueDate[:4] + min(month, day) + max(month, day)
 	}
-	if ambiguousIDPattern.MatchString(reference) {
-		reference = ""
-	}
-	return rowDetails{externalIDIndex: normalizeExternalID(externalID), normalizeText(reference), valueDate}
+	return rowDetails{externalIDIndex: normalizeExternalID(externalID), normalizeExternalID(reference), valueDate}
 }
 
 func getRowDetails(transfer *kaldenv1.ImportedTransfer) rowDetails {
