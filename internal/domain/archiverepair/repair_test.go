@@ -447,6 +447,35 @@ func TestRestartedRepairPassesAllStagesAgain(t *testing.T) {
 	require.Equal(t, []archiverepair.Stage{archiverepair.StageUnite, archiverepair.StageEvidence, archiverepair.StageConfirm, archiverepair.StageLostKeys}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
 }
 
+func TestRepairWaitsForTheRecoveryOfAColdRange(t *testing.T) {
+	f := newFixture(t)
+	f.Nodes[0].SetPaused(true) // The repair waits for this node in its last comparison.
+	f.World.RunFor(5 * time.Second)
+	f.startRepair(f.gateway, false)
+	f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsIndexChecked && current.AreIndexesVerified })
+
+	archiveKey, survivor := keyspace.AppendArchiveKey(nil, keyspace.TableRequest.GetStartKey()), f.GetNode(2).GetStore()
+	survey := protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{Spans: []*protocol.Descriptor{{StartKey: archiveKey, EndKey: append(slices.Clip(archiveKey), 0)}}}}
+	f.Nodes[2].Post(func() {
+		replica := survivor.HandleRecoveryQuery(survey).Replicas[0]
+		survivor.HandleRecoveryQuery(protocol.RecoveryQuery{ForceCommands: []protocol.ForceCommand{{
+			Store: survivor.GetID(), RangeID: replica.Descriptor.ID, Term: replica.Term, KeptIndex: replica.LastIndex, EndKey: replica.Descriptor.EndKey, Newest: replica.Descriptor,
+			BlockedStores: []protocol.StoreID{f.GetNode(0).GetStore().GetID(), f.GetNode(1).GetStore().GetID()},
+		}}})
+	})
+	f.World.RunFor(time.Second)
+	forced := survivor.HandleRecoveryQuery(survey).Replicas[0].Descriptor
+	require.True(t, forced.IsIncomplete())
+	f.gateway.Router.AddRoutes([]protocol.Route{{Descriptor: forced}})
+	f.World.RunFor(30 * time.Second)
+	f.runTask(func(client placement.Client) {
+		status, err := client.DescribeRange(archiveKey)
+		require.NoError(t, err)
+		require.True(t, status.Descriptor.IsIncomplete())
+	})
+	require.Equal(t, []archiverepair.Stage{archiverepair.StageConfirm}, f.runRepairUntil(func(archiverepair.Head) bool { return true }))
+}
+
 func TestAnotherGatewayContinuesTheRepair(t *testing.T) {
 	f := newFixture(t)
 	f.isEvidenceHeld = true

@@ -52,6 +52,10 @@ func (r *repairer) uniteReplicas(next *head) error {
 		next.Cursor = nil // No pass has created the first cold range.
 		return nil
 	}
+	// Its survivor equals itself, but may lack restored rows. The recovery restarts the repair, unless that is complete by then.
+	if descriptor.IsIncomplete() {
+		return fmt.Errorf("the recovery of range_id=%d has not ended", descriptor.ID)
+	}
 	endKey := slices.MinFunc([][]byte{descriptor.EndKey, getEndKey()}, bytes.Compare)
 	var pages [][]mvcc.Row
 	for _, replica := range descriptor.Replicas {
