@@ -19,8 +19,12 @@ import (
 var outageSeedCount = flag.Uint64("outage-seeds", 4, "number of seeds of each test of six voters")
 
 func runOutageSeeds(t *testing.T, runSeed func(t *testing.T, seed uint64)) {
+	runParallelSeeds(t, *outageSeedCount, runSeed)
+}
+
+func runParallelSeeds(t *testing.T, seedCount uint64, runSeed func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	for seed := range *outageSeedCount {
+	for seed := range seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runSeed(t, seed)
@@ -73,8 +77,9 @@ func TestSixVotersResumeWithoutDeadNodes(t *testing.T) {
 	}
 }
 
+// Only about a third of the seeds lose a transfer under the mutation majority_of_answers_suffices, so this test has more.
 func TestSixVotersLoseNothingWithRackOnImages(t *testing.T) {
-	runOutageSeeds(t, func(t *testing.T, seed uint64) {
+	runParallelSeeds(t, 4**outageSeedCount, func(t *testing.T, seed uint64) {
 		scenario := newSixVoterScenario(seed)
 		scenario.Faults, scenario.FaultInterval, scenario.FaultDuration = []string{"rack_on_images"}, 2*time.Second, 8*time.Second
 		r := startTestRun(t, simworld.New(seed), scenario)
