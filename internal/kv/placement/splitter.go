@@ -58,8 +58,9 @@ func (a *Agent) startSplit() {
 	if !a.isSplitting && (oversized == nil || a.tickCount%reservedCheckPeriod == 0) {
 		oversized = cmp.Or(a.findGrownRange(), oversized)
 	}
+	// Other ticks are reserved for a partition, for which the moves of its range wait.
 	switch {
-	case a.isSplitting || oversized == nil && a.startPartition():
+	case a.isSplitting || (oversized == nil || a.tickCount%reservedCheckPeriod == 1) && a.startPartition():
 	case overloaded != nil:
 		overloaded.overloadedTickCount = 0
 		a.spawnSplit(overloaded.status.Descriptor, func(client Client, key []byte) error {
