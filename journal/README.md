@@ -227,6 +227,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The audit hung beside waiting history](audit-hangs-beside-waiting-history.md)
 - [The audit printed no report for a missing sealed record](audit-missing-sealed-record.md)
 - [`kalden audit` passed without having read the search index](audit-passes-without-index.md)
+- [A full audit passed without the totals that an earlier release had dropped](audit-skips-dropped-totals.md)
 - [An audit took an unknown history for none](audit-waives-unknown-history.md)
 - [After ordinary batch payments, `kalden audit` could never pass again](batch-payments-stop-audit.md)
 - [One signature per record, or one per Merkle batch](batch-signatures.md)
@@ -403,12 +404,14 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Status and drain ignored a cut link between two voters](cut-link-reported-safe.md)
 - [The dead server of a power cut could not be decommissioned](decommission-refused-after-power-cut.md)
 - [A decommissioning made placement forget the drain](decommissioning-forgot-the-drain.md)
+- [A decommissioning of two nodes never ended](decommissioning-keeps-oracle-voters.md)
 - [A decommissioning took the last seed of a gateway](decommissioning-took-last-seed.md)
 - [Healing under load](healing-under-load.md)
 - [The hot set: 600 nodes as fast as nine](hot-set.md)
 - [A long split key broke the audit for good](long-split-key.md)
 - [After a long outage of one rack, another rack acknowledged transfers alone](one-rack-gets-majority.md)
 - [The oracle grew to four voters, and one rack's loss then stopped all transfers](oracle-grows-to-four-voters.md)
+- [A range stayed with two voters in one rack](placement-partition-starved.md)
 - [Placement: schedule copysets, not ranges](placement.md)
 - [One definition of quorums and voter counts](quorum-package.md)
 - [A repair restarted its own timeout](repair-restarts-its-own-timeout.md)
@@ -446,6 +449,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A range recovery attached the previous cluster's backup](recovery-attaches-restored-backup.md)
 - [Range recovery decides in a pure function](recovery-decision-function.md)
 - [A range recovery rolled back transfers that span the last checkpoint](recovery-disproves-later-commit.md)
+- [A range recovery asked to accept a loss that an idle backup ruled out](recovery-doubted-idle-backup.md)
 - [A range recovery dropped the opening of a hold's credit account](recovery-dropped-opening-that-a-hold-needs.md)
 - [A range recovery during an upgrade erased the gateways' records](recovery-during-upgrade.md)
 - [`range recover --dry-run` denied a loss while no survivor ran](recovery-empty-plan.md)
