@@ -14,10 +14,10 @@ import (
 	"github.com/kalden/kalden/internal/network/transport"
 )
 
-func startBankBench(t *testing.T) *Bench { return startSeededBankBench(t, 0) }
+func startBankBench(t *testing.T) *Bench { return startSeededBankBench(t, 0, false) }
 
-func startSeededBankBench(t *testing.T, seed uint64) *Bench {
-	bench := startBench(t, Options{Hardware: VirtualMachines, Seed: seed, NodeCount: 3, GatewayCount: 2, AccountCount: 100})
+func startSeededBankBench(t *testing.T, seed uint64, omitsIndexer bool) *Bench {
+	bench := startBench(t, Options{Hardware: VirtualMachines, Seed: seed, NodeCount: 3, GatewayCount: 2, AccountCount: 100, OmitsIndexer: omitsIndexer})
 	for _, id := range []string{"bank", "merchant"} {
 		_, _, err := bench.MeasureCall(&kaldenv1.OpenAccountRequest{Id: id, Currency: "EUR", AllowNegative: id == "bank"})
 		require.NoError(t, err)
@@ -63,7 +63,7 @@ func TestUpdatesOfABusyAccountAreNotStarved(t *testing.T) {
 func TestIdleClusterDoesNotScanForExpiriesEverySecond(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
-		bench := startSeededBankBench(t, seed)
+		bench := startSeededBankBench(t, seed, false)
 		bench.World.RunFor(20 * time.Second)
 		var scanCounts [keyspace.CellShardCount]int
 		transmitFrame := bench.World.Transmit
@@ -80,6 +80,25 @@ func TestIdleClusterDoesNotScanForExpiriesEverySecond(t *testing.T) {
 		require.Positive(t, slices.Min(scanCounts[:]), "seed=%d scanCounts=%v", seed, scanCounts)
 		require.LessOrEqual(t, slices.Max(scanCounts[:]), 9, "seed=%d scanCounts=%v", seed, scanCounts)
 	}
+}
+
+// The polls of the indexer would add 220 frames a second, and hide a new periodic request of any other task.
+func TestIdleGatewaysSendFewFramesWithoutTheIndexer(t *testing.T) {
+	t.Parallel()
+	const seedCount = 10
+	var frameRates []float64
+	meanFrameRate := 0.0
+	for seed := range uint64(seedCount) {
+		bench := startSeededBankBench(t, seed, true)
+		bench.World.RunFor(20 * time.Second)
+		frameCount := bench.network.gatewayFrameCount
+		bench.World.RunFor(time.Minute)
+		frameRate := float64(bench.network.gatewayFrameCount-frameCount) / 60
+		frameRates, meanFrameRate = append(frameRates, frameRate), meanFrameRate+frameRate/seedCount
+	}
+	require.Less(t, slices.Min(frameRates), 95.0, "frameRates=%v", frameRates)
+	require.Less(t, meanFrameRate, 96.0, "frameRates=%v", frameRates)
+	require.Less(t, slices.Max(frameRates), 105.0, "frameRates=%v", frameRates)
 }
 
 // The holds are due faster than a million in a minute, all on the account that the transfers use.
