@@ -8,7 +8,8 @@
 
 **Fix.** If no range is lost, the plan compares the coverage of each cold range with the purged periods of its hot ranges. The leader of one with a gap proposes the incomplete stage,
 in a descriptor entry that every release applies, and the existing replay fills the gap. A force could not do that, because the other two replicas would keep their own quorum.
-The request names the range's generation, so a delayed copy does nothing. The named members are excluded: they have the lost entries, and would stop the range by a conflict.
+The request names the range's generation, so a delayed copy does nothing. The absent nodes are excluded first: one has the lost entries, and would stop the range by a conflict.
+The first version excluded only the named members. The independent test of it, a model, showed that conflict with a node that was not named, or already replaced. Each absent node must now be named.
 
 **Cost.** Two reads per pair of a hot and a cold range, in a command that finds no lost range.
 

@@ -1,6 +1,12 @@
 package placement
 
-import "github.com/kalden/kalden/internal/network/protocol"
+import (
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// revisionsPerRecovery exceeds the changes of the order that only the lost replicas of placement can have had.
+const revisionsPerRecovery = 16
 
 // RackPreference is a stored result of Client.PreferRacks.
 type RackPreference = rackPreference
@@ -23,4 +29,17 @@ func (c Client) RestoreRackPreference(lost RackPreference) error {
 			return err
 		}
 	}
+}
+
+// SupersedeLostRacks must follow PreferRacks with racks. It raises the revision above those of the histories that recoveries
+// of placement have lost, which a gateway may still remember, and returns the stored preference.
+func (c Client) SupersedeLostRacks(racks []string) (RackPreference, error) {
+	status, err := c.DescribeRange(keyspace.TablePlacement.GetStartKey())
+	if err == nil {
+		err = c.RestoreRackPreference(RackPreference{Revision: status.Descriptor.Epoch / protocol.ForcedCounterGap * revisionsPerRecovery, Racks: racks})
+	}
+	if err != nil {
+		return RackPreference{}, err
+	}
+	return c.ReadRackPreference()
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,10 @@ func TestRecoveryFillsGapInColdRangeWithQuorum(t *testing.T) {
 	}))
 	c.World.RunFor(5 * time.Second)
 
+	c.victims, c.survivor = nil, lagging
+	c.requireRefusalWithoutExclusion("lacks a period that " + dead.Name + " may have")
+	// The dead node is no member any more.
+	c.moveTo(keyspace.GetArchiveStartKey(), []*Node{lagging, imaged, c.Nodes[slices.IndexFunc(c.Nodes, func(n *Node) bool { return n != lagging && n != imaged && n != dead })]})
 	c.victims = []*Node{dead}
 	c.requireRecovery(false)
 	require.Equal(t, []protocol.StoreID{dead.Store}, lagging.GetStore().ListAbandonedStores())

@@ -219,6 +219,25 @@ func TestRecoveryOfPlacementRestoresPreferredRacks(t *testing.T) {
 	}))
 }
 
+// The gateway that knows the lost order returns only after the operator has chosen another.
+func TestLostRackPreferenceUndoesNoLaterOne(t *testing.T) {
+	c, expected := startTotalLossTest(t, 1), []string{GetRackName(2)}
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, client placement.Client) error {
+		require.NoError(t, client.PreferRacks(expected))
+		_, err := client.SupersedeLostRacks(expected)
+		return err
+	}))
+	c.Gateways[0].Recovery.ObserveRackPreference(placement.RackPreference{Revision: 2, Racks: []string{GetRackName(0)}})
+	c.requireRecovery(false)
+	require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, client placement.Client) error {
+		stored, err := client.ReadRackPreference()
+		require.Equal(t, expected, stored.Racks)
+		return err
+	}))
+}
+
 // requireWarningAndRefusal is requireRefusalWithoutExclusion for a refusal that --dry-run only prints.
 func (c *rangeLossTest) requireWarningAndRefusal(expectedMessage string) {
 	dryRun, printed := c.newCommand(), ""

@@ -22,7 +22,7 @@ func (s *Service) PreferRacks(ctx context.Context, request *kaldenv1.PreferRacks
 		if err := client.PreferRacks(request.Racks); err != nil {
 			return nil, err
 		}
-		stored, err := client.ReadRackPreference()
+		stored, err := client.SupersedeLostRacks(request.Racks)
 		if err == nil {
 			s.core.Recovery.ObserveRackPreference(stored)
 		}

@@ -56,8 +56,22 @@ func (c *rangeClient) visitHotRanges(cold *protocol.Descriptor, visit func(hot *
 	return nil
 }
 
-// reopenColdRanges makes p.reopened incomplete. It excludes their named members, which have the lost entries and would stop them by a conflict.
+// planReopening requires each absent node to be named. Any of them may have been a member, and would stop the range by a conflict with its lost entries.
+func (p *planner) planReopening() error {
+	if name := p.findUnnamedSilentNode(p.stores); name != "" {
+		return fmt.Errorf("%w: archive range %d lacks a period that %s may have, and that node would stop the range when it returns; name it as lost", ErrRefused, p.reopened[0].ID, name)
+	}
+	p.addLostStores(p.registered)
+	for _, cold := range p.reopened {
+		p.ranges = append(p.ranges, convertRange(cold, ""))
+		p.addLostStores(cold.Replicas)
+	}
+	return nil
+}
+
+// reopenColdRanges makes p.reopened incomplete. The exclusion comes first, because a repeated command excludes nothing for an incomplete range.
 func (f *survivorForcer) reopenColdRanges(p *planner) error {
+	f.surveyor.surveyNodes(protocol.RecoveryQuery{AbandonedStores: p.lostStores, Survey: &protocol.ReplicaSurvey{}})
 	for _, cold := range p.reopened {
 		descriptor, err := f.client.completeAdmin(protocol.AdminRequest{
 			Action: protocol.ActionSetRecovery, Key: cold.StartKey, Epoch: cold.Epoch, Generation: cold.Generation,
@@ -71,6 +85,5 @@ func (f *survivorForcer) reopenColdRanges(p *planner) error {
 		}
 		f.sources.RangeKeys = append(f.sources.RangeKeys, cold.StartKey)
 	}
-	f.surveyor.surveyNodes(protocol.RecoveryQuery{AbandonedStores: p.lostStores, Survey: &protocol.ReplicaSurvey{}})
 	return nil
 }

@@ -109,10 +109,8 @@ func isDerivable(span *protocol.Descriptor) bool {
 
 // requireAllNodes fails unless each node is named as lost, or shows that it has no replica of span. That includes one of an interrupted command.
 func (p creationPlanner) requireAllNodes(span *protocol.Descriptor) error {
-	for _, address := range slices.Sorted(maps.Keys(p.names)) {
-		if p.all.stores[address] == 0 && !p.isNamed(address) {
-			return refuseMissingReplica(span, " on the nodes that answer; start %s, or name it as lost too", p.getName(address))
-		}
+	if name := p.findUnnamedSilentNode(p.all.stores); name != "" {
+		return refuseMissingReplica(span, " on the nodes that answer; start %s, or name it as lost too", name)
 	}
 	for _, address := range slices.Sorted(maps.Keys(p.all.answers)) {
 		switch p.all.answers[address].Creation {

@@ -108,9 +108,8 @@ func (f *survivorForcer) planForces() (*planner, error) {
 	if err == nil && !f.hasForced {
 		p.reopened, err = f.client.listColdRangesWithGaps(directory)
 	}
-	for _, cold := range p.reopened {
-		p.ranges = append(p.ranges, convertRange(cold, ""))
-		p.addLostStores(cold.Replicas)
+	if err == nil && len(p.reopened) > 0 {
+		err = p.planReopening()
 	}
 	return p, err
 }

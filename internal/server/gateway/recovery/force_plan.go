@@ -90,6 +90,16 @@ func (p *planner) isNamed(address string) bool {
 	return slices.Contains(p.lostNodes, p.getName(address)) || slices.Contains(p.lostNodes, address)
 }
 
+// findUnnamedSilentNode returns the name of a registered node that is neither named as lost nor in the stores of a survey, or "".
+func (p *planner) findUnnamedSilentNode(stores map[string]protocol.StoreID) string {
+	for _, address := range slices.Sorted(maps.Keys(p.names)) {
+		if stores[address] == 0 && !p.isNamed(address) {
+			return p.getName(address)
+		}
+	}
+	return ""
+}
+
 func (p *planner) isRemaining(member protocol.Replica) bool {
 	return !slices.Contains(p.abandoned, member.Store) && (!p.isNamed(member.Address) || p.isUp(member))
 }
