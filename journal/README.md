@@ -34,6 +34,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Concurrent updates of one account starved each other](concurrent-updates-starve.md)
 - [Transfers that compete for money](contention.md)
 - [A delayed copy of a prewrite blocked an account's reads for 2 s](delayed-duplicate-prewrite.md)
+- [Calls fail on a nearly empty account at 30,000 transfers/s](empty-account-at-highest-rate.md)
 - [The end of an outage numbered all spilled accounts at once](end-of-outage-numbers-all-accounts.md)
 - [Entries behind a lock in doubt exceeded `memory_mib`](entries-behind-lock-exceed-memory.md)
 - [Holds expired ever later while clients created them at a high rate](expiry-fell-behind-holds.md)
@@ -99,12 +100,14 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The archive repair stopped posting for weeks, and was skipped after an erased node](archive-repair-stopped-posting.md)
 - [Archiving history to cold ranges](archive.md)
 - [The size, spread and repair of cold ranges](cold-ranges.md)
+- [The index check missed a node that returned later, and a review stopped a range that had moved](index-check-missed-returning-node.md)
 - [A recent import could not resume without the history](key-index-shared-fence.md)
 - [Checking that a request key is new](key-index.md)
 - [Without the history, a leader that lacked its key index refused all new keys](leader-without-key-index.md)
 - [A lost cancellation of the first release was new again](lost-cancellation-of-first-release.md)
 - [One replica's lost rows spread through the archive and the key index](lost-rows-spread-through-archive.md)
 - [A read error stops the key index for good](read-error-stops-key-index.md)
+- [The archive repair completed during the recovery of a cold range](repair-completed-during-cold-recovery.md)
 - [The upgrade from storage format 3 deleted archived request rows](upgrade-deleted-archived-requests.md)
 
 ## Backup and restore
@@ -653,6 +656,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The simulation ended every wait of a rebooted store](simulation-ended-every-reboot-wait.md)
 - [The simulation omitted the search indexer](simulation-omitted-the-indexer.md)
 - [Build tags for slow tests](test-build-tags.md)
+- [The test of sites forbade a leader that Raft requires](test-of-sites-forbade-a-necessary-leader.md)
 
 ## Timestamps and clocks
 

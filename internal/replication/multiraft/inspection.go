@@ -36,6 +36,11 @@ func (s *Store) HasReplica(key []byte) bool {
 	return r != nil && r.id > s.tombstones[r.rangeID]
 }
 
+// GetLastIndex returns the end of the log of a range that VisitRanges has listed.
+func (s *Store) GetLastIndex(rangeID protocol.RangeID) uint64 {
+	return s.replicas[rangeID].log.getLastIndex()
+}
+
 // GetReplicaCount returns the number of replicas on the store.
 func (s *Store) GetReplicaCount() int { return len(s.replicas) }
 

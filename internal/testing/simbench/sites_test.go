@@ -141,6 +141,41 @@ var nodeFailures = map[string]func(*siteBench, *simulation.Node){
 	"cut_off": func(b *siteBench, node *simulation.Node) { b.cutPeers = append(b.cutPeers, node.Address) },
 }
 
+func listLedRanges(nodes []*simulation.Node) (rangeIDs []protocol.RangeID) {
+	for _, node := range nodes {
+		node.GetStore().VisitRanges(func(status protocol.RangeStatus) {
+			if status.IsLeader {
+				rangeIDs = append(rangeIDs, status.Descriptor.ID)
+			}
+		})
+	}
+	return rangeIDs
+}
+
+// countLongerLogsOfThirdSite counts those of rangeIDs that only the third site can lead. It has an entry that the other
+// remaining nodes lack, and a candidate needs the vote of each remaining voter.
+func (b *siteBench) countLongerLogsOfThirdSite(rangeIDs []protocol.RangeID, failedNodes []*simulation.Node) (count uint64) {
+	thirdIndexes, otherIndexes := map[protocol.RangeID]uint64{}, map[protocol.RangeID]uint64{}
+	for _, node := range b.Nodes {
+		lastIndexes := otherIndexes
+		if b.siteIndexes[node.Address] == thirdSite {
+			lastIndexes = thirdIndexes
+		}
+		if !slices.Contains(failedNodes, node) {
+			node.GetStore().VisitRanges(func(status protocol.RangeStatus) {
+				rangeID := status.Descriptor.ID
+				lastIndexes[rangeID] = max(lastIndexes[rangeID], node.GetStore().GetLastIndex(rangeID))
+			})
+		}
+	}
+	for _, rangeID := range rangeIDs {
+		if thirdIndexes[rangeID] > otherIndexes[rangeID] {
+			count++
+		}
+	}
+	return count
+}
+
 func TestSiteOrTwoNodesFail(t *testing.T) {
 	t.Parallel()
 	victims := map[string]func(*siteBench) []*simulation.Node{
@@ -164,12 +199,16 @@ func TestSiteOrTwoNodesFail(t *testing.T) {
 					}
 					electionCount := countElections()
 					b.World.After(b.World.DrawDuration(400*time.Millisecond, 500*time.Millisecond), func() {
-						for _, node := range listVictims(b) {
+						failedNodes := listVictims(b)
+						rangeIDs := listLedRanges(failedNodes)
+						for _, node := range failedNodes {
 							failNode(b, node)
 						}
+						// The last entries of the failed leaders have arrived after one round trip, and no election has ended.
+						b.World.After(10*time.Millisecond, func() { electionCount += b.countLongerLogsOfThirdSite(rangeIDs, failedNodes) })
 					})
 					assert.LessOrEqual(t, b.measureMaxLatency(t, 1500*time.Millisecond), time.Second)
-					assert.Equal(t, electionCount, countElections(), "the least preferred site has won an election")
+					assert.LessOrEqual(t, countElections(), electionCount, "the least preferred site has won an election without a longer log")
 				}
 			})
 		}
