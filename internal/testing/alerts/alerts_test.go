@@ -56,8 +56,7 @@ var causes = []cause{
 		`KaldenProcessDown instance="node-1"`, `KaldenProcessDown instance="node-2"`,
 		`KaldenProcessNotReady instance="gateway-1"`, `KaldenProcessNotReady instance="gateway-2"`,
 	}},
-	// A restarted gateway is not ready if the request rows of its keys are in an unavailable range.
-	{name: "orphan_locks", nodeCount: 9, start: (*fixture).killRequestRange, ignored: "KaldenProcess(Down|NotReady)", expected: []string{
+	{name: "orphan_locks", nodeCount: 9, start: (*fixture).killRequestRange, ignored: "KaldenProcessDown", expected: []string{
 		"KaldenRangesUnavailable", "KaldenLockStuck", "KaldenSealingLagHigh", "KaldenIndexLagHigh", "KaldenTransfersFailing", "KaldenNodesDown", "KaldenRangesUnderReplicated",
 	}},
 	{name: "delayed_purge", start: (*fixture).delayPurges, expected: []string{"KaldenArchiveStalled"}},

@@ -138,7 +138,13 @@ func (f *fixture) delayPurges() {
 // killRequestRange kills two voters of a request range and then restarts the gateways, which leaves
 // locks whose primary is unreachable. The evidence tail and the journal keep their majorities.
 func (f *fixture) killRequestRange() {
-	page, err := devclustertest.OpenClient(f.t, f.Cluster).Admin.ListRanges(f.t.Context(), &kaldenv1.ListRangesRequest{})
+	api := devclustertest.OpenClient(f.t, f.Cluster)
+	// Until its certificates are sealed, a restarted gateway needs their request rows: TestKnownBugGatewayWithUnsealedCertificatesStaysUnready.
+	require.NoError(f.t, wait.PollUntilSuccess(f.t.Context(), time.Millisecond, testTimeout, func() error {
+		_, err := api.Evidence.GetCheckpoint(f.t.Context(), &kaldenv1.GetCheckpointRequest{Wait: true})
+		return err
+	}))
+	page, err := api.Admin.ListRanges(f.t.Context(), &kaldenv1.ListRangesRequest{})
 	require.NoError(f.t, err)
 	var pair []string
 	for _, info := range page.Ranges {
