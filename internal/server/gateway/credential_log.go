@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -49,7 +50,7 @@ func countPrefixes(prefixes config.Prefixes) *int {
 	return new(len(prefixes))
 }
 
-// recordedAccess is the file with the SHA256 of each name, as of the last record.
+// recordedAccess is the file with the concatenated SHA256 of the entries of each name, as of the last record.
 type recordedAccess struct {
 	Version int               `json:"version"`
 	Digests map[string]string `json:"digests"`
@@ -138,24 +139,32 @@ func (l *credentialLog) recordQueuedVersions(recordAction func(adminlog.PendingA
 
 // recordChanges can record a change again after a crash, but omits none. What a gateway has at its first start is no change.
 func (l *credentialLog) recordChanges(credentials []*config.Credential, recordAction func(adminlog.PendingAction) error) error {
-	entries, digests := map[string]accessChange{}, map[string]string{}
-	for name := range l.recordedDigests {
-		entries[name] = accessChange{Name: name, IsRemoved: true}
-	}
+	// A manually edited file can repeat a name. A change then lists all entries of that name.
+	entries, digests := map[string][]accessChange{}, map[string]string{}
 	for _, authority := range l.authorities {
-		entries[authority.Name], digests[authority.Name] = authority, authority.SHA256
+		entries[authority.Name] = []accessChange{authority}
 	}
 	for _, credential := range credentials {
-		digests[credential.Name] = config.GetDigest(protocol.EncodeJSON(credential))
-		entries[credential.Name] = accessChange{
-			Name: credential.Name, Identity: credential.Identity, Roles: credential.Roles, SHA256: digests[credential.Name],
+		entries[credential.Name] = append(entries[credential.Name], accessChange{
+			Name: credential.Name, Identity: credential.Identity, Roles: credential.Roles, SHA256: config.GetDigest(protocol.EncodeJSON(credential)),
 			PrefixCounts: []*int{countPrefixes(credential.DebitPrefixes), countPrefixes(credential.CreditPrefixes), countPrefixes(credential.ReadPrefixes)},
+		})
+	}
+	for name, nameEntries := range entries {
+		slices.SortFunc(nameEntries, func(first, second accessChange) int { return cmp.Compare(first.SHA256, second.SHA256) })
+		for _, entry := range nameEntries {
+			digests[name] += entry.SHA256
+		}
+	}
+	for name := range l.recordedDigests {
+		if entries[name] == nil {
+			entries[name] = []accessChange{{Name: name, IsRemoved: true}}
 		}
 	}
 	var changes []accessChange
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		if l.recordedDigests != nil && l.recordedDigests[name] != digests[name] {
-			changes = append(changes, entries[name])
+			changes = append(changes, entries[name]...)
 		}
 	}
 	// After a crash the log may have either state of these names, so the next process records them whatever they then are.

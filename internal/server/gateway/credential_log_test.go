@@ -41,4 +41,13 @@ func TestCredentialLogOmitsNoChange(t *testing.T) {
 	require.Len(t, runProcess(errors.New("unknown outcome"), extended), 1)
 	require.Equal(t, []string{removal}, runProcess(nil, original))
 	require.Empty(t, runProcess(nil, original))
+
+	// A manually edited file can repeat a name, and the order of a loaded list is arbitrary.
+	duplicate := &config.Credential{Name: "admin", Identity: "payer"}
+	parameters = runProcess(nil, []*config.Credential{duplicate, original[0]}, []*config.Credential{original[0], duplicate}, original)
+	require.Len(t, parameters, 2)
+	require.Contains(t, parameters[0], `"name":"admin","identity":"payer"`)
+	require.Contains(t, parameters[0], `"name":"admin","prefix_counts"`)
+	require.Contains(t, parameters[1], `"name":"admin","prefix_counts"`)
+	require.NotContains(t, parameters[1], "payer")
 }
