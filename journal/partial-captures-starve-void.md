@@ -12,4 +12,4 @@ A claim after a fixed number of conflicts was rejected: the draft of a reversal 
 
 **Tests.** `TestPartialCapturesStarveNoOtherChangeOfTheirHold`, `TestPartialReversalsStarveNoOtherReversal`, the script `partial-captures-starve-void`, and the mutation `hold_change_ignores_claim`.
 
-**Cost.** One more read, in parallel with the others, for each partial capture, hold update, partial reversal and retry. If a gateway dies with a claim, the changes of that hold wait for up to 1 s. A call whose draft takes over 1 s can still starve.
+**Cost.** One more read, in parallel with the others, for each partial capture, hold update, partial reversal and retry. If a gateway dies with a claim, the changes of that hold wait for up to 1 s. A long draft [renews its claim](claim-expired-during-long-draft.md).

@@ -17,6 +17,9 @@ const maxConflictDelay = 16 * time.Millisecond
 // claimDelay is the age from which a call that has had a conflict makes younger calls yield to it.
 const claimDelay = 50 * time.Millisecond
 
+// claimRenewalInterval leaves most of a claim's lifetime of 1 s for the prewrite that follows a draft.
+const claimRenewalInterval = 250 * time.Millisecond
+
 // draft is what a call has decided to write.
 type draft struct {
 	// record has no header. It is nil if refusal applies to every attempt.
@@ -137,10 +140,23 @@ func (c *recordCall) startDraft(ledger *Ledger, deadline time.Duration, done fun
 			mustYield = hasOlderClaim
 			finishStep()
 		})
+		if acquires {
+			c.renewClaim(ledger, deadline, func() bool { return pendingCount > 0 })
+		}
 	}
 	c.draftRecord(ledger.transactions, deadline, func(result draft, err error) {
 		drafted, draftErr = result, err
 		finishStep()
+	})
+}
+
+// renewClaim acquires the claim again after each claimRenewalInterval, while isDrafting returns true.
+func (c *recordCall) renewClaim(ledger *Ledger, deadline time.Duration, isDrafting func() bool) {
+	ledger.transactions.GetLoop().After(claimRenewalInterval, func() {
+		if isDrafting() {
+			ledger.transactions.CheckCellClaim(&c.claim, true, deadline, func(bool) {})
+			c.renewClaim(ledger, deadline, isDrafting)
+		}
 	})
 }
 

@@ -15,9 +15,9 @@ import (
 
 type operationCall = ledger.Call[*kaldenv1.TransferResult]
 
-// requireCommitBesideFastCalls runs slowCall through a gateway that often pauses, while four clients of another repeat newFastCall.
-func (f *fixture) requireCommitBesideFastCalls(slowCall operationCall, newFastCall func(requestKey string) operationCall) {
-	fast, slow, callCount := f.Gateways[0], f.Gateways[1], 0
+// startFastCalls makes four clients of the first gateway repeat newFastCall. The result points to the number of started calls.
+func (f *fixture) startFastCalls(newFastCall func(requestKey string) operationCall) *int {
+	fast, callCount := f.Gateways[0], 0
 	var repeatCall func()
 	repeatCall = func() {
 		callCount++
@@ -31,11 +31,17 @@ func (f *fixture) requireCommitBesideFastCalls(slowCall operationCall, newFastCa
 	for range 4 {
 		fast.Process.Post(repeatCall)
 	}
+	return &callCount
+}
+
+// requireCommitBesideFastCalls runs slowCall through a gateway that often pauses, while four clients of another repeat newFastCall.
+func (f *fixture) requireCommitBesideFastCalls(slowCall operationCall, newFastCall func(requestKey string) operationCall) {
+	slow, callCount := f.Gateways[1], f.startFastCalls(newFastCall)
 	slow.Process.Post(func() {
 		eventloop.Repeat(slow.Process, 100*time.Microsecond, func() { slow.Process.AddLoopTime(25 * time.Millisecond) })
 	})
 	f.World.RunFor(100 * time.Millisecond)
-	require.Greater(f.t, callCount, 10)
+	require.Greater(f.t, *callCount, 10)
 	startTime := f.World.Now()
 	result, err := testcluster.RunCall(slow, slowCall)
 	require.NoError(f.t, err)
@@ -70,4 +76,33 @@ func TestPartialReversalsStarveNoOtherReversal(t *testing.T) {
 		func(requestKey string) operationCall {
 			return ledger.NewReverseTransferCall(caller, &kaldenv1.ReverseTransferRequest{RequestKey: requestKey, TransferId: transferID, Amounts: []int64{1}})
 		})
+}
+
+// runDelayedReversal competes with fast reversals of a transfer that has 300. Its draft has about 20 sequential reads, each delayed by requestDelay.
+func (f *fixture) runDelayedReversal(requestDelay time.Duration) (result *kaldenv1.TransferResult, fastCallCount *int) {
+	transferID := f.commitTransfer("bank", "alice", 1e6).TransferId
+	newReversal := func(requestKey string) operationCall {
+		return ledger.NewReverseTransferCall(caller, &kaldenv1.ReverseTransferRequest{RequestKey: requestKey, TransferId: transferID, Amounts: []int64{1}})
+	}
+	slow, callCount := f.Gateways[1], f.startFastCalls(newReversal)
+	require.True(f.t, f.World.RunUntil(time.Minute, func() bool { return *callCount > 300 }))
+	route := f.World.Route
+	f.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if from == slow.Process.GetName() {
+			return []time.Duration{requestDelay}
+		}
+		return route(from, to, frame)
+	}
+	result, err := testcluster.RunCall(slow, newReversal("slow"))
+	require.NoError(f.t, err)
+	return result, callCount
+}
+
+func TestReversalKeepsItsClaimDuringALongDraft(t *testing.T) {
+	f := newFixture(t)
+	result, callCount := f.runDelayedReversal(60 * time.Millisecond)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome, "%v", result)
+
+	finalCount := *callCount
+	require.True(t, f.World.RunUntil(500*time.Millisecond, func() bool { return *callCount > finalCount+10 }), "the claim has outlasted its call")
 }
