@@ -49,6 +49,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [What an opening may do, and what its repetition answers](opening-roles-and-replays.md)
 - [Partial reversals, hold updates and blocked amounts](partial-amounts.md)
 - [Partial captures of a hold starve its void](partial-captures-starve-void.md)
+- [A claim expired during a long draft](claim-expired-during-long-draft.md)
 - [Reads in two round trips](read-round-trips.md)
 - [A refusal stored a reason of lower precedence](refusal-precedence.md)
 - [Refused voids kept a hold from expiring](refusals-block-expiry.md)
@@ -198,6 +199,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Changing servers](changing-servers.md)
 - [Directory commands skipped their checks if the cluster did not answer](checks-skipped-without-an-answer.md)
 - [A change of credentials had no record](credential-changes-without-record.md)
+- [A credential with a repeated name had no record](repeated-credential-name-without-record.md)
 - [Commands were denied to their documented roles](documented-roles-denied.md)
 - [An empty or repeated flag widened a command](empty-or-repeated-flag.md)
 - [A failed `init add` could not be repeated](failed-init-add-not-repeatable.md)

@@ -48,3 +48,4 @@ A key pays again only if an erased node of b2df62df has damaged two replicas and
 
 - **Test:** `TestNewKeysPostWhileLostRowsAreRestoredFromTheEvidence`, `TestIndexThatLacksAKeyIsDistrustedOnAnyReplica`, `TestSilentNodeIsDistrustedOnlyIfNoGatewayCanPost`, `TestIndexCheckReadsEachOutcomeOnce`,
   `TestFailedReadOfTheHeadIsNoAbsentRepair`, `TestGatewayUpgradedFirstBeginsNoRepairIfTheFirstTransferHasVersion5`, `TestSavedStateAppliesOnlyWhileTheHeadIsUnavailable`, and the script `upgrade-repairs-lost-requests`.
+  `TestKnownBugUpgradedGatewayWaitsForTheIndexCheck` and `TestKnownBugLostKeyThatNoIndexDecidesPaysAgainInAReview` are expected failures.

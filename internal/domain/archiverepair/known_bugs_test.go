@@ -38,3 +38,27 @@ func TestKnownBugGatewayUpgradedFirstRepairsALedgerThatBeganWithARefusal(t *test
 		require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome, "the gateway posts nothing")
 	})
 }
+
+func TestKnownBugLostKeyThatNoIndexDecidesPaysAgainInAReview(t *testing.T) {
+	knownbug.ExpectFailure(t, "a review accepts a key that no replica has a row or an index for", `the key has paid again`, func(t *testing.T) {
+		f := startFixture(t, func(*fixture) {})
+		// The node of b2df62df that has damaged the archive was erased.
+		f.isEvidenceHeld, f.processes = true, newProcessList(newDirectNode())
+		f.startRepair(f.gateway, false)
+		f.runRepairUntil(func(current archiverepair.Head) bool { return current.AreIndexesVerified })
+		f.World.RunFor(time.Second)
+		for index := range f.Nodes {
+			f.GetNode(index).GetKeyIndex().RequireRebuild()
+		}
+		retry := f.postTransfer("committed")
+		require.False(t, retry.Outcome == kaldenv1.Outcome_COMMITTED && retry.TransferId != f.outcomes["committed"].TransferId, "the key has paid again")
+	})
+}
+
+func TestKnownBugUpgradedGatewayWaitsForTheIndexCheck(t *testing.T) {
+	knownbug.ExpectFailure(t, "only a scan of the whole evidence table proves that no key index lacks a key", `the gateway posts nothing`, func(t *testing.T) {
+		f := startFixture(t, func(*fixture) {})
+		f.startRepair(f.gateway, false)
+		require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome, "the gateway posts nothing")
+	})
+}
