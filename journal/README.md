@@ -482,6 +482,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Range recovery decides an unanswered commit by the state that its accounts have kept](recovery-reads-purged-state.md)
 - [A range recovery was refused after it had excluded the last intact disks](recovery-refused-after-exclusion.md)
 - [A key with two outcomes blocked a range recovery](recovery-refused-repeated-key.md)
+- [A recovery is refused if the archive's survivor lacks the history and a period](recovery-refused-survivor-without-history.md)
 - [A range recovery assumed a second void of one hold](recovery-released-hold-twice.md)
 - [The report of a range recovery exceeded the message limit](recovery-report-size.md)
 - [A range recovery silently rolled back a commit that a refusal had shown](recovery-rolled-back-commit-that-a-refusal-showed.md)

@@ -9,4 +9,4 @@
 **Change.** The test counts those ranges one round trip after the failure, and allows exactly as many elections. That count is 0 to 3 of 18.
 
 **Not explained.** In 2 of 20 seeds the third site wins one further election; seed 0, which CI runs, is not among them. The earlier assertion failed in 4 of 20 seeds, and in 1 of 20 without the indexer.
-A comparison with the shortest remaining log explained neither. Placement moves such a leader afterwards, and no transfer took over a second.
+A comparison with the shortest remaining log explained neither. That is now the expected failure `TestKnownBugLeastPreferredSiteWinsAnElection`. Placement moves such a leader afterwards, and no transfer took over a second.

@@ -3,6 +3,7 @@
 package simbench
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/testing/knownbug"
+	"github.com/kalden/kalden/internal/testing/simulation"
 )
 
 func TestKnownBugSenderThatIsLateByLessThanARoundTripKeepsItsLeaders(t *testing.T) {
@@ -25,5 +27,15 @@ func TestKnownBugThirdCopysetAddsOverHalfOfTheFrames(t *testing.T) {
 		smallest, base := measurePeakLoad(t, Options{NodeCount: 9, Placement: settings}), measurePeakLoad(t, Options{NodeCount: 15, Placement: settings})
 		ratio := max(base.GatewayFrames/smallest.GatewayFrames, base.RaftFrames/smallest.RaftFrames, base.Entries/smallest.Entries)
 		require.LessOrEqual(t, ratio, 1.5, "the frames or entries per transfer grow faster than the copysets")
+	})
+}
+
+func TestKnownBugLeastPreferredSiteWinsAnElection(t *testing.T) {
+	knownbug.ExpectFailure(t, "after the loss of the first site, the third can win an election that the second could have won", `won an election without a longer log`, func(t *testing.T) {
+		for seed := uint64(0); seed < 30 && !t.Failed(); seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				checkSiteFailover(t, seed, func(b *siteBench) []*simulation.Node { return b.listNodes(firstSite) }, nodeFailures["killed"])
+			})
+		}
 	})
 }

@@ -176,6 +176,28 @@ func (b *siteBench) countLongerLogsOfThirdSite(rangeIDs []protocol.RangeID, fail
 	return count
 }
 
+func checkSiteFailover(t *testing.T, seed uint64, listVictims func(*siteBench) []*simulation.Node, failNode func(*siteBench, *simulation.Node)) {
+	b := startSites(t, seed, 6, repeatRoundTrip(10*time.Millisecond))
+	countElections := func() (count uint64) {
+		for _, node := range b.listNodes(thirdSite) {
+			count += node.GetStore().GetStatistics().ElectionCount
+		}
+		return count
+	}
+	electionCount := countElections()
+	b.World.After(b.World.DrawDuration(400*time.Millisecond, 500*time.Millisecond), func() {
+		failedNodes := listVictims(b)
+		rangeIDs := listLedRanges(failedNodes)
+		for _, node := range failedNodes {
+			failNode(b, node)
+		}
+		// The last entries of the failed leaders have arrived after one round trip, and no election has ended.
+		b.World.After(10*time.Millisecond, func() { electionCount += b.countLongerLogsOfThirdSite(rangeIDs, failedNodes) })
+	})
+	assert.LessOrEqual(t, b.measureMaxLatency(t, 1500*time.Millisecond), time.Second)
+	assert.Equal(t, electionCount, countElections(), "the least preferred site has won an election without a longer log")
+}
+
 func TestSiteOrTwoNodesFail(t *testing.T) {
 	t.Parallel()
 	victims := map[string]func(*siteBench) []*simulation.Node{
@@ -190,25 +212,7 @@ func TestSiteOrTwoNodesFail(t *testing.T) {
 			t.Run(victimName+"_"+failureName, func(t *testing.T) {
 				t.Parallel()
 				for trial := range *failoverTrialCount {
-					b := startSites(t, loadOptions.Seed+trial, 6, repeatRoundTrip(10*time.Millisecond))
-					countElections := func() (count uint64) {
-						for _, node := range b.listNodes(thirdSite) {
-							count += node.GetStore().GetStatistics().ElectionCount
-						}
-						return count
-					}
-					electionCount := countElections()
-					b.World.After(b.World.DrawDuration(400*time.Millisecond, 500*time.Millisecond), func() {
-						failedNodes := listVictims(b)
-						rangeIDs := listLedRanges(failedNodes)
-						for _, node := range failedNodes {
-							failNode(b, node)
-						}
-						// The last entries of the failed leaders have arrived after one round trip, and no election has ended.
-						b.World.After(10*time.Millisecond, func() { electionCount += b.countLongerLogsOfThirdSite(rangeIDs, failedNodes) })
-					})
-					assert.LessOrEqual(t, b.measureMaxLatency(t, 1500*time.Millisecond), time.Second)
-					assert.LessOrEqual(t, countElections(), electionCount, "the least preferred site has won an election without a longer log")
+					checkSiteFailover(t, loadOptions.Seed+trial, listVictims, failNode)
 				}
 			})
 		}
