@@ -30,6 +30,16 @@ func (a *auditor) countHistoryRecords(ctx context.Context, report *Report) error
 	return nil
 }
 
+// checkHistory counts the history in the last audit of a cycle, and in each later one until a count has succeeded.
+func (a *incrementalAuditor) checkHistory(ctx context.Context, report *Report) error {
+	if !a.IsHistoryDue && a.Cycle.NextSegment != segmentCount {
+		return nil
+	}
+	err := a.countHistoryRecords(ctx, report)
+	a.IsHistoryDue = report.IsHistoryUnchecked
+	return err
+}
+
 // mayHaveHistory is false only if a gateway states that the cluster was not restored from a snapshot, or is too old to serve one that was.
 // The status omits the history also if it cannot be read.
 func (a *auditor) mayHaveHistory(ctx context.Context) bool {

@@ -68,3 +68,40 @@ func TestUncheckedHistoryFailsUnlessItIsAllowed(t *testing.T) {
 		}
 	}
 }
+
+// countedCluster is a keyedCluster whose history is that of counter.
+type countedCluster struct {
+	*keyedCluster
+	counter kaldenv1.EvidenceClient
+}
+
+func (c countedCluster) CountHistoryRecords(ctx context.Context, scan *kaldenv1.AuditScanRequest, _ ...grpc.CallOption) (*kaldenv1.CountHistoryRecordsResponse, error) {
+	return c.counter.CountHistoryRecords(ctx, scan)
+}
+
+func TestEachCycleCountsTheHistory(t *testing.T) {
+	t.Parallel()
+	cluster, options := startIncrementalAudits(t)
+	options.Client = countedCluster{cluster, restoredCluster{cluster.fakeCluster, 3}}
+	require.Empty(t, runAudits(t, options, testCycleLength-1))
+	require.Contains(t, runAudits(t, options, 1), "the evidence table has 3 records")
+}
+
+func TestHistoryStaysDueAfterAWaiver(t *testing.T) {
+	t.Parallel()
+	for _, isFirstAudit := range []bool{true, false} {
+		cluster, options := startIncrementalAudits(t)
+		waivedCount := testCycleLength
+		if isFirstAudit {
+			options.StatePath, waivedCount = options.StatePath+"-new", 1
+		}
+		options.Client, options.History, options.AllowsUncheckedHistory = countedCluster{cluster, earlierGateway{}}, historyReader{}, true
+		require.Empty(t, runAudits(t, options, waivedCount))
+		options.AllowsUncheckedHistory = false
+		require.Contains(t, runAudits(t, options, 1), "--allow-unchecked-history")
+		options.Client = cluster
+		require.Empty(t, runAudits(t, options, 1))
+		options.Client = countedCluster{cluster, earlierGateway{}}
+		require.Empty(t, runAudits(t, options, 1), "a completed count must clear is_history_due")
+	}
+}

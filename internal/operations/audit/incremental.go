@@ -78,7 +78,7 @@ func openIncrementalAuditor(options IncrementalOptions) (a *incrementalAuditor, 
 
 // checkLedger makes all checks.
 func (a *incrementalAuditor) checkLedger(ctx context.Context, report *Report) (err error) {
-	steps := []func(context.Context, *Report) error{a.checkNewRecords, a.checkNewCopies, a.checkAccounts, a.checkShare, a.checkIndex}
+	steps := []func(context.Context, *Report) error{a.checkNewRecords, a.checkNewCopies, a.checkAccounts, a.checkShare, a.checkIndex, a.checkHistory}
 	if a.Index == nil {
 		steps = []func(context.Context, *Report) error{a.checkEverything}
 	}
@@ -114,7 +114,7 @@ func (a *incrementalAuditor) checkEverything(ctx context.Context, report *Report
 	if err := a.compareEverything(ctx, report); err != nil {
 		return err
 	}
-	a.IsIndexDue = report.IndexError != ""
+	a.IsIndexDue, a.IsHistoryDue = report.IndexError != "", report.IsHistoryUnchecked
 	a.Cycle = cycle{StartTimestamp: a.checkpoint.Timestamp, NextSegment: segmentCount, RangeCount: report.RangeCount}
 	if err := a.sumAccounts(ctx, &Report{}, &a.Sums); err != nil {
 		return err

@@ -32,6 +32,8 @@ type state struct {
 	Index *indexSums `json:"index"`
 	// IsIndexDue is set while the check of the index that ends a cycle is outstanding.
 	IsIndexDue bool `json:"is_index_due"`
+	// IsHistoryDue is the same for countHistoryRecords.
+	IsHistoryDue bool `json:"is_history_due"`
 }
 
 // cycle is one pass of consecutive audits over all history.
