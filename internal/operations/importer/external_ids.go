@@ -37,8 +37,8 @@ func normalizeExternalID(externalID string) string {
 	return normalizeText(externalID)
 }
 
-// indexExternalID adds a key for each posting of a transfer with an external ID. Only different IDs in one export tell two with the same key apart.
-func (i *importer) indexExternalID(index *duplicateIndex, next record) error {
+// indexExternalID adds a key for each of postings, if next has an external ID. Only different IDs in one export tell two with the same key apart.
+func (i *importer) indexExternalID(index *duplicateIndex, next record, postings []*kaldenv1.Posting) error {
 	externalID := normalizeExternalID(next.transfer.ExternalId)
 	if externalID == "" || i.AllowRepeatedExternalIDs {
 		return nil
@@ -47,7 +47,7 @@ func (i *importer) indexExternalID(index *duplicateIndex, next record) error {
 	if next.hasUsableID() && !i.AllowRepeatedIDs {
 		group = next.computeExportGroup()
 	}
-	for _, posting := range next.transfer.Postings {
+	for _, posting := range postings {
 		content := convertTransfer(&kaldenv1.ImportedTransfer{Postings: []*kaldenv1.Posting{posting}, Reference: externalID}).AppendBody(make([]byte, 0, 256))
 		if err := index.addKey(computeRowKey(keyExternalID, content), next.line, group); err != nil {
 			return err

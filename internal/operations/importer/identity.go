@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -138,18 +140,25 @@ func (i *importer) checkOtherFormats(ctx context.Context) error {
 		return nil
 	}
 	hashes, copyIDs := hashEntries(first)[shorter.id], []uint64(nil)
+	counterpartyIDs := convertTransfer(first).ListCounterparties(shorter.id)
 	err := i.scanStatement(ctx, newEntryWindow(), statementScan{
 		accountID: shorter.id, entryCount: shorter.entryCount,
 		selectEntry: func(entry *kaldenv1.Entry) (isSelected, hasMore bool) {
-			return labelsByTime[entry.OriginalTime] != nil, entry.OriginalTime >= minTime || isSameSecond(entry.OriginalTime, minTime)
+			label := listSameTimeLabels(&kaldenv1.ImportedTransfer{Reference: entry.Reference, ValueDate: entry.ValueDate, OriginalTime: entry.OriginalTime})[0]
+			isSelected = slices.Contains(labelsByTime[entry.OriginalTime], label) &&
+				slices.ContainsFunc(entry.CounterpartyAccountIds, func(id string) bool { return slices.Contains(counterpartyIDs, id) })
+			return isSelected, entry.OriginalTime >= minTime || isSameSecond(entry.OriginalTime, minTime)
 		},
 		visitTransfer: func(transferID uint64, stored *kaldenv1.ImportedTransfer) {
-			if slices.Contains(labelsByTime[stored.OriginalTime], listSameTimeLabels(stored)[0]) &&
-				slices.ContainsFunc(hashEntries(stored)[shorter.id], func(hash entryHash) bool { return slices.Contains(hashes, hash) }) {
+			if slices.ContainsFunc(hashEntries(stored)[shorter.id], func(hash entryHash) bool { return slices.Contains(hashes, hash) }) {
 				copyIDs = append(copyIDs, transferID)
 			}
 		},
 	})
+	if status.Code(err) == codes.PermissionDenied {
+		return fmt.Errorf("line %d may repeat, in another time zone or date order, a transfer of account %q that also has other accounts; use a credential that can read them or, "+
+			"if the row is not a copy, set --import-id=%s: %w", i.firstTransfer.line, shorter.id, i.report.ImportID, err)
+	}
 	for index := 0; index < len(copyIDs) && err == nil && len(i.faults) == 0; index++ {
 		err = i.retryCall(ctx, func(ctx context.Context) error { return i.checkImportStart(ctx, copyIDs[index]) })
 	}

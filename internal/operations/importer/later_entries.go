@@ -26,7 +26,7 @@ func hashEntries(transfer *kaldenv1.ImportedTransfer) map[string][]entryHash {
 	for _, body.Postings = range parts {
 		entries, _ := body.ComputeEntries(nil) // checkFile has reported any error.
 		for _, entry := range entries {
-			hash := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", entry.AccountID, entry.Amount, body.ListCounterparties(entry.AccountID)))
+			hash := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", entry.AccountID, entry.Amount, listSortedCounterparties(body, entry.AccountID)))
 			hashes[entry.AccountID] = append(hashes[entry.AccountID], entryHash(hash[:]))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -68,11 +69,19 @@ func isCurrencyCode(text string) bool {
 	return ledger.ValidateOpening(&kaldenv1.OpenAccountRequest{Id: "account", Currency: strings.ToUpper(strings.TrimSpace(text))}) == nil
 }
 
-// mayBeTransfer reports whether title has enough values for a transfer, with a digit and a currency code among them, in any order and with any separator.
+// leadingDatePattern matches a value that starts with a date with separators.
+var leadingDatePattern = regexp.MustCompile(`^\s*(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d{4}|\d\d))($|[\sT])`)
+
+// mayBeAmount reports whether text has a digit and is not a date.
+func mayBeAmount(text string) bool {
+	return strings.ContainsAny(text, "0123456789") && !leadingDatePattern.MatchString(text)
+}
+
+// mayBeTransfer reports whether title has enough values for a transfer, with an amount and a currency code among them, in any order and with any separator.
 func mayBeTransfer(title string) bool {
 	return slices.ContainsFunc([]rune(separators), func(separator rune) bool {
 		values := slices.DeleteFunc(splitLine(title, separator), isBlank)
-		return len(values) >= minTransferFieldCount && slices.ContainsFunc(values, isCurrencyCode) && strings.ContainsAny(title, "0123456789")
+		return len(values) >= minTransferFieldCount && slices.ContainsFunc(values, isCurrencyCode) && slices.ContainsFunc(values, mayBeAmount)
 	})
 }
 

@@ -18,10 +18,10 @@ type keyKind byte
 
 const (
 	keyIDAndContent keyKind = iota
-	// keyContent covers one posting, because an export may start or end within a transfer.
+	// keyContent covers one posting or net amount, because an export may start or end within a transfer.
 	keyContent
 	keyID
-	// keyExternalID covers one posting and the external ID of its transfer.
+	// keyExternalID covers one posting or net amount, and the external ID of its transfer.
 	keyExternalID
 )
 
@@ -73,15 +73,16 @@ func (i *importer) indexTransfer(index *duplicateIndex, next record) error {
 			return err
 		}
 	}
-	if err := i.indexExternalID(index, next); err != nil || i.AllowEqualRows {
+	postings := listComparedPostings(next.transfer)
+	if err := i.indexExternalID(index, next, postings); err != nil || i.AllowEqualRows {
 		return err
 	}
 	exportGroup := next.computeExportGroup()
-	for _, posting := range next.transfer.Postings {
+	for postingIndex, posting := range postings {
 		// One export can have equal transfers. In two, different IDs do not exclude an overlap: each may number or format them in its own way.
 		content := next.encodeContent(posting)
 		err := index.addKey(computeRowKey(keyContent, content), next.line, exportGroup)
-		if err == nil && id != "" {
+		if err == nil && id != "" && postingIndex < len(next.transfer.Postings) {
 			err = index.addKey(computeRowKey(keyIDAndContent, append(content, id...)), next.line, next.line)
 		}
 		if err != nil {
@@ -117,7 +118,7 @@ func (i *importer) checkRepeatedRows(ctx context.Context, index *duplicateIndex)
 	})
 }
 
-// describeRepeatedPart names the posting that has key, or the whole transfer if it has no other.
+// describeRepeatedPart names the posting or net amount that has key, or the whole transfer if it has no other.
 func (r *record) describeRepeatedPart(key rowKey) string {
 	for _, posting := range r.transfer.Postings {
 		content := r.encodeContent(posting)
@@ -127,6 +128,9 @@ func (r *record) describeRepeatedPart(key rowKey) string {
 		if len(r.transfer.Postings) > 1 && computeRowKey(key.getKind(), content) == key {
 			return fmt.Sprintf("its posting of amount=%d from %q to %q", posting.Amount, posting.DebitAccountId, posting.CreditAccountId)
 		}
+	}
+	if len(r.transfer.Postings) > 1 {
+		return "its net amount for an account"
 	}
 	return "it"
 }

@@ -22,3 +22,16 @@ func TestRowOfAnExportWithOtherColumnsIsNoTitle(t *testing.T) {
 		require.Equal(t, isRow, checkTitles([]string{title}, ',', columns) != nil, title)
 	}
 }
+
+func TestTitleWithoutAnAmountIsSkipped(t *testing.T) {
+	columns := []column{columnID, columnDebitAccountID, columnCreditAccountID, columnAmount, columnOriginalTime, columnReference, columnCurrency}
+	for title, isRow := range map[string]bool{
+		"Report,Transfers,From,2019-03-01,To,2019-03-31\n":      false,
+		"Report;Transfers;From;01.03.2019 09:00;To;31/3/19\r\n": false,
+		"bank;alice;1.250.000;EUR;01.03.2019\n":                 true,
+		"bank;alice;1.25.000;INR;01.03.2019\n":                  true,
+		"bank,alice,20190301,points,2019-03-01\n":               true,
+	} {
+		require.Equal(t, isRow, checkTitles([]string{title}, ',', columns) != nil, title)
+	}
+}

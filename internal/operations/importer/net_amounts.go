@@ -1,0 +1,39 @@
+package importer
+
+import (
+	"slices"
+	"strings"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+)
+
+// listSortedCounterparties does not depend on the order of the postings of body.
+func listSortedCounterparties(body *evidence.Transfer, accountID string) []string {
+	counterpartyIDs := body.ListCounterparties(accountID)
+	slices.Sort(counterpartyIDs)
+	return counterpartyIDs
+}
+
+// listComparedPostings returns the postings of transfer, followed by one for each nonzero net amount that is none of them.
+// The other account of such a posting joins all counterparties, so it equals a row only if there is one.
+func listComparedPostings(transfer *kaldenv1.ImportedTransfer) []*kaldenv1.Posting {
+	postings := slices.Clip(transfer.Postings)
+	if len(postings) == 1 {
+		return postings
+	}
+	body := convertTransfer(transfer)
+	entries, _ := body.ComputeEntries(nil) // addTransfer reports any error.
+	for _, entry := range entries {
+		net := evidence.Posting{
+			DebitAccountID: strings.Join(listSortedCounterparties(body, entry.AccountID), "\n"), CreditAccountID: entry.AccountID, Amount: entry.Amount, Currency: entry.Currency,
+		}
+		if net.Amount < 0 {
+			net.DebitAccountID, net.CreditAccountID, net.Amount = net.CreditAccountID, net.DebitAccountID, -net.Amount
+		}
+		if net.Amount != 0 && !slices.Contains(body.Postings, net) {
+			postings = append(postings, &kaldenv1.Posting{DebitAccountId: net.DebitAccountID, CreditAccountId: net.CreditAccountID, Amount: net.Amount, Currency: net.Currency})
+		}
+	}
+	return postings
+}
