@@ -441,6 +441,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [`accept-data-loss` let ranges serve without their lost entries](accepted-data-loss.md)
 - [Gateways kept state that a recovery of the journal had set back](caches-outlive-journal-recovery.md)
 - [A cold range with a majority and a gap needed a restore](cold-range-gap-needs-a-restore.md)
+- [A gap in the archive blocked the recovery of other ranges](archive-gap-blocks-recovery.md)
 - [A recovery of the archive renumbered the entries of an account](cold-recovery-renumbers-split-history.md)
 - [A restarted gateway served the history of excluded stores](gateway-forgot-excluded-stores.md)
 - [An orderly restart of a gateway erased the only copy of records](gateway-restart-erased-records.md)

@@ -17,14 +17,15 @@ import (
 	"github.com/kalden/kalden/internal/testing/faults"
 )
 
+// startColdGapTest leaves the archive on lagging and imaged without the period of the request "archived". The other ranges are on the other three nodes.
 // Only the dead node sees the sync counters of the image's node while they archive a period, so nothing reveals the image.
-func TestRecoveryFillsGapInColdRangeWithQuorum(t *testing.T) {
-	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: frequentPasses}, 1)
+func startColdGapTest(t *testing.T) (c *rangeLossTest, lagging, imaged, dead *Node) {
+	c = startIdleLossTest(t, ClusterOptions{NodeCount: 6, Archive: frequentPasses}, 1)
 	c.postTransfer("first", 1)
 	c.World.RunFor(5 * time.Second)
 	c.separateRanges(keyspace.GetArchiveStartKey())
 	c.moveSystemRangesOffVictims()
-	lagging, imaged, dead := c.survivor, c.victims[0], c.victims[1]
+	lagging, imaged, dead = c.survivor, c.victims[0], c.victims[1]
 	c.killNode(lagging, true)
 	route := c.World.Route
 	c.World.Route = func(from, to string, frame []byte) []time.Duration {
@@ -51,7 +52,11 @@ func TestRecoveryFillsGapInColdRangeWithQuorum(t *testing.T) {
 		return nil
 	}))
 	c.World.RunFor(5 * time.Second)
+	return c, lagging, imaged, dead
+}
 
+func TestRecoveryFillsGapInColdRangeWithQuorum(t *testing.T) {
+	c, lagging, imaged, dead := startColdGapTest(t)
 	c.victims, c.survivor = nil, lagging
 	c.requireRefusalWithoutExclusion("lacks a period that " + dead.Name + " may have")
 	// The dead node is no member any more.
@@ -59,10 +64,14 @@ func TestRecoveryFillsGapInColdRangeWithQuorum(t *testing.T) {
 	c.victims = []*Node{dead}
 	c.requireRecovery(false)
 	require.Equal(t, []protocol.StoreID{dead.Store}, lagging.GetStore().ListAbandonedStores())
+	c.requireArchivedRequest()
+}
+
+func (c *rangeLossTest) requireArchivedRequest() {
 	err := c.waitForCallback("read the request", func(done func(error)) {
 		startFixtureCall(c.Gateways[0], &kaldenv1.GetRequestRequest{RequestKey: "archived"}, func(_ proto.Message, err error) { done(err) })
 	})
-	require.NoError(t, err, "the archived request is unavailable")
-	require.True(t, c.postTransfer("archived", 1).Replayed)
-	require.Equal(t, []int64{1, 2}, c.listPayeeBalances())
+	require.NoError(c.t, err, "the archived request is unavailable")
+	require.True(c.t, c.postTransfer("archived", 1).Replayed)
+	require.Equal(c.t, []int64{1, 2}, c.listPayeeBalances())
 }
