@@ -16,6 +16,10 @@ const (
 	minItemOverheadBytes = 8
 	// After maxBacklogTickCount ticks behind the window, unsent calls move to another gateway.
 	maxBacklogTickCount = int64(250 * time.Millisecond / tickInterval)
+	// A call with less than this many periods left may expire in the transport's queue.
+	minRemainingPeriodCount = 2
+	// reorderInterval limits the cost of reorderUnsentCalls.
+	reorderInterval = 100 * time.Millisecond
 )
 
 // sendWindow limits the bytes that a stream has sent and its gateway has not received to what the link carries in one period.
@@ -103,6 +107,20 @@ func (w *sendWindow) handleTick(periodDuration time.Duration, hasBacklog bool) {
 	w.period = windowPeriod{}
 }
 
+// reorderUnsentCalls moves the calls that have less than minRemainingTime, and less than half of their timeout, left behind
+// the others. In FIFO order, a lasting backlog would send every call too late for its result. It requires mutex.
+func (s *stream[Request, Result]) reorderUnsentCalls(now, minRemainingTime time.Duration) {
+	var expiringCalls []*call[Request, Result]
+	s.unsent = slices.DeleteFunc(s.unsent, func(c *call[Request, Result]) bool {
+		isExpiring := c.deadline-now < min(minRemainingTime, c.timeout/2)
+		if isExpiring {
+			expiringCalls = append(expiringCalls, c)
+		}
+		return isExpiring
+	})
+	s.unsent = append(s.unsent, expiringCalls...)
+}
+
 // updateWindow counts a tick, and moves the calls that the window has held back for too long to a gateway without such calls.
 func (s *stream[Request, Result]) updateWindow() {
 	d := s.dispatcher
@@ -110,6 +128,9 @@ func (s *stream[Request, Result]) updateWindow() {
 	hasBacklog := len(s.unsent) > 0
 	periodDuration := max(minWindowPeriod, d.silenceTimeout)
 	s.window.handleTick(periodDuration, hasBacklog)
+	if s.window.period.duration%reorderInterval == 0 {
+		s.reorderUnsentCalls(d.client.getTime(), minRemainingPeriodCount*periodDuration)
+	}
 	s.isLagging.Store(s.window.isLagging(periodDuration))
 	isFull := s.window.getFreeBytes() <= 0
 	s.mutex.Unlock()

@@ -35,7 +35,11 @@ type linkGateway struct {
 	retryCount                         atomic.Int64
 	receiptErrors                      chan error
 	failedTransferIDs                  sync.Map
-	requestKeys, connectionsByAddress  sync.Map
+	// requestKeys maps each received key to the itemCount after its arrival.
+	requestKeys, connectionsByAddress sync.Map
+	itemCount                         atomic.Int64
+	// receivedBytesOverride, unless nil, is reported instead of the connection's received_bytes.
+	receivedBytesOverride atomic.Pointer[uint64]
 }
 
 // streamFault ends a stream with err, or silences it if err is nil.
@@ -88,6 +92,9 @@ func (g *linkGateway) startServer(t *testing.T) *config.Cluster {
 }
 
 func (g *linkGateway) getReceivedBytes(ctx context.Context) uint64 {
+	if override := g.receivedBytesOverride.Load(); override != nil {
+		return *override
+	}
 	client, _ := peer.FromContext(ctx)
 	connection, _ := g.connectionsByAddress.Load(client.Addr.String())
 	return connection.(*linkConnection).receivedBytes.Load()
@@ -100,7 +107,7 @@ func (g *linkGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
 			var batch []*kaldenv1.TransferItemResult
 			for _, item := range message.Items {
-				g.requestKeys.Store(item.Transfer.RequestKey, true)
+				g.requestKeys.Store(item.Transfer.RequestKey, g.itemCount.Add(1))
 				batch = append(batch, &kaldenv1.TransferItemResult{ItemId: item.ItemId, Result: committed})
 			}
 			results <- batch

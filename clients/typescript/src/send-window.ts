@@ -3,6 +3,10 @@ const MIN_WINDOW_BYTES = 16 << 10;
 const MIN_PERIOD_MS = 1000;
 /** The number of periods with a backlog after which a stream drains. */
 const MAX_SATURATED_PERIOD_COUNT = 4;
+/** A call with less than this many periods left may expire in the transport's queue. */
+const MIN_REMAINING_PERIOD_COUNT = 2;
+/** It limits the cost of reordering a backlog. */
+const REORDER_INTERVAL_MS = 100;
 
 const createPeriod = () => ({ durationMs: 0, receivedBytes: 0, wasIdle: false, hasResult: false });
 
@@ -18,19 +22,30 @@ export class SendWindow {
   #receivedBytes = 0;
   #sizeBytes = MIN_WINDOW_BYTES;
   #unreceivedBytes = 0;
-  /** The first item ID of the latest message. */
+  /** The first item ID of the latest message. After a reordering, an earlier message can have higher IDs, and end a drain early. */
   #lastMessageItemId = 0;
   #isDraining = false;
   #saturatedPeriodCount = 0;
   #period = createPeriod();
+  readonly #periodMs: number;
 
-  constructor(private readonly silenceTimeoutMs: number) {}
+  constructor(silenceTimeoutMs: number) {
+    this.#periodMs = Math.max(MIN_PERIOD_MS, silenceTimeoutMs);
+  }
 
   get freeBytes(): number {
     if (this.#receivedBytes === 0) {
       return Infinity;
     }
     return this.#isDraining ? 0 : this.#sizeBytes - this.#unreceivedBytes;
+  }
+
+  get minRemainingMs(): number {
+    return MIN_REMAINING_PERIOD_COUNT * this.#periodMs;
+  }
+
+  get isReorderDue(): boolean {
+    return this.#period.durationMs % REORDER_INTERVAL_MS === 0;
   }
 
   recordMessage(firstItemId: number, byteCount: number): void {
@@ -53,7 +68,7 @@ export class SendWindow {
   }
 
   handleTick(tickMs: number, hasBacklog: boolean): void {
-    if ((this.#period.durationMs += tickMs) < Math.max(MIN_PERIOD_MS, this.silenceTimeoutMs)) {
+    if ((this.#period.durationMs += tickMs) < this.#periodMs) {
       return;
     }
     const isBusy = !this.#period.wasIdle && this.#unreceivedBytes > 0;

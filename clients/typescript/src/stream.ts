@@ -58,7 +58,7 @@ export class Stream {
   readonly callsByItemId = new Map<number, Call>();
   readonly #unaryCalls = new Set<ClientUnaryCall>();
   readonly #queuesByPath = new Map<string, MethodQueue>();
-  /** The items that wait for #window, by item ID and oldest first. */
+  /** The items that wait for #window, by item ID and in the order of sending. */
   readonly #unsentItems = new Map<number, Call>();
   #window!: SendWindow;
   #unaryLimit = MAX_UNARY_CALL_COUNT;
@@ -175,6 +175,19 @@ export class Stream {
     this.#startUnaryCalls();
   }
 
+  /**
+   * Moves the items that have less time left than the window needs, and than they have waited, behind the others.
+   * In FIFO order, a lasting backlog would send every item too late for its result.
+   */
+  #reorderUnsentItems(now: number): void {
+    for (const [itemId, call] of [...this.#unsentItems]) {
+      if (call.deadline - now < Math.min(this.#window.minRemainingMs, now - call.sendTime)) {
+        this.#unsentItems.delete(itemId);
+        this.#unsentItems.set(itemId, call);
+      }
+    }
+  }
+
   /** Sends the unsent items, as far as the window permits. */
   #sendItems(): void {
     while (this.#unsentItems.size > 0 && this.#window.freeBytes > 0) {
@@ -242,6 +255,9 @@ export class Stream {
       this.#endAttempt(itemId, { code: status.DEADLINE_EXCEEDED, message, isAmbiguous: this.protocol.isWriting && isSent });
     }
     this.#window.handleTick(TICK_MS, this.#unsentItems.size > 0);
+    if (this.#window.isReorderDue) {
+      this.#reorderUnsentItems(now);
+    }
     this.#sendItems();
     this.#unaryLimit = Math.min(this.#unaryLimit + 1, MAX_UNARY_CALL_COUNT);
     this.#startUnaryCalls();

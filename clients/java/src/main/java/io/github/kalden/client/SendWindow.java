@@ -13,6 +13,10 @@ final class SendWindow {
   private static final long MIN_PERIOD_MS = 1000;
   /** The number of periods with a backlog after which a stream drains. */
   private static final int MAX_SATURATED_PERIOD_COUNT = 4;
+  /** A call with less than this many periods left may expire in the transport's queue. */
+  private static final int MIN_REMAINING_PERIOD_COUNT = 2;
+  /** It limits the cost of reordering a backlog. */
+  private static final long REORDER_INTERVAL_MS = 100;
 
   private static final class Period {
     long durationMs;
@@ -26,7 +30,7 @@ final class SendWindow {
   private long receivedBytes;
   private long sizeBytes = MIN_WINDOW_BYTES;
   private long unreceivedBytes;
-  /** The first item ID of the latest message. */
+  /** The first item ID of the latest message. After a reordering, an earlier message can have higher IDs, and end a drain early. */
   private long lastMessageItemId;
   private boolean isDraining;
   private int saturatedPeriodCount;
@@ -41,6 +45,14 @@ final class SendWindow {
       return Long.MAX_VALUE;
     }
     return isDraining ? 0 : sizeBytes - unreceivedBytes;
+  }
+
+  long getMinRemainingMs() {
+    return MIN_REMAINING_PERIOD_COUNT * periodMs;
+  }
+
+  boolean isReorderDue() {
+    return period.durationMs % REORDER_INTERVAL_MS == 0;
   }
 
   void recordMessage(long firstItemId, int byteCount) {

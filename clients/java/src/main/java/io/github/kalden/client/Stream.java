@@ -60,7 +60,7 @@ final class Stream<RequestT extends Message, ResponseT> {
   private final Map<Long, Call> callsByItemId = new HashMap<>();
   private final Set<ClientCall<?, ?>> unaryCalls = new HashSet<>();
   private final Map<String, MethodQueue> queuesByMethod = new HashMap<>();
-  /** The IDs of the items that wait for window, oldest first. */
+  /** The IDs of the items that wait for window, in the order of sending. */
   private final Set<Long> unsentItemIds = new LinkedHashSet<>();
   private SendWindow window;
   private int unaryLimit = MAX_UNARY_CALL_COUNT;
@@ -222,6 +222,21 @@ final class Stream<RequestT extends Message, ResponseT> {
     startUnaryCalls();
   }
 
+  /**
+   * Moves the items that have less time left than the window needs, and than they have waited, behind the others.
+   * In FIFO order, a lasting backlog would send every item too late for its result.
+   */
+  private void reorderUnsentItems(long nowNanos) {
+    long minRemainingNanos = TimeUnit.MILLISECONDS.toNanos(window.getMinRemainingMs());
+    for (Long itemId : List.copyOf(unsentItemIds)) {
+      Call call = callsByItemId.get(itemId);
+      if (call.getRemainingNanos(nowNanos) < Math.min(minRemainingNanos, nowNanos - call.sendNanos)) {
+        unsentItemIds.remove(itemId);
+        unsentItemIds.add(itemId);
+      }
+    }
+  }
+
   /** Sends the unsent items, as far as the window permits. */
   private void sendItems() {
     while (!unsentItemIds.isEmpty() && window.getFreeBytes() > 0) {
@@ -312,6 +327,9 @@ final class Stream<RequestT extends Message, ResponseT> {
       endAttempt(itemId, call -> Attempt.createFailure(status, protocol.isWriting() && isSent));
     }
     window.handleTick(!unsentItemIds.isEmpty());
+    if (window.isReorderDue()) {
+      reorderUnsentItems(nowNanos);
+    }
     sendItems();
     unaryLimit = Math.min(unaryLimit + 1, MAX_UNARY_CALL_COUNT);
     startUnaryCalls();
