@@ -122,6 +122,9 @@ func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descript
 	}
 	// Only the directory lists a range without a survivor.
 	mayLackReplica := f.mayNeedCreation || len(p.unforceable) > 0 || !lacksDirectory && !coversAllKeys(directory) || lacksDirectory && !f.hasForced && len(p.commands) > 0
+	if !f.hasForced {
+		f.surveyor.fetchColdStates(p)
+	}
 	if coldStates := p.listColdSurvivors(); mayLackReplica || !f.hasForced && len(coldStates) > 0 {
 		survey, err := f.surveyor.surveyAllReplicas(p.clusterSurvey)
 		if err == nil && mayLackReplica {

@@ -85,6 +85,32 @@ func (c *rangeClient) scanInterval(visited interval, visit func([]mvcc.AttemptRo
 	return scanPages(c, c.transactions.ScanAttempts, txn.Scan{MinTimestamp: max(visited.minTimestamp, visited.historyBound+1), Timestamp: visited.bound}, visit)
 }
 
+// fetchColdStates repeats the survey of each cold survivor of p without a State, which a replica omits while it runs a job.
+// It stops after maxAttemptCount surveys, because an earlier release never sends one.
+func (s *nodeSurveyor) fetchColdStates(p *planner) {
+	const maxAttemptCount, retryDelay = 10, 20 * time.Millisecond
+	for range maxAttemptCount {
+		var survivors []*surveyedReplica
+		var spans []*protocol.Descriptor
+		for _, command := range p.commands {
+			if survivor, _ := p.findSurvivor(command.Newest); isLossyCommand(command) && keyspace.IsArchiveKey(command.Newest.StartKey) && len(survivor.State) == 0 {
+				survivors, spans = append(survivors, survivor), append(spans, survivor.Descriptor)
+			}
+		}
+		if len(survivors) == 0 {
+			return
+		}
+		s.task.Sleep(s.gateway.Timing.Apply(retryDelay))
+		for _, replica := range s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{Spans: spans}}).replicas {
+			for _, survivor := range survivors {
+				if replica.Store == survivor.Store && replica.Descriptor.ID == survivor.Descriptor.ID {
+					survivor.State = replica.State
+				}
+			}
+		}
+	}
+}
+
 // listColdSurvivors returns the states of the cold ranges without history that p forces with a possible loss.
 func (p *planner) listColdSurvivors() (states []mvcc.PeriodState) {
 	for _, command := range p.commands {
