@@ -7,4 +7,10 @@
 
 **Cause.** The plan [looked for gaps](cold-range-gap-needs-a-restore.md) only if no range was lost or incomplete, and the replay of a request range reads the archive.
 
-**Test.** `TestKnownBugArchiveGapBlocksRecoveryOfLostRanges`.
+**Fix.** Each START step also compares the coverage once the forced ranges answer, and makes the cold ranges with gaps incomplete before the replay.
+A repeated command does the same, so it also ends a recovery that is already blocked. The comparison is skipped while a range that is not lost lacks its quorum.
+
+**Cost.** One read per cold range, and two per pair of a hot and a cold range, in each recovery. Beside lost ranges, the refusals for an unnamed absent node
+and for an unattached history follow the exclusion.
+
+**Test.** `TestRecoveryFillsGapInColdRangeBesideLostRanges`.

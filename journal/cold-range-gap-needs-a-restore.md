@@ -11,6 +11,6 @@ in a descriptor entry that every release applies, and the existing replay fills 
 The request names the range's generation, so a delayed copy does nothing. The absent nodes are excluded first: one has the lost entries, and would stop the range by a conflict.
 The first version excluded only the named members. The independent test of it, a model, showed that conflict with a node that was not named, or already replaced. Each absent node must now be named.
 
-**Cost.** Two reads per pair of a hot and a cold range, in a command that finds no lost range.
+**Cost.** Two reads per pair of a hot and a cold range, in a command that finds no lost range. A [later fix](archive-gap-blocks-recovery.md) covers the others.
 
 **Test.** `TestRecoveryFillsGapInColdRangeWithQuorum`.

@@ -67,6 +67,20 @@ func TestRecoveryFillsGapInColdRangeWithQuorum(t *testing.T) {
 	c.requireArchivedRequest()
 }
 
+// The replay of the request range reads the archive.
+func TestRecoveryFillsGapInColdRangeBesideLostRanges(t *testing.T) {
+	c, lagging, imaged, dead := startColdGapTest(t)
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == lagging || n == imaged || n == dead })
+	c.moveTo(keyspace.TableRequest.GetStartKey(), []*Node{lagging, others[0], others[1]})
+	c.World.RunFor(time.Second)
+	c.victims, c.survivor = others[:2], lagging
+	c.killVictims()
+	c.victims = []*Node{others[0], others[1], dead}
+	c.World.RunFor(3 * time.Second)
+	c.requireRecovery(false)
+	c.requireArchivedRequest()
+}
+
 func (c *rangeLossTest) requireArchivedRequest() {
 	err := c.waitForCallback("read the request", func(done func(error)) {
 		startFixtureCall(c.Gateways[0], &kaldenv1.GetRequestRequest{RequestKey: "archived"}, func(_ proto.Message, err error) { done(err) })

@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -45,19 +44,4 @@ func TestKnownBugManyPurgedUnansweredCommitsBlockRecovery(t *testing.T) {
 		`the records of all sources do not yield that version`, func(t *testing.T) {
 			checkPurgedHalfOfCommits(t, keyspace.TableRequest.GetStartKey())
 		})
-}
-
-func TestKnownBugArchiveGapBlocksRecoveryOfLostRanges(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range recovery never finishes if the archive has its majority and a gap", `a cold range lacks a purged period`, func(t *testing.T) {
-		c, lagging, imaged, dead := startColdGapTest(t)
-		others := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == lagging || n == imaged || n == dead })
-		c.moveTo(keyspace.TableRequest.GetStartKey(), []*Node{lagging, others[0], others[1]})
-		c.World.RunFor(time.Second)
-		c.victims, c.survivor = others[:2], lagging
-		c.killVictims()
-		c.victims = []*Node{others[0], others[1], dead}
-		c.World.RunFor(3 * time.Second)
-		c.requireRecovery(false)
-		c.requireArchivedRequest()
-	})
 }

@@ -12,10 +12,10 @@ import (
 // After a wrong `kalden node trust-disks`, a cold range can have its majority and lack a period that a hot range has purged.
 // Its leader makes it incomplete, and the replay then fills the gap.
 
-// listColdRangesWithGaps requires that all ranges serve.
+// listColdRangesWithGaps requires that each range serves, or is in c.ranges. It omits the incomplete ones, whose gaps the replay finds.
 func (c *rangeClient) listColdRangesWithGaps(directory []*protocol.Descriptor) (descriptors []*protocol.Descriptor, _ error) {
 	for _, cold := range directory {
-		if !keyspace.IsArchiveKey(cold.StartKey) {
+		if !keyspace.IsArchiveKey(cold.StartKey) || cold.IsIncomplete() {
 			continue
 		}
 		hasGap := false
@@ -86,4 +86,34 @@ func (f *survivorForcer) reopenColdRanges(p *planner) error {
 		f.sources.RangeKeys = append(f.sources.RangeKeys, cold.StartKey)
 	}
 	return nil
+}
+
+// reopenColdRangesBeforeReplay covers the gaps beside lost ranges. The replay of those reads the archive, and their purged periods can be read only after the force.
+// While a range that is not lost lacks its quorum, the comparison is left to a later command.
+func (f *survivorForcer) reopenColdRangesBeforeReplay() error {
+	p := f.finalPlan
+	if p == nil || p.waitErr != nil || len(f.client.ranges) == 0 {
+		return nil
+	}
+	descriptors, err := f.client.describeColdRanges()
+	if err == nil {
+		p.reopened, err = f.client.listColdRangesWithGaps(descriptors)
+	}
+	if err != nil || len(p.reopened) == 0 {
+		return err
+	}
+	return runPhases(p.planReopening, func() error { return f.reopenColdRanges(p) }, f.measureRanges)
+}
+
+// describeColdRanges asks the leaders, because the directory of a forced placement range can be outdated.
+func (c *rangeClient) describeColdRanges() (descriptors []*protocol.Descriptor, _ error) {
+	endKey := keyspace.AppendArchiveKey(nil, getHigherKey(keyspace.TableAccount.GetEndKey(), keyspace.TableRequest.GetEndKey()))
+	for key := keyspace.GetArchiveStartKey(); bytes.Compare(key, endKey) < 0; {
+		descriptor, err := c.describeRange(key)
+		if err != nil {
+			return nil, err
+		}
+		descriptors, key = append(descriptors, descriptor), descriptor.EndKey
+	}
+	return descriptors, nil
 }

@@ -28,6 +28,8 @@ type survivorForcer struct {
 	mayNeedCreation bool
 	// No force that can lose entries precedes lossyStartTime.
 	lossyStartTime time.Duration
+	// finalPlan is the plan that found no further range to force, or nil.
+	finalPlan *planner
 }
 
 func (r *recoveryRequest) planRecovery(lostNames []string) (*kaldenv1.RecoverRangesResponse, error) {
@@ -43,9 +45,10 @@ func (r *recoveryRequest) planRecovery(lostNames []string) (*kaldenv1.RecoverRan
 }
 
 func (r *recoveryRequest) startRecovery(lostNames []string) (*kaldenv1.RecoverRangesResponse, error) {
-	forced, err := (&survivorForcer{recoveryRequest: r, lostNames: lostNames}).forceSurvivors()
+	forcer := &survivorForcer{recoveryRequest: r, lostNames: lostNames}
+	forced, err := forcer.forceSurvivors()
 	if err == nil {
-		err = runPhases(r.restoreRackPreference, r.measureRanges)
+		err = runPhases(r.restoreRackPreference, r.measureRanges, forcer.reopenColdRangesBeforeReplay)
 	}
 	if err != nil {
 		return nil, err
@@ -174,6 +177,7 @@ func (f *survivorForcer) forceSurvivors() (forced []*kaldenv1.RecoveredRange, _ 
 			continue
 		}
 		if len(commands)+len(p.creations) == 0 {
+			f.finalPlan = p
 			break
 		}
 		if f.client.gateway.Loop.Now() >= endTime {
