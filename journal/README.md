@@ -30,6 +30,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A busy account could stay spilled and unreadable](account-stays-spilled.md)
 - [A garnishment committed and blocked nothing](blocked-amount-with-overdraft.md)
 - [Card payments, and the checks of the new records](card-payments.md)
+- [A claim expired during a long draft](claim-expired-during-long-draft.md)
 - [Five round trips per transfer](commit-round-trips.md)
 - [Concurrent updates of one account starved each other](concurrent-updates-starve.md)
 - [Transfers that compete for money](contention.md)
@@ -49,7 +50,6 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [What an opening may do, and what its repetition answers](opening-roles-and-replays.md)
 - [Partial reversals, hold updates and blocked amounts](partial-amounts.md)
 - [Partial captures of a hold starve its void](partial-captures-starve-void.md)
-- [A claim expired during a long draft](claim-expired-during-long-draft.md)
 - [Reads in two round trips](read-round-trips.md)
 - [A refusal stored a reason of lower precedence](refusal-precedence.md)
 - [Refused voids kept a hold from expiring](refusals-block-expiry.md)
@@ -99,6 +99,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A later period hid a lost one](archive-gap.md)
 - [No archive repair began after the only node of b2df62df was erased](archive-repair-skipped-after-erased-node.md)
 - [The archive repair stopped posting for weeks, and was skipped after an erased node](archive-repair-stopped-posting.md)
+- [A replica that missed the archive repair makes keys pay again](archive-replica-missed-the-repair.md)
 - [Archiving history to cold ranges](archive.md)
 - [The size, spread and repair of cold ranges](cold-ranges.md)
 - [The index check missed a node that returned later, and a review stopped a range that had moved](index-check-missed-returning-node.md)
@@ -196,11 +197,10 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 - [Credentials that are limited to some accounts](account-prefixes.md)
 - [`kalden bench` posted to the bank's ledger](bench-posts-to-ledger-of-environment.md)
+- [A busy survivor hid a gap of the archive from the plan](busy-survivor-hid-archive-gap.md)
 - [Changing servers](changing-servers.md)
 - [Directory commands skipped their checks if the cluster did not answer](checks-skipped-without-an-answer.md)
 - [A change of credentials had no record](credential-changes-without-record.md)
-- [A credential with a repeated name had no record](repeated-credential-name-without-record.md)
-- [A busy survivor hid a gap of the archive from the plan](busy-survivor-hid-archive-gap.md)
 - [Commands were denied to their documented roles](documented-roles-denied.md)
 - [An empty or repeated flag widened a command](empty-or-repeated-flag.md)
 - [A failed `init add` could not be repeated](failed-init-add-not-repeatable.md)
@@ -213,6 +213,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A copy of the operator directory could not revoke a credential](operator-directory-alone.md)
 - [The removal of a node that never started left its replicas](removal-of-unstarted-node.md)
 - [A repeated command took existing names for durable ones](repeated-command-not-durable.md)
+- [A credential with a repeated name had no record](repeated-credential-name-without-record.md)
 - [A replaced gateway ran again, and committed for a revoked credential](replaced-gateway-ran-again.md)
 - [A replaced node made the ranges grow to six voters](replaced-node-forgets-three-voters.md)
 - [A replaced server took its name back](replaced-server-took-its-name-back.md)
@@ -247,6 +248,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The log recorded actions that the gateway had not accepted](false-admin-record.md)
 - [The roles `backup` and `witness` could release a fork's checkpoint](foreign-checkpoint-released.md)
 - [A hung or full disk of a gateway refused its administrative calls](gateway-disk-blocks-admin-calls.md)
+- [Incremental audits forgot a history that was not checked](incremental-audit-forgets-waived-history.md)
 - [Incremental audits never checked the search index or an unchanged open hold again](incremental-audit-skips-index-and-holds.md)
 - [Incremental audits](incremental-audit.md)
 - [One verifying reader of the log](log-reader.md)
@@ -267,6 +269,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 ## Go client and load balancers
 
 - [Answers that a client cannot misread](client-answers.md)
+- [Concurrent batches got no outcomes on a slow link](client-backlog-sent-calls-too-late.md)
 - [A Go client's first batch waited behind its own receipts](client-batch-waits-behind-receipts.md)
 - [Balance reads waited behind statement pages](client-bulk-reads.md)
 - [Calls stayed at a site that was cut off](client-calls-at-unready-gateway.md)
@@ -327,7 +330,9 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Separate JSON lines became one transfer](import-merged-transfers.md)
 - [Overlapping runs mixed two versions of a file](import-mixed-versions.md)
 - [A JSON line's amount was posted once for each element of its postings](import-multiplies-amount-by-postings.md)
+- [An import missed a net amount whose postings had another order](import-net-amount-in-another-order.md)
 - [An import missed a copy whose net amount matched on one side only](import-net-amount-on-one-side.md)
+- [An import missed a net amount that its own file repeated](import-net-amount-within-one-file.md)
 - [A limited credential took over another's import](import-of-another-identity.md)
 - [Imports before the year 1426 were not ordered](import-order-before-1426.md)
 - [Importing in order on a busy account](import-order.md)
@@ -350,7 +355,9 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [An import skipped rows that preceded a wider header](import-rows-before-wider-header.md)
 - [An import read a second header as an account](import-second-header.md)
 - [Two stray quotes dropped a transfer](import-stray-quote.md)
+- [An import refused a title of words and dates](import-title-of-five-words.md)
 - [A credential without the role `post` moved money through an import](import-without-role-post.md)
+- [An import was denied a transfer that could not be a copy](import-zone-check-denied.md)
 - [The retry of a committed import was `INVALID` after a clock step](original-time-replay.md)
 
 ## Monitoring and the console
@@ -440,9 +447,9 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [An interrupted `accept-data-loss` could not be repeated beside a stopped gateway](accept-data-loss-not-repeatable.md)
 - [`accept-data-loss` rejected the address of an awaited node](accept-data-loss-rejects-address.md)
 - [`accept-data-loss` let ranges serve without their lost entries](accepted-data-loss.md)
+- [A gap in the archive blocked the recovery of other ranges](archive-gap-blocks-recovery.md)
 - [Gateways kept state that a recovery of the journal had set back](caches-outlive-journal-recovery.md)
 - [A cold range with a majority and a gap needed a restore](cold-range-gap-needs-a-restore.md)
-- [A gap in the archive blocked the recovery of other ranges](archive-gap-blocks-recovery.md)
 - [A recovery of the archive renumbered the entries of an account](cold-recovery-renumbers-split-history.md)
 - [A restarted gateway served the history of excluded stores](gateway-forgot-excluded-stores.md)
 - [An orderly restart of a gateway erased the only copy of records](gateway-restart-erased-records.md)

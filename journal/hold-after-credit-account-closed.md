@@ -17,3 +17,11 @@
 **Tests.** `TestHoldNeverCommitsAfterItsCreditAccountClosed`, `TestHoldDependsOnTheStatusAtItsCommitTimestamp`, `TestHoldWaitsForTheLockOfAnEarlierUpdate`, `TestOppositeHoldsDoNotWaitForEachOther`, `TestRecordsThatOnlyEarlierReleasesSignPass`, and the mutation `hold_ignores_later_credit_status`.
 
 **Cost.** One more read of a leader for each new hold, while the hold has its locks. If a gateway is upgraded before the nodes, two opposite holds can wait for each other for about a second.
+
+`kalden bench` ran for 10 s with 200,000 accounts on 32 idle vCPUs, three times alternately with b2df62df. Every run verified. The figures include all other fixes up to 6c311ecd, and only `cards` has many holds.
+
+| Workload, per second | p99 of b2df62df, ms | p99 now | Gateway CPU of b2df62df, µs | Now |
+|---|---|---|---|---|
+| `cards`, 25,000 | 29, 24, 30 | 29, 30, 26 | 81, 80, 84 | 92, 97, 97 |
+| `mixed`, 70,000 | 35, 25, 23 | 23, 24, 28 | 81, 79, 78 | 79, 80, 80 |
+| `app`, 40,000 | 28, 24, 31 | 30, 30, 28 | 122, 122, 129 | 121, 127, 125 |

@@ -3,14 +3,20 @@
 package archiverepair_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/archiverepair"
+	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/knownbug"
+	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
 func TestKnownBugCancellationOfTheFirstReleaseThatNoIndexHasIsNew(t *testing.T) {
@@ -60,5 +66,60 @@ func TestKnownBugUpgradedGatewayWaitsForTheIndexCheck(t *testing.T) {
 		f := startFixture(t, func(*fixture) {})
 		f.startRepair(f.gateway, false)
 		require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome, "the gateway posts nothing")
+	})
+}
+
+// staleArchive stands in for a replica of the archive that has left its range: it repeats its first answer to each read.
+type staleArchive struct {
+	protocol.QueueingSender
+	fixture *fixture
+	answers map[string][]byte
+}
+
+// recordedRead keeps the answer of a replica.
+type recordedRead struct {
+	protocol.ReplicaOperation
+	answers map[string][]byte
+}
+
+func (r recordedRead) Complete(answer []byte, err error) {
+	if err == nil {
+		r.answers[string(r.AppendTo(nil))] = bytes.Clone(answer)
+	}
+	r.ReplicaOperation.Complete(answer, err)
+}
+
+func (s staleArchive) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	if kind != protocol.KindReplicaRead || !keyspace.IsArchiveKey(operation.GetKey()) {
+		s.QueueingSender.Send(kind, deadline, operation)
+		return
+	}
+	read := operation.(protocol.ReplicaOperation)
+	if answer, isKnown := s.answers[string(read.AppendTo(nil))]; isKnown && read.IsCurrent(answer) {
+		s.fixture.gateway.Process.Post(func() { read.Complete(answer, nil) })
+	} else {
+		s.QueueingSender.Send(kind, deadline, recordedRead{read, s.answers})
+	}
+}
+
+func TestKnownBugReplicaThatMissedTheRepairHidesRestoredRows(t *testing.T) {
+	knownbug.ExpectFailure(t, "after the repair, the answer of a cold replica that has missed it makes a key new again", `the key has paid again`, func(t *testing.T) {
+		f := startFixture(t, func(*fixture) {})
+		g, currentLedger := f.gateway, f.gateway.Ledger
+		staleLedger := ledger.New(txn.NewClient(txn.Options{
+			Loop: g.Process, Sender: staleArchive{g.Router, f, map[string][]byte{}}, Oracle: g.Oracle, SignRecords: g.RecordSigner.SignRecords,
+		}), g.RecordSigner.GetKeyID())
+		g.Ledger = staleLedger
+		_, err := testcluster.RunCall(g, ledger.NewGetRequestCall("test", &kaldenv1.GetRequestRequest{RequestKey: "committed"}))
+		require.NoError(t, err)
+
+		g.Ledger = currentLedger
+		f.startRepair(g, false)
+		f.World.RunFor(10 * time.Second)
+		require.Equal(t, repairedStatus, f.readStatus())
+		f.requireReplays()
+		g.Ledger = staleLedger
+		retry := f.postTransfer("committed")
+		require.False(t, retry.Outcome == kaldenv1.Outcome_COMMITTED && retry.TransferId != f.outcomes["committed"].TransferId, "the key has paid again")
 	})
 }
