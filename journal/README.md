@@ -99,6 +99,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A later period hid a lost one](archive-gap.md)
 - [No archive repair began after the only node of b2df62df was erased](archive-repair-skipped-after-erased-node.md)
 - [The archive repair stopped posting for weeks, and was skipped after an erased node](archive-repair-stopped-posting.md)
+- [A distrusted key index of a new store proves keys new](archive-repair-trusts-new-store.md)
 - [A replica that missed the archive repair makes keys pay again](archive-replica-missed-the-repair.md)
 - [Archiving history to cold ranges](archive.md)
 - [The size, spread and repair of cold ranges](cold-ranges.md)

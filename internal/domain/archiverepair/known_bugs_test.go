@@ -4,15 +4,18 @@ package archiverepair_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/archiverepair"
 	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/knownbug"
@@ -119,6 +122,40 @@ func TestKnownBugReplicaThatMissedTheRepairHidesRestoredRows(t *testing.T) {
 		require.Equal(t, repairedStatus, f.readStatus())
 		f.requireReplays()
 		g.Ledger = staleLedger
+		retry := f.postTransfer("committed")
+		require.False(t, retry.Outcome == kaldenv1.Outcome_COMMITTED && retry.TransferId != f.outcomes["committed"].TransferId, "the key has paid again")
+	})
+}
+
+func TestKnownBugDistrustedNewStoreProvesAKeyNew(t *testing.T) {
+	knownbug.ExpectFailure(t, "a new store that cannot read the head keeps using its distrusted key index", `the key has paid again`, func(t *testing.T) {
+		f := startFixture(t, func(*fixture) {})
+		node := f.GetNode(2)
+		node.GetKeyIndex().RequireRebuild() // It builds a bad index from the archive.
+		f.World.RunFor(10 * time.Second)
+		route := f.World.Route
+		f.World.Route = func(from, to string, frame []byte) []time.Duration {
+			if peers := []string{from, to}; slices.Contains(peers, node.Address) && !slices.Contains(peers, f.gateway.Process.GetName()) {
+				return nil
+			}
+			return route(from, to, frame)
+		}
+		f.World.RunFor(5 * time.Second)
+		// Another gateway has checked the indexes without that node, and has restored no row yet.
+		f.runTask(func(client placement.Client) {
+			status := txn.ArchiveRepairStatus{
+				AreIndexesVerified: true, DistrustedStoreIDs: []protocol.StoreID{node.Store}, VerifiedStoreIDs: []protocol.StoreID{f.GetNode(0).Store, f.GetNode(1).Store},
+			}
+			_, err := eventloop.Await(client.Task, func(done func(txn.JournalHead, error)) {
+				f.gateway.Transactions.AppendJournal(txn.JournalAppend{JournalID: txn.ArchiveRepairJournalID, HeadValue: protocol.EncodeJSON(status)}, client.Deadline, done)
+			})
+			require.NoError(t, err)
+		})
+		f.gateway.Transactions.SetArchiveState(txn.ArchiveUnderRepair)
+		f.World.RunFor(5 * time.Second)
+		for index := range 2 {
+			f.GetNode(index).GetKeyIndex().RequireRebuild() // The first index that decides the key counts, so these must not.
+		}
 		retry := f.postTransfer("committed")
 		require.False(t, retry.Outcome == kaldenv1.Outcome_COMMITTED && retry.TransferId != f.outcomes["committed"].TransferId, "the key has paid again")
 	})
