@@ -669,6 +669,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The simulation ended every wait of a rebooted store](simulation-ended-every-reboot-wait.md)
 - [The simulation omitted the search indexer](simulation-omitted-the-indexer.md)
 - [Build tags for slow tests](test-build-tags.md)
+- [The checker's tests found no history to forge](test-of-checker-found-no-history.md)
 - [The alert test of orphan locks failed now and then](test-of-orphan-locks-met-unsealed-certificates.md)
 - [The test of sites forbade a leader that Raft requires](test-of-sites-forbade-a-necessary-leader.md)
 

@@ -21,7 +21,7 @@ import (
 // encodeHistory returns a correct history, which the simulation records. Any change of the code changes the
 // calls of a seed, and imports and later feed pages are the rarest that the forgeries need, so it takes the first seed with enough of them.
 var encodeHistory = sync.OnceValues(func() ([]byte, error) {
-	const seedCount, minImportedCount = 20, 50
+	const seedCount, minImportedCount = 100, 50 // About one seed in eight qualifies.
 	for seed := range uint64(seedCount) {
 		result, err := simulation.Run(seed, simulation.Options{Faults: []string{"gateway_crash"}})
 		if err != nil {
