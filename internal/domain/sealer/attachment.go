@@ -30,6 +30,8 @@ type Attachment struct {
 	// Release is the newest checkpoint that the backup has confirmed, or that first head. It is zero until
 	// ReadAttachment has run.
 	Release Release `json:"release"`
+	// FirstTimestamp is that of the request that attached the backup. An earlier release leaves it zero.
+	FirstTimestamp uint64 `json:"first_timestamp,omitempty"`
 	// ScanTimestamp is the recovery point up to which the backup's last complete scan checked its files.
 	ScanTimestamp uint64 `json:"scan_timestamp"`
 	// SnapshotTimestamp is the cutoff of the backup's newest state snapshot.

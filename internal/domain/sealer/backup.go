@@ -35,7 +35,7 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 	if err == nil && request.Attach {
 		err = s.updateAttachment(task, deadline, func(current *Attachment) bool {
 			isAllowed := current.Epoch == request.Epoch && (current.BackupID == 0 || current.BackupID == request.BackupId)
-			current.BackupID, current.Epoch = request.BackupId, current.Epoch+1
+			current.BackupID, current.Epoch, current.FirstTimestamp = request.BackupId, current.Epoch+1, cmp.Or(current.FirstTimestamp, timestamp)
 			return isAllowed
 		})
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -71,7 +72,8 @@ func (s *Service) collectStatus(client placement.Client) *kaldenv1.ClusterStatus
 	}
 	var isBackupAttached *bool
 	if probed.attachment.BackupID != 0 {
-		backupLag = clock.GetAge(probed.attachment.Release.Timestamp)
+		// The first checkpoint of a log has no timestamp.
+		backupLag = clock.GetAge(cmp.Or(probed.attachment.Release.Timestamp, probed.attachment.FirstTimestamp))
 	}
 	if probed.attachmentErr == nil && (probed.attachment.BackupID == 0 || backupLag > 0) {
 		isBackupAttached = new(probed.attachment.BackupID != 0)

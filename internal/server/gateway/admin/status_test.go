@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -50,4 +51,29 @@ func TestStatusWaitsForPlacementOnlyWhileItCanAnswer(t *testing.T) {
 	require.Equal(t, []uint32{1, 3}, []uint32{status.LiveNodeCount, status.NodeCount})
 	require.Equal(t, kaldenv1.Diagnosis_STOPPED, status.Diagnosis.MoneyState)
 	require.Regexp(t, `2 nodes down: node-?\d and node-?\d`, status.Diagnosis.String())
+}
+
+// The first checkpoint of a log is empty, and has timestamp=0.
+func TestBackupLagOfTheEmptyCheckpointCountsFromTheAttachment(t *testing.T) {
+	cluster := testcluster.Start(t, 1)
+	target := cluster.Gateways[0]
+	var lags []time.Duration
+	target.Process.Post(func() {
+		eventloop.Spawn(target.Process, func(task *eventloop.Task) {
+			client := placement.Client{Loop: target.Process, Task: task, Sender: target.Router, Deadline: target.Process.Now() + time.Hour}
+			for range 2 {
+				attachment, err := target.Core.Sealer.ReadAttachment(task, client.Deadline)
+				assert.NoError(t, err)
+				_, err = target.Core.Sealer.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 7, Attach: true, Epoch: attachment.Epoch}, client.Deadline)
+				assert.NoError(t, err)
+				attachment, err = target.Core.Sealer.ReadAttachment(task, client.Deadline)
+				assert.NoError(t, err)
+				assert.Zero(t, attachment.Release.Timestamp)
+				task.Sleep(20 * time.Second)
+				lags = append(lags, time.Duration(admin.CollectStatus(target.Core, client).BackupLagMs)*time.Millisecond)
+			}
+		})
+	})
+	require.True(t, cluster.World.RunUntil(time.Minute, func() bool { return len(lags) == 2 }))
+	require.InDeltaSlice(t, []float64{20, 40}, []float64{lags[0].Seconds(), lags[1].Seconds()}, 2)
 }
