@@ -50,7 +50,7 @@ func testFramesAndSyncs(t *testing.T, voterCount int) {
 	require.LessOrEqual(t, base.GatewayFrames-smallest.GatewayFrames, 0.5*smallestWithoutCohorts.GatewayFrames)
 	require.LessOrEqual(t, base.RaftFrames-smallest.RaftFrames, 0.5*smallestWithoutCohorts.RaftFrames)
 	require.LessOrEqual(t, base.Entries-smallest.Entries, 0.5*smallestWithoutCohorts.Entries)
-	for _, nodeCount := range map[int][]int{3: {75, 600}, 6: {75}}[voterCount] {
+	for _, nodeCount := range []int{75, 600} {
 		report := measureCluster(nodeCount, false)
 		require.LessOrEqual(t, report.GatewayFrames, 1.15*base.GatewayFrames)
 		require.LessOrEqual(t, report.RaftFrames, 1.15*base.RaftFrames)
