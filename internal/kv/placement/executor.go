@@ -163,7 +163,8 @@ func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol
 func (l *leader) checkNewVoters(planned *move, current *protocol.Descriptor) error {
 	survivesDrains := planned.getTarget().HasQuorum(func(member protocol.Replica) bool { return l.registry.getState(member.Store) != StateDraining })
 	survivesDrains = survivesDrains || needsEveryNode(len(planned.voters), l.registry.byName.Len())
-	isShrinking := current.CountVoters() == quorum.MaxVoterCount && len(planned.voters) < quorum.MaxVoterCount
+	// A change from five voters to four drops only a dead one (mustDropDeadVoters).
+	isShrinking := len(planned.voters) < current.CountVoters() && (current.CountVoters() == quorum.MaxVoterCount || len(planned.voters) <= quorum.MinVoterCount)
 	for _, voter := range planned.voters {
 		member, isMember := current.FindStore(voter.Store)
 		switch state := l.registry.getState(voter.Store); {

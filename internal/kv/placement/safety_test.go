@@ -166,7 +166,7 @@ func TestShrinkingSystemRangeKeepsAQuorumWithoutDrainedNodes(t *testing.T) {
 	var stores []*storeState
 	template := new(protocol.Descriptor)
 	for index, rack := range []string{"a", "b", "c", "a", "b"} {
-		store := &storeState{registration: registration{Node: makeNode(index, rack), State: StateActive}, isLive: true}
+		store := &storeState{registration: registration{Node: makeNode(index, rack), State: StateActive}, isLive: true, isStable: true}
 		stores, template.Replicas = append(stores, store), append(template.Replicas, protocol.Replica{Location: store.GetLocation()})
 	}
 	stores[3].State, stores[4].State = StateDraining, StateDraining

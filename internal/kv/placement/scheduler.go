@@ -121,9 +121,11 @@ type scheduler struct {
 	// remainingCount counts the stores that need no replacement, and remainingRackSizes does so per rack.
 	remainingCount     int
 	remainingRackSizes quorum.RackSizes
-	isMoving           map[protocol.RangeID]bool
-	replicaMoveCount   int
-	idleLeaderWeight   float64
+	// hasAbsentStore is set if one of those stores is down.
+	hasAbsentStore   bool
+	isMoving         map[protocol.RangeID]bool
+	replicaMoveCount int
+	idleLeaderWeight float64
 }
 
 // planMoves returns the moves to start. It is a deterministic function of state, which it consumes.
@@ -213,6 +215,7 @@ func (s *scheduler) classifyStores() {
 		store.isLost = s.hasHotSet() && !s.hotSet.SpansCluster && store.downtime >= s.hotReplaceAfter && store.State == StateActive && hasFailedAlone
 		s.remainingCount++
 		s.remainingRackSizes[store.Rack]++
+		s.hasAbsentStore = s.hasAbsentStore || !store.isLive
 		freeFraction := store.getFreeFraction()
 		store.isFull = freeFraction < fullFraction || store.report.TotalBytes > 0 && store.report.AvailableBytes < min(2*s.settings.MaxRangeBytes, max(minReserveBytes, store.report.TotalBytes/20))
 		store.isNearlyFull = freeFraction < min(nearlyFullFraction, meanFreeFraction/2)

@@ -99,6 +99,9 @@ func (s *scheduler) getVoterCount(set *copysetState) int {
 	if count < quorum.MaxSystemVoterCount && len(set.listVoters()) == quorum.MaxSystemVoterCount && s.mustKeepVoterCount(set) {
 		return quorum.MaxSystemVoterCount
 	}
+	if currentCount := len(set.listVoters()); currentCount > count && s.mustDelayShrink(set) {
+		return currentCount
+	}
 	if count >= quorum.MinVoterCount {
 		return count
 	}

@@ -15,7 +15,7 @@ import (
 //
 //  1. A range reaches and leaves six voters in one membership change.
 //  2. No move gives a rack more than two of those six voters.
-//  3. A range keeps six voters while one of them is down and not yet due for replacement.
+//  3. No range shrinks while a store is down and not yet due for replacement. A final range waits only for its own voters.
 
 // minGrowthFreeFraction is the free disk space with which a store still takes an additional voter.
 const minGrowthFreeFraction = nearlyFullFraction / 2
@@ -70,6 +70,13 @@ func (s *scheduler) mustKeepVoterCount(set *copysetState) bool {
 	return set.class == classOracle && slices.ContainsFunc(s.copysets, s.mayNeedFence)
 }
 
+// mustDelayShrink reports whether the ranges of set keep their voters for a store that is expected back or has just returned.
+// A shrink would keep that store in place of a live voter, or choose fewer voters for lack of it.
+func (s *scheduler) mustDelayShrink(set *copysetState) bool {
+	return s.hasAbsentStore && !set.class.isHistory() ||
+		slices.ContainsFunc(set.listVoters(), func(store *storeState) bool { return !store.needsReplacement && !store.isStable })
+}
+
 func (s *scheduler) shouldGrow(set *copysetState) bool {
 	return s.hotSet.HasSixVoters && !set.class.isHistory() && !set.hasSixVoters() && !slices.ContainsFunc(set.stores, set.mustVacate) && !s.mustKeepVoterCount(set)
 }
@@ -120,7 +127,7 @@ func (s *scheduler) planShrinks() (isRepairing bool) {
 			continue
 		}
 		remaining := slices.DeleteFunc(slices.Clone(set.stores), func(store *storeState) bool { return store.needsReplacement })
-		if s.remainingCount < quorum.MinVoterCount || slices.ContainsFunc(remaining, func(store *storeState) bool { return !store.isStable }) {
+		if s.remainingCount < quorum.MinVoterCount || s.mustDelayShrink(set) {
 			continue
 		}
 		if voters := s.chooseFewerVoters(set, remaining); s.createsMajorityRack(set, voters, len(voters)) {
