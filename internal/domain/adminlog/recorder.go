@@ -11,6 +11,8 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/network/versions"
 )
 
@@ -36,6 +38,14 @@ type PendingAction struct {
 	evidence.AdminAction
 }
 
+// actionKey identifies an action, by invariant 4.
+type actionKey struct {
+	gateway     string
+	requestTime uint64
+}
+
+func (a *PendingAction) getKey() actionKey { return actionKey{a.Gateway, a.RequestTime} }
+
 // Store keeps the pending actions of one gateway, by RequestTime. Its methods block, and run concurrently for different actions.
 type Store interface {
 	// SaveAction durably creates or replaces an action.
@@ -53,6 +63,11 @@ type Options struct {
 	Store        Store
 	// SavedActions are the contents of Store, in the order of their request times.
 	SavedActions []PendingAction
+	// Network and Nodes carry the copies of pending actions, which Signer signs.
+	Network transport.Network
+	Nodes   Nodes
+	Signer  *evidence.Signer
+	Timing  protocol.Timing
 }
 
 // Recorder commits the actions of one gateway, one at a time. Its methods run on the loop.
@@ -65,12 +80,16 @@ type Recorder struct {
 	lastNumber uint64
 	// isStalled is set from a failed or slow attempt until the next commit. No call waits for its record meanwhile.
 	isStalled bool
-	// savedByTime holds those of options.SavedActions that are still queued. None has committed with a number below scannedNumber.
-	savedByTime   map[uint64]*queuedAction
+	// sharedActions holds the queued actions with isShared. None has committed with a number below scannedNumber.
+	sharedActions map[actionKey]*queuedAction
 	scannedNumber uint64
 	// A task removes removals[0] from the Store whenever that list is not empty.
 	removals         []*queuedAction
 	runningSaveCount int
+	copiesByID       map[string]*actionCopy
+	// silentNodes has the addresses that have saved no copy since one of theirs timed out.
+	silentNodes           map[string]bool
+	isCopying, isAdopting bool
 }
 
 type queuedAction struct {
@@ -78,20 +97,38 @@ type queuedAction struct {
 	isSaving, isSaved, isCommitted bool
 	// isWithdrawn is set once the call has been refused. No further attempt starts.
 	isWithdrawn bool
+	// isShared is set if another process may commit the action: an earlier one of this gateway, or one that gets a copy.
+	isShared bool
+	// copy is nil until a copy has been sent.
+	copy *actionCopy
 	// endWait is set while the call waits for the commit.
 	endWait func()
 }
 
 // NewRecorder returns a Recorder that commits options.SavedActions first. Call it on the loop, or before the loop runs.
 func NewRecorder(options Options) *Recorder {
-	r := &Recorder{options: options, savedByTime: make(map[uint64]*queuedAction), scannedNumber: 1}
+	r := newIdleRecorder(options)
 	for _, saved := range options.SavedActions {
 		r.lastRequestTime, saved.Number = saved.RequestTime, 0
-		r.savedByTime[saved.RequestTime] = &queuedAction{PendingAction: saved, isSaved: true}
-		r.enqueueAction(r.savedByTime[saved.RequestTime])
+		queued := &queuedAction{PendingAction: saved, isSaved: true}
+		r.shareAction(queued)
+		r.enqueueAction(queued)
+		r.startCopying()
 	}
-	r.options.SavedActions = nil
+	r.startAnnouncements()
 	return r
+}
+
+func newIdleRecorder(options Options) *Recorder {
+	options.SavedActions = nil
+	return &Recorder{options: options, sharedActions: map[actionKey]*queuedAction{}, copiesByID: map[string]*actionCopy{}, silentNodes: map[string]bool{}}
+}
+
+func (r *Recorder) shareAction(queued *queuedAction) {
+	if len(r.sharedActions) == 0 {
+		r.scannedNumber = 1 // A range recovery may have freed numbers since the last comparison.
+	}
+	r.sharedActions[queued.getKey()], queued.isShared = queued, true
 }
 
 // GetPendingCount returns the number of actions that are not known to have committed.
@@ -100,8 +137,16 @@ func (r *Recorder) GetPendingCount() int { return len(r.queue) }
 // RecordAction sets the number, the request time and the gateway of action. After a nil result the action has committed, or will
 // once the cluster allows. After ErrNotRecorded it gets no record, unless the error says so. It leaves most of the time until deadline to the call.
 func (r *Recorder) RecordAction(task *eventloop.Task, action PendingAction, deadline time.Duration) error {
+	queued, err := r.acceptAction(task, action, deadline)
+	if err == nil && !queued.isCommitted {
+		r.broadcastCopy(r.prepareCopy(queued))
+	}
+	return err
+}
+
+func (r *Recorder) acceptAction(task *eventloop.Task, action PendingAction, deadline time.Duration) (*queuedAction, error) {
 	if len(r.queue) >= maxPendingCount {
-		return fmt.Errorf("%w: %d actions are pending", ErrNotRecorded, len(r.queue))
+		return nil, fmt.Errorf("%w: %d actions are pending", ErrNotRecorded, len(r.queue))
 	}
 	loop := r.options.Loop
 	r.lastRequestTime = max(r.lastRequestTime+1, uint64(max(loop.GetWallTime().UnixNano(), 0)))
@@ -111,22 +156,25 @@ func (r *Recorder) RecordAction(task *eventloop.Task, action PendingAction, dead
 	saveErr := r.saveAction(task, queued, min(timeout, maxSaveWait))
 	if saveErr == nil {
 		r.enqueueAction(queued)
-		r.waitForCommit(task, queued, min(timeout, maxCommitWait))
-		return nil
+		if r.waitForCommit(task, queued, min(timeout, maxCommitWait)); !queued.isCommitted {
+			r.shareAction(queued)
+			r.startCopying()
+		}
+		return queued, nil
 	}
 	if !r.isStalled {
 		r.enqueueAction(queued)
 		r.waitForCommit(task, queued, min(timeout, operationTimeout))
 	}
 	if queued.isCommitted {
-		return nil
+		return queued, nil
 	}
 	queued.isWithdrawn = true
 	r.removeIfFinished(queued)
 	if queued.Number != 0 {
-		return fmt.Errorf("%w: saving it failed, and the commit of its record has an unknown outcome, so the log may still get that record: %w", ErrNotRecorded, saveErr)
+		return nil, fmt.Errorf("%w: saving it failed, and the commit of its record has an unknown outcome, so the log may still get that record: %w", ErrNotRecorded, saveErr)
 	}
-	return fmt.Errorf("%w: nothing commits, and saving it failed: %w", ErrNotRecorded, saveErr)
+	return nil, fmt.Errorf("%w: nothing commits, and saving it failed: %w", ErrNotRecorded, saveErr)
 }
 
 func (r *Recorder) enqueueAction(queued *queuedAction) {
@@ -177,7 +225,9 @@ func (r *Recorder) commitQueue(task *eventloop.Task) {
 			}
 		}
 		r.queue[0], r.queue = nil, r.queue[1:]
-		delete(r.savedByTime, queued.RequestTime)
+		if delete(r.sharedActions, queued.getKey()); queued.copy != nil {
+			r.releaseCopy(queued.copy)
+		}
 		if queued.isCommitted || len(r.queue) == 0 {
 			r.isStalled = false
 		}
@@ -203,13 +253,16 @@ func (r *Recorder) commitAction(task *eventloop.Task, queued *queuedAction) erro
 	if err != nil {
 		return fmt.Errorf("find a free number: %w", err)
 	}
-	if r.savedByTime[queued.RequestTime] == queued {
-		if err := r.findEarlierCommits(task, freeNumber); err != nil {
-			return fmt.Errorf("compare the saved actions with the log: %w", err)
-		}
-	}
 	action := queued.AdminAction
 	for action.Number = min(cmp.Or(queued.Number, freeNumber), freeNumber); !queued.isCommitted && !queued.isWithdrawn; action.Number++ {
+		// The commit of another process can have a lower number, and another body if either has UnverifiedSuffix.
+		if queued.isShared {
+			if err := r.findEarlierCommits(task, action.Number); err != nil {
+				return fmt.Errorf("compare the pending actions with the log: %w", err)
+			} else if queued.isCommitted {
+				return nil
+			}
+		}
 		queued.Number = action.Number
 		isCommitted, err := eventloop.Await(task, func(done func(bool, error)) {
 			ledger.Run(r.options.Ledger, ledger.NewAdminActionCall(queued.Identity, action), r.options.Loop.Now()+operationTimeout, done)
@@ -218,18 +271,13 @@ func (r *Recorder) commitAction(task *eventloop.Task, queued *queuedAction) erro
 			return fmt.Errorf("commit number=%d: %w", action.Number, err)
 		} else if isCommitted {
 			r.lastNumber, queued.isCommitted = action.Number, true
-		} else if r.savedByTime[queued.RequestTime] == queued {
-			// The Store marks an action that it cannot authenticate, so the last attempt of an earlier process can have another body.
-			if err := r.findEarlierCommits(task, action.Number+1); err != nil {
-				return fmt.Errorf("compare the saved actions with the log: %w", err)
-			}
 		}
 	}
 	return nil
 }
 
-// findEarlierCommits marks the saved actions that an earlier process has committed. freeNumber must have been found before:
-// an attempt of that process that is still in flight then has that number.
+// findEarlierCommits marks the shared actions that another process has committed. All numbers below freeNumber must have been
+// used before: an attempt of that process that is still in flight then has at least that number.
 func (r *Recorder) findEarlierCommits(task *eventloop.Task, freeNumber uint64) error {
 	for number := min(r.scannedNumber, freeNumber); number != 0; {
 		page, err := ReadPage(task, r.options.Transactions, number, scanPageSize, r.options.Loop.Now()+operationTimeout)
@@ -237,8 +285,8 @@ func (r *Recorder) findEarlierCommits(task *eventloop.Task, freeNumber uint64) e
 			return err
 		}
 		for _, leaf := range page.Leaves {
-			if saved := r.savedByTime[leaf.AdminAction.RequestTime]; saved != nil && saved.Gateway == leaf.AdminAction.Gateway {
-				saved.isCommitted = true
+			if shared := r.sharedActions[actionKey{leaf.AdminAction.Gateway, leaf.AdminAction.RequestTime}]; shared != nil {
+				shared.isCommitted = true
 			}
 		}
 		number = page.NextNumber

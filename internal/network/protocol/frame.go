@@ -26,6 +26,9 @@ const (
 	FrameHealth byte = 10
 	// FrameKeyIndex copies a key index between nodes. Package keyindex defines its contents.
 	FrameKeyIndex byte = 12
+	// FrameActionCopies carries pending administrative actions between gateways and nodes. Package adminlog defines its contents.
+	// Release b2df62df drops it.
+	FrameActionCopies byte = 13
 )
 
 // Kind tells a node how to execute the operations of a request.

@@ -16,9 +16,6 @@ import (
 	"github.com/kalden/kalden/internal/server/config"
 )
 
-// unverifiedSuffix follows the credential's name in the record of an action that the gateway may not have saved. No name has a space.
-const unverifiedSuffix = " (unverified)"
-
 // actionDirectory is an adminlog.Store with two files per action. The first action creates it.
 type actionDirectory struct {
 	path string
@@ -73,7 +70,7 @@ func (d actionDirectory) verifyAction(action *adminlog.PendingAction) error {
 		return fmt.Errorf("%s is damaged: its action has sha256=%s, expected %q", d.getPath(action.RequestTime), computed.SHA256, saved.SHA256)
 	}
 	if !hmac.Equal([]byte(saved.HMAC), []byte(computed.HMAC)) {
-		action.Credential += unverifiedSuffix
+		action.Credential += adminlog.UnverifiedSuffix
 	}
 	return nil
 }

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/internal/base/ballast"
-	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/domain/archiverepair"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/transport"
@@ -93,9 +92,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	})
 	loop.Post(logic.Proofs.StartPolling)
 	loop.Post(logic.Search.StartIndexing)
-	recorder := adminlog.NewRecorder(adminlog.Options{
-		Loop: loop, Logger: slog.Default(), Ledger: logic.Ledger, Transactions: logic.Transactions, GatewayName: settings.Name, Store: actions, SavedActions: savedActions,
-	})
+	recorder := logic.StartActionRecorder(settings.Name, actions, savedActions)
 	server := apiserver.New(apiserver.Options{
 		Settings: settings, Credentials: clientCredentials, Loop: loop, Core: logic,
 		Registry:       monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS, "api": apiTLS}),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -102,6 +103,8 @@ type Node struct {
 	router   *router.Router
 	resolver *txn.Resolver
 	agent    *placement.Agent
+	// actionCopies holds the administrative actions that cannot commit yet.
+	actionCopies *adminlog.CopyHolder
 	// mayLackArchivedRows is set unless the archive repair is known to be complete, or to have no sign of damage.
 	mayLackArchivedRows bool
 	// hasUnverifiedIndex is set while the archive repair is known not to have verified the key indexes.
@@ -158,6 +161,9 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n.Store, n.accounts = store, accounts
+	n.actionCopies = adminlog.OpenCopyHolder(adminlog.HolderOptions{
+		Loop: options.Loop, Logger: options.Logger, Network: direct, FS: options.FS, DataDirectory: options.DataDirectory,
+	})
 	n.KeyIndex = n.openKeyIndex(options)
 	accounts.SetKeyIndex(n.KeyIndex)
 	n.router.SetDirectory(func(key []byte, deadline time.Duration, done func([]protocol.Route, error)) {
@@ -207,6 +213,9 @@ func (n *Node) HandleFrame(peer string, frame []byte) {
 }
 
 func (n *Node) dispatchFrame(peer string, frame []byte) {
+	if !transport.IsNode(peer) {
+		n.actionCopies.ObserveGateway(peer)
+	}
 	if frame[0] == protocol.FrameRecovery && !transport.IsNode(peer) {
 		n.answerRecoveryQuery(peer, frame)
 		return
@@ -222,6 +231,8 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 		n.Clock.HandleFrame(peer, frame)
 	case frame[0] == protocol.FrameKeyIndex && transport.IsNode(peer):
 		n.KeyIndex.HandleFrame(peer, frame)
+	case frame[0] == protocol.FrameActionCopies && !transport.IsNode(peer):
+		n.actionCopies.HandleFrame(peer, frame)
 	case frame[0] == protocol.FrameHealth:
 		n.Health.HandleFrame(peer, frame)
 	default:

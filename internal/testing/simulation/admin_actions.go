@@ -53,13 +53,11 @@ func (c *Cluster) startActionRecorder(g *Gateway) {
 	if g.ActionStore == nil {
 		g.ActionStore = &ActionStore{Actions: map[uint64]adminlog.PendingAction{}}
 	}
-	options := adminlog.Options{
-		Loop: g.Process, Logger: c.logger.With("process", g.name), Ledger: g.Ledger, Transactions: g.Transactions, GatewayName: g.name, Store: g.ActionStore,
-	}
+	var savedActions []adminlog.PendingAction
 	for _, requestTime := range slices.Sorted(maps.Keys(g.ActionStore.Actions)) {
-		options.SavedActions = append(options.SavedActions, g.ActionStore.Actions[requestTime])
+		savedActions = append(savedActions, g.ActionStore.Actions[requestTime])
 	}
-	g.ActionRecorder = adminlog.NewRecorder(options)
+	g.ActionRecorder = g.StartActionRecorder(g.name, g.ActionStore, savedActions)
 }
 
 // startAdminActions records actions on random gateways until endTime.

@@ -56,7 +56,7 @@ type continuation struct {
 
 func newActionInterceptor(logic *core.Core, recorder *adminlog.Recorder, registry *prometheus.Registry) *actionInterceptor {
 	gauge := promauto.With(registry).NewGauge(prometheus.GaugeOpts{
-		Name: "kalden_gateway_pending_admin_actions", Help: "Administrative actions that only this gateway's disk has, because they have not committed yet.",
+		Name: "kalden_gateway_pending_admin_actions", Help: "Administrative actions of this gateway that have not committed yet.",
 	})
 	eventloop.Repeat(logic.Loop, time.Second, func() { gauge.Set(float64(recorder.GetPendingCount())) })
 	return &actionInterceptor{core: logic, recorder: recorder}
@@ -128,7 +128,7 @@ func (a *actionInterceptor) recordAction(ctx context.Context, credential *config
 	}
 	action := adminlog.PendingAction{Identity: credential.Identity, AdminAction: evidence.AdminAction{Credential: credential.Name, Method: method, Parameters: parameters}}
 	_, err = core.RunTask(ctx, a.core, func(task *eventloop.Task, deadline time.Duration) (struct{}, error) {
-		return struct{}{}, a.recorder.RecordAction(task, action, deadline)
+		return struct{}{}, a.recorder.AdmitCall(task, action, deadline)
 	})
 	if errors.Is(err, adminlog.ErrNotRecorded) {
 		return status.Error(codes.Unavailable, err.Error())

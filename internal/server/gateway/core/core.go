@@ -10,6 +10,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
@@ -95,6 +96,7 @@ type Core struct {
 	HasPredecessor bool
 
 	counterObserver *liveness.GatewayCounterObserver
+	actionRecorder  *adminlog.Recorder
 }
 
 // New starts the parts of a gateway. Call it on the loop, or before the loop runs.
@@ -193,6 +195,10 @@ func (c *Core) HandleFrame(peer string, frame []byte) {
 		c.Health.HandleFrame(peer, frame)
 	case protocol.FrameRecovery:
 		c.Recovery.handleFrame(peer, frame)
+	case protocol.FrameActionCopies:
+		if c.actionRecorder != nil {
+			c.actionRecorder.HandleFrame(peer, frame)
+		}
 	}
 }
 

@@ -1,0 +1,150 @@
+package adminlog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+const (
+	// sufficientHolderCount copies let a call run without the answers of the other nodes.
+	sufficientHolderCount = 3
+	// The timeout of a call's copies starts at minCopyTimeout, before scaling, and doubles up to maxCopyTimeout.
+	minCopyTimeout = 250 * time.Millisecond
+	maxCopyTimeout = time.Second
+	// holderPollInterval is the time between two counts of the holders of a waiting call.
+	holderPollInterval = 2 * time.Millisecond
+	// resendInterval is the time between two attempts to bring the copies to the nodes that lack them.
+	resendInterval = 5 * time.Second
+)
+
+// Nodes reaches the nodes without any Raft group. *core.RecoveryClient implements it.
+type Nodes interface {
+	ListKnownNodes() []string
+	// PingNodes is answered by the nodes of all releases.
+	PingNodes(task *eventloop.Task, addresses []string, needsRegistry bool, deadline time.Duration) (hasAnswered map[string]bool, registry []byte)
+}
+
+// actionCopy is the state of an action that nodes may hold.
+type actionCopy struct {
+	id      string
+	encoded []byte
+	holders map[string]bool
+}
+
+// AdmitCall is RecordAction for a call that has yet to take effect. After a nil result its record outlasts the gateway's disk, unless
+// only nodes answer that save no copy. If no node answers it fails with protocol.ErrDeadlineExceeded, and the action stays pending.
+func (r *Recorder) AdmitCall(task *eventloop.Task, action PendingAction, deadline time.Duration) error {
+	queued, err := r.acceptAction(task, action, deadline)
+	if err != nil || queued.isCommitted {
+		return err
+	}
+	loop, copied := r.options.Loop, r.prepareCopy(queued)
+	maxTimeout := max(min(r.options.Timing.Apply(maxCopyTimeout), (deadline-loop.Now())/8), holderPollInterval)
+	hasReachedNode := false
+	for timeout := min(r.options.Timing.Apply(minCopyTimeout), maxTimeout); loop.Now()+timeout < deadline; timeout = min(2*timeout, maxTimeout) {
+		addresses, endTime, isLastAttempt := r.broadcastCopy(copied), loop.Now()+timeout, hasReachedNode
+		eventloop.Spawn(loop, func(task *eventloop.Task) {
+			hasAnswered, _ := r.options.Nodes.PingNodes(task, addresses, false, endTime-holderPollInterval)
+			hasReachedNode = hasReachedNode || len(hasAnswered) > 0
+		})
+		for ; loop.Now() < endTime; task.Sleep(holderPollInterval) {
+			if queued.isCommitted || r.hasEnoughHolders(copied, addresses) {
+				return nil
+			}
+		}
+		for _, address := range addresses {
+			r.silentNodes[address] = !copied.holders[address]
+		}
+		if queued.isCommitted || len(copied.holders) > 0 {
+			return nil
+		}
+		if isLastAttempt {
+			// The call may be the one that ends the outage.
+			r.options.Logger.Warn("no node has saved a copy of the administrative action, so only this gateway's disk has it", "method", action.Method)
+			return nil
+		}
+	}
+	return fmt.Errorf("the gateway has saved the action for the log, but no node has answered, so the call has not started: %w", protocol.ErrDeadlineExceeded)
+}
+
+func (r *Recorder) broadcastCopy(copied *actionCopy) (addresses []string) {
+	addresses = r.options.Nodes.ListKnownNodes()
+	for _, address := range addresses {
+		r.options.Network.Send(address, copyMessage{Copies: [][]byte{copied.encoded}}.encodeFrame())
+	}
+	return addresses
+}
+
+// hasEnoughHolders does not await a node that has left the copy of an earlier call unanswered.
+func (r *Recorder) hasEnoughHolders(copied *actionCopy, addresses []string) bool {
+	isAwaited := func(address string) bool { return !copied.holders[address] && !r.silentNodes[address] }
+	return len(copied.holders) >= sufficientHolderCount || len(copied.holders) > 0 && !slices.ContainsFunc(addresses, isAwaited)
+}
+
+// prepareCopy requires that queued is shared.
+func (r *Recorder) prepareCopy(queued *queuedAction) *actionCopy {
+	if queued.copy == nil {
+		encoded := encodeCopy(r.options.Signer, queued.PendingAction)
+		queued.copy = &actionCopy{id: computeCopyID(encoded), encoded: encoded, holders: map[string]bool{}}
+		r.copiesByID[queued.copy.id] = queued.copy
+	}
+	return queued.copy
+}
+
+// startCopying sends the shared actions to the nodes that lack them, until all have committed.
+func (r *Recorder) startCopying() {
+	if r.isCopying {
+		return
+	}
+	r.isCopying = true
+	r.options.Loop.After(resendInterval, func() {
+		if r.isCopying = false; len(r.sharedActions) > 0 {
+			for _, address := range r.options.Nodes.ListKnownNodes() {
+				r.sendMissingCopies(address)
+			}
+			r.startCopying()
+		}
+	})
+}
+
+func (r *Recorder) sendMissingCopies(address string) {
+	var message copyMessage
+	for index := 0; index < len(r.queue) && len(message.Copies) < maxMessageCopyCount; index++ {
+		if queued := r.queue[index]; queued.isShared && !queued.isCommitted && !r.prepareCopy(queued).holders[address] {
+			message.Copies = append(message.Copies, queued.copy.encoded)
+		}
+	}
+	if len(message.Copies) > 0 {
+		r.options.Network.Send(address, message.encodeFrame())
+	}
+}
+
+// releaseCopy follows the commit. A node that misses it offers the copy, and gets it released then.
+func (r *Recorder) releaseCopy(copied *actionCopy) {
+	delete(r.copiesByID, copied.id)
+	for _, address := range slices.Sorted(maps.Keys(copied.holders)) {
+		r.options.Network.Send(address, copyMessage{ReleasedIDs: []string{copied.id}}.encodeFrame())
+	}
+}
+
+// HandleFrame takes a protocol.FrameActionCopies of a node.
+func (r *Recorder) HandleFrame(address string, frame []byte) {
+	message, err := decodeCopyFrame(frame)
+	if err != nil {
+		r.options.Logger.Warn("dropped frame", "peer", address, "frame_type", frame[0], "error", err)
+		return
+	}
+	for _, id := range message.SavedIDs {
+		if delete(r.silentNodes, address); r.copiesByID[id] != nil {
+			r.copiesByID[id].holders[address] = true
+		}
+	}
+	if len(message.Copies) > 0 {
+		r.handleOffer(address, message.Copies)
+	}
+}
