@@ -13,12 +13,4 @@ Refusing such a file was rejected: a gateway would not start after an upgrade or
 
 **Tests.** `TestActionThatTheKeyDoesNotAuthenticateIsMarked` and `TestPreviousReleaseCanReadAndRewriteASavedAction`.
 
-## Still open: the gateway's disk is lost during the outage
-
-`TestKnownBugPendingActionIsLostWithTheGatewayDisk` shows it. None of these was built:
-
-| Option | Why not |
-|---|---|
-| Refuse an action whose record cannot commit, unless it can end an outage | Nearly every method can. Nodes, ranges and the clock end one of transfers, the history one of new keys, a detachment one of receipts, and a rebuild one of searches. The other two, a revocation and a state root, write their own records. |
-| Save a copy in a range that still has a quorum | `trust-disks` and a range recovery run when none may have one. |
-| Save a copy on the disk of each reachable node | It would work, but needs a new frame and so a cluster version, and a protocol by which another gateway commits the copy exactly once beside its slow author. |
+The loss of that disk is [a separate bug](action-lost-with-gateway-disk.md).
