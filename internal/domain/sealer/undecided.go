@@ -43,7 +43,7 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 	}
 	for index, lock := range s.inspectLocks(task, ids, deadline) {
 		id, locked := ids[index], records[index]
-		if locked.row.Committed != nil || !lock.IsAbsent && (!lock.IsPresent || locked.record.Type == evidence.TypeOpening || !s.beginSearchBesideLock(id, timestamp)) {
+		if locked.row.Committed != nil || !lock.IsAbsent && (!lock.IsPresent || locked.record.Type == evidence.TypeOpening || !s.isSearchBesideLockDue(id, timestamp)) {
 			continue
 		}
 		minTimestamp := max(id.StartTimestamp, s.searchedTimestamps[id]) + 1
@@ -59,6 +59,8 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 			locked.row.Committed = &mvcc.Evidence{StartTimestamp: id.StartTimestamp, CommitTimestamp: commitTimestamp, Value: locked.stored}
 		} else if err == nil && lock.IsAbsent {
 			s.searchedTimestamps[id] = timestamp
+		} else if err == nil {
+			s.lockedSearchTimestamps[id] = timestamp
 		}
 	}
 	for _, locked := range slices.Compact(records) {
@@ -72,14 +74,11 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 	return nil
 }
 
-// beginSearchBesideLock reports whether to search an account that has the lock id, which a delayed copy of a prewrite can take again after the commit.
+// isSearchBesideLockDue reports whether to search an account that has the lock id, which a delayed copy of a prewrite can take again after the commit.
 // That commit can follow any search, so each starts at the attempt's start. It is due once the attempt's age has doubled, which bounds the total work.
-func (s *Sealer) beginSearchBesideLock(id txn.LockID, timestamp uint64) (isDue bool) {
+func (s *Sealer) isSearchBesideLockDue(id txn.LockID, timestamp uint64) bool {
 	last := max(s.lockedSearchTimestamps[id], id.StartTimestamp)
-	if isDue = timestamp >= last+(last-id.StartTimestamp); isDue {
-		s.lockedSearchTimestamps[id] = timestamp
-	}
-	return isDue
+	return timestamp >= last+(last-id.StartTimestamp)
 }
 
 // listAccountLocks returns the account locks of the locked rows' attempts, and for each its record.

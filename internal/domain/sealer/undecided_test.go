@@ -105,35 +105,67 @@ func TestUndecidedImportIsReportedWithItsDigest(t *testing.T) {
 	require.Zero(t, position.Offset)
 }
 
-// duplicatingSender is crashingSender that keeps the prewrite of its account.
+// duplicatingSender commits only the account locks, and keeps their prewrites.
 type duplicatingSender struct {
-	crashingSender
-	prewrite *[]byte
+	protocol.QueueingSender
+	prewrites *[][]byte
+}
+
+func (s duplicatingSender) SendLazily(deadline time.Duration, operation protocol.Operation) {
+	if keyspace.GetTable(operation.GetKey()) == keyspace.TableAccount {
+		s.Send(protocol.KindWrite, deadline, operation)
+	}
 }
 
 func (s duplicatingSender) SendQueued(deadline time.Duration, minSequence uint64, operation protocol.QueuedOperation) {
-	if bytes.Equal(operation.GetKey(), keyspace.AppendAccountKey(nil, s.committedAccountID)) {
-		*s.prewrite = operation.AppendTo(nil)
+	if keyspace.GetTable(operation.GetKey()) == keyspace.TableAccount {
+		*s.prewrites = append(*s.prewrites, operation.AppendTo(nil))
 	}
-	s.crashingSender.SendQueued(deadline, minSequence, operation)
+	s.QueueingSender.SendQueued(deadline, minSequence, operation)
 }
 
+// Both accounts have the entry and a duplicate lock.
 func TestUndecidedAttemptIsDecidedByEntryBehindDuplicateLock(t *testing.T) {
-	h := newHarness(t, 1, 1)
-	gateway, prewrite := h.Gateways[0], []byte(nil)
-	gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
-		Loop: gateway.Process, Sender: duplicatingSender{crashingSender{gateway.Router, "alice"}, &prewrite}, Oracle: gateway.Oracle, SignRecords: gateway.RecordSigner.SignRecords,
-	}), gateway.RecordSigner.GetKeyID())
-	committed := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
-	h.World.RunFor(50 * time.Millisecond)
-	page, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
-		status, err := eventloop.Await(task, func(done func(mvcc.Status, error)) {
-			gateway.Transactions.ExecuteOperation(protocol.KindWrite, mvcc.GetOperationKey(prewrite), prewrite, deadline, func(status mvcc.Status, _ []byte, err error) { done(status, err) })
+	for name, failsFirstSearch := range map[string]bool{"first search": false, "after a failed search": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 1, 1)
+			gateway, prewrites := h.Gateways[0], [][]byte(nil)
+			gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
+				Loop: gateway.Process, Sender: duplicatingSender{gateway.Router, &prewrites}, Oracle: gateway.Oracle, SignRecords: gateway.RecordSigner.SignRecords,
+			}), gateway.RecordSigner.GetKeyID())
+			committed := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
+			h.World.RunFor(200 * time.Millisecond)
+			require.Len(t, prewrites, 2)
+			for _, prewrite := range prewrites {
+				status, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (mvcc.Status, error) {
+					return eventloop.Await(task, func(done func(mvcc.Status, error)) {
+						gateway.Transactions.ExecuteOperation(protocol.KindWrite, mvcc.GetOperationKey(prewrite), prewrite, deadline, func(status mvcc.Status, _ []byte, err error) { done(status, err) })
+					})
+				})
+				require.NoError(t, err)
+				require.Equal(t, mvcc.StatusOK, status)
+			}
+			scanLeaves := func() [][]byte {
+				page, err := runTask(h, gateway, func(task *eventloop.Task, _ time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+					request := &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: []uint64{committed.TransferId}}
+					return gateway.Sealer.ScanUnsealed(task, request, gateway.Process.Now()+50*time.Millisecond)
+				})
+				require.NoError(t, err)
+				return page.Leaves
+			}
+			if route := h.World.Route; failsFirstSearch {
+				h.World.Route = func(from, to string, frame []byte) []time.Duration {
+					for _, prewrite := range prewrites {
+						if key := mvcc.GetOperationKey(prewrite); from == gateway.Process.GetName() && bytes.Contains(frame, key) && !bytes.Contains(frame, mvcc.AppendReadLock(nil, key, committed.TransferId)) {
+							return nil
+						}
+					}
+					return route(from, to, frame)
+				}
+				require.Empty(t, scanLeaves())
+				h.World.Route = route
+			}
+			require.Len(t, scanLeaves(), 1)
 		})
-		require.NoError(t, err)
-		require.Equal(t, mvcc.StatusOK, status)
-		return gateway.Sealer.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: []uint64{committed.TransferId}}, deadline)
-	})
-	require.NoError(t, err)
-	require.Len(t, page.Leaves, 1)
+	}
 }
