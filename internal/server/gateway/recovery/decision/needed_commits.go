@@ -2,6 +2,7 @@ package decision
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -36,13 +37,14 @@ func (d decider) assumeNeededCommits(candidates []*Verdict) {
 			search.assumeCommit(candidate)
 		}
 	}
+	required := maps.Clone(search.assumed)
 	if !search.assumeIndexedCommits(candidates) && !search.searchCommits(map[*Verdict]bool{}) {
 		// A read can also have shown a commit that no source has.
 		search.events, search.evaluatedCount = slices.DeleteFunc(search.events, func(event Event) bool { return event.observation != nil }), 0
 		d.plan.hasFailedSearch = !search.searchCommits(map[*Verdict]bool{})
 	}
 	if !d.plan.hasFailedSearch {
-		search.assumeCommitsForTerms()
+		search.assumeCommitsForTerms(required)
 	}
 	for _, candidate := range candidates {
 		if search.assumed[candidate.Digest] == candidate {

@@ -33,3 +33,17 @@ func TestRuleOfTermsNeedsCommit(t *testing.T) {
 		"no credit explains the debit":             newScenario(0, newTransfer("bank", "alice"), map[uint64]*evidence.Record{4: limit, 5: block, 30: payment}, rolledBack),
 	})
 }
+
+// The debit at timestamp 20 fits the older limit and the newer deposit, but the block fits only the deposit.
+func TestRuleOfTermsReplacesAssumedCommit(t *testing.T) {
+	limit := &evidence.Record{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "alice", OverdraftLimit: new(int64(5))}}
+	block := &evidence.Record{Type: evidence.TypeAccountUpdate, Update: &evidence.AccountUpdate{AccountID: "alice", BlockedAmount: new(int64(1))}}
+	newScenario := func(records map[uint64]*evidence.Record, expected ...string) scenario {
+		attempts := []*Attempt{newAttempt(10, withSentCommit(11), func(a *Attempt) { a.Record = limit }), newAttempt(12, withSentCommit(13))}
+		return scenario{facts: Facts{Attempts: attempts}, balances: map[string]int64{"alice": 0}, records: records, expected: expected}
+	}
+	runScenarios(t, map[string]scenario{
+		"block":    newScenario(map[uint64]*evidence.Record{20: newTransfer("alice", "bob"), 30: block}, "rolled back, listed", "committed at 13, loss"),
+		"no block": newScenario(map[uint64]*evidence.Record{20: newTransfer("alice", "bob")}, "committed at 11, loss", "rolled back, listed"),
+	})
+}
