@@ -6,8 +6,12 @@
 
 **Cause.** A replica omits its state from a survey while it runs a job, and the plan took the absent state for one without a gap.
 
-**Fix.** The plan surveys such a survivor again, up to ten times. It then continues, because an earlier release never sends the state, so the refusal can still [follow the exclusion](../docs/operations/range-recovery.md#refusals-and-limits).
+**Failed attempt.** The first fix surveyed a cold survivor up to ten times, and then continued as if it had no gap. A review, by a model, noticed that.
+A busy hot replica also still counted as one that had archived nothing, and a busy survivor of the journal skipped the checks of the backup.
 
-**Cost.** A plan takes about 200 ms longer if a cold survivor runs an earlier release.
+**Fix.** The plan surveys each such replica up to 50 times, and then fails without a change. A start repeats that for a minute. Of a hot range it asks the replica with the highest commit index.
+An earlier release never sends the state, which the node's answer shows.
 
-**Test.** The same test. It passed 24 of 24 runs, although 8 of their surveys found the survivor busy.
+**Cost.** A plan waits for an idle moment of those replicas. The force of a survivor has always needed one.
+
+**Tests.** The same test, `TestBusyReplicaHidesNoGapInArchive` and `TestBusyJournalHidesNoAttachment`.

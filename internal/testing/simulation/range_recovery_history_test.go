@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"testing"
@@ -194,4 +195,36 @@ func TestGapInArchiveWithoutHistoryIsRefusedBeforeAnyExclusion(t *testing.T) {
 	c := startRestoredLossTest(t, 6, immediateArchiving)
 	c.loseArchiveAfterPasses()
 	c.loss.requireRefusalWithoutExclusion("cannot derive them without the history")
+}
+
+// hideStates makes the matching replicas omit their state from each survey, as one that runs a job does.
+func (c *rangeLossTest) hideStates(isHidden func(from string) bool) {
+	route := c.World.Route
+	c.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if isHidden(from) && bytes.Contains(frame, []byte(`"last_term":`)) {
+			copy(frame, bytes.ReplaceAll(frame, []byte(`"state":`), []byte(`"other":`)))
+		}
+		return route(from, to, frame)
+	}
+}
+
+func TestBusyReplicaHidesNoGapInArchive(t *testing.T) {
+	for name, isSurvivorBusy := range map[string]bool{"cold": true, "hot": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startRestoredLossTest(t, 6, immediateArchiving)
+			c.loseArchiveAfterPasses()
+			c.loss.hideStates(func(from string) bool { return (from == c.loss.survivor.Process.GetName()) == isSurvivorBusy })
+			c.loss.requireRefusalWithoutExclusion("has stayed busy")
+		})
+	}
+}
+
+func TestBusyJournalHidesNoAttachment(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+	c.separateRanges(keyspace.AppendJournalKey(nil, 0))
+	c.loseDisks()
+	c.restartGateways()
+	c.command.IsWithoutBackup = false
+	c.hideStates(func(from string) bool { return from == c.survivor.Process.GetName() })
+	c.requireRefusalWithoutExclusion("has stayed busy")
 }

@@ -126,15 +126,19 @@ func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descript
 	// Only the directory lists a range without a survivor.
 	mayLackReplica := f.mayNeedCreation || len(p.unforceable) > 0 || !lacksDirectory && !coversAllKeys(directory) || lacksDirectory && !f.hasForced && len(p.commands) > 0
 	if !f.hasForced {
-		f.surveyor.fetchColdStates(p)
+		// That table includes the archive.
+		isJournalKey := func(key []byte) bool { return keyspace.GetTable(key) == keyspace.TableJournal }
+		if err := f.surveyor.fetchStates(p.clusterSurvey, p.listLossySurvivors(isJournalKey)); err != nil {
+			return err
+		}
 	}
 	if coldStates := p.listColdSurvivors(); mayLackReplica || !f.hasForced && len(coldStates) > 0 {
 		survey, err := f.surveyor.surveyAllReplicas(p.clusterSurvey)
 		if err == nil && mayLackReplica {
 			err = creationPlanner{p, survey, directory}.planCreations()
 		}
-		if err == nil && !f.hasForced {
-			err = survey.requireNoGap(coldStates)
+		if err == nil && !f.hasForced && len(coldStates) > 0 {
+			err = f.surveyor.requireNoGap(survey, coldStates)
 		}
 		if err != nil {
 			return err

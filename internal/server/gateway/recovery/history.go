@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -85,58 +84,53 @@ func (c *rangeClient) scanInterval(visited interval, visit func([]mvcc.AttemptRo
 	return scanPages(c, c.transactions.ScanAttempts, txn.Scan{MinTimestamp: max(visited.minTimestamp, visited.historyBound+1), Timestamp: visited.bound}, visit)
 }
 
-// fetchColdStates repeats the survey of each cold survivor of p without a State, which a replica omits while it runs a job.
-// It stops after maxAttemptCount surveys, because an earlier release never sends one.
-func (s *nodeSurveyor) fetchColdStates(p *planner) {
-	const maxAttemptCount, retryDelay = 10, 20 * time.Millisecond
-	for range maxAttemptCount {
-		var survivors []*surveyedReplica
-		var spans []*protocol.Descriptor
-		for _, command := range p.commands {
-			if survivor, _ := p.findSurvivor(command.Newest); isLossyCommand(command) && keyspace.IsArchiveKey(command.Newest.StartKey) && len(survivor.State) == 0 {
-				survivors, spans = append(survivors, survivor), append(spans, survivor.Descriptor)
-			}
-		}
-		if len(survivors) == 0 {
-			return
-		}
-		s.task.Sleep(s.gateway.Timing.Apply(retryDelay))
-		for _, replica := range s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{Spans: spans}}).replicas {
-			for _, survivor := range survivors {
-				if replica.Store == survivor.Store && replica.Descriptor.ID == survivor.Descriptor.ID {
-					survivor.State = replica.State
-				}
-			}
-		}
-	}
-}
-
 // listColdSurvivors returns the states of the cold ranges without history that p forces with a possible loss.
 func (p *planner) listColdSurvivors() (states []mvcc.PeriodState) {
-	for _, command := range p.commands {
-		if survivor, _ := p.findSurvivor(command.Newest); isLossyCommand(command) && keyspace.IsArchiveKey(command.Newest.StartKey) {
-			if state := mvcc.DecodePeriodState(survivor.State, survivor.Descriptor); state.LacksHistory {
-				states = append(states, state)
-			}
+	for _, survivor := range p.listLossySurvivors(keyspace.IsArchiveKey) {
+		if state := mvcc.DecodePeriodState(survivor.State, survivor.Descriptor); state.LacksHistory {
+			states = append(states, state)
 		}
 	}
 	return states
 }
 
-// requireNoGap is requireHistory before the force. c must have all replicas.
-func (c *clusterSurvey) requireNoGap(coldStates []mvcc.PeriodState) error {
-	for _, replica := range c.replicas {
-		startKey := replica.Descriptor.StartKey
-		if bytes.Compare(startKey, keyspace.TableAccount.GetStartKey()) < 0 || keyspace.GetTable(startKey) == keyspace.TableJournal {
+// findUnarchivedRange returns a hot replica of whose periods lacksPeriod finds one missing, or nil. all must have all replicas.
+// It asks the replica of each range that has the highest commit index.
+func (s *nodeSurveyor) findUnarchivedRange(all *clusterSurvey, lacksPeriod func(hot *mvcc.PeriodState) bool) (*surveyedReplica, error) {
+	var newest []*surveyedReplica
+	indexes := map[protocol.RangeID]int{}
+	for index := range all.replicas {
+		replica := &all.replicas[index]
+		if table := keyspace.GetTable(replica.Descriptor.StartKey); table != keyspace.TableAccount && table != keyspace.TableRequest {
 			continue
 		}
-		hot := mvcc.DecodePeriodState(replica.State, replica.Descriptor)
-		if slices.ContainsFunc(coldStates, func(cold mvcc.PeriodState) bool { return cold.LacksPeriodOf(&hot) }) {
-			return fmt.Errorf("%w: the survivor of the archive lacks rows of range %d, and cannot derive them without the history that `kalden restore-history` attaches; "+
-				"bring back one of the lost disks, or restore a backup", ErrRefused, replica.Descriptor.ID)
+		if known, isKnown := indexes[replica.Descriptor.ID]; !isKnown {
+			indexes[replica.Descriptor.ID], newest = len(newest), append(newest, replica)
+		} else if cmp.Or(cmp.Compare(replica.CommitIndex, newest[known].CommitIndex), cmp.Compare(len(replica.State), len(newest[known].State))) > 0 {
+			newest[known] = replica
 		}
 	}
-	return nil
+	if err := s.fetchStates(all, newest); err != nil {
+		return nil, err
+	}
+	for _, replica := range newest {
+		if hot := mvcc.DecodePeriodState(replica.State, replica.Descriptor); lacksPeriod(&hot) {
+			return replica, nil
+		}
+	}
+	return nil, nil
+}
+
+// requireNoGap is requireHistory before the force. all must have all replicas.
+func (s *nodeSurveyor) requireNoGap(all *clusterSurvey, coldStates []mvcc.PeriodState) error {
+	replica, err := s.findUnarchivedRange(all, func(hot *mvcc.PeriodState) bool {
+		return slices.ContainsFunc(coldStates, func(cold mvcc.PeriodState) bool { return cold.LacksPeriodOf(hot) })
+	})
+	if replica == nil {
+		return err
+	}
+	return fmt.Errorf("%w: the survivor of the archive lacks rows of range %d, and cannot derive them without the history that `kalden restore-history` attaches; "+
+		"bring back one of the lost disks, or restore a backup", ErrRefused, replica.Descriptor.ID)
 }
 
 // isRestoredAccount reports whether the snapshot at historyBound has the account, whose opening may then not be attached.
