@@ -41,11 +41,11 @@ The evidence table alone has those keys, and it is ordered by time, so a proof o
 | Compare the size of the index with that of the log | Refusals and cancellations are not counted anywhere, and prefixes collide: about 40 times among one day's keys. |
 | Tell from the files how an index was built | A merge leaves no trace of it. Only the node's log does, which the manual now names for `trust_key_index`. |
 
-**Not proven during a review:** it trusts the indexes before their check, and accepts a key for which no replica has an index, or whose prefix another archived key has, because it would otherwise refuse 0.01% of the new keys per year of an intact ledger for weeks.
+**Not proven during a review,** until [a later fix](review-accepted-undecided-keys.md): it trusts the indexes before their check, and accepts a key for which no replica has an index, or whose prefix another archived key has, because it would otherwise refuse 0.01% of the new keys per year of an intact ledger for weeks.
 A key pays again only if an erased node of b2df62df has damaged two replicas and an index was built from those, or has damaged all replicas and the key has such a collision or no index.
 
 **Case 4 remains** for a ledger whose first outcome is a refusal, a cancellation or a hold. No other state that b2df62df exposes shows its first version.
 
 - **Test:** `TestNewKeysPostWhileLostRowsAreRestoredFromTheEvidence`, `TestIndexThatLacksAKeyIsDistrustedOnAnyReplica`, `TestSilentNodeIsDistrustedOnlyIfNoGatewayCanPost`, `TestIndexCheckReadsEachOutcomeOnce`,
   `TestFailedReadOfTheHeadIsNoAbsentRepair`, `TestGatewayUpgradedFirstBeginsNoRepairIfTheFirstTransferHasVersion5`, `TestSavedStateAppliesOnlyWhileTheHeadIsUnavailable`, and the script `upgrade-repairs-lost-requests`.
-  `TestKnownBugUpgradedGatewayWaitsForTheIndexCheck` and `TestKnownBugLostKeyThatNoIndexDecidesPaysAgainInAReview` are expected failures.
+  `TestKnownBugUpgradedGatewayWaitsForTheIndexCheck` is an expected failure.

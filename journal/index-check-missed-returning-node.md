@@ -8,4 +8,4 @@
 - **Fix:** the head names the stores that had the request replicas at the end of the check, and every other store discards its index once.
   A review accepts a key that all cold replicas lack if no replica has an index, and lets nodes build indexes. Its first sign of damage ends that, and restarts the check.
 - **Cost:** after a sign of damage, a review checks the indexes twice. During a repair of an exposed ledger, a range that loses all its indexes still accepts no new key, because nothing else proves one new.
-- **Test:** `TestStoreThatTheIndexCheckHasMissedIsDistrusted`, `TestReviewChecksTheIndexesAgainOnceItFindsDamage`, `TestOnlyAReviewAcceptsANewKeyWhileNoReplicaHasAnIndex`.
+- **Test:** `TestStoreThatTheIndexCheckHasMissedIsDistrusted`. The review's exceptions were [removed later](review-accepted-undecided-keys.md).

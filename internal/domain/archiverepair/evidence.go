@@ -17,6 +17,11 @@ import (
 // checkEvidence looks up the request row of each outcome in one page of the evidence table, writes the missing ones, and
 // advances next.Cursor. It reads that table instead of the sealed log, so it does not depend on a gateway that can sign.
 func (r *repairer) checkEvidence(next *head) error {
+	if next.Cursor == nil && !next.IsProvisional {
+		if err := r.requireNoEarlierFrozenPeriod(next.Timestamp); err != nil {
+			return err
+		}
+	}
 	page, err := r.scanEvidence(r.Transactions.GetBackgroundClient(), txn.Scan{StartKey: next.Cursor, MinTimestamp: 1, Timestamp: next.Timestamp})
 	if err != nil {
 		return err

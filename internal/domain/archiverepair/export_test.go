@@ -15,6 +15,7 @@ const (
 	StageEvidence = stageEvidence
 	StageConfirm  = stageConfirm
 	StageLostKeys = stageLostKeys
+	StagePeriod   = stagePeriod
 	TakeoverDelay = takeoverDelay
 )
 

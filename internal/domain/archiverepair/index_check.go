@@ -194,6 +194,9 @@ func (r *repairer) findLackingStores(step checkStep, members []protocol.Replica,
 		return nil, err
 	}
 	second, err := r.probeMembers(step, members, archived, slices.Max(purgedIDs))
+	if step.canSpareStores(members, second.silentStoreIDs) {
+		return second.silentStoreIDs, nil
+	}
 	return second.absentStoreIDs, err
 }
 
@@ -208,11 +211,11 @@ func (s checkStep) canSpareStores(members []protocol.Replica, silentStoreIDs []p
 type probeResult struct {
 	absentDigests  []txn.Digest
 	absentStoreIDs []protocol.StoreID
-	// silentStoreIDs have not answered, and are not distrusted yet.
+	// silentStoreIDs have not decided each digest, and are not distrusted yet.
 	silentStoreIDs []protocol.StoreID
 }
 
-// probeMembers fails unless each member has decided each digest, has no index for it, or is silent and distrusted.
+// probeMembers fails unless each member has decided each digest, has no index for it, or is distrusted and proves none absent.
 func (r *repairer) probeMembers(step checkStep, members []protocol.Replica, digests []txn.Digest, purgedID uint64) (result probeResult, err error) {
 	isAbsent := make([]bool, len(digests))
 	err = r.runConcurrently(len(members), func(concurrent *repairer, index int) error {
@@ -220,23 +223,26 @@ func (r *repairer) probeMembers(step checkStep, members []protocol.Replica, dige
 		verdicts, err := eventloop.Await(concurrent.task, func(done func([]keyindex.Verdict, error)) {
 			txn.ProbeKeyIndex(r.Router.NewReplicaSender(member.Address), r.getReplicaDeadline(), digests, purgedID, done)
 		})
-		if errors.Is(err, protocol.ErrNoReplica) || errors.Is(err, protocol.ErrDeadlineExceeded) {
+		isDistrusted := slices.Contains(step.distrustedStoreIDs, member.Store)
+		// A node that is cut off from its peers stays behind.
+		if isUndecided := err == nil && slices.Contains(verdicts, keyindex.VerdictUnknown); isUndecided || errors.Is(err, protocol.ErrNoReplica) || errors.Is(err, protocol.ErrDeadlineExceeded) {
 			// A node reads the head before it uses its index again.
-			if slices.Contains(step.distrustedStoreIDs, member.Store) {
+			if isDistrusted {
 				return nil
 			}
-			result.silentStoreIDs = append(result.silentStoreIDs, member.Store)
-		} else if err == nil && slices.Contains(verdicts, keyindex.VerdictUnknown) {
-			err = errors.New("it is loading, suspended or behind")
+			result.silentStoreIDs, err = append(result.silentStoreIDs, member.Store), cmp.Or(err, errors.New("it is loading or behind"))
 		}
 		if err != nil {
 			return fmt.Errorf("probe the key index at address=%s: %w", member.Address, err)
 		}
-		if slices.Contains(verdicts, keyindex.VerdictAbsent) {
+		provesAbsence := func(verdict keyindex.Verdict) bool {
+			return verdict == keyindex.VerdictAbsent || verdict == keyindex.VerdictUnverified && !isDistrusted
+		}
+		if slices.ContainsFunc(verdicts, provesAbsence) {
 			result.absentStoreIDs = append(result.absentStoreIDs, member.Store)
 		}
 		for digestIndex, verdict := range verdicts {
-			isAbsent[digestIndex] = isAbsent[digestIndex] || verdict == keyindex.VerdictAbsent
+			isAbsent[digestIndex] = isAbsent[digestIndex] || provesAbsence(verdict)
 		}
 		return nil
 	})

@@ -4,6 +4,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // A range recovery can set the head back. It then lacks the distrusted stores, and the flag that precedes the restored rows.
@@ -11,11 +12,18 @@ import (
 // GetHeadKey returns the key of the repair's head.
 func GetHeadKey() []byte { return keyspace.AppendJournalKey(nil, txn.ArchiveRepairJournalID) }
 
+// ReadRequiredCoverage returns the coverage of request keys below which the survivor of a cold range may lack restored rows of any age.
+// It is zero before the last stage of a repair, which RestartRepair then repeats. transactions may reach an incomplete range.
+func ReadRequiredCoverage(task *eventloop.Task, transactions *txn.Client, timing protocol.Timing) (periodID uint64, _ error) {
+	current, err := (&repairer{Options: Options{Loop: transactions.GetLoop(), Timing: timing, Transactions: transactions}, task: task}).readHead()
+	return current.RequiredCoverage, err
+}
+
 // checkRecoveredHead applies if the stored head may precede one from which this gateway has derived its state. It then stores that the
 // key indexes may lack keys, drops that state, and continues the steps if they have ended. transactions may reach an incomplete range.
 func (r *repairer) checkRecoveredHead(task *eventloop.Task, transactions *txn.Client) error {
 	// No head has shown a sign of damage.
-	if r.savedState == txn.ArchiveUnknown || r.savedState == txn.ArchiveUnderReview {
+	if r.savedState == txn.ArchiveUnknown || r.savedState == txn.ArchiveUnderReview || r.savedState == txn.ArchiveUnderVerifiedReview {
 		return nil
 	}
 	recovering := &repairer{Options: r.Options, task: task}
@@ -31,6 +39,7 @@ func (r *repairer) checkRecoveredHead(task *eventloop.Task, transactions *txn.Cl
 		}
 	}
 	r.setState(txn.ArchiveUnknown)
+	r.Transactions.SetRequiredCoverage(0)
 	r.savedState = txn.ArchiveUnknown
 	if task.RunBlocking(func() { r.SaveState(txn.ArchiveUnknown) }); r.hasEnded {
 		r.hasEnded = false

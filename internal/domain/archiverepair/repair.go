@@ -3,11 +3,16 @@
 //
 // Invariants:
 //
-//  1. Until a gateway knows that the archive is complete, the absence of an archived row proves no key to be new.
-//     Nor does its absence from a key index, while an index may lack a key, unless Options.TrustsKeyIndex or head.IsPrecautionary is set.
-//  2. A step only adds rows of final outcomes, and raises no coverage. It may be repeated, also concurrently.
-//  3. A repair completes only if no node of b2df62df has been a member since it began.
-//  4. The head states that a key index may lack keys before a write removes the evidence for that.
+//  1. The absence of a request row counts only on a cold replica that has all restored rows. None counts until the repair is complete.
+//     By then each request range has purged a period that follows those rows in the logs of the cold ranges. Every read of the archive names
+//     the purged ID, so a replica that has missed the repair rejects it. Where that ID can be older, head.RequiredCoverage takes its place:
+//     in a gateway, in the build of an index, and for the survivor of a range recovery.
+//  2. The absence from a key index counts only if that index is verified, or was copied from verified ones or built from such cold replicas.
+//     A replica marks any other verdict as unverified. A leader uses such an index only while its current head does not distrust it.
+//     Gateways accept these two only if Options.TrustsKeyIndex, head.IsPrecautionary or head.IsIndexChecked applies.
+//  3. A step only adds rows of final outcomes or freezes a period, and raises no coverage. It may be repeated, also concurrently.
+//  4. A repair completes only if no node of b2df62df has been a member since it began.
+//  5. The head states that a key index may lack keys before a write removes the evidence for that.
 package archiverepair
 
 import (
@@ -74,6 +79,8 @@ const (
 	stageConfirm stage = "confirm_replicas"
 	// stageLostKeys cancels the keys that only the key indexes have.
 	stageLostKeys stage = "cancel_lost_keys"
+	// stagePeriod makes each request range archive a period after RequiredCoverage.
+	stagePeriod stage = "archive_period"
 	// stageWait follows the last stage of a provisional repair.
 	stageWait stage = "wait_for_upgrade"
 )
@@ -90,7 +97,7 @@ type head struct {
 	// NeedsEvidenceRecheck means that a replica was silent in stageUnite. stageEvidence may then have accepted a row that
 	// only this replica has, and loses before stageConfirm.
 	NeedsEvidenceRecheck bool `json:"needs_evidence_recheck,omitempty"`
-	// IsIndexChecked is set after the first pass of stageConfirm, which sees the rows of such a replica.
+	// IsIndexChecked is set after the first pass of stageConfirm, which sees the rows of such a replica. It lets the gateways post while IsProvisional is set.
 	IsIndexChecked bool `json:"is_index_checked,omitempty"`
 	// IsProvisional means that a node ran an earlier release at Timestamp. The repair starts again once none does.
 	IsProvisional bool `json:"is_provisional,omitempty"`
@@ -155,7 +162,7 @@ func RestartRepair(task *eventloop.Task, transactions *txn.Client, timing protoc
 		if err != nil || current.IsComplete || current.Stage == "" {
 			return err
 		}
-		current.Stage, current.Cursor, current.RecheckKey = stageUnite, nil, nil
+		current.Stage, current.Cursor, current.RecheckKey, current.RequiredCoverage = stageUnite, nil, nil, 0
 		if err := r.writeHead(current); !errors.Is(err, txn.ErrJournalConflict) {
 			return err
 		}
@@ -257,10 +264,12 @@ func (r *repairer) chooseState(current head) txn.ArchiveState {
 	switch {
 	case current.IsComplete:
 		return txn.ArchiveComplete
+	case current.IsPrecautionary && current.AreIndexesVerified:
+		return txn.ArchiveUnderVerifiedReview
 	case current.IsPrecautionary:
 		return txn.ArchiveUnderReview
 	// An index lacks a key only if two cold replicas have lacked its row, so the stages are a slower proof that needs no upgraded node.
-	case current.AreIndexesVerified || r.TrustsKeyIndex || current.IsIndexChecked && !current.MayIndexesLackKeys:
+	case current.AreIndexesVerified || r.TrustsKeyIndex || current.IsProvisional && current.IsIndexChecked && !current.MayIndexesLackKeys:
 		return txn.ArchiveUnderRepair
 	default:
 		return txn.ArchiveUnchecked
@@ -275,7 +284,9 @@ func (r *repairer) setState(state txn.ArchiveState) {
 // applyHead sets and saves the state of a repair that has begun.
 func (r *repairer) applyHead(current head) {
 	state := r.chooseState(current)
-	r.appliedVersion = current.version
+	if r.appliedVersion = current.version; current.IsComplete {
+		r.Transactions.SetRequiredCoverage(current.RequiredCoverage)
+	}
 	if r.setState(state); state != r.savedState {
 		r.savedState = state
 		r.task.RunBlocking(func() { r.SaveState(state) })
@@ -316,7 +327,7 @@ func (r *repairer) beginRepair(previous head, isProvisional bool) error {
 	}
 	return r.writeHead(head{
 		ArchiveRepairStatus: previous.ArchiveRepairStatus, Stage: first, Timestamp: timestamp, IsProvisional: isProvisional,
-		IsIndexChecked: previous.IsIndexChecked, RestoredRowCount: previous.RestoredRowCount, version: previous.version,
+		RestoredRowCount: previous.RestoredRowCount, version: previous.version,
 	})
 }
 
@@ -348,6 +359,8 @@ func (r *repairer) continueRepair(next head) (isIdle bool, err error) {
 		return true, nil
 	case next.Stage == stageLostKeys:
 		processPage = r.cancelLostKeys
+	case next.Stage == stagePeriod:
+		processPage = r.archiveLaterPeriods
 	}
 	if err := processPage(&next); errors.Is(err, errDamageNotStored) {
 		return false, r.publishDamage(next)
@@ -364,6 +377,11 @@ func (r *repairer) continueRepair(next head) (isIdle bool, err error) {
 	case next.Stage == stageEvidence:
 		next.Stage = stageConfirm
 	case next.Stage == stageLostKeys:
+		next.Stage = stagePeriod
+		if next.RequiredCoverage, err = r.chooseRequiredCoverage(); err != nil {
+			return true, err
+		}
+	case next.Stage == stagePeriod:
 		next.IsComplete = true
 	case next.IsProvisional:
 		next.Stage = stageWait
@@ -385,19 +403,8 @@ func (r *repairer) continueRepair(next head) (isIdle bool, err error) {
 	return isIdle, err
 }
 
-// recordDamage sets MayIndexesLackKeys. The index check starts again if nodes could build indexes from the archive until now.
-func (h *head) recordDamage() {
-	if h.HasNoSignOfDamage() {
-		h.AreIndexesVerified, h.VerifiedStoreIDs, h.IndexCheck = false, nil, indexCheck{}
-	}
-	h.MayIndexesLackKeys = true
-}
-
-// recordLostKey is recordDamage for a certain loss, which ends a review.
-func (h *head) recordLostKey() {
-	h.recordDamage()
-	h.IsPrecautionary = false
-}
+// recordLostKey ends a review.
+func (h *head) recordLostKey() { h.MayIndexesLackKeys, h.IsPrecautionary = true, false }
 
 // publishDamage stores next, and waits until each node has read it, or has stopped using, serving and building an index that it excludes.
 func (r *repairer) publishDamage(next head) error {

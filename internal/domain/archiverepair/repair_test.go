@@ -94,7 +94,7 @@ func startFixtureAfter(t *testing.T, addFirstOutcomes, addOutcomes func(*fixture
 	require.Equal(t, kaldenv1.Outcome_REFUSED, f.outcomes["refused"].Outcome)
 	addOutcomes(f)
 	f.World.RunFor(time.Second)
-	f.runTask(f.purgeWithoutRows)
+	f.runTask(func(client placement.Client) { require.NoError(t, f.gateway.PurgeRequestsWithoutRows(client)) })
 	f.World.RunFor(time.Second)
 	return f
 }
@@ -120,32 +120,32 @@ func (f *fixture) runTask(body func(placement.Client)) {
 	require.True(f.t, f.World.RunUntil(time.Minute, func() bool { return isDone }))
 }
 
-// purgeWithoutRows makes a pass of each request range that raises the coverage, and copies no row.
-func (f *fixture) purgeWithoutRows(client placement.Client) {
-	transactions := f.gateway.Transactions
-	execute := func(key, operation []byte) {
-		_, err := eventloop.Await(client.Task, func(done func(struct{}, error)) {
-			transactions.ExecuteOperation(protocol.KindWrite, key, operation, client.Deadline, func(status mvcc.Status, _ []byte, err error) {
-				require.Equal(f.t, mvcc.StatusOK, status)
-				done(struct{}{}, err)
-			})
-		})
-		require.NoError(f.t, err)
+// buildIndexFromArchive gives a node a new store, with the index that b2df62df builds if no peer serves it one.
+func (f *fixture) buildIndexFromArchive(nodeIndex int) {
+	suspendPeers := func(isSuspended bool) {
+		for _, offset := range []int{1, 2} {
+			f.GetNode((nodeIndex + offset) % 3).GetKeyIndex().SuspendLookups(isSuspended)
+		}
 	}
-	_, err := client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: keyspace.GetArchiveStartKey()})
-	require.NoError(f.t, err)
-	periodID, err := eventloop.Await(client.Task, func(done func(uint64, error)) { transactions.GetTimestamp(client.Deadline, done) })
-	require.NoError(f.t, err)
-	for key := keyspace.TableRequest.GetStartKey(); keyspace.GetTable(key) == keyspace.TableRequest; {
-		status, err := client.DescribeRange(key)
-		require.NoError(f.t, err)
-		endKey, archiveKey := status.Descriptor.EndKey, keyspace.AppendArchiveKey(nil, key)
-		execute(archiveKey, mvcc.AppendArchiveRows(nil, archiveKey, keyspace.AppendArchiveKey(nil, endKey), periodID, nil))
-		execute(key, mvcc.AppendFreezePeriod(nil, key, 0, periodID))
-		execute(key, mvcc.AppendAdvanceCursor(nil, key, endKey, periodID))
-		execute(key, mvcc.AppendPurgePeriod(nil, key, periodID, periodID))
-		key = endKey
+	suspendPeers(true)
+	f.RestartNode(nodeIndex, true)
+	f.World.RunFor(time.Minute)
+	require.NotZero(f.t, f.GetNode(nodeIndex).GetKeyIndex().GetStatistics().ArchiveCopyCount)
+	suspendPeers(false)
+}
+
+// upgradeNodes makes the nodes follow the head, as those of this release do.
+func (f *fixture) upgradeNodes() {
+	for index := range f.Nodes {
+		f.GetNode(index).WatchesArchiveRepair = true
+		f.RestartNode(index, false)
+		f.World.RunFor(3 * time.Second)
 	}
+}
+
+// awaitCompletion returns once the gateway has read the complete head.
+func (f *fixture) awaitCompletion() {
+	require.True(f.t, f.World.RunUntil(time.Minute, func() bool { return f.savedState == txn.ArchiveComplete }))
 }
 
 // heldSender delays the operations of the repair while the fixture holds them.
@@ -230,7 +230,7 @@ func TestNewKeysPostWhileLostRowsAreRestoredFromTheEvidence(t *testing.T) {
 			require.NoError(t, f.gateway.CheckReadiness())
 
 			f.isEvidenceHeld = false
-			f.World.RunFor(5 * time.Second)
+			f.awaitCompletion()
 			require.Equal(t, repairedStatus, f.readStatus())
 			f.requireReplays()
 		})
@@ -284,9 +284,7 @@ func TestIndexThatLacksAKeyIsDistrustedOnAnyReplica(t *testing.T) {
 			f := newFixture(t)
 			// The node builds its index from the archive, and ignores the head.
 			node := f.GetNode(nodeIndex)
-			node.GetKeyIndex().RequireRebuild()
-			f.World.RunFor(10 * time.Second)
-			require.NotZero(t, node.GetKeyIndex().GetStatistics().ArchiveCopyCount)
+			f.buildIndexFromArchive(nodeIndex)
 			f.startRepair(f.gateway, false)
 			f.World.RunFor(20 * time.Second)
 			require.Equal(t, txn.ArchiveRepairStatus{DistrustedStoreIDs: []protocol.StoreID{node.GetStore().GetID()}}, f.readStatus())
@@ -304,43 +302,6 @@ func TestStoreThatTheIndexCheckHasMissedIsDistrusted(t *testing.T) {
 		require.False(t, status.DistrustsStore(f.GetNode(index).GetStore().GetID()))
 	}
 	require.True(t, status.DistrustsStore(1<<40))
-}
-
-func TestReviewChecksTheIndexesAgainOnceItFindsDamage(t *testing.T) {
-	f := newFixture(t)
-	f.isEvidenceHeld, f.processes = true, newProcessList(newDirectNode())
-	f.startRepair(f.gateway, false)
-	f.runRepairUntil(func(current archiverepair.Head) bool {
-		return current.AreIndexesVerified && current.HasNoSignOfDamage()
-	})
-	node := f.GetNode(0)
-	node.GetKeyIndex().RequireRebuild()
-	f.World.RunFor(10 * time.Second)
-	require.NotZero(t, node.GetKeyIndex().GetStatistics().ArchiveCopyCount)
-	f.isEvidenceHeld = false
-	f.World.RunFor(20 * time.Second)
-	require.Equal(t, txn.ArchiveRepairStatus{DistrustedStoreIDs: []protocol.StoreID{node.GetStore().GetID()}}, f.readStatus())
-}
-
-func TestOnlyAReviewAcceptsANewKeyWhileNoReplicaHasAnIndex(t *testing.T) {
-	for name, isReview := range map[string]bool{"Review": true, "Repair": false} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			if f.isEvidenceHeld = true; isReview {
-				f.processes = newProcessList(newDirectNode())
-			}
-			f.startRepair(f.gateway, false)
-			f.runRepairUntil(func(current archiverepair.Head) bool { return current.AreIndexesVerified })
-			f.World.RunFor(time.Second)
-			for index := range f.Nodes {
-				f.GetNode(index).GetKeyIndex().RequireRebuild()
-			}
-			startTime := f.gateway.Process.Now()
-			isCommitted := f.postTransfer("new").Outcome == kaldenv1.Outcome_COMMITTED
-			// The nodes build new indexes after 2 s.
-			require.Equal(t, isReview, isCommitted && f.gateway.Process.Now()-startTime < time.Second)
-		})
-	}
 }
 
 func TestIndexCheckReadsEachOutcomeOnce(t *testing.T) {
@@ -407,7 +368,7 @@ func TestRepairCompletesOnlyWithoutANodeThatDeletesRows(t *testing.T) {
 	require.Equal(t, kaldenv1.Outcome_NOT_ATTEMPTED, f.postTransfer("new").Outcome)
 
 	f.processes = newProcessList(newDirectNode())
-	f.World.RunFor(5 * time.Second)
+	f.awaitCompletion()
 	require.Equal(t, repairedStatus, f.readStatus())
 	f.requireReplays()
 }
@@ -432,7 +393,7 @@ func TestEvidenceIsCheckedAgainOnceASilentReplicaIsEqual(t *testing.T) {
 	f.startRepair(f.gateway, false)
 	f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsIndexChecked })
 	f.Nodes[2].SetPaused(false)
-	require.Equal(t, []archiverepair.Stage{archiverepair.StageConfirm, archiverepair.StageEvidence, archiverepair.StageConfirm, archiverepair.StageLostKeys}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
+	require.Equal(t, []archiverepair.Stage{archiverepair.StageConfirm, archiverepair.StageEvidence, archiverepair.StageConfirm, archiverepair.StageLostKeys, archiverepair.StagePeriod}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
 	f.World.RunFor(time.Second) // The gateway reads the head again.
 	f.requireReplays()
 }
@@ -444,7 +405,7 @@ func TestRestartedRepairPassesAllStagesAgain(t *testing.T) {
 	f.runTask(func(client placement.Client) {
 		require.NoError(t, archiverepair.RestartRepair(client.Task, f.gateway.Transactions, client.Timing))
 	})
-	require.Equal(t, []archiverepair.Stage{archiverepair.StageUnite, archiverepair.StageEvidence, archiverepair.StageConfirm, archiverepair.StageLostKeys}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
+	require.Equal(t, []archiverepair.Stage{archiverepair.StageUnite, archiverepair.StageEvidence, archiverepair.StageConfirm, archiverepair.StageLostKeys, archiverepair.StagePeriod}, f.runRepairUntil(func(current archiverepair.Head) bool { return current.IsComplete }))
 }
 
 func TestRepairWaitsForTheRecoveryOfAColdRange(t *testing.T) {
@@ -485,7 +446,8 @@ func TestAnotherGatewayContinuesTheRepair(t *testing.T) {
 	f.isEvidenceHeld = false
 	f.startRepair(f.gateway, false)
 	f.World.RunFor(archiverepair.TakeoverDelay + 5*time.Second)
-	require.True(t, f.readStatus().IsComplete)
+	require.NotZero(t, f.readWholeStatus().RequiredCoverage)
+	f.awaitCompletion()
 	f.requireReplays()
 }
 
@@ -507,8 +469,7 @@ func TestFailedReadOfTheHeadIsNoAbsentRepair(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			// The index check fails on this node for good.
-			f.GetNode(0).GetKeyIndex().RequireRebuild()
-			f.World.RunFor(10 * time.Second)
+			f.buildIndexFromArchive(0)
 			f.isEvidenceHeld = true
 			f.startRepair(f.gateway, false)
 			f.World.RunFor(time.Second)

@@ -80,7 +80,7 @@ func (r *repairer) uniteReplicas(next *head) error {
 	// A silent replica may lack a row too.
 	silentCount := len(descriptor.Replicas) - len(pages)
 	if len(lacking) > 0 && maxLackingCount+silentCount >= keyindex.SourceCount && !next.MayIndexesLackKeys {
-		next.recordDamage()
+		next.MayIndexesLackKeys = true
 		return errDamageNotStored
 	}
 	if err := r.writeRows(next, lacking); err != nil {
@@ -124,15 +124,7 @@ func (r *repairer) writeRows(next *head, rows []mvcc.Row) error {
 	next.RestoredRowCount += uint64(len(rows))
 	for len(rows) > 0 {
 		startKey := keyspace.AppendArchiveKey(nil, rows[0].Key)
-		storedEndKey, err := eventloop.Await(r.task, func(done func([]byte, error)) {
-			write := mvcc.AppendArchiveRows(nil, startKey, getEndKey(), 0, rows)
-			r.Transactions.GetBackgroundClient().ExecuteOperation(protocol.KindWrite, startKey, write, r.deadline, func(status mvcc.Status, payload []byte, err error) {
-				if err == nil && status != mvcc.StatusOK {
-					err = fmt.Errorf("status=%d", status)
-				}
-				done(bytes.Clone(payload), err)
-			})
-		})
+		storedEndKey, err := r.executeOperation(protocol.KindWrite, mvcc.AppendArchiveRows(nil, startKey, getEndKey(), 0, rows))
 		if err != nil {
 			return fmt.Errorf("write row_count=%d to the cold range of key=%x: %w", len(rows), startKey, err)
 		}

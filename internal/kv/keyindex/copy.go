@@ -233,9 +233,9 @@ func (x *Index) servePage(peer string, requestID uint64, requested coverage, per
 	runs := x.getPartitions().findPartition(requested.start)
 	sharesHistory := func(replica *Replica) bool {
 		history := replica.history.Load()
-		return replica.span.containsPrefix(requested.start) && history.containsID(periodID) && history.containsID(runs.getPeriodID())
+		return !replica.isDiscarding.Load() && replica.span.containsPrefix(requested.start) && history.containsID(periodID) && history.containsID(runs.getPeriodID())
 	}
-	if runs == nil || runs.getPeriodCount() < requested.periodCount || !x.isUsable(runs) || needsRebuilt && !runs[0].isRebuilt && !x.isVerified ||
+	if runs == nil || runs.getPeriodCount() < requested.periodCount || !x.isUsable(runs) || needsRebuilt && !x.isVerified(runs) ||
 		!slices.ContainsFunc(x.replicas, sharesHistory) {
 		x.options.Network.Send(peer, frame)
 		return

@@ -76,8 +76,8 @@ type Index struct {
 	// requiresRebuild excludes the partitions whose base is not rebuilt.
 	requiresRebuild atomic.Bool
 	isSuspended     atomic.Bool
-	// isVerified lets all partitions serve a peer that rebuilds its index.
-	isVerified bool
+	// isUnverified means that only the rebuilt partitions are known to have all their keys.
+	isUnverified atomic.Bool
 	// maxPartitionBlockCount is the size above which a merge halves a partition.
 	maxPartitionBlockCount int
 	baseLimitBytes         int64
@@ -160,19 +160,25 @@ func (x *Index) RequireRebuild() {
 	}
 }
 
-// SuspendLookups sets whether the partitions that are not rebuilt prove nothing. Unlike RequireRebuild, it keeps them.
+// SuspendLookups sets whether the partitions that are not rebuilt prove nothing, and serve no peer. Unlike RequireRebuild, it keeps them for ProbeKeys.
 func (x *Index) SuspendLookups(isSuspended bool) { x.isSuspended.Store(isSuspended) }
 
-// SetVerified sets whether the partitions that RequireRebuild does not discard are known to have all their keys.
+// SetVerified sets whether the partitions that RequireRebuild does not discard are known to have all their keys, as they are in a new Index.
 // It also evaluates Options.IsAbandoned again.
 func (x *Index) SetVerified(isVerified bool) {
-	x.isVerified = isVerified
+	x.isUnverified.Store(!isVerified)
 	x.scheduleWork()
 }
 
 // isUsable is safe on any goroutine.
 func (x *Index) isUsable(member partition) bool {
 	return member[0].isRebuilt || !x.requiresRebuild.Load() && !x.isSuspended.Load()
+}
+
+// isVerified is safe on any goroutine.
+func (x *Index) isVerified(member partition) bool {
+	// RequireRebuild precedes SetVerified, so it is read last.
+	return member[0].isRebuilt || !x.isUnverified.Load() && !x.requiresRebuild.Load()
 }
 
 // isOutdated is safe on any goroutine.

@@ -22,11 +22,14 @@ type blockRead struct {
 func (x *Index) IsResident() bool { return !x.hasRunsOnDisk.Load() }
 
 // RunLookups searches all periods that the index has. It reads one block for a lookup, or those that share its fence, all at once.
-func (x *Index) RunLookups(lookups []Lookup) {
+func (x *Index) RunLookups(lookups []Lookup) { x.searchPartitions(lookups, x.getPartitions(), false) }
+
+func (x *Index) searchPartitions(lookups []Lookup, partitions partitionList, includesSuspended bool) {
 	var reads []blockRead
-	partitions := x.getPartitions()
 	for index := range lookups {
-		reads = x.searchMemory(&lookups[index], partitions, reads)
+		if runs := partitions.findPartition(lookups[index].prefix); runs != nil && (x.isUsable(runs) || includesSuspended && !x.isOutdated(runs)) {
+			reads = searchMemory(&lookups[index], runs, reads)
+		}
 	}
 	if len(reads) == 0 {
 		return
@@ -47,11 +50,7 @@ func (x *Index) RunLookups(lookups []Lookup) {
 }
 
 // searchMemory appends the reads that remain to reads.
-func (x *Index) searchMemory(l *Lookup, partitions partitionList, reads []blockRead) []blockRead {
-	runs := partitions.findPartition(l.prefix)
-	if runs == nil || !x.isUsable(runs) {
-		return reads
-	}
+func searchMemory(l *Lookup, runs partition, reads []blockRead) []blockRead {
 	l.periodID = runs.getPeriodID()
 	earlierCount := len(reads)
 	for _, member := range runs {
@@ -84,5 +83,5 @@ func (r *Replica) ProveAbsence(lookup Lookup, purgedID uint64) bool {
 
 // isCovered reports whether lookup has searched the periods of r up to purgedID.
 func (r *Replica) isCovered(lookup Lookup, purgedID uint64) bool {
-	return lookup.periodID >= purgedID && r.history.Load().containsID(lookup.periodID)
+	return lookup.periodID >= purgedID && r.history.Load().containsID(lookup.periodID) && !r.isDiscarding.Load()
 }

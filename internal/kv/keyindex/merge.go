@@ -19,6 +19,9 @@ func (x *Index) findMergeStep() step {
 			return func(task *eventloop.Task) error { return x.removePartition(task, member) }
 		}
 	}
+	for _, replica := range x.replicas {
+		replica.isDiscarding.Store(false)
+	}
 	for _, member := range partitions {
 		if parts := x.divideAtReplicas(member.getSpan()); len(parts) != 1 || parts[0] != member.getSpan() {
 			return func(task *eventloop.Task) error {

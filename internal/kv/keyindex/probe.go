@@ -10,14 +10,16 @@ import (
 type Verdict byte
 
 const (
-	// VerdictUnknown means that the index is loading or suspended, or that the key's partition is unreadable or behind.
+	// VerdictUnknown means that the index is loading, or that the key's partition is unreadable or behind.
 	VerdictUnknown Verdict = iota
 	// VerdictUnindexed means that no partition has the key's prefix in its span.
 	VerdictUnindexed
 	// VerdictMatch means that the index has the key's prefix.
 	VerdictMatch
-	// VerdictAbsent means that ProveAbsence holds.
+	// VerdictAbsent means that a verified or rebuilt partition covers the periods, and lacks the prefix.
 	VerdictAbsent
+	// VerdictUnverified is VerdictAbsent of any other partition, which may have been built from an archive that lacked rows.
+	VerdictUnverified
 )
 
 var errUnavailable = errors.New("the key index is loading or suspended, or has a partition of lost log entries")
@@ -31,15 +33,20 @@ func (r *Replica) ProbeKeys(keys [][]byte, purgedID uint64) []Verdict {
 	for index, key := range keys {
 		lookups[index] = NewLookup(key)
 	}
-	x.RunLookups(lookups)
-	partitions := x.getPartitions()
+	// isDiscarding ends after the removal of the partitions, so it is read first.
+	isDiscarding, partitions := r.isDiscarding.Load(), x.getPartitions()
+	x.searchPartitions(lookups, partitions, true)
 	for index, lookup := range lookups {
-		if lookup.isMatch {
+		switch runs := partitions.findPartition(lookup.prefix); {
+		case lookup.isMatch:
 			verdicts[index] = VerdictMatch
-		} else if r.isCovered(lookup, purgedID) {
-			verdicts[index] = VerdictAbsent
-		} else if runs := partitions.findPartition(lookup.prefix); runs == nil || x.isOutdated(runs) {
+		case runs == nil || isDiscarding || x.isOutdated(runs):
 			verdicts[index] = VerdictUnindexed
+		case !r.isCovered(lookup, purgedID):
+		case x.isVerified(runs):
+			verdicts[index] = VerdictAbsent
+		default:
+			verdicts[index] = VerdictUnverified
 		}
 	}
 	return verdicts

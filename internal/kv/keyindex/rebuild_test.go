@@ -7,6 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 func TestRebuildReplacesPartitionsFromAnIncompleteArchiveOnce(t *testing.T) {
@@ -20,6 +23,9 @@ func TestRebuildReplacesPartitionsFromAnIncompleteArchiveOnce(t *testing.T) {
 	}
 	c.world.RunFor(time.Minute)
 	archived.periods[1] = lostKeys
+	for _, n := range c.nodes {
+		n.index.SetVerified(false)
+	}
 	// The peers of the first node still lack the keys, and those of the last one can serve it.
 	for _, n := range c.nodes {
 		require.True(t, n.isAbsent(archived, lostKeys[0], archived.purgedCount))
@@ -72,6 +78,24 @@ func TestAbandonedPartitionsDoNotAwaitTheReturnOfTheirReplica(t *testing.T) {
 	}
 }
 
+func TestStoreThatJoinsARangeAgainKeepsOnlyAVerifiedIndex(t *testing.T) {
+	for _, isVerified := range []bool{false, true} {
+		c := newTestCluster(t, 1, 3, smallMemoryBytes)
+		c.runPasses(3, 3000)
+		n, archived := c.nodes[0], c.ranges[0]
+		n.index.SetVerified(isVerified)
+		n.replicas[archived].Close()
+		descriptor := archived.Descriptor
+		descriptor.Replicas = []protocol.Replica{{Location: protocol.Location{Store: n.index.options.StoreID}, Role: quorum.RoleLearner}}
+		n.replicas[archived] = n.index.AddReplica(&descriptor)
+		n.replicas[archived].SetPeriods(archived.history, archived.purgedCount)
+		require.Equal(t, isVerified, n.isAbsent(archived, c.drawKey(archived), archived.purgedCount))
+		c.world.RunFor(time.Minute)
+		c.requireComplete(n)
+		require.Equal(t, isVerified, n.index.GetStatistics().PeerCopyCount == 0)
+	}
+}
+
 func TestProbeTellsAnAbsentKeyFromAnIndexThatProvesNothing(t *testing.T) {
 	c := newTestCluster(t, 1, 3, smallMemoryBytes)
 	c.runPasses(3, 3000)
@@ -80,8 +104,10 @@ func TestProbeTellsAnAbsentKeyFromAnIndexThatProvesNothing(t *testing.T) {
 	probeKeys := func(purgedID uint64) []Verdict { return n.replicas[archived].ProbeKeys(keys, purgedID) }
 	require.Equal(t, []Verdict{VerdictMatch, VerdictAbsent}, probeKeys(purgedID))
 	require.Equal(t, []Verdict{VerdictMatch, VerdictUnknown}, probeKeys(purgedID+1), "behind")
+	n.index.SetVerified(false)
+	require.Equal(t, []Verdict{VerdictMatch, VerdictUnverified}, probeKeys(purgedID), "unverified")
 	n.index.SuspendLookups(true)
-	require.Equal(t, []Verdict{VerdictUnknown, VerdictUnknown}, probeKeys(purgedID), "suspended")
+	require.Equal(t, []Verdict{VerdictMatch, VerdictUnverified}, probeKeys(purgedID), "suspended")
 	c.restartNode(n, nil)
 	require.Equal(t, []Verdict{VerdictUnknown, VerdictUnknown}, probeKeys(purgedID), "loading")
 	c.world.RunFor(time.Second)

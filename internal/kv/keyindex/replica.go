@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Replica tells the index of one local hot request replica. Its methods are safe on any goroutine.
@@ -14,6 +15,8 @@ type Replica struct {
 	rangeID protocol.RangeID
 	span    span
 	history atomic.Pointer[History]
+	// isDiscarding is set until the partitions that the store had in span are deleted.
+	isDiscarding atomic.Bool
 
 	// The remaining fields belong to the loop.
 	purgedCount uint64
@@ -36,6 +39,10 @@ func (x *Index) postChange(change func()) {
 func (x *Index) AddReplica(descriptor *protocol.Descriptor) *Replica {
 	added := &Replica{index: x, rangeID: descriptor.ID, span: newSpan(descriptor.StartKey, descriptor.EndKey)}
 	added.history.Store(&History{})
+	// A store joins a range as a learner. The check of the indexes has missed what it has kept from an earlier membership.
+	added.isDiscarding.Store(x.isUnverified.Load() && slices.ContainsFunc(descriptor.Replicas, func(member protocol.Replica) bool {
+		return member.Store == x.options.StoreID && member.Role == quorum.RoleLearner
+	}))
 	x.postChange(func() {
 		x.replicas = append(slices.DeleteFunc(x.replicas, func(other *Replica) bool { return other.span.overlapsSpan(added.span) }), added)
 	})
@@ -75,9 +82,9 @@ func (r *Replica) Close() {
 	x.postChange(func() { x.replicas = slices.DeleteFunc(x.replicas, func(other *Replica) bool { return other == r }) })
 }
 
-// excludesPartition reports whether member overlaps r, and is of lost log entries or too old to tell.
+// excludesPartition reports whether member overlaps r, and is of lost log entries, too old to tell, or to be discarded.
 func (r *Replica) excludesPartition(member partition) bool {
-	return member.getSpan().overlapsSpan(r.span) && r.history.Load().excludesID(member.getPeriodID())
+	return member.getSpan().overlapsSpan(r.span) && (r.isDiscarding.Load() || r.history.Load().excludesID(member.getPeriodID()))
 }
 
 // canFill reports whether a run of r may be added for gap.

@@ -63,6 +63,8 @@ type Survey struct {
 	// The archive must have the period PurgedID of a hot range, and FrozenID below Cursor.
 	PurgedID, FrozenID, PurgedBound uint64
 	Cursor                          []byte
+	// PurgedCount is zero in the answer of a release up to b2df62df.
+	PurgedCount uint64
 	// CoveredID is the lowest coverage of the surveyed keys of a cold range, and FirstRow the first row among them.
 	// An account range has a FirstRow too, in the form in which it will archive that.
 	CoveredID uint64
@@ -91,7 +93,7 @@ func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	endKey := reader.ReadRest()
 	survey := Survey{
 		EndKey: m.span.EndKey, ClosedBound: m.closedBound, PurgedID: m.periods.GetPurgedID(), PurgedBound: m.periods.PurgedBound,
-		Generation: m.host.GetDescriptor().Generation, StartKey: m.span.StartKey, Missing: m.missing,
+		Generation: m.host.GetDescriptor().Generation, StartKey: m.span.StartKey, Missing: m.missing, PurgedCount: m.periods.PurgedCount,
 	}
 	if m.periods.HasFrozen() {
 		survey.FrozenID, survey.Cursor = m.periods.GetFreezeTimestamp(), m.periods.Cursor

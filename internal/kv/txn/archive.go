@@ -69,7 +69,7 @@ func (r reply) isProvisional() bool { return len(r.payload) > 0 && r.status != m
 // completeFromArchive passes on an answer about the request row of digest, unless it is provisional and the
 // archive has that row or fails. StatusArchived becomes StatusRolledBack. state does not apply to that status,
 // because the lock of an attempt that was rolled back would then stop sealing for as long as the repair takes.
-func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest Digest, answer reply, state ArchiveState, done func(reply)) {
+func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest Digest, answer reply, state ArchiveState, requiredCoverage uint64, done func(reply)) {
 	if !answer.isProvisional() {
 		done(answer)
 		return
@@ -86,7 +86,7 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 	if answer.status == mvcc.StatusArchived {
 		state = ArchiveComplete
 	}
-	lookUpArchivedRequest(sender, deadline, digest, purgedID, state, func(archived reply) {
+	lookUpArchivedRequest(sender, deadline, digest, purgedID, state, requiredCoverage, func(archived reply) {
 		switch {
 		case archived.status != mvcc.StatusNotFound:
 			done(archived)
@@ -139,6 +139,9 @@ func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(row
 		if scan.Kind == mvcc.ScanUncommittedByDigest && c.getArchiveState() > ArchiveUnderReview {
 			done(rowPage{}, ErrArchiveUnderRepair)
 			return
+		}
+		if scan.Kind.GetTable() == keyspace.TableRequest {
+			purgedID = max(purgedID, c.getRequiredCoverage())
 		}
 		coldScan := *scan
 		if len(hot.resumeKey) > 0 {

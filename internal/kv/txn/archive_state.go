@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -21,8 +22,10 @@ const ArchiveRepairStatusLifetime = 2 * time.Second
 
 // ArchiveRepairStatus is the replicated result of the archive repair (docs/operations/archive-repair.md).
 type ArchiveRepairStatus struct {
-	// IsComplete means that every replica of the archive has the row of each purged request.
+	// IsComplete means that a replica of the archive has the row of each purged request if its coverage reaches RequiredCoverage.
 	IsComplete bool `json:"is_complete,omitempty"`
+	// RequiredCoverage is a timestamp that follows the last restored row, or zero. A replica that has missed the repair has no later period.
+	RequiredCoverage uint64 `json:"required_coverage,omitempty"`
 	// AreIndexesVerified means that each key index has the key of every archived outcome in the evidence table.
 	AreIndexesVerified bool `json:"are_indexes_verified,omitempty"`
 	// DistrustedStoreIDs had a key index that lacked such a key, or that could not be checked. Each discards its index once.
@@ -36,14 +39,9 @@ type ArchiveRepairStatus struct {
 	MayIndexesLackKeys bool `json:"may_indexes_lack_keys,omitempty"`
 }
 
-// HasNoSignOfDamage reports whether a key index may be built from the archive before IsComplete. The first such sign restarts the check of the indexes.
-func (s *ArchiveRepairStatus) HasNoSignOfDamage() bool {
-	return s.IsPrecautionary && !s.MayIndexesLackKeys
-}
-
 // DistrustsStore reports whether the key index of storeID must be discarded. The check has missed a store that has returned after it.
 func (s *ArchiveRepairStatus) DistrustsStore(storeID protocol.StoreID) bool {
-	return slices.Contains(s.DistrustedStoreIDs, storeID) || s.AreIndexesVerified && !s.HasNoSignOfDamage() && !slices.Contains(s.VerifiedStoreIDs, storeID)
+	return slices.Contains(s.DistrustedStoreIDs, storeID) || s.AreIndexesVerified && !slices.Contains(s.VerifiedStoreIDs, storeID)
 }
 
 // ArchiveState tells a Client whether a key without an archived row is new.
@@ -52,8 +50,9 @@ type ArchiveState uint32
 const (
 	// ArchiveComplete is the state of a new Client.
 	ArchiveComplete ArchiveState = iota
-	// ArchiveUnderReview is ArchiveUnderRepair for an archive without any sign of damage. It also accepts a key for which no
-	// replica has an index, or whose prefix another archived key has, and lets a backup begin.
+	// ArchiveUnderVerifiedReview is ArchiveUnderRepair for an archive of which no key is known to be lost. It lets a backup begin.
+	ArchiveUnderVerifiedReview
+	// ArchiveUnderReview precedes that state, and also accepts the proof of a key index that is not verified.
 	ArchiveUnderReview
 	// ArchiveUnderRepair makes a key without a row fail with ErrArchiveUnderRepair, unless the key index of a replica lacks it.
 	ArchiveUnderRepair
@@ -66,10 +65,28 @@ const (
 // ErrArchiveUnderRepair reports a read whose result would depend on the absence of an archived request row.
 var ErrArchiveUnderRepair = fmt.Errorf("the archive may lack request rows until its repair is complete, so %w", ErrUnavailable)
 
-// SetArchiveState applies to c and to the clients that are derived from it. It is safe on any goroutine.
-func (c *Client) SetArchiveState(state ArchiveState) { c.options.archiveState.Store(uint32(state)) }
+// archiveKnowledge is what a Client knows of the archive repair.
+type archiveKnowledge struct {
+	state            atomic.Uint32
+	requiredCoverage atomic.Uint64
+}
 
-func (c *Client) getArchiveState() ArchiveState { return ArchiveState(c.options.archiveState.Load()) }
+// SetRequiredCoverage applies ArchiveRepairStatus.RequiredCoverage of a complete repair as SetArchiveState does. The purged ID of a
+// request range exceeds it, unless that range has lost entries since.
+func (c *Client) SetRequiredCoverage(periodID uint64) {
+	c.options.archiveState.requiredCoverage.Store(periodID)
+}
+
+func (c *Client) getRequiredCoverage() uint64 { return c.options.archiveState.requiredCoverage.Load() }
+
+// SetArchiveState applies to c and to the clients that are derived from it. It is safe on any goroutine.
+func (c *Client) SetArchiveState(state ArchiveState) {
+	c.options.archiveState.state.Store(uint32(state))
+}
+
+func (c *Client) getArchiveState() ArchiveState {
+	return ArchiveState(c.options.archiveState.state.Load())
+}
 
 var errIndexUnchecked = fmt.Errorf("a key index may lack request keys (see trust_key_index): %w", ErrArchiveUnderRepair)
 
@@ -95,7 +112,7 @@ func (c *Client) completeRequestReply(deadline time.Duration, digest Digest, ans
 		c.options.Loop.After(retryDelay, func() { c.completeRequestReply(deadline, digest, delayed, done) })
 		return
 	}
-	completeFromArchive(c.options.Sender, deadline, digest, answer, c.getArchiveState(), done)
+	completeFromArchive(c.options.Sender, deadline, digest, answer, c.getArchiveState(), c.getRequiredCoverage(), done)
 }
 
 // ReadArchiveRepairStatus yields the zero value before the first write of the journal.
@@ -121,7 +138,15 @@ type RequestInspection struct {
 	IsAbsentFromIndex bool
 }
 
-// InspectRequests reads the row of each digest, concurrently. It asks the archive whatever the key index says.
+// leaderSender sends a read of any replica to the leader.
+type leaderSender struct{ protocol.Sender }
+
+func (s leaderSender) Send(_ protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	s.Sender.Send(protocol.KindRead, deadline, operation)
+}
+
+// InspectRequests reads the row of each digest, concurrently. It asks the archive whatever the key index says, and
+// only its leader: a former member can have a row that the present ones lack.
 func (c *Client) InspectRequests(digests []Digest, deadline time.Duration, done func([]RequestInspection, error)) {
 	gatherResults(len(digests), func(index int, done func(RequestInspection, error)) {
 		key := keyspace.AppendRequestKey(nil, digests[index])
@@ -141,7 +166,7 @@ func (c *Client) InspectRequests(digests []Digest, deadline time.Duration, done 
 				done(inspection, err)
 			} else {
 				inspection.IsAbsentFromIndex = isAbsent
-				findArchivedRequest(c.options.Sender, deadline, digests[index], purgedID, true, finishInspection)
+				findArchivedRequest(leaderSender{c.options.Sender}, deadline, digests[index], purgedID, true, finishInspection)
 			}
 		})
 	}, done)

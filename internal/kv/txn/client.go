@@ -3,7 +3,6 @@ package txn
 import (
 	"cmp"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -55,8 +54,8 @@ type Options struct {
 	// CheckCancellation, if set, precedes the first write of a cancellation, which fails with its error.
 	CheckCancellation func() error
 
-	// archiveState holds an ArchiveState. The derived clients share it.
-	archiveState *atomic.Uint32
+	// The derived clients share archiveState.
+	archiveState *archiveKnowledge
 }
 
 // Client runs transactions and reads.
@@ -78,7 +77,7 @@ type Client struct {
 
 // NewClient returns a Client.
 func NewClient(options Options) *Client {
-	options.TailCount, options.archiveState = max(options.TailCount, 1), cmp.Or(options.archiveState, new(atomic.Uint32))
+	options.TailCount, options.archiveState = max(options.TailCount, 1), cmp.Or(options.archiveState, new(archiveKnowledge))
 	client := &Client{options: options, recentRecords: newRecentRecords(), recordWindow: &recordWindow{loop: options.Loop, timing: options.Timing}}
 	client.starts = newStartPool(&client.options)
 	client.triggerSigning = eventloop.NewTrigger(options.Loop, client.startSigning)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -14,73 +13,46 @@ import (
 )
 
 // absenceProbe is a protocol.ReplicaOperation that asks the replicas of a request range until a key index decides one key.
-type absenceProbe struct{ protocol.EncodedOperation }
+type absenceProbe struct {
+	protocol.EncodedOperation
+	acceptsUnverified bool
+}
 
-func (*absenceProbe) IsCurrent(result []byte) bool {
-	return hasVerdict(result, keyindex.VerdictAbsent) || hasVerdict(result, keyindex.VerdictMatch)
+func (p *absenceProbe) IsCurrent(result []byte) bool {
+	return p.provesAbsence(result) || hasVerdict(result, keyindex.VerdictMatch)
+}
+
+func (p *absenceProbe) provesAbsence(result []byte) bool {
+	return hasVerdict(result, keyindex.VerdictAbsent) || p.acceptsUnverified && hasVerdict(result, keyindex.VerdictUnverified)
 }
 
 func hasVerdict(result []byte, verdict keyindex.Verdict) bool {
 	return bytes.Equal(result, []byte{byte(mvcc.StatusOK), byte(verdict)})
 }
 
-// probeAnyIndex yields whether the key index of any replica has digest, or lacks it in the periods up to purgedID.
-// If none can tell, it yields the verdict of the leader.
-func probeAnyIndex(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, done func(keyindex.Verdict)) {
-	sender.Send(protocol.KindReplicaRead, deadline, &absenceProbe{protocol.EncodedOperation{
-		Key: keyspace.AppendRequestKey(nil, digest), Payload: mvcc.AppendProbeKeyIndex(nil, []Digest{digest}, purgedID),
-		Done: func(result []byte, err error) {
-			if answer := decodeReply(result, err); answer.err == nil && answer.status == mvcc.StatusOK && len(answer.payload) == 1 {
-				done(keyindex.Verdict(answer.payload[0]))
-			} else {
-				done(keyindex.VerdictUnknown)
-			}
-		},
-	}})
-}
-
-// findSharedPrefix reports whether the archive has a row with the prefix of digest, which explains a match in a key index.
-func findSharedPrefix(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, done func(isFound bool)) {
-	prefix := keyindex.GetPrefix(keyspace.AppendRequestKey(nil, digest))
-	scan := mvcc.Scan{
-		Kind: mvcc.ScanRequests, MaxTimestamp: math.MaxUint64,
-		StartKey: keyspace.AppendArchiveKey(nil, keyindex.GetLowestKey(prefix)), EndKey: keyspace.AppendArchiveKey(nil, keyindex.GetLowestKey(prefix+1)),
-	}
-	readArchive(sender, deadline, scan.StartKey, scan.AppendTo(nil), purgedID, func(answer reply) {
-		page, _, err := decodeRowPage(scan.Kind, answer)
-		// The repair may have restored the key's own row since its lookup.
-		for _, row := range page.rows {
-			if Digest(row.Key[1:]) == digest {
-				done(false)
-				return
-			}
-		}
-		done(err == nil && len(page.rows) > 0)
-	})
+// probeAnyIndex yields whether the key index of a replica proves that the periods up to purgedID lack digest.
+func probeAnyIndex(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, acceptsUnverified bool, done func(isAbsent bool)) {
+	probe := &absenceProbe{acceptsUnverified: acceptsUnverified}
+	probe.Key, probe.Payload = keyspace.AppendRequestKey(nil, digest), mvcc.AppendProbeKeyIndex(nil, []Digest{digest}, purgedID)
+	probe.Done = func(result []byte, err error) { done(err == nil && probe.provesAbsence(result)) }
+	sender.Send(protocol.KindReplicaRead, deadline, probe)
 }
 
 // lookUpArchivedRequest is findArchivedRequest for a key that the index of its leader has not proven absent. If the archive cannot
 // prove that either, the index of another replica may.
-func lookUpArchivedRequest(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, state ArchiveState, done func(reply)) {
-	findArchivedRequest(sender, deadline, digest, purgedID, state != ArchiveComplete, func(archived reply) {
-		if state >= ArchiveUnchecked || !errors.Is(archived.err, ErrArchiveUnderRepair) && !errors.Is(archived.err, ErrMissingHistory) {
+func lookUpArchivedRequest(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, state ArchiveState, requiredCoverage uint64, done func(reply)) {
+	findArchivedRequest(sender, deadline, digest, max(purgedID, requiredCoverage), state != ArchiveComplete, func(archived reply) {
+		// Only a cluster that b2df62df or a later release has restored lacks history, and it needs no repair.
+		lacksHistory := errors.Is(archived.err, ErrMissingHistory)
+		if state >= ArchiveUnchecked || !errors.Is(archived.err, ErrArchiveUnderRepair) && !lacksHistory {
 			done(archived)
 			return
 		}
-		finishLookup := func(isNew bool) {
-			if isNew {
+		probeAnyIndex(sender, deadline, digest, purgedID, state == ArchiveUnderReview || lacksHistory, func(isAbsent bool) {
+			if isAbsent {
 				done(reply{status: mvcc.StatusNotFound})
 			} else {
 				done(reply{status: archived.status, err: archived.err})
-			}
-		}
-		isUnderReview := state == ArchiveUnderReview && errors.Is(archived.err, ErrArchiveUnderRepair)
-		probeAnyIndex(sender, deadline, digest, purgedID, func(verdict keyindex.Verdict) {
-			if isUnderReview && verdict == keyindex.VerdictMatch {
-				findSharedPrefix(sender, deadline, digest, purgedID, finishLookup)
-			} else {
-				// A range that has moved faster than its index has none on any replica.
-				finishLookup(verdict == keyindex.VerdictAbsent || isUnderReview && verdict == keyindex.VerdictUnindexed)
 			}
 		})
 	})

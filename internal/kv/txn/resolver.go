@@ -114,7 +114,7 @@ func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.
 	sender.Send(protocol.KindWrite, deadline, &protocol.EncodedOperation{
 		Key: key, Payload: mvcc.AppendCheckRequest(newOperationBuffer(key), key, checked.StartTimestamp),
 		Done: func(result []byte, err error) {
-			completeFromArchive(sender, deadline, Digest(key[1:]), decodeReply(result, err), ArchiveComplete, func(answer reply) {
+			completeFromArchive(sender, deadline, Digest(key[1:]), decodeReply(result, err), ArchiveComplete, 0, func(answer reply) {
 				// A row in the missing history is that of another attempt, which rolls this one back too.
 				if bound := answer.getMissingBound(); bound != 0 && bound < checked.StartTimestamp {
 					answer = reply{status: mvcc.StatusRolledBack}

@@ -16,40 +16,55 @@ const repairPollInterval = 250 * time.Millisecond
 
 var errArchiveUnderRepair = fmt.Errorf("%w until a gateway has confirmed that it has all request rows", keyindex.ErrArchiveIncomplete)
 
-// watchArchiveRepair keeps the key index from being built from the archive while that may be damaged.
+// watchArchiveRepair applies the results of the index check to the key index. Any store can have copied an index that lacks keys, so
+// until the indexes are verified, it uses its own only while a current status does not distrust it.
 func (n *Node) watchArchiveRepair(options Options) {
-	n.mayLackArchivedRows = true
-	// An index that b2df62df has built is used only while the status is known not to distrust it, until it is verified.
-	isNew, isUpgraded := multiraft.ReadOrigin(options.FS, options.DataDirectory)
-	isExposed := !isNew && !isUpgraded
-	n.KeyIndex.SuspendLookups(isExposed)
+	n.KeyIndex.SetVerified(false)
+	n.KeyIndex.SuspendLookups(true)
+	lifetime := options.Timing.Apply(txn.ArchiveRepairStatusLifetime)
 	options.Loop.Post(func() {
 		eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
-			for readTime := options.Loop.Now(); ; task.Sleep(options.Timing.Apply(repairPollInterval)) {
-				// The status has expired if the process was paused.
-				if options.Loop.Now()-readTime >= options.Timing.Apply(txn.ArchiveRepairStatusLifetime) {
-					n.KeyIndex.SuspendLookups(isExposed)
-					n.mayLackArchivedRows = true
-				}
-				readTime = options.Loop.Now()
-				status, err := eventloop.Await(task, func(done func(txn.ArchiveRepairStatus, error)) {
-					txn.ReadArchiveRepairStatus(n.router, options.Loop.Now()+options.Timing.Apply(txn.ArchiveRepairStatusLifetime/2), done)
-				})
+			for isVerified := false; ; {
+				readTime := options.Loop.Now()
+				status, err := n.readRepairStatus(task, options)
 				if err == nil {
 					if status.DistrustsStore(n.Store.GetID()) {
 						n.KeyIndex.RequireRebuild()
 					}
-					n.hasUnverifiedIndex = !status.AreIndexesVerified && !status.IsComplete
-					n.KeyIndex.SetVerified(!n.hasUnverifiedIndex)
-					isExposed = isExposed && n.hasUnverifiedIndex
+					isVerified = status.AreIndexesVerified || status.IsComplete
+					n.hasUnverifiedIndex = !isVerified
+					n.KeyIndex.SetVerified(isVerified)
 				}
-				n.mayLackArchivedRows = err != nil || !status.IsComplete && !status.HasNoSignOfDamage()
-				if n.KeyIndex.SuspendLookups(isExposed && err != nil); err == nil && status.IsComplete {
+				// The status has expired if the process was paused.
+				updateSuspension := func() {
+					n.KeyIndex.SuspendLookups(!isVerified && (err != nil || options.Loop.Now()-readTime >= lifetime))
+				}
+				if updateSuspension(); err == nil && status.IsComplete {
 					return
 				}
+				task.Sleep(options.Timing.Apply(repairPollInterval))
+				updateSuspension()
 			}
 		})
 	})
+}
+
+func (n *Node) readRepairStatus(task *eventloop.Task, options Options) (txn.ArchiveRepairStatus, error) {
+	return eventloop.Await(task, func(done func(txn.ArchiveRepairStatus, error)) {
+		txn.ReadArchiveRepairStatus(n.router, options.Loop.Now()+options.Timing.Apply(txn.ArchiveRepairStatusLifetime/2), done)
+	})
+}
+
+// readRequiredCoverage returns the coverage with which a cold replica has all request rows. It reads the status each time, because
+// a range recovery can set a complete repair back.
+func (n *Node) readRequiredCoverage(task *eventloop.Task, options Options) (periodID uint64, _ error) {
+	if !options.WatchesArchiveRepair {
+		return 0, nil
+	}
+	if status, err := n.readRepairStatus(task, options); err == nil && status.IsComplete {
+		return status.RequiredCoverage, nil
+	}
+	return 0, errArchiveUnderRepair
 }
 
 // addRepairAttributes returns describe with the attributes from which gateways decide whether the archive needs a repair.

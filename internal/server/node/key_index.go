@@ -27,15 +27,16 @@ func (n *Node) openKeyIndex(options Options) *keyindex.Index {
 		// The archive repair checks only the partitions of replicas, so no other may await the return of one.
 		IsAbandoned: func(key []byte) bool { return n.hasUnverifiedIndex && n.Store.IsHealthy() && !n.Store.HasReplica(key) },
 		ScanArchive: func(startKey, endKey []byte, purgedID uint64, done func(keyindex.KeyPage, error)) {
-			if n.mayLackArchivedRows {
-				done(keyindex.KeyPage{}, errArchiveUnderRepair)
-				return
-			}
 			eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
+				requiredCoverage, err := n.readRequiredCoverage(task, options)
+				if err != nil {
+					done(keyindex.KeyPage{}, err)
+					return
+				}
 				archiveKey := keyspace.AppendArchiveKey(nil, startKey)
 				page, err := uniteColdReplicas(n.router, archiveKey, func(sender protocol.QueueingSender) (keyindex.KeyPage, error) {
 					return eventloop.Await(task, func(done func(keyindex.KeyPage, error)) {
-						txn.ScanArchivedKeys(sender, options.Loop.Now()+options.Timing.Apply(archiveScanTimeout), startKey, endKey, purgedID, done)
+						txn.ScanArchivedKeys(sender, options.Loop.Now()+options.Timing.Apply(archiveScanTimeout), startKey, endKey, max(purgedID, requiredCoverage), done)
 					})
 				})
 				if err != nil {

@@ -105,8 +105,6 @@ type Node struct {
 	agent    *placement.Agent
 	// actionCopies holds the administrative actions that cannot commit yet.
 	actionCopies *adminlog.CopyHolder
-	// mayLackArchivedRows is set unless the archive repair is known to be complete, or to have no sign of damage.
-	mayLackArchivedRows bool
 	// hasUnverifiedIndex is set while the archive repair is known not to have verified the key indexes.
 	hasUnverifiedIndex bool
 }
@@ -187,12 +185,12 @@ func Open(options Options) (*Node, error) {
 		GetDiskUsage:     options.GetDiskUsage,
 		PredictTimestamp: timestamps.PredictTimestamp,
 	})
-	store.Start()
-	n.agent.Start(store)
-	n.startHealthMonitor(options, direct)
 	if options.WatchesArchiveRepair {
 		n.watchArchiveRepair(options)
 	}
+	store.Start()
+	n.agent.Start(store)
+	n.startHealthMonitor(options, direct)
 	return n, nil
 }
 

@@ -97,6 +97,8 @@ type Node struct {
 	Process, previousProcess *simworld.Process
 	// ExtraSyncTime adds to ClusterOptions.SyncTime. No sstable is synced before RowSyncResumeTime.
 	ExtraSyncTime, RowSyncResumeTime time.Duration
+	// WatchesArchiveRepair is that of node.Options from the next start on.
+	WatchesArchiveRepair bool
 
 	// opened is nil while the node is down or starting.
 	opened *node.Node
@@ -211,8 +213,8 @@ func (c *Cluster) startNode(n *Node) {
 			Loop: process, Network: process, FS: n.disk.mountFiles(), Logger: c.logger.With("process", n.Name), Fail: process.Fail,
 			Name: n.Name, Rack: n.Rack, Machine: n.Machine, BootID: n.bootID, Address: n.Address, Seeds: c.seeds, DataDirectory: dataDirectory,
 			Provenance: n.getProvenance(), Forwarders: c.chooseForwarders(n),
-			KeyIndexBytes: c.options.KeyIndexBytes,
-			MemoryBytes:   c.options.MemoryBytes, Placement: c.options.Placement, Archive: c.options.Archive, IsDeterministic: true,
+			KeyIndexBytes: c.options.KeyIndexBytes, WatchesArchiveRepair: n.WatchesArchiveRepair,
+			MemoryBytes: c.options.MemoryBytes, Placement: c.options.Placement, Archive: c.options.Archive, IsDeterministic: true,
 		})
 		if err != nil {
 			process.Fail(err)

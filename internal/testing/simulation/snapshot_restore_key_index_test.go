@@ -27,6 +27,7 @@ func startWithOneKeyIndex(t *testing.T, prepareLeader func(*Node)) (_ *restoreSt
 	require.NoError(t, files.RemoveAll(files.PathJoin(multiraft.GetStoreDirectory(files, dataDirectory), keyindex.DirectoryName)))
 	c.startNode(leader)
 	require.True(t, c.World.RunUntil(stageTimeout, func() bool { return leader.opened != nil }))
+	c.Nodes[2].GetKeyIndex().SetVerified(false) // It has not read the status of the archive repair.
 	prepareLeader(leader)
 	c.World.RunFor(5 * time.Second)
 	require.NoError(t, runTask(c.run, stageTimeout, func(_ *Gateway, admin placement.Client) error {
@@ -40,7 +41,7 @@ func startWithOneKeyIndex(t *testing.T, prepareLeader func(*Node)) (_ *restoreSt
 }
 
 func TestLeaderWithoutKeyIndexUsesThatOfAFollower(t *testing.T) {
-	// No peer serves a copy to a node that rebuilds its index.
+	// No unverified peer serves a copy to a node that rebuilds its index.
 	c, leader := startWithOneKeyIndex(t, func(leader *Node) { leader.GetKeyIndex().RequireRebuild() })
 	for range 20 {
 		c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))

@@ -87,6 +87,12 @@ func (c *Cluster) StartGateway() *Gateway {
 // GetNode returns the components of the node whose process is Nodes[index].
 func (c *Cluster) GetNode(index int) *simulation.Node { return c.simulated.Nodes[index] }
 
+// RestartNode restarts the node at index in Nodes. It does not advance the simulated time.
+func (c *Cluster) RestartNode(index int, erasesDisk bool) {
+	require.NoError(c.t, c.simulated.RestartNode(c.GetNode(index), erasesDisk))
+	c.Nodes[index] = c.GetNode(index).Process
+}
+
 // StepClock adds step to the wall clocks of all nodes, and then steps the ledger clock to them.
 func (g *Gateway) StepClock(step time.Duration) {
 	c, isDone := g.cluster, false

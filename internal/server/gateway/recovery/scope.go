@@ -72,6 +72,9 @@ type archiveLoss struct {
 func (c *factCollector) findGaps() error {
 	for _, cold := range c.ranges {
 		cold.coveredWatermark = math.MaxUint64
+		if err := c.findRepairGap(cold); err != nil {
+			return err
+		}
 		if err := c.visitHotRanges(cold.Descriptor, func(hot *mvcc.Survey, startKey, endKey []byte) error {
 			cursor := getLowerKey(endKey, getHigherKey(startKey, keyspace.AppendArchiveKey(nil, hot.Cursor)))
 			return cmp.Or(c.checkCoverage(cold, hot, coverageGap{startKey, cursor, hot.FrozenID, 0}), c.checkCoverage(cold, hot, coverageGap{cursor, endKey, hot.PurgedID, 0}))

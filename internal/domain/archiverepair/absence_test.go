@@ -1,0 +1,136 @@
+package archiverepair_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/archiverepair"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// cutOffNode lets a node reach only the fixture's gateway.
+func (f *fixture) cutOffNode(index int) {
+	address, route := f.GetNode(index).Address, f.World.Route
+	f.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if peers := []string{from, to}; slices.Contains(peers, address) && !slices.Contains(peers, f.gateway.Process.GetName()) {
+			return nil
+		}
+		return route(from, to, frame)
+	}
+	f.World.RunFor(5 * time.Second)
+}
+
+func (f *fixture) executeWrite(operation []byte) {
+	f.runTask(func(client placement.Client) {
+		status, err := eventloop.Await(client.Task, func(done func(mvcc.Status, error)) {
+			f.gateway.Transactions.ExecuteOperation(protocol.KindWrite, mvcc.GetOperationKey(operation), operation, client.Deadline, func(status mvcc.Status, _ []byte, err error) { done(status, err) })
+		})
+		require.NoError(f.t, err)
+		require.Equal(f.t, mvcc.StatusOK, status)
+	})
+}
+
+func TestIndexOfACutOffNodeIsCheckedAndThenProvesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.buildIndexFromArchive(2)
+	f.upgradeNodes()
+	f.cutOffNode(2)
+	f.isEvidenceHeld = true
+	f.startRepair(f.gateway, false)
+	f.World.RunFor(8 * time.Second)
+	require.Equal(t, txn.ArchiveRepairStatus{AreIndexesVerified: true, DistrustedStoreIDs: []protocol.StoreID{f.GetNode(2).Store}}, f.readStatus())
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+	for index := range 2 {
+		f.GetNode(index).GetKeyIndex().RequireRebuild() // The first index that decides the key counts, so these must not.
+	}
+	f.requireNoPayment()
+}
+
+func TestCutOffNodeThatIsBehindDoesNotStallTheIndexCheck(t *testing.T) {
+	f := newFixture(t)
+	f.upgradeNodes()
+	f.cutOffNode(2)
+	f.outcomes["later"] = f.postTransfer("later")
+	f.executeWrite(mvcc.AppendFreezePeriod(nil, keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest("test", "later")), 1, f.outcomes["later"].CommitTimestamp+1))
+	f.World.RunFor(20 * time.Second)
+	f.startRepair(f.gateway, false)
+	f.World.RunFor(30 * time.Second)
+	require.True(t, f.readStatus().AreIndexesVerified)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+	f.requireReplays()
+}
+
+func (f *fixture) startHeldReview() {
+	f.isEvidenceHeld, f.processes = true, newProcessList(newDirectNode())
+	f.upgradeNodes()
+	f.startRepair(f.gateway, false)
+	f.runRepairUntil(func(current archiverepair.Head) bool { return current.AreIndexesVerified })
+	f.World.RunFor(time.Second)
+}
+
+func TestReviewRefusesALostKeyWhileNoReplicaHasAnIndex(t *testing.T) {
+	f := newFixture(t)
+	f.startHeldReview()
+	for index := range f.Nodes {
+		f.GetNode(index).GetKeyIndex().RequireRebuild()
+	}
+	f.requireNoPayment()
+	f.World.RunFor(10 * time.Second) // The nodes must build no index from the archive.
+	f.requireNoPayment()
+	f.isEvidenceHeld = false
+	f.awaitCompletion()
+	f.requireReplays()
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+}
+
+func TestReviewRefusesALostKeyWhosePrefixAnotherRowHas(t *testing.T) {
+	f := newFixture(t)
+	digest := evidence.ComputeRequestDigest("test", "committed")
+	digest[len(digest)-1]++
+	row := mvcc.Row{Key: keyspace.AppendRequestKey(nil, digest), Value: (&mvcc.Request{State: mvcc.RequestCancelled, StartTimestamp: 2, Timestamp: 2}).EncodeRow()}
+	startKey := keyspace.AppendArchiveKey(nil, row.Key)
+	f.executeWrite(mvcc.AppendArchiveRows(nil, startKey, append(slices.Clip(startKey), 0), 0, []mvcc.Row{row}))
+	f.startHeldReview()
+	f.requireNoPayment()
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+}
+
+func TestRowThatAwaitsItsPurgeDoesNotHideTheLossOfItsCopy(t *testing.T) {
+	f := newFixture(t)
+	f.outcomes["frozen"] = f.postTransfer("frozen")
+	f.World.RunFor(time.Second)
+	var hot *protocol.Descriptor
+	f.runTask(func(client placement.Client) {
+		status, err := client.DescribeRange(keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest("test", "frozen")))
+		require.NoError(t, err)
+		hot = status.Descriptor
+	})
+	// The range's archiver then waits for purge_delay.
+	periodID := f.outcomes["frozen"].CommitTimestamp + 1
+	f.executeWrite(mvcc.AppendArchiveRows(nil, keyspace.AppendArchiveKey(nil, hot.StartKey), keyspace.AppendArchiveKey(nil, hot.EndKey), periodID, nil))
+	f.executeWrite(mvcc.AppendFreezePeriod(nil, hot.StartKey, 1, periodID))
+	f.executeWrite(mvcc.AppendAdvanceCursor(nil, hot.StartKey, hot.EndKey, periodID))
+	f.startRepair(f.gateway, false)
+	f.awaitCompletion()
+	f.World.RunFor(20 * time.Second)
+	f.requireReplays()
+	require.Zero(t, f.readHead().LostKeyCount, "the row was taken for one of the first release")
+}
+
+func (f *fixture) readHead() (current archiverepair.Head) {
+	f.runRepairUntil(func(read archiverepair.Head) bool {
+		current = read
+		return true
+	})
+	return current
+}
