@@ -23,7 +23,7 @@ A flush with evidence writes and syncs one more sstable. An unconfirmed snapshot
 
 ## What remains
 
-- **Account, request and archived rows.** Their keys arrive in random order, so each needs a lookup in all runs. In the prototype that alone cut the store's throughput to 30%, with at most six runs.
+- **Account, request and archived rows** now have [counts of another kind](run-row-counts.md). Their keys arrive in random order, so each needs a lookup in all runs. In the prototype that alone cut the store's throughput to 30%, with at most six runs.
   Their counts would also need buckets that divide as a range grows, which were not built. The audit finds such a loss, and the evidence still has every fact of those rows.
 - **Evidence that a store has held since an earlier release,** changed values, and the journal.
 - A sole voter sends whatever it has, because no better copy can return.

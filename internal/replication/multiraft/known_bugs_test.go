@@ -105,7 +105,7 @@ func TestKnownBugMemorySnapshotFormsNoMajorityWithLaggingVoter(t *testing.T) {
 }
 
 func TestKnownBugOnlyCurrentReplicaSpreadsItsLostRow(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range that has no quorum until a voter gets a snapshot cannot check the rows that this voter has not applied", `lacks an acknowledged row`, func(t *testing.T) {
+	knownbug.ExpectFailure(t, "a range that has no quorum until a voter gets a snapshot cannot check the rows that this voter has not applied and that the leader has not counted", `lacks an acknowledged row`, func(t *testing.T) {
 		c := startLostRowCluster(t)
 		c.outdateReplica(c.nodes[2])
 		c.dropRow(c.nodes[0])

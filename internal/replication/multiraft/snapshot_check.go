@@ -43,7 +43,7 @@ func (d *snapshotDestination) ReportMissingRow(err error) {
 	}
 }
 
-// countedRows ends an unconfirmed snapshot of a replica that has lost evidence rows.
+// countedRows ends an unconfirmed snapshot of a replica that has lost stored rows.
 type countedRows struct {
 	storage.CountedSnapshot
 	logger *slog.Logger

@@ -11,7 +11,7 @@ import (
 // A snapshot copies whatever its sender has lost without an error, and so could turn one incomplete replica into
 // a majority. A leader therefore sends one only after another voter has reported the same checksum as its own.
 // The exception is a range that can commit nothing, not even the checksum entry, until the member has the snapshot.
-// The leader then compares its evidence with its own counts, and that member the snapshot with its own rows (snapshot_check.go).
+// The leader then compares its stored rows with its own counts, and that member the snapshot with its own rows (snapshot_check.go).
 
 // maxCommitWaitTickCount is the time without a commit after which a range counts as dependent on the snapshots of its voters.
 const maxCommitWaitTickCount = 40

@@ -330,6 +330,9 @@ func (e *Engine) writeFiles(paths []string, metadata []MetadataWrite, counts cou
 	writer := e.newTableWriter()
 	err := e.stageCounts(&writer, counts)
 	if err == nil {
+		err = e.stageBaseSections(&writer, &counts.base)
+	}
+	if err == nil {
 		err = e.commitFiles(slices.Concat(paths, writer.paths), metadata, change)
 	}
 	if err != nil {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -107,6 +108,8 @@ func countStoredRows(iterator *pebble.Iterator, counted bucket, excluded []keyIn
 type countChange struct {
 	cleared []keyInterval
 	changes rowCounts
+	// base describes the same write for the regions.
+	base baseChange
 }
 
 // listClearedBuckets returns ascending, disjoint intervals with the buckets that overlap cleared, and the buckets at their ends.
@@ -171,19 +174,29 @@ func (e *Engine) stageCounts(writer *tableWriter, write countChange) error {
 	return writer.finishFile()
 }
 
-// CountedSnapshot is a Snapshot that compares its stored rows of the evidence table with their counts.
+// CountedSnapshot is a Snapshot that compares its stored rows of the evidence table and of the regions with their counts.
 type CountedSnapshot struct {
 	*Snapshot
-	// unchecked has the counts of the buckets after those of the previous chunks, once isLoaded is set.
-	unchecked []bucketCount
-	isLoaded  bool
+	// unchecked and uncheckedSections follow the previous chunks, once isLoaded is set.
+	unchecked         []bucketCount
+	uncheckedSections []storedSection
+	isLoaded          bool
 }
 
-// AppendChunk is that of the Snapshot, but fails with ErrRowMissing before it returns any part of a bucket that has lost a row.
+// AppendChunk is that of the Snapshot, but fails with ErrRowMissing before it returns any part of a bucket or section that has lost a row.
 func (s *CountedSnapshot) AppendChunk(buffer []byte, maxBytes int) (extended []byte, isLast bool, err error) {
 	if extended, isLast, err = s.Snapshot.AppendChunk(buffer, maxBytes); err == nil && !s.isLoaded {
 		s.isLoaded = true
-		s.unchecked, err = readCounts(s.stored.iterator, keyInterval{s.startKey, s.endKey})
+		if s.unchecked, err = readCounts(s.stored.iterator, keyInterval{s.startKey, s.endKey}); err == nil {
+			s.uncheckedSections, err = s.stored.listSections(keyInterval{s.startKey, s.endKey})
+		}
+	}
+	for ; err == nil && len(s.uncheckedSections) > 0; s.uncheckedSections = s.uncheckedSections[1:] {
+		next := s.uncheckedSections[0]
+		if cmp.Or(cmp.Compare(s.nextColumn, next.column), bytes.Compare(s.nextKey, next.start)) < 0 {
+			break
+		}
+		err = s.stored.checkSection(next)
 	}
 	for ; err == nil && len(s.unchecked) > 0; s.unchecked = s.unchecked[1:] {
 		expected := s.unchecked[0]
@@ -195,5 +208,5 @@ func (s *CountedSnapshot) AppendChunk(buffer []byte, maxBytes int) (extended []b
 			err = fmt.Errorf("%w: the evidence from key=%x has row_count=%d, expected %d", ErrRowMissing, expected.bucket, count, expected.count)
 		}
 	}
-	return extended, isLast && err == nil, err
+	return extended, isLast && err == nil, classifyError(err)
 }

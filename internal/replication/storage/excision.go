@@ -34,6 +34,9 @@ func (e *Engine) exciseIntervals(intervals []keyInterval) (isDone bool, err erro
 			}
 		}
 	}
+	if err := e.dropExcisedSections(intervals); err != nil {
+		return false, err
+	}
 	defer e.waitForFileDeletions()
 	defer e.invalidateViews()
 	for _, excised := range intervals {

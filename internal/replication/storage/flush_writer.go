@@ -164,7 +164,7 @@ func (f *Flush) Write() error {
 				groups[index][0].output.addOutput(writer.rows)
 			}
 		}
-		err = f.engine.writeFiles(paths, f.metadata, countChange{f.listClearedKeys(), changes}, func(list *runList) bool { return f.changeRuns(list, outputs) })
+		err = f.engine.writeFiles(paths, f.metadata, countChange{f.listClearedKeys(), changes, f.describeBaseChange()}, func(list *runList) bool { return f.changeRuns(list, outputs) })
 	}
 	if err != nil {
 		for _, writer := range writers {
@@ -183,6 +183,15 @@ func (f *Flush) listClearedKeys() (cleared []keyInterval) {
 		}
 	}
 	return cleared
+}
+
+func (f *Flush) describeBaseChange() (change baseChange) {
+	for _, frozen := range f.buffers {
+		if frozen.isCleared {
+			change.clearColumn(frozen.column, keyInterval{frozen.startKey, frozen.endKey})
+		}
+	}
+	return change
 }
 
 // changeRuns masks the cleared spans, and then adds the new runs.

@@ -26,6 +26,7 @@ type Ingestion struct {
 	runs         []stagedRun
 	baseSuffixes suffixBounds
 	counts       rowCounts
+	base         baseChange
 }
 
 type stagedRun struct {
@@ -39,6 +40,7 @@ func (e *Engine) NewIngestion(startKey, endKey []byte) *Ingestion {
 		writer: e.newTableWriter(), chunkReader: chunkReader{startKey: bytes.Clone(startKey), endKey: bytes.Clone(endKey)}, column: ColumnData, counts: rowCounts{},
 	}
 	ingestion.fileStartKey = ingestion.startKey
+	ingestion.base.beginSnapshot(keyInterval{ingestion.startKey, ingestion.endKey})
 	e.resources.Store(ingestion, func() {
 		ingestion.writer.removeFiles()
 		for _, staged := range ingestion.runs {
@@ -73,7 +75,7 @@ func (i *Ingestion) addRow(column Column, pebbleKey, value []byte) error {
 	case archivedAccountRegion:
 		i.baseSuffixes.addKey(key, measureAccountKey(key))
 	}
-	if i.writer.isFileFull() {
+	if i.base.addRow(column, key); i.writer.isFileFull() {
 		if err := i.finishFile(key); err != nil {
 			return err
 		}
@@ -134,7 +136,7 @@ func (i *Ingestion) ingestFiles(metadata []MetadataWrite) error {
 		}
 		paths = append(paths, staged.tables.paths...)
 	}
-	return i.writer.engine.writeFiles(paths, metadata, countChange{[]keyInterval{{i.startKey, i.endKey}}, i.counts}, i.changeRuns)
+	return i.writer.engine.writeFiles(paths, metadata, countChange{[]keyInterval{{i.startKey, i.endKey}}, i.counts, i.base}, i.changeRuns)
 }
 
 // changeRuns masks the span, and then adds the new runs. Runs with higher IDs may have been flushed while they were staged.

@@ -260,6 +260,8 @@ func (m *modelTest) replaceSpan(startKey, endKey []byte, source rowModel, commit
 func (m *modelTest) advanceSnapshot(source *Range) {
 	if m.snapshot == nil {
 		m.snapshot, m.snapshotRows = source.NewSnapshot(), maps.Clone(m.visible)
+		_, err := readCountedChunks(source)
+		require.NoError(m.t, err)
 		return
 	}
 	ingestion := stageSnapshot(m.t, m.snapshot, m.engine, m.random.IntN(4000))

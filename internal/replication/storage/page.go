@@ -13,10 +13,12 @@ type pageSummary struct {
 	firstKey, lastKey []byte
 	hashes            []filterHash
 	suffixes          suffixBounds
+	rowCount          int
 }
 
 // addKey leaves lastKey to the caller.
 func (s *pageSummary) addKey(key []byte) {
+	s.rowCount++
 	filterKey := key
 	if accountLength := measureAccountKey(key); accountLength > 0 {
 		filterKey = key[:accountLength]

@@ -30,7 +30,7 @@ func DecodePages(encoded []byte, isValidRow func(key, value []byte) bool) *PageB
 	var summary pageSummary
 	for reader := codec.NewReader(bytes.Clone(encoded)); reader.Len() > 0; {
 		content := reader.ReadBytes()
-		summary.hashes, summary.suffixes = summary.hashes[:0], suffixBounds{}
+		summary.hashes, summary.suffixes, summary.rowCount = summary.hashes[:0], suffixBounds{}, 0
 		for rows.OpenPage(content); rows.ReadRow(); summary.lastKey = append(summary.lastKey[:0], rows.Key...) {
 			if bytes.Compare(summary.lastKey, rows.Key) >= 0 || !keyspace.IsArchiveKey(rows.Key) || rows.Value == nil || !isValidRow(rows.Key, rows.Value) {
 				return nil
@@ -40,7 +40,7 @@ func DecodePages(encoded []byte, isValidRow func(key, value []byte) bool) *PageB
 		if reader.Err() != nil || rows.Err() != nil || len(summary.hashes) == 0 {
 			return nil
 		}
-		batch.pages = append(batch.pages, page{pageSummary{bytes.Clone(summary.firstKey), bytes.Clone(summary.lastKey), slices.Clone(summary.hashes), summary.suffixes}, content})
+		batch.pages = append(batch.pages, page{pageSummary{bytes.Clone(summary.firstKey), bytes.Clone(summary.lastKey), slices.Clone(summary.hashes), summary.suffixes, summary.rowCount}, content})
 		batch.byteCount += len(content) + len(summary.hashes)*len(filterHash{}) + pageOverheadBytes
 	}
 	if len(batch.pages) > 0 {

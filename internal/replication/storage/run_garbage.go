@@ -77,7 +77,8 @@ func (e *Engine) collectGarbage() (isDone bool, err error) {
 // because they keep the masks that its output needs.
 func (e *Engine) removeEmptyRuns(examined, current *runList, hasRows map[uint64]bool) (isChanged bool) {
 	for id, f := range examined.iterateFamilies {
-		if empty := slices.DeleteFunc(slices.Clone(f.runs), func(r run) bool { return hasRows[r.id] || e.merger.isMerging(r) }); len(empty) > 0 {
+		isNeeded := func(r run) bool { return hasRows[r.id] || e.merger.isMerging(r) || e.mayHaveLostRows(examined, id, r) }
+		if empty := slices.DeleteFunc(slices.Clone(f.runs), isNeeded); len(empty) > 0 {
 			current.getFamily(id).replaceRuns(empty)
 			isChanged = true
 		}

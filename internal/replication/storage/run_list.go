@@ -25,6 +25,8 @@ type run struct {
 	suffixes  suffixBounds
 	// tables is sorted and disjoint. It is not stored, and is nil until locateTables has run.
 	tables []*runTable
+	// unsavedSections is nil in a published list. commitFiles stores any other value.
+	unsavedSections []rowSection
 }
 
 // mask deletes the rows in its keys from the runs up to sequence.
@@ -207,7 +209,7 @@ func (e *Engine) commitFiles(paths []string, metadata []MetadataWrite, change fu
 	isChanged := change(&list)
 	if isChanged {
 		list.lastID = e.lastRunID.Load()
-		metadata = append(slices.Clip(metadata), list.newWrite())
+		metadata = append(slices.Concat(metadata, list.takeSectionWrites(e.runs.Load())), list.newWrite())
 	}
 	err := writer.addMetadata(metadata)
 	if err == nil {

@@ -203,7 +203,11 @@ func (e *Engine) runMerge(m *merge) bool {
 		output.tier = m.getTier()
 	}
 	writer := e.newRunWriter(output.id, m.chooseFilterPolicy())
-	err := e.writeMergedRun(m, writer)
+	writer.sections.tier = output.tier
+	var err error
+	if output.unsavedSections, err = e.findLostSections(m); err == nil {
+		err = e.writeMergedRun(m, writer)
+	}
 	if err == nil {
 		err = e.commitFiles(writer.tables.paths, nil, func(list *runList) bool {
 			output.addOutput(writer)

@@ -17,6 +17,7 @@ type runWriter struct {
 	policy   pebble.FilterPolicy
 	filter   pebble.FilterWriter
 	suffixes suffixBounds
+	sections sectionBuilder
 	// builder has the rows of pending.
 	builder rowpage.Builder
 	pending page
@@ -50,7 +51,7 @@ func (w *runWriter) finishPage() error {
 	p.lastKey = append(p.lastKey[:0], w.builder.GetLastKey()...)
 	p.content = w.builder.FinishPage(p.content[:0])
 	err := w.writePage(p)
-	p.hashes, p.suffixes = p.hashes[:0], suffixBounds{}
+	p.hashes, p.suffixes, p.rowCount = p.hashes[:0], suffixBounds{}, 0
 	return err
 }
 
@@ -70,6 +71,10 @@ func (w *runWriter) writePage(p *page) error {
 			w.filter.AddKey(p.hashes[index][:])
 		}
 	}
+	if w.tables.file == nil {
+		w.sections.finishSection()
+	}
+	w.sections.addRows(p.firstKey, p.lastKey, p.rowCount)
 	w.suffixes.addBounds(p.suffixes)
 	w.tables.pebbleKey = appendPageKey(w.tables.pebbleKey[:0], w.runID, p.firstKey, p.lastKey)
 	return w.tables.addRow(w.tables.pebbleKey, p.content)
@@ -87,4 +92,5 @@ func (w *runWriter) finishFile() error {
 func (r *run) addOutput(w *runWriter) {
 	r.byteCount += w.tables.writtenBytes
 	r.suffixes.addBounds(w.suffixes)
+	r.unsavedSections = append(r.unsavedSections, w.sections.sections...)
 }

@@ -34,7 +34,7 @@ func (e *Engine) ingestSpans(writers *[columnLimit]tableWriter, spans []Span, me
 	counts := countChange{changes: rowCounts{}}
 	for _, span := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int { return bytes.Compare(a.StartKey, b.StartKey) }) {
 		counts.cleared = append(counts.cleared, keyInterval{span.StartKey, span.EndKey})
-		if err := writeSpan(writers[:], span, counts.changes); err != nil {
+		if err := writeSpan(writers[:], span, &counts); err != nil {
 			return fmt.Errorf("startKey=%x endKey=%x: %w", span.StartKey, span.EndKey, err)
 		}
 	}
@@ -48,7 +48,8 @@ func (e *Engine) ingestSpans(writers *[columnLimit]tableWriter, spans []Span, me
 	return e.writeFiles(paths, metadata, counts, e.maskSpans(spans...))
 }
 
-func writeSpan(writers []tableWriter, span Span, counts rowCounts) error {
+func writeSpan(writers []tableWriter, span Span, counts *countChange) error {
+	counts.base.beginSnapshot(keyInterval{span.StartKey, span.EndKey})
 	for _, column := range rangeColumns {
 		if err := writers[column].deleteRange(column, span.StartKey, span.EndKey); err != nil {
 			return err
@@ -57,7 +58,8 @@ func writeSpan(writers []tableWriter, span Span, counts rowCounts) error {
 	reader := chunkReader{startKey: span.StartKey, endKey: span.EndKey}
 	for _, chunk := range span.Chunks {
 		if err := reader.readChunk(chunk, func(column Column, pebbleKey, value []byte) error {
-			counts.addRow(column, pebbleKey[1:])
+			counts.changes.addRow(column, pebbleKey[1:])
+			counts.base.addRow(column, pebbleKey[1:])
 			return writers[column].addRow(pebbleKey, value)
 		}); err != nil {
 			return err
