@@ -55,7 +55,8 @@ type Client struct {
 	transfers   *transferDispatcher
 	reads       *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
 	bulkReads   *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult]
-	// unaryLimits, transportCredentials and slowUploadEndTimes have one element for each of connections.
+	// These have one element for each of connections. unaryBytes adds up that field of its streams.
+	unaryBytes           []atomic.Int64
 	unaryLimits          []*unaryLimit
 	transportCredentials []*rotatingCredentials
 	slowUploadEndTimes   []atomic.Int64
@@ -89,6 +90,7 @@ func New(options Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{options: options, startTime: time.Now(), schedule: newGatewaySchedule(len(options.URLs)), slowUploadEndTimes: make([]atomic.Int64, len(options.URLs))}
+	c.unaryBytes = make([]atomic.Int64, len(options.URLs))
 	for _, gatewayURL := range options.URLs {
 		transportCredentials := &rotatingCredentials{TransportCredentials: credentials.NewTLS(tlsSettings), certificateFile: options.CertificateFile}
 		connection, err := createConnection(gatewayURL, getDialOptions(&options, transportCredentials))

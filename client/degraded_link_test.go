@@ -62,6 +62,40 @@ func TestUploadStaysOnALinkThatMeetsItsOwnDeadline(t *testing.T) {
 	require.NoError(t, first.ctx.Err())
 }
 
+// startLongUpload starts a call of 1 MiB with timeout, and waits until its upload to degraded has begun.
+func startLongUpload(t *testing.T, c *Client, degraded *mockGateway, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	t.Cleanup(cancel)
+	go func() { _, _ = c.Ledger.OpenAccount(ctx, &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 1<<20)}) }()
+	waitUntil(t, func() bool { return degraded.receivedBytes.Load() > 16<<10 })
+}
+
+func TestLongCallKeepsNoOtherOnADegradedLink(t *testing.T) {
+	c, degraded := connectOverDegradedLink(t)
+	startLongUpload(t, c, degraded, time.Hour)
+	_, err := c.Ledger.OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: strings.Repeat("x", 1<<20)})
+	require.Equal(t, codes.AlreadyExists, status.Code(err), "err=%v", err)
+}
+
+func TestTransferLeavesALinkThatALongCallFills(t *testing.T) {
+	c, degraded := connectOverDegradedLink(t)
+	startLongUpload(t, c, degraded, time.Hour)
+	upload, transfer := c.reads.streams[0].session.Load(), buildTransfers(1)[0]
+	transfer.Reference = strings.Repeat("x", 300<<10) // Alone, it would meet its timeout.
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostOperation(t.Context(), transfer).Outcome)
+	require.NoError(t, upload.ctx.Err())
+}
+
+func TestUploadIsRepeatedOnlyIfItsLongCallsCanAffordIt(t *testing.T) {
+	c, _ := connectOverDegradedLink(t)
+	s := c.reads.streams[0]
+	s.addUnaryBytes(1, 10*time.Second)
+	s.addUnaryBytes(1, time.Minute)
+	for uploadSeconds, expected := range map[float64]bool{5: false, 15: true, 30: false, 70: true} {
+		require.Equal(t, expected, s.shouldRepeatUpload(uploadSeconds), "uploadSeconds=%v", uploadSeconds)
+	}
+}
+
 func TestUploadStaysWhileTheOtherGatewayHasABacklogToo(t *testing.T) {
 	c, degraded := connectOverDegradedLink(t)
 	first := c.reads.streams[0].session.Load()

@@ -386,6 +386,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 			s.updateWindow()
 			s.leaveUnreadyGateway()
 			s.endHungSession()
+			s.startReplacement()
 		}
 		d.releaseRetries()
 		d.dispatchDelayed()

@@ -151,8 +151,11 @@ func (c *Client) invokeInSession(ctx context.Context, current *session, gatewayI
 	if err == nil {
 		err = c.connections[gatewayIndex].Invoke(attemptCtx, method, request, response)
 		c.unaryLimits[gatewayIndex].releasePermit(method)
+		if code := status.Code(err); code == codes.DeadlineExceeded || code == codes.Canceled && ctx.Err() != nil {
+			c.probeUpload(gatewayIndex)
+		}
 	} else if status.Code(err) == codes.DeadlineExceeded {
-		return status.Errorf(codes.DeadlineExceeded, "gateway %s has too many unary calls in flight, so method=%s was not sent to it", c.options.URLs[gatewayIndex], method)
+		return status.Errorf(codes.DeadlineExceeded, "gateway %s has too many unary calls in flight or on its link, so method=%s was not sent to it", c.options.URLs[gatewayIndex], method)
 	}
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil {
 		return status.Error(codes.Unavailable, status.Convert(context.Cause(current.unaryCtx)).Message())

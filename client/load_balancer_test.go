@@ -15,11 +15,13 @@ import (
 )
 
 // connectToHungStream mocks a load balancer whose first transfer stream hangs, while the connection receives the bytes of other calls.
-func connectToHungStream(t *testing.T) *Client {
+// A later stream waits for queueDelay behind those.
+func connectToHungStream(t *testing.T, queueDelay time.Duration) *Client {
 	var hasHung atomic.Bool
 	gateway := &mockGateway{answerTransfer: commitTransfer}
 	gateway.interceptStream = func(server any, rpc grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		if info.FullMethod != kaldenv1.Ledger_StreamTransfers_FullMethodName || hasHung.Swap(true) {
+			time.Sleep(queueDelay)
 			return handler(server, rpc)
 		}
 		_ = rpc.SendMsg(&kaldenv1.StreamTransfersResponse{})
@@ -36,15 +38,37 @@ func connectToHungStream(t *testing.T) *Client {
 }
 
 func TestHungStreamIsReopenedBesideOtherCalls(t *testing.T) {
-	c := connectToHungStream(t)
+	c := connectToHungStream(t, 2*maxIdleLinkDelay)
 	waitUntil(t, func() bool {
 		return c.PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome == kaldenv1.Outcome_COMMITTED
 	})
 }
 
+func TestFirstCallLeavesAHungStreamBesideOtherCalls(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, connectToHungStream(t, 0).PostTransfer(ctx, buildTransfers(1)[0]).Outcome)
+}
+
+// The mock stands for a load balancer that gives every second stream of transfers to an isolated gateway.
+func TestCallInFlightLeavesAnIsolatedGatewayBehindAProxy(t *testing.T) {
+	var streamCount atomic.Int64
+	isolated, gateway := &mockGateway{answerTransfer: ignoreTransfer}, &mockGateway{answerTransfer: commitTransfer}
+	isolated.isUnready.Store(true)
+	gateway.interceptStream = func(server any, rpc grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		if info.FullMethod == kaldenv1.Ledger_StreamTransfers_FullMethodName && streamCount.Add(1)%2 == 1 {
+			server = isolated
+		}
+		return handler(server, rpc)
+	}
+	c := createClient(t, Options{}, gateway.startServer(t))
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome)
+	require.EqualValues(t, 1, isolated.itemCount.Load())
+}
+
 // The bytes on the connection can be the result of the long call.
 func TestExpiredCallDoesNotRestartOneWithALongerTimeout(t *testing.T) {
-	c := connectToHungStream(t)
+	c := connectToHungStream(t, 2*maxIdleLinkDelay)
 	s := c.transfers.streams[0]
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()

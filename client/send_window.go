@@ -149,7 +149,8 @@ func (s *stream[Request, Result]) updateWindow() {
 			target = other
 		}
 	}
-	if target == nil {
+	// A gateway of a higher rank gets the calls only after a period, which the growth of a new window does not take.
+	if target == nil || target.rank.Load() > s.rank.Load() && s.backlogTickCount < int64(periodDuration/tickInterval) {
 		return
 	}
 	s.mutex.Lock()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 )
 
@@ -49,7 +48,7 @@ func (s *stream[Request, Result]) detectLateUpload() bool {
 	}
 	duration, uploadedBytes := time.Duration(s.uploadTickCount)*tickInterval, s.uploadedBytes.Load()
 	isLate := s.isOpen.Load() && uploadedBytes >= minProgressBytes &&
-		float64(s.countBytesInFlight())/float64(uploadedBytes)*duration.Seconds() > s.getLongestTimeout().Seconds()
+		s.shouldRepeatUpload(float64(s.countBacklogBytes())/float64(uploadedBytes)*duration.Seconds())
 	if s.isProbing.Load() {
 		return isLate && duration >= minProbeTimeout && s.hasGatewayWithSmallBacklog() && s.recordSlowUpload()
 	}
@@ -59,11 +58,31 @@ func (s *stream[Request, Result]) detectLateUpload() bool {
 	return false
 }
 
+// A call can afford to be repeated if its timeout is minRepeatableTimeoutFactor times the duration of its upload. On the client's own
+// slow link, the repetition also shares the link with the rest of the first attempt.
+const minRepeatableTimeoutFactor = 3
+
+// shouldRepeatUpload reports whether an upload of uploadSeconds fails a call in flight, and a repetition fails none of the others.
+func (s *stream[Request, Result]) shouldRepeatUpload(uploadSeconds float64) bool {
+	var hasLateCall, hasUnrepeatableCall bool
+	s.visitTimeouts(func(timeout time.Duration) {
+		seconds := max(timeout, s.dispatcher.client.options.Timeout).Seconds()
+		hasLateCall = hasLateCall || seconds < uploadSeconds
+		hasUnrepeatableCall = hasUnrepeatableCall || uploadSeconds <= seconds && seconds < minRepeatableTimeoutFactor*uploadSeconds
+	})
+	return hasLateCall && !hasUnrepeatableCall
+}
+
+// countBacklogBytes is countBytesInFlight with the unary requests of all streams of the connection.
+func (s *stream[Request, Result]) countBacklogBytes() int64 {
+	return s.countBytesInFlight() - s.unaryBytes.Load() + s.dispatcher.client.unaryBytes[s.gatewayIndex].Load()
+}
+
 // hasGatewayWithSmallBacklog is false if the connections share the client's own slow link, however unevenly.
 func (s *stream[Request, Result]) hasGatewayWithSmallBacklog() bool {
-	maxBytes := s.countBytesInFlight() / 4
+	maxBytes := s.countBacklogBytes() / 4
 	return slices.ContainsFunc(s.dispatcher.streams, func(other *stream[Request, Result]) bool {
-		return other.gatewayIndex != s.gatewayIndex && other.isOpen.Load() && other.countBytesInFlight() < maxBytes
+		return other.gatewayIndex != s.gatewayIndex && other.isOpen.Load() && other.countBacklogBytes() < maxBytes
 	})
 }
 
@@ -81,8 +100,7 @@ func (s *stream[Request, Result]) startProbe() {
 	s.bytesBeforeProbe = s.countBytesInFlight()
 	c, current := s.dispatcher.client, s.session.Load()
 	c.goroutines.Go(func() {
-		// Any status is an answer, and that of an unknown service needs nothing from the cluster.
-		_, _ = grpc_health_v1.NewHealthClient(c.connections[s.gatewayIndex]).Check(current.ctx, &grpc_health_v1.HealthCheckRequest{Service: "probe"})
+		c.sendHealthCheck(current.ctx, s.gatewayIndex)
 		s.unansweredTickCount.Store(0)
 		s.isProbing.Store(false)
 	})
@@ -104,20 +122,25 @@ func (s *stream[Request, Result]) countBytesInFlight() int64 {
 
 // getLongestTimeout returns the longest timeout of a call in flight, and at least Options.Timeout.
 func (s *stream[Request, Result]) getLongestTimeout() time.Duration {
+	longest := s.dispatcher.client.options.Timeout
+	s.visitTimeouts(func(timeout time.Duration) { longest = max(longest, timeout) })
+	return longest
+}
+
+// visitTimeouts calls visit, under mutex, with the timeouts of the calls in flight.
+func (s *stream[Request, Result]) visitTimeouts(visit func(time.Duration)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	timeout := s.dispatcher.client.options.Timeout
-	for unaryTimeout := range s.unaryBytesByTimeout {
-		timeout = max(timeout, unaryTimeout)
+	for timeout := range s.unaryBytesByTimeout {
+		visit(timeout)
 	}
 	for _, message := range s.inFlight.messages {
 		for _, c := range message.calls {
 			if c != nil {
-				timeout = max(timeout, c.timeout)
+				visit(c.timeout)
 			}
 		}
 	}
-	return timeout
 }
 
 // addUnaryBytes records the start of a unary call, or its end with a negative byteCount.
@@ -125,6 +148,7 @@ func (s *stream[Request, Result]) addUnaryBytes(byteCount int64, timeout time.Du
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unaryBytes.Add(byteCount)
+	s.dispatcher.client.unaryBytes[s.gatewayIndex].Add(byteCount)
 	if s.unaryBytesByTimeout[timeout] += byteCount; s.unaryBytesByTimeout[timeout] == 0 {
 		delete(s.unaryBytesByTimeout, timeout)
 	}

@@ -39,6 +39,9 @@ type stream[Request, Result any] struct {
 	session atomic.Pointer[session]
 	// openingSession is nil unless the stream awaits its first heartbeat.
 	openingSession atomic.Pointer[session]
+	// replacement, unless nil, is the next session. isReplacing is set while one is being opened.
+	replacement atomic.Pointer[replacementStream]
+	isReplacing atomic.Bool
 	// openErr is why the latest session failed to open, or nil if it did open.
 	openErr atomic.Pointer[error]
 	// silentTickCount counts the ticks for which the receiver has been waiting for a message.
@@ -100,7 +103,8 @@ type session struct {
 	// unaryCtx ends the unary calls. It passes to the next session if this one only leaves an unready gateway.
 	unaryCtx context.Context
 	// openTime is that of the first heartbeat.
-	openTime time.Time
+	openTime      time.Time
+	isReplacement bool
 	// isEnding makes the sender hold back new calls. Once none is in flight, it sets hasLeft and ends the session.
 	isEnding, hasLeft atomic.Bool
 }
@@ -164,14 +168,22 @@ func (s *stream[Request, Result]) runSessions(ctx context.Context) {
 
 // runSession returns whether the unary calls in flight outlive the session, and why it has ended.
 func (s *stream[Request, Result]) runSession(ctx, unaryCtx context.Context) (keepsUnaryCalls bool, _ error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+	var cancel context.CancelCauseFunc
+	var rpc grpc.ClientStream
+	var state gatewayState
+	var err error
 	d := s.dispatcher
 	credentials := d.client.transportCredentials[s.gatewayIndex]
 	presented := credentials.latest.Load()
-	rpc, err := d.client.connections[s.gatewayIndex].NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, d.protocol.getMethod())
-	var state gatewayState
-	if err == nil {
+	replacement := s.replacement.Swap(nil)
+	if replacement != nil {
+		ctx, cancel, rpc, state = replacement.ctx, replacement.cancel, replacement.rpc, replacement.state
+	} else {
+		ctx, cancel = context.WithCancelCause(ctx)
+		rpc, err = s.createRPC(ctx)
+	}
+	defer cancel(nil)
+	if err == nil && replacement == nil {
 		s.resetSilence(0)
 		s.openingSession.Store(&session{ctx: ctx, cancel: cancel})
 		if _, state, err = d.protocol.receiveMessage(rpc, nil); err != nil {
@@ -186,7 +198,7 @@ func (s *stream[Request, Result]) runSession(ctx, unaryCtx context.Context) (kee
 	}
 	s.openErr.Store(nil)
 	s.recordGatewayState(state)
-	s.session.Store(&session{ctx: ctx, cancel: cancel, unaryCtx: unaryCtx, openTime: time.Now()})
+	s.session.Store(&session{ctx: ctx, cancel: cancel, unaryCtx: unaryCtx, openTime: time.Now(), isReplacement: replacement != nil})
 	s.resetSilence(0)
 	s.unansweredTickCount.Store(0)
 	s.unreadyTickCount.Store(0)
@@ -205,6 +217,11 @@ func (s *stream[Request, Result]) runSession(ctx, unaryCtx context.Context) (kee
 	sender.Wait()
 	s.returnCalls(context.Cause(ctx), isDrained)
 	return s.session.Load().hasLeft.Load(), context.Cause(ctx)
+}
+
+func (s *stream[Request, Result]) createRPC(ctx context.Context) (grpc.ClientStream, error) {
+	d := s.dispatcher
+	return d.client.connections[s.gatewayIndex].NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, d.protocol.getMethod())
 }
 
 func (s *stream[Request, Result]) resetSilence(tickCount int64) {

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,15 +18,22 @@ const (
 )
 
 // A method has at most maxCallsPerFreePermit calls in flight for each permit that remains, so waiting calls leave room for other methods.
-const maxCallsPerFreePermit = 8
+// Only a method without a call in flight gets one of the last sparePermitCount permits, so that several such methods block no other.
+const (
+	maxCallsPerFreePermit = 8
+	sparePermitCount      = 16
+)
 
 // unaryLimit bounds the unary calls in flight to one gateway.
 type unaryLimit struct {
 	maxCount int
+	// isProbing and isPaused belong to probeUpload.
+	isProbing atomic.Bool
 
 	mutex sync.Mutex
 	// The limit is maxCount minus withheldCount.
 	callCount, withheldCount int
+	isPaused                 bool
 	queuesByMethod           map[string]*methodQueue
 }
 
@@ -74,11 +82,27 @@ func (l *unaryLimit) releasePermit(method string) {
 	l.grantPermits()
 }
 
+func (l *unaryLimit) setPaused(isPaused bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isPaused = isPaused
+	l.grantPermits()
+}
+
+// hasFreePermit requires mutex.
+func (l *unaryLimit) hasFreePermit(queue *methodQueue) bool {
+	freeCount := l.maxCount - l.withheldCount - l.callCount
+	if queue.callCount > 0 {
+		freeCount -= sparePermitCount
+	}
+	return queue.callCount < maxCallsPerFreePermit*freeCount && !l.isPaused
+}
+
 // grantPermits requires mutex.
 func (l *unaryLimit) grantPermits() {
 	for _, queue := range l.queuesByMethod {
 		for _, waiters := range []*list.List{&queue.retries, &queue.firstAttempts} {
-			for waiters.Len() > 0 && queue.callCount < maxCallsPerFreePermit*(l.maxCount-l.withheldCount-l.callCount) {
+			for waiters.Len() > 0 && l.hasFreePermit(queue) {
 				l.callCount++
 				queue.callCount++
 				close(waiters.Remove(waiters.Front()).(chan struct{}))
@@ -97,7 +121,7 @@ func (l *unaryLimit) recordSilence(responsiveDuration time.Duration) {
 	if l.withheldCount == 0 {
 		time.AfterFunc(unaryLimitGrowthInterval, l.growLimit)
 	}
-	l.withheldCount = l.maxCount - reducedUnaryCallCount
+	l.withheldCount = l.maxCount - sparePermitCount - reducedUnaryCallCount
 }
 
 func (l *unaryLimit) growLimit() {

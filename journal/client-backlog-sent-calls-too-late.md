@@ -16,4 +16,4 @@
 
 **Test.** `TestBacklogSendsTransfersNearTheirDeadlineLast` fails with all three earlier clients.
 
-**Still open.** Java and TypeScript do not move unsent calls to another gateway: `TestKnownBugUnsentTransfersStayAtASlowGateway`.
+**Later,** Java and TypeScript also [moved calls to another gateway](client-calls-stayed-at-slow-gateway.md).

@@ -15,5 +15,5 @@ And one transfer with a deadline of 30 s kept all others at a gateway without li
 without end (`TestExpiredCallDoesNotRestartOneWithALongerTimeout`). The first test had required such a restart, and now uses default deadlines.
 The next tester, a model, showed that the timeout of a finished unary call still counted while others overlapped (`TestFinishedUnaryCallNoLongerRaisesTheLongestTimeout`).
 
-**Open.** The first calls still fail (`TestKnownBugFirstCallsFailAtAHungGatewayBehindAProxy`). gRPC does not tell which stream a partial message belongs to, so a shorter limit would
+The first calls failed until [a later fix](client-first-calls-failed-behind-proxy.md). gRPC does not tell which stream a partial message belongs to, so a shorter limit would
 cancel large responses on a slow link again. So would deducting the bytes of finished calls, because heartbeats can wait behind those in the socket's buffer.

@@ -19,5 +19,5 @@ over the client's own slow link, where it then failed (`TestUploadStaysOnALinkTh
 That script then still failed in five of six runs. Four times, one connection had briefly got a small share of the link, so calls now stay while every other gateway has a quarter of
 the backlog (`TestUploadStaysWhileTheOtherGatewayHasABacklogToo`). A connection that gets nothing for a second still counts as stalled, as it did before.
 
-**Open.** A stream moves all its calls or none, so one with a long deadline keeps the others on the link, as the next tester, a model, showed (`TestKnownBugLongCallKeepsOthersOnADegradedLink`).
+**Later.** A call with a long deadline [kept the others on the link](client-long-call-kept-others-on-slow-link.md).
 A link that is only a little too slow has [its own fix](client-link-just-below-its-load.md).

@@ -5,16 +5,13 @@ package conformance
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
 // backlogTransferCount transfers of startLargeBatch exceed the first window of a stream about twenty times.
@@ -70,27 +67,122 @@ func TestBacklogSendsTransfersNearTheirDeadlineLast(t *testing.T) {
 	})
 }
 
-// This test needs the built clients, so it has their build tag instead of knownbugs.
-func TestKnownBugUnsentTransfersStayAtASlowGateway(t *testing.T) {
+func requireCommittedResults(t *testing.T, results []*kaldenv1.TransferResult) {
+	for _, result := range results {
+		require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome, result.Message)
+	}
+}
+
+func TestUnsentTransfersLeaveASlowGateway(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the Java and TypeScript clients do not move unsent transfers to another gateway", `transfers have not committed`, func(t *testing.T) {
-		runWithSilenceTimeout(t, longSilenceTimeout, func(t *testing.T, open openFunc) {
-			if strings.HasSuffix(t.Name(), "/go") {
-				return
-			}
+	for _, otherRank := range []uint32{0, 1} {
+		t.Run(fmt.Sprint("rank=", otherRank), func(t *testing.T) {
 			t.Parallel()
-			slowGateway := new(linkGateway)
-			slowGateway.receivedBytesOverride.Store(new(uint64(1))) // The window stays full.
-			cluster := slowGateway.startServer(t)
-			cluster.Gateways = append(cluster.Gateways, new(linkGateway).startServer(t).Gateways...)
-			ledger := kaldenv1.NewLedgerClient(open(cluster))
-			isUnfinished := func(result *kaldenv1.TransferResult) bool { return result.Outcome != kaldenv1.Outcome_COMMITTED }
-			for batchIndex := range 100 {
-				results := startLargeBatch(t, ledger, fmt.Sprint(batchIndex, "-"), 5*time.Second)()
-				if !assert.False(t, slices.ContainsFunc(results, isUnfinished), "transfers have not committed") {
-					return
+			runWithSilenceTimeout(t, longSilenceTimeout, func(t *testing.T, open openFunc) {
+				t.Parallel()
+				slowGateway := new(linkGateway)
+				slowGateway.receivedBytesOverride.Store(new(uint64(1))) // The window stays full.
+				cluster := slowGateway.startServer(t)
+				cluster.Gateways = append(cluster.Gateways, (&linkGateway{rank: otherRank}).startServer(t).Gateways...)
+				ledger := kaldenv1.NewLedgerClient(open(cluster))
+				for batchIndex := 0; slowGateway.itemCount.Load() == 0 || batchIndex < 2; batchIndex++ {
+					require.Less(t, batchIndex, 1000, "the slow gateway has received no transfer")
+					requireCommittedResults(t, startLargeBatch(t, ledger, fmt.Sprint(batchIndex, "-"), 30*time.Second)())
 				}
-			}
+			})
 		})
+	}
+}
+
+func TestSentTransfersLeaveALinkThatCarriesOnlyHeartbeats(t *testing.T) {
+	t.Parallel()
+	runWithSilenceTimeout(t, longSilenceTimeout, func(t *testing.T, open openFunc) {
+		t.Parallel()
+		preferred := new(linkGateway)
+		cluster := preferred.startServer(t)
+		cluster.Gateways = append(cluster.Gateways, (&linkGateway{rank: 1}).startServer(t).Gateways...)
+		ledger := kaldenv1.NewLedgerClient(open(cluster))
+		for deadline := time.Now().Add(recoveryTimeout); preferred.itemCount.Load() == 0; {
+			require.True(t, time.Now().Before(deadline), "the preferred gateway gets no call")
+			expectOutcome(t, kaldenv1.Outcome_COMMITTED)(postWithTimeout(t, ledger, recoveryTimeout))
+		}
+		preferred.isLinkPaused.Store(true)
+		transfer := buildTransfer("last", "a", "b", 1)
+		transfer.Reference = strings.Repeat("x", 1500)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		expectOutcome(t, kaldenv1.Outcome_COMMITTED)(ledger.PostTransfer(ctx, transfer))
+	})
+}
+
+func TestShortBacklogStaysAtThePreferredGateway(t *testing.T) {
+	t.Parallel()
+	runWithSilenceTimeout(t, time.Minute, func(t *testing.T, open openFunc) {
+		t.Parallel()
+		preferred, distant := new(linkGateway), &linkGateway{rank: 1}
+		cluster := preferred.startServer(t)
+		cluster.Gateways = append(cluster.Gateways, distant.startServer(t).Gateways...)
+		ledger := kaldenv1.NewLedgerClient(open(cluster))
+		preferred.receivedBytesOverride.Store(new(uint64(0))) // The window has no limit.
+		for batchIndex := 0; preferred.itemCount.Swap(0) != backlogTransferCount; batchIndex++ {
+			require.Less(t, batchIndex, 1000, "the preferred gateway has received no whole batch")
+			requireCommittedResults(t, startLargeBatch(t, ledger, fmt.Sprint(batchIndex, "-"), recoveryTimeout)())
+		}
+		distant.itemCount.Store(0)
+		preferred.receivedBytesOverride.Store(new(uint64(1))) // The window is full.
+		time.Sleep(time.Second)
+		waitForResults := startLargeBatch(t, ledger, "last-", recoveryTimeout)
+		time.Sleep(2 * time.Second)
+		preferred.receivedBytesOverride.Store(new(uint64(0)))
+		requireCommittedResults(t, waitForResults())
+		require.Zero(t, distant.itemCount.Load())
+	})
+}
+
+// The window does not limit this stream, as when received_bytes counts other calls of its connection.
+func TestExpiredTransfersAreNotBufferedForAStreamThatIsNotRead(t *testing.T) {
+	t.Parallel()
+	runWithSilenceTimeout(t, time.Minute, func(t *testing.T, open openFunc) {
+		t.Parallel()
+		const batchCount = 20
+		gateway := &linkGateway{streamWindowBytes: 64 << 10}
+		gateway.receivedBytesOverride.Store(new(uint64(0)))
+		ledger := kaldenv1.NewLedgerClient(open(gateway.startServer(t)))
+		requireCommittedResults(t, startLargeBatch(t, ledger, "first-", recoveryTimeout)())
+		gateway.isStreamPaused.Store(true)
+		for batchIndex := range batchCount {
+			startLargeBatch(t, ledger, fmt.Sprint(batchIndex, "-"), 300*time.Millisecond)()
+		}
+		gateway.isStreamPaused.Store(false)
+		requireCommittedResults(t, startLargeBatch(t, ledger, "last-", recoveryTimeout)())
+		require.Less(t, gateway.itemCount.Load(), int64(batchCount/2*backlogTransferCount))
+	})
+}
+
+func TestExpiredUnaryCallsAreNotBufferedForALinkThatCarriesNothing(t *testing.T) {
+	t.Parallel()
+	runWithSilenceTimeout(t, longSilenceTimeout, func(t *testing.T, open openFunc) {
+		t.Parallel()
+		gateway := new(linkGateway)
+		connection := open(gateway.startServer(t))
+		openAccount := func(timeout time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			_, err := kaldenv1.NewLedgerClient(connection).OpenAccount(ctx, &kaldenv1.OpenAccountRequest{Id: "a"})
+			return err
+		}
+		require.NoError(t, openAccount(recoveryTimeout))
+		gateway.isLinkPaused.Store(true)
+		for deadline := time.Now().Add(30 * time.Second); !strings.Contains(fmt.Sprint(openAccount(500*time.Millisecond)), "was not sent"); {
+			require.True(t, time.Now().Before(deadline), "the client still writes each call to its transport")
+		}
+		for range 10 {
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			_, _ = kaldenv1.NewEvidenceClient(connection).GetReceipt(ctx, new(kaldenv1.GetReceiptRequest))
+			cancel()
+		}
+		gateway.isLinkPaused.Store(false)
+		require.NoError(t, openAccount(recoveryTimeout))
+		require.Zero(t, gateway.receiptHeaderCount.Load())
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
@@ -63,6 +64,36 @@ func TestWaitingCallsLeaveRoomForOtherMethods(t *testing.T) {
 		_, err := kaldenv1.NewLedgerClient(connection).OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: "a"})
 		require.NoError(t, err)
 	})
+}
+
+func TestSeveralWaitingMethodsLeaveRoomForAnother(t *testing.T) {
+	t.Parallel()
+	runWithSilenceTimeout(t, longSilenceTimeout, func(t *testing.T, open openFunc) {
+		t.Parallel()
+		gateway := new(linkGateway)
+		connection := open(gateway.startServer(t))
+		startReceiptCalls(t, connection, gateway, 1000, 850)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		for _, method := range kaldenv1.Backup_ServiceDesc.Methods[:2] {
+			startWaitingCalls(ctx, t, connection, gateway, "/"+kaldenv1.Backup_ServiceDesc.ServiceName+"/"+method.MethodName)
+		}
+		for _, method := range kaldenv1.Search_ServiceDesc.Methods[:3] {
+			startWaitingCalls(ctx, t, connection, gateway, "/"+kaldenv1.Search_ServiceDesc.ServiceName+"/"+method.MethodName)
+		}
+		_, err := kaldenv1.NewLedgerClient(connection).OpenAccount(t.Context(), &kaldenv1.OpenAccountRequest{Id: "a"})
+		require.NoError(t, err)
+	})
+}
+
+// startWaitingCalls starts more calls of method than the limit has room for, and waits until the gateway has one of them.
+func startWaitingCalls(ctx context.Context, t *testing.T, connection grpc.ClientConnInterface, gateway *linkGateway, method string) {
+	earlierCount := gateway.waitingCallCount.Load()
+	for range 150 {
+		go func() { _ = connection.Invoke(ctx, method, new(emptypb.Empty), new(emptypb.Empty)) }()
+	}
+	require.Eventually(t, func() bool { return gateway.waitingCallCount.Load() > earlierCount }, 30*time.Second, 10*time.Millisecond, "method=%s", method)
+	time.Sleep(500 * time.Millisecond) // The client takes the remaining calls.
 }
 
 func TestRetryGoesBeforeWaitingCalls(t *testing.T) {

@@ -3,6 +3,7 @@
 package conformance
 
 import (
+	"cmp"
 	"context"
 	"encoding/pem"
 	"net"
@@ -16,9 +17,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/server/config"
@@ -40,6 +45,14 @@ type linkGateway struct {
 	itemCount                         atomic.Int64
 	// receivedBytesOverride, unless nil, is reported instead of the connection's received_bytes.
 	receivedBytesOverride atomic.Pointer[uint64]
+	rank                  uint32
+	// streamWindowBytes is the flow control window of a stream, unless it is 0.
+	streamWindowBytes int32
+	// While isLinkPaused, no connection is read. While isStreamPaused, no stream of transfers is.
+	isLinkPaused, isStreamPaused atomic.Bool
+	// receiptHeaderCount also counts the calls of GetReceipt that are reset before their handler runs.
+	receiptHeaderCount atomic.Int64
+	waitingCallCount   atomic.Int64
 }
 
 // streamFault ends a stream with err, or silences it if err is nil.
@@ -54,6 +67,13 @@ type linkConnection struct {
 	net.Conn
 	uploadTimePerByte time.Duration
 	receivedBytes     atomic.Uint64
+	isPaused          *atomic.Bool
+}
+
+func waitWhilePaused(isPaused *atomic.Bool) {
+	for isPaused.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func (l linkListener) Accept() (net.Conn, error) {
@@ -61,13 +81,14 @@ func (l linkListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection := &linkConnection{Conn: accepted, uploadTimePerByte: l.gateway.uploadTimePerByte}
+	connection := &linkConnection{Conn: accepted, uploadTimePerByte: l.gateway.uploadTimePerByte, isPaused: &l.gateway.isLinkPaused}
 	l.gateway.connectionsByAddress.Store(accepted.RemoteAddr().String(), connection)
 	return connection, nil
 }
 
 func (c *linkConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
+	waitWhilePaused(c.isPaused)
 	time.Sleep(time.Duration(byteCount) * c.uploadTimePerByte)
 	c.receivedBytes.Add(uint64(byteCount))
 	return byteCount, err
@@ -80,15 +101,36 @@ func (g *linkGateway) startServer(t *testing.T) *config.Cluster {
 	require.NoError(t, err)
 	const maxBytes = 32 << 20
 	server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificateSource.TLS.Certificates[0])), grpc.MaxConcurrentStreams(1024),
-		grpc.MaxRecvMsgSize(maxBytes), grpc.StaticStreamWindowSize(maxBytes), grpc.StaticConnWindowSize(maxBytes),
+		grpc.MaxRecvMsgSize(maxBytes), grpc.StaticStreamWindowSize(cmp.Or(g.streamWindowBytes, maxBytes)), grpc.StaticConnWindowSize(maxBytes),
+		grpc.InTapHandle(g.countHeader), grpc.UnknownServiceHandler(g.waitForCancellation),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Millisecond, PermitWithoutStream: true}))
 	kaldenv1.RegisterLedgerServer(server, g)
 	kaldenv1.RegisterEvidenceServer(server, g)
 	go func() { _ = server.Serve(linkListener{listener, g}) }()
-	t.Cleanup(server.Stop)
+	t.Cleanup(func() {
+		g.isLinkPaused.Store(false)
+		g.isStreamPaused.Store(false)
+		server.Stop()
+	})
 	cluster := &config.Cluster{CAFile: filepath.Join(t.TempDir(), "ca.crt"), Token: "token", Gateways: []config.ClusterGateway{{URL: "https://" + listener.Addr().String()}}}
 	require.NoError(t, os.WriteFile(cluster.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw}), 0o600))
 	return cluster
+}
+
+func (g *linkGateway) countHeader(ctx context.Context, info *tap.Info) (context.Context, error) {
+	if info.FullMethodName == kaldenv1.Evidence_GetReceipt_FullMethodName {
+		g.receiptHeaderCount.Add(1)
+	}
+	return ctx, nil
+}
+
+// waitForCancellation serves the services that are not registered. It answers only a health check.
+func (g *linkGateway) waitForCancellation(_ any, stream grpc.ServerStream) error {
+	if method, _ := grpc.MethodFromServerStream(stream); method != grpc_health_v1.Health_Check_FullMethodName {
+		g.waitingCallCount.Add(1)
+		<-stream.Context().Done()
+	}
+	return status.Error(codes.NotFound, "injected")
 }
 
 func (g *linkGateway) getReceivedBytes(ctx context.Context) uint64 {
@@ -105,6 +147,7 @@ func (g *linkGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 	results := make(chan []*kaldenv1.TransferItemResult, maxPendingCalls)
 	go func() {
 		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
+			waitWhilePaused(&g.isStreamPaused)
 			var batch []*kaldenv1.TransferItemResult
 			for _, item := range message.Items {
 				g.requestKeys.Store(item.Transfer.RequestKey, g.itemCount.Add(1))
@@ -114,7 +157,7 @@ func (g *linkGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 		}
 	}()
 	for {
-		response := new(kaldenv1.StreamTransfersResponse)
+		response := &kaldenv1.StreamTransfersResponse{GatewayRank: g.rank}
 		select {
 		case <-time.After(50 * time.Millisecond):
 		case response.Results = <-results:

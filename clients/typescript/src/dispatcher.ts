@@ -120,11 +120,22 @@ export class Dispatcher {
     }
   }
 
+  /** Moves the calls that the link of stream delays, if another gateway can take them. */
+  #leaveSlowLink(stream: Stream, now: number): void {
+    const targets = this.#streams.filter((other) => other !== stream && other.isReady && other.canSendItem).sort((left, right) => getRank(left) - getRank(right));
+    if (stream.detectLateUpload(now) && targets.some((target) => !target.hasSlowLink)) {
+      stream.end(status.UNAVAILABLE, "receives its calls too slowly");
+    } else if (stream.hasLastingBacklog && targets[0]) {
+      stream.moveBacklog(targets[0], getRank(targets[0]) > getRank(stream), now);
+    }
+  }
+
   #handleTick(): void {
     const now = performance.now();
     // The streams come first, because they mark their expired operations as ambiguous.
     const hasReadyStream = this.#streams.some((stream) => stream.isReady);
     this.#streams.forEach((stream) => stream.handleTick(now, hasReadyStream));
+    this.#streams.forEach((stream) => this.#leaveSlowLink(stream, now));
     const isRejected = this.#streams.every((stream) => stream.failure?.code === status.UNAUTHENTICATED);
     const failure = this.#streams.find((stream) => stream.failure)?.failure ?? { code: status.DEADLINE_EXCEEDED, message: "no gateway has answered", isAmbiguous: false };
     for (const call of this.#pendingCalls) {

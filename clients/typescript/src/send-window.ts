@@ -8,7 +8,7 @@ const MIN_REMAINING_PERIOD_COUNT = 2;
 /** It limits the cost of reordering a backlog. */
 const REORDER_INTERVAL_MS = 100;
 
-const createPeriod = () => ({ durationMs: 0, receivedBytes: 0, wasIdle: false, hasResult: false });
+const createPeriod = (initialUnreceivedBytes: number) => ({ initialUnreceivedBytes, durationMs: 0, receivedBytes: 0, wasIdle: false, hasResult: false });
 
 /**
  * Limits the bytes that a stream has sent and its gateway has not received to what the link carries in one period.
@@ -18,6 +18,8 @@ const createPeriod = () => ({ durationMs: 0, receivedBytes: 0, wasIdle: false, h
  * have arrived, but can admit too many. A drain removes that excess: it sends nothing until the latest message has a result.
  */
 export class SendWindow {
+  /** At the tick that ends a period: how long the unreceived bytes take at its rate, if that is far more than a period. Otherwise 0. */
+  excessiveUploadMs = 0;
   /** That of the latest response. A gateway that reports 0 has no limit. */
   #receivedBytes = 0;
   #sizeBytes = MIN_WINDOW_BYTES;
@@ -26,11 +28,11 @@ export class SendWindow {
   #lastMessageItemId = 0;
   #isDraining = false;
   #saturatedPeriodCount = 0;
-  #period = createPeriod();
-  readonly #periodMs: number;
+  #period = createPeriod(0);
+  readonly periodMs: number;
 
   constructor(silenceTimeoutMs: number) {
-    this.#periodMs = Math.max(MIN_PERIOD_MS, silenceTimeoutMs);
+    this.periodMs = Math.max(MIN_PERIOD_MS, silenceTimeoutMs);
   }
 
   get freeBytes(): number {
@@ -41,7 +43,7 @@ export class SendWindow {
   }
 
   get minRemainingMs(): number {
-    return MIN_REMAINING_PERIOD_COUNT * this.#periodMs;
+    return MIN_REMAINING_PERIOD_COUNT * this.periodMs;
   }
 
   get isReorderDue(): boolean {
@@ -68,16 +70,22 @@ export class SendWindow {
   }
 
   handleTick(tickMs: number, hasBacklog: boolean): void {
-    if ((this.#period.durationMs += tickMs) < this.#periodMs) {
+    this.excessiveUploadMs = 0;
+    if ((this.#period.durationMs += tickMs) < this.periodMs) {
       return;
     }
     const isBusy = !this.#period.wasIdle && this.#unreceivedBytes > 0;
     if (isBusy) {
       this.#sizeBytes = Math.max(MIN_WINDOW_BYTES, this.#period.receivedBytes);
     }
+    // The period has measured the link only if some bytes have waited throughout it.
+    if (this.#receivedBytes > 0 && this.#period.receivedBytes < this.#period.initialUnreceivedBytes) {
+      const uploadMs = (this.#unreceivedBytes * this.periodMs) / Math.max(this.#period.receivedBytes, 1);
+      this.excessiveUploadMs = uploadMs > this.minRemainingMs ? uploadMs : 0;
+    }
     this.#saturatedPeriodCount = isBusy && hasBacklog && !this.#isDraining ? this.#saturatedPeriodCount + 1 : 0;
     // The latest message can wait in the gateway, so a period without any result ends a drain too.
     this.#isDraining = this.#period.hasResult && (this.#isDraining || this.#saturatedPeriodCount >= MAX_SATURATED_PERIOD_COUNT);
-    this.#period = createPeriod();
+    this.#period = createPeriod(this.#unreceivedBytes);
   }
 }

@@ -7,6 +7,7 @@ import type { Gateway } from "./gateway.js";
 import type { StreamTransfersResponse } from "./generated/kalden/v1/ledger.js";
 import type { Protocol, StreamResponse } from "./protocol.js";
 import { SendWindow } from "./send-window.js";
+import { UploadProbe } from "./upload-probe.js";
 
 export const TICK_MS = 20;
 const REOPEN_DELAY_MS = 100;
@@ -24,6 +25,12 @@ const REDUCED_UNARY_CALL_COUNT = 64;
 const MAX_BURST_DELAY_MS = 3000;
 /** A method has at most this many calls in flight for each that the limit still permits, so waiting calls leave room for other methods. */
 const MAX_CALLS_PER_FREE_PERMIT = 8;
+/** A method without a call in flight may exceed the limit by this many, so that several waiting methods block no other. */
+const SPARE_UNARY_CALL_COUNT = 16;
+/** After this long behind the window, unsent items move to another gateway. */
+const MAX_BACKLOG_MS = 250;
+/** A link counts as slow for this long after a late upload. If a second one is slow too, the client's own link is the likely cause. */
+const SLOW_LINK_MS = 10 * 60 * 1000;
 /** A gateway ends a stream with these codes only after it has answered every item that it started. */
 const DRAINED_CODES = [status.ABORTED, status.UNAUTHENTICATED, status.PERMISSION_DENIED];
 
@@ -60,7 +67,12 @@ export class Stream {
   readonly #queuesByPath = new Map<string, MethodQueue>();
   /** The items that wait for #window, by item ID and in the order of sending. */
   readonly #unsentItems = new Map<number, Call>();
+  readonly #uploadProbe: UploadProbe;
   #window!: SendWindow;
+  /** How long #unsentItems has not been empty. It counts ticks. */
+  #backlogMs = 0;
+  /** How long the link still counts as slow. */
+  #slowLinkMs = 0;
   #unaryLimit = MAX_UNARY_CALL_COUNT;
   #rpc?: ClientDuplexStream<Uint8Array, StreamResponse>;
   #nextItemId = 0;
@@ -83,10 +95,45 @@ export class Stream {
     private readonly onAttempt: (call: Call, attempt: Attempt) => void,
   ) {
     this.#open();
+    this.#uploadProbe = new UploadProbe(gateway, this.#window.periodMs);
   }
 
   get isReady(): boolean {
     return this.lastResponse?.isGatewayUnready === false;
+  }
+
+  /** Whether the stream is open, and would send an item at once. A write stays pending while the gateway does not read the stream. */
+  get canSendItem(): boolean {
+    return this.lastResponse !== undefined && this.#window.freeBytes > 0 && this.#rpc?.writableLength === 0;
+  }
+
+  get hasSlowLink(): boolean {
+    return this.#slowLinkMs > 0;
+  }
+
+  /** Follows handleTick. Reports whether a sent item would expire before the link has carried the stream's bytes, and then marks the link as slow. */
+  detectLateUpload(now: number): boolean {
+    const uploadMs = this.#window.excessiveUploadMs;
+    const isLate = uploadMs > 0 && [...this.callsByItemId].some(([itemId, call]) => !call.request.unaryMethod && !this.#unsentItems.has(itemId) && call.deadline - now < uploadMs);
+    this.#slowLinkMs = isLate ? SLOW_LINK_MS : this.#slowLinkMs - TICK_MS;
+    return isLate;
+  }
+
+  get hasLastingBacklog(): boolean {
+    return this.#backlogMs >= MAX_BACKLOG_MS;
+  }
+
+  /** Moves the unsent items to target. One of a higher rank gets them only after a period, which the growth of a new window does not take. */
+  moveBacklog(target: Stream, hasHigherRank: boolean, now: number): void {
+    if (hasHigherRank && this.#backlogMs < this.#window.periodMs) {
+      return;
+    }
+    const calls = [...this.#unsentItems.values()];
+    this.#unsentItems.forEach((_, itemId) => this.callsByItemId.delete(itemId));
+    calls.forEach((call) => call.attemptCount--);
+    this.#unsentItems.clear();
+    this.#backlogMs = 0;
+    target.sendCalls(calls, now);
   }
 
   #open(): void {
@@ -109,7 +156,7 @@ export class Stream {
     const isRejected = REJECTED_CODES.includes(code);
     const failure = { code: isRejected ? code : status.UNAVAILABLE, message: `gateway ${this.gateway.url}: ${details}`, isAmbiguous: false };
     this.#rpc = this.lastResponse = undefined;
-    this.#silenceMs = this.#stuckMs = 0;
+    this.#silenceMs = this.#stuckMs = this.#backlogMs = 0;
     this.#stallTimeoutMs = Infinity;
     this.failure = failure;
     for (const [itemId, call] of this.callsByItemId) {
@@ -188,9 +235,9 @@ export class Stream {
     }
   }
 
-  /** Sends the unsent items, as far as the window permits. */
+  /** Sends the unsent items, as far as the window and the transport permit. */
   #sendItems(): void {
-    while (this.#unsentItems.size > 0 && this.#window.freeBytes > 0) {
+    while (this.#unsentItems.size > 0 && this.canSendItem) {
       const writer = new BinaryWriter(), now = performance.now(), maxBytes = Math.min(MAX_MESSAGE_BYTES, this.#window.freeBytes);
       const [firstItemId = 0] = this.#unsentItems.keys();
       let itemCount = 0, byteCount = 0;
@@ -208,7 +255,7 @@ export class Stream {
       }
       const message = writer.raw(this.protocol.header).finish();
       this.#window.recordMessage(firstItemId, message.length);
-      this.#rpc?.write(message);
+      this.#rpc?.write(message, () => this.#sendItems());
     }
   }
 
@@ -221,7 +268,8 @@ export class Stream {
 
   #startWaitingCalls(queue: MethodQueue, waitingCalls: Map<number, Call>): void {
     for (const [itemId, call] of waitingCalls) {
-      if (queue.inFlightCount >= MAX_CALLS_PER_FREE_PERMIT * (this.#unaryLimit - this.#unaryCalls.size)) {
+      const freeCount = this.#unaryLimit - this.#unaryCalls.size + (queue.inFlightCount === 0 ? SPARE_UNARY_CALL_COUNT : 0);
+      if (queue.inFlightCount >= MAX_CALLS_PER_FREE_PERMIT * freeCount || this.#uploadProbe.isOverdue) {
         return;
       }
       waitingCalls.delete(itemId);
@@ -229,6 +277,9 @@ export class Stream {
       const unaryCall = this.gateway.callUnary(queue.path, call.request.body, queue.decode, getAttemptTimeoutMs(call, performance.now()), (error, response) => {
         queue.inFlightCount--;
         this.#unaryCalls.delete(unaryCall);
+        if (error?.code === status.DEADLINE_EXCEEDED) {
+          this.#uploadProbe.recordExpiredCall();
+        }
         this.#endAttempt(itemId, error ? { code: isStreamReset(error) ? status.UNAVAILABLE : error.code, message: error.details, isAmbiguous: false } : { response });
         this.#startUnaryCalls();
       });
@@ -259,6 +310,8 @@ export class Stream {
       this.#reorderUnsentItems(now);
     }
     this.#sendItems();
+    this.#backlogMs = this.#unsentItems.size === 0 ? 0 : this.#backlogMs + TICK_MS;
+    this.#uploadProbe.handleTick(TICK_MS);
     this.#unaryLimit = Math.min(this.#unaryLimit + 1, MAX_UNARY_CALL_COUNT);
     this.#startUnaryCalls();
     this.#silenceMs += TICK_MS;

@@ -156,11 +156,24 @@ final class Dispatcher {
     }
   }
 
+  /** Moves the calls that the link of stream delays, if another gateway can take them. */
+  private void leaveSlowLink(Stream<?, ?> stream, long nowNanos) {
+    var targets = streams.stream().filter(other -> other != stream && other.isReady() && other.canSendItem());
+    if (stream.detectLateUpload(nowNanos)) {
+      if (targets.anyMatch(target -> !target.hasSlowLink())) {
+        stream.end(Status.UNAVAILABLE.withDescription("receives its calls too slowly"));
+      }
+    } else if (stream.hasLastingBacklog()) {
+      targets.min(Comparator.comparingInt(Stream::getRank)).ifPresent(target -> stream.moveBacklog(target, nowNanos));
+    }
+  }
+
   private void handleTick() {
     long nowNanos = System.nanoTime();
     // The streams come first, because they mark their expired operations as ambiguous.
     boolean hasReadyStream = streams.stream().anyMatch(Stream::isReady);
     streams.forEach(stream -> stream.handleTick(nowNanos, hasReadyStream));
+    streams.forEach(stream -> leaveSlowLink(stream, nowNanos));
     Status failure = streams.stream().map(Stream::getFailure).filter(status -> !status.isOk()).findFirst()
         .orElse(Status.DEADLINE_EXCEEDED.withDescription("no gateway has answered"));
     for (Call call : pendingCalls.stream().filter(call -> call.getRemainingNanos(nowNanos) <= 0).toList()) {

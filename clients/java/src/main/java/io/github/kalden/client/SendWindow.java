@@ -21,6 +21,7 @@ final class SendWindow {
   private static final class Period {
     long durationMs;
     long receivedBytes;
+    long initialUnreceivedBytes;
     boolean wasIdle;
     boolean hasResult;
   }
@@ -35,6 +36,7 @@ final class SendWindow {
   private boolean isDraining;
   private int saturatedPeriodCount;
   private Period period = new Period();
+  private long excessiveUploadMs;
 
   SendWindow(long silenceTimeoutMs) {
     periodMs = Math.max(MIN_PERIOD_MS, silenceTimeoutMs);
@@ -47,8 +49,17 @@ final class SendWindow {
     return isDraining ? 0 : sizeBytes - unreceivedBytes;
   }
 
+  long getPeriodMs() {
+    return periodMs;
+  }
+
   long getMinRemainingMs() {
     return MIN_REMAINING_PERIOD_COUNT * periodMs;
+  }
+
+  /** At the tick that ends a period, returns how long the unreceived bytes take at its rate, if that is far more than a period. Otherwise returns 0. */
+  long getExcessiveUploadMs() {
+    return excessiveUploadMs;
   }
 
   boolean isReorderDue() {
@@ -75,6 +86,7 @@ final class SendWindow {
   }
 
   void handleTick(boolean hasBacklog) {
+    excessiveUploadMs = 0;
     period.durationMs += Stream.TICK_MS;
     if (period.durationMs < periodMs) {
       return;
@@ -83,9 +95,15 @@ final class SendWindow {
     if (isBusy) {
       sizeBytes = Math.max(MIN_WINDOW_BYTES, period.receivedBytes);
     }
+    // The period has measured the link only if some bytes have waited throughout it.
+    if (receivedBytes > 0 && period.receivedBytes < period.initialUnreceivedBytes) {
+      long uploadMs = unreceivedBytes * periodMs / Math.max(period.receivedBytes, 1);
+      excessiveUploadMs = uploadMs > getMinRemainingMs() ? uploadMs : 0;
+    }
     saturatedPeriodCount = isBusy && hasBacklog && !isDraining ? saturatedPeriodCount + 1 : 0;
     // The latest message can wait in the gateway, so a period without any result ends a drain too.
     isDraining = period.hasResult && (isDraining || saturatedPeriodCount >= MAX_SATURATED_PERIOD_COUNT);
     period = new Period();
+    period.initialUnreceivedBytes = unreceivedBytes;
   }
 }

@@ -40,6 +40,12 @@ final class Stream<RequestT extends Message, ResponseT> {
   private static final int MAX_BURST_DELAY_MS = 3000;
   /** A method has at most this many calls in flight for each that the limit still permits, so waiting calls leave room for other methods. */
   private static final int MAX_CALLS_PER_FREE_PERMIT = 8;
+  /** A method without a call in flight may exceed the limit by this many, so that several waiting methods block no other. */
+  private static final int SPARE_UNARY_CALL_COUNT = 16;
+  /** After this long behind the window, unsent items move to another gateway. */
+  private static final int MAX_BACKLOG_MS = 250;
+  /** A link counts as slow for this long after a late upload. If a second one is slow too, the client's own link is the likely cause. */
+  private static final long SLOW_LINK_MS = TimeUnit.MINUTES.toMillis(10);
   /** The client's thread decodes at most this many responses of one stream before its other tasks run. */
   private static final int MAX_REQUESTED_MESSAGE_COUNT = 4;
   private static final long NO_TIMEOUT = Long.MAX_VALUE;
@@ -62,7 +68,12 @@ final class Stream<RequestT extends Message, ResponseT> {
   private final Map<String, MethodQueue> queuesByMethod = new HashMap<>();
   /** The IDs of the items that wait for window, in the order of sending. */
   private final Set<Long> unsentItemIds = new LinkedHashSet<>();
+  private final UploadProbe uploadProbe;
   private SendWindow window;
+  /** How long unsentItemIds has not been empty. It counts ticks. */
+  private long backlogMs;
+  /** How long the link still counts as slow. */
+  private long slowLinkMs;
   private int unaryLimit = MAX_UNARY_CALL_COUNT;
   private ClientCall<RequestT, ResponseT> rpc;
   /** It is null until the first heartbeat, before which the stream takes no call. */
@@ -87,6 +98,7 @@ final class Stream<RequestT extends Message, ResponseT> {
     this.silenceTimeoutMs = silenceTimeoutMs;
     this.onAttempt = onAttempt;
     window = new SendWindow(silenceTimeoutMs);
+    uploadProbe = new UploadProbe(gateway, window.getPeriodMs());
   }
 
   boolean isOpen() {
@@ -103,6 +115,40 @@ final class Stream<RequestT extends Message, ResponseT> {
 
   int countCalls() {
     return callsByItemId.size();
+  }
+
+  /** Reports whether the stream is open, and would send an item at once. The transport is not ready while the gateway does not read the stream. */
+  boolean canSendItem() {
+    return isOpen() && window.getFreeBytes() > 0 && rpc.isReady();
+  }
+
+  boolean hasSlowLink() {
+    return slowLinkMs > 0;
+  }
+
+  /** Follows handleTick. Reports whether a sent item would expire before the link has carried the stream's bytes, and then marks the link as slow. */
+  boolean detectLateUpload(long nowNanos) {
+    long uploadNanos = TimeUnit.MILLISECONDS.toNanos(window.getExcessiveUploadMs());
+    boolean isLate = uploadNanos > 0 && listItemIds(call -> call.unaryMethod == null && call.getRemainingNanos(nowNanos) < uploadNanos).stream()
+        .anyMatch(itemId -> !unsentItemIds.contains(itemId));
+    slowLinkMs = isLate ? SLOW_LINK_MS : slowLinkMs - TICK_MS;
+    return isLate;
+  }
+
+  boolean hasLastingBacklog() {
+    return backlogMs >= MAX_BACKLOG_MS;
+  }
+
+  /** Moves the unsent items to target. One of a higher rank gets them only after a period, which the growth of a new window does not take. */
+  void moveBacklog(Stream<?, ?> target, long nowNanos) {
+    if (target.getRank() > getRank() && backlogMs < window.getPeriodMs()) {
+      return;
+    }
+    List<Call> calls = unsentItemIds.stream().map(callsByItemId::remove).toList();
+    calls.forEach(call -> call.attemptCount--);
+    unsentItemIds.clear();
+    backlogMs = 0;
+    target.sendCalls(calls, nowNanos);
   }
 
   /** Returns why the stream has ended, or OK if it is open or has never ended. */
@@ -122,6 +168,11 @@ final class Stream<RequestT extends Message, ResponseT> {
           handleResponse(response);
           gateway.executor().execute(() -> opened.request(1));
         }
+      }
+
+      @Override
+      public void onReady() {
+        sendItems();
       }
 
       @Override
@@ -162,7 +213,7 @@ final class Stream<RequestT extends Message, ResponseT> {
   }
 
   /** Cancels the stream, and ends the attempts in flight. */
-  private void end(Status status) {
+  void end(Status status) {
     if (rpc != null) {
       rpc.cancel("the stream has ended", null);
     }
@@ -171,6 +222,7 @@ final class Stream<RequestT extends Message, ResponseT> {
     window = new SendWindow(silenceTimeoutMs);
     silenceMs = 0;
     stuckMs = 0;
+    backlogMs = 0;
     stallTimeoutMs = NO_TIMEOUT;
     // With these codes a gateway rejects only the stream. It still answers the unary calls, which may need other roles.
     boolean isRejected = status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
@@ -237,9 +289,9 @@ final class Stream<RequestT extends Message, ResponseT> {
     }
   }
 
-  /** Sends the unsent items, as far as the window permits. */
+  /** Sends the unsent items, as far as the window and the transport permit. */
   private void sendItems() {
-    while (!unsentItemIds.isEmpty() && window.getFreeBytes() > 0) {
+    while (!unsentItemIds.isEmpty() && canSendItem()) {
       List<Protocol.Item> items = new ArrayList<>();
       long nowNanos = System.nanoTime();
       long freeBytes = Math.min(MAX_MESSAGE_BYTES, window.getFreeBytes());
@@ -262,10 +314,15 @@ final class Stream<RequestT extends Message, ResponseT> {
     return new Protocol.Item(itemId, (int) Math.max(1, remainingMs - Math.min(remainingMs / 10, 100)), call.request);
   }
 
+  private boolean canStartUnaryCall(MethodQueue queue) {
+    int freeCount = unaryLimit - unaryCalls.size() + (queue.inFlightCount == 0 ? SPARE_UNARY_CALL_COUNT : 0);
+    return queue.inFlightCount < MAX_CALLS_PER_FREE_PERMIT * freeCount && !uploadProbe.isOverdue();
+  }
+
   private void startUnaryCalls() {
     for (MethodQueue queue : queuesByMethod.values()) {
       for (Set<Long> itemIds : List.of(queue.retryIds, queue.firstAttemptIds)) {
-        while (!itemIds.isEmpty() && queue.inFlightCount < MAX_CALLS_PER_FREE_PERMIT * (unaryLimit - unaryCalls.size())) {
+        while (!itemIds.isEmpty() && canStartUnaryCall(queue)) {
           long itemId = itemIds.iterator().next();
           itemIds.remove(itemId);
           Call call = callsByItemId.get(itemId);
@@ -287,7 +344,11 @@ final class Stream<RequestT extends Message, ResponseT> {
 
       @Override
       public void onError(Throwable error) {
-        endAttempt(item.id(), ended -> Attempt.createFailure(convertTransportFailure(Status.fromThrowable(error)), false));
+        Status status = Status.fromThrowable(error);
+        if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+          uploadProbe.recordExpiredCall();
+        }
+        endAttempt(item.id(), ended -> Attempt.createFailure(convertTransportFailure(status), false));
         onCompleted();
       }
 
@@ -331,6 +392,8 @@ final class Stream<RequestT extends Message, ResponseT> {
       reorderUnsentItems(nowNanos);
     }
     sendItems();
+    backlogMs = unsentItemIds.isEmpty() ? 0 : backlogMs + TICK_MS;
+    uploadProbe.handleTick();
     unaryLimit = Math.min(unaryLimit + 1, MAX_UNARY_CALL_COUNT);
     startUnaryCalls();
     silenceMs += TICK_MS;
