@@ -72,7 +72,7 @@ func TestSeveralWaitingMethodsLeaveRoomForAnother(t *testing.T) {
 		t.Parallel()
 		gateway := new(linkGateway)
 		connection := open(gateway.startServer(t))
-		startReceiptCalls(t, connection, gateway, 1000, 850)
+		startReceiptCalls(t, connection, gateway, 1000, 880)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
 		for _, method := range kaldenv1.Backup_ServiceDesc.Methods[:2] {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,4 +56,16 @@ func TestTypeScriptPingWaitsBehindASlowUpload(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "node", "slow-upload.mjs", clusterFile).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.EqualValues(t, 1, gateway.connectionCount.Load())
+}
+
+// TypeScript counts silence on the thread that reads.
+func TestJavaTakesNoDelayOfItsTransportThreadForSilence(t *testing.T) {
+	t.Parallel()
+	gateway, clusterFile := &mockGateway{reactions: []any{committed}}, filepath.Join(t.TempDir(), "cluster.json")
+	require.NoError(t, config.WriteJSON(clusterFile, startMockGateways(t, gateway), config.SecretMode))
+	command := driverCommands["java"]
+	arguments := slices.Concat(command[1:len(command)-1], []string{"SlowTransport.java", clusterFile})
+	output, err := exec.CommandContext(t.Context(), command[0], arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.EqualValues(t, 1, gateway.itemCount.Load())
 }

@@ -84,6 +84,8 @@ final class Stream<RequestT extends Message, ResponseT> {
   private long unansweredItemId;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   private long silenceMs = REOPEN_DELAY_MS;
+  /** While it is set, the transport's thread may hold back responses, so a tick is no silence. */
+  private boolean isAwaitingTransport;
   /** When the first and the newest response arrived, on the clock of System.nanoTime. */
   private long openNanos;
   private long responseNanos;
@@ -372,6 +374,20 @@ final class Stream<RequestT extends Message, ResponseT> {
     return call.unaryMethod == null || !AdminGrpc.SERVICE_NAME.equals(call.unaryMethod.getServiceName());
   }
 
+  /** Halfway to silenceTimeoutMs and just before it, the count waits for the transport's thread, which can be behind this one. */
+  private void countSilentTick() {
+    if (isAwaitingTransport) {
+      return;
+    }
+    silenceMs += TICK_MS;
+    long tickCount = silenceMs / TICK_MS;
+    long maxTickCount = silenceTimeoutMs / TICK_MS;
+    if (isOpen() && (tickCount == maxTickCount / 2 || tickCount == maxTickCount)) {
+      isAwaitingTransport = true;
+      gateway.runAfterTransportTasks(() -> isAwaitingTransport = false);
+    }
+  }
+
   /** With hasReadyStream, the calls of an unready gateway have a better one to move to. */
   void handleTick(long nowNanos, boolean hasReadyStream) {
     long openTimeoutMs = Math.max(silenceTimeoutMs, MIN_OPEN_TIMEOUT_MS);
@@ -396,7 +412,7 @@ final class Stream<RequestT extends Message, ResponseT> {
     uploadProbe.handleTick();
     unaryLimit = Math.min(unaryLimit + 1, MAX_UNARY_CALL_COUNT);
     startUnaryCalls();
-    silenceMs += TICK_MS;
+    countSilentTick();
     stuckMs = isOpen() && !isReady() && callsByItemId.values().stream().anyMatch(Stream::isMovable) ? stuckMs + TICK_MS : 0;
     if (rpc == null) {
       if (silenceMs >= REOPEN_DELAY_MS) {

@@ -1,12 +1,6 @@
 package io.github.kalden.client;
 
-import com.google.protobuf.StringValue;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
-import io.grpc.protobuf.ProtoUtils;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,14 +9,6 @@ import java.util.List;
  * when that has happened. One that is overdue is repeated, because a proxy may have passed it to a gateway that hangs.
  */
 final class UploadProbe {
-  /** StringValue has the encoding of HealthCheckRequest. */
-  private static final MethodDescriptor<StringValue, StringValue> METHOD = MethodDescriptor.<StringValue, StringValue>newBuilder()
-      .setType(MethodDescriptor.MethodType.UNARY)
-      .setFullMethodName("grpc.health.v1.Health/Check")
-      .setRequestMarshaller(ProtoUtils.marshaller(StringValue.getDefaultInstance()))
-      .setResponseMarshaller(ProtoUtils.marshaller(StringValue.getDefaultInstance()))
-      .build();
-
   private final Gateway gateway;
   private final long periodMs;
   private final List<ClientCall<?, ?>> checks = new ArrayList<>();
@@ -53,20 +39,11 @@ final class UploadProbe {
   }
 
   private void sendCheck() {
-    ClientCall<StringValue, StringValue> check = gateway.channel().newCall(METHOD, CallOptions.DEFAULT);
-    checks.add(check);
-    check.start(new ClientCall.Listener<>() {
-      @Override
-      public void onClose(Status status, Metadata trailers) {
-        // Any status is an answer, and that of an unknown service needs nothing from the cluster.
-        if (checks.remove(check)) {
-          checks.forEach(other -> other.cancel("another health check has ended", null));
-          checks.clear();
-        }
+    checks.add(gateway.startHealthCheck(check -> {
+      if (checks.remove(check)) {
+        checks.forEach(other -> other.cancel("another health check has ended", null));
+        checks.clear();
       }
-    }, new Metadata());
-    check.request(1);
-    check.sendMessage(StringValue.of("probe"));
-    check.halfClose();
+    }));
   }
 }
