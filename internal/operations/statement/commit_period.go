@@ -37,9 +37,9 @@ func FindCommitPeriod(ctx context.Context, api kaldenv1.LedgerClient, accountID 
 
 // findCommitBound returns the earliest time from instant on before which all entries committed that are booked before instant.
 func (r *reader) findCommitBound(instant time.Time) (time.Time, error) {
-	last, err := r.findLastEntryBefore(instant)
-	if bound := r.convertTimestamp(last.GetCommitTimestamp() + 1); last.Entry != nil && bound.After(instant) {
-		return bound, nil
+	found, err := r.findBoundary(instant)
+	if found.timestamp > max(ledger.ConvertTime(instant), ledger.MinTimestamp) {
+		return r.convertTimestamp(found.timestamp), nil
 	}
 	return instant, err
 }

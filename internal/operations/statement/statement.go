@@ -68,30 +68,28 @@ func Read(ctx context.Context, api kaldenv1.LedgerClient, accountID string, peri
 	if period.First.After(s.CreateTime) {
 		return nil, fmt.Errorf("from=%s is after the ledger's present time, %s", period.First.Format(time.RFC3339), s.CreateTime.Format(time.RFC3339))
 	}
+	start := boundary{timestamp: 1}
 	if period.First.IsZero() {
-		first, err := r.readNearestEntry(1, false)
-		if err != nil {
-			return nil, err
+		start.next, err = r.readNextEntry(start.timestamp)
+		if s.Period.First = s.Period.Last; start.next.Entry != nil && start.next.BookingTime.Before(s.Period.Last) {
+			s.Period.First = start.next.BookingTime
 		}
-		if s.Period.First = s.Period.Last; first.Entry != nil && first.BookingTime.Before(s.Period.Last) {
-			s.Period.First = first.BookingTime
-		}
+	} else {
+		start, err = r.findBoundary(period.First)
 	}
-	s.Period.First, s.Period.Last = s.Period.First.In(r.location), s.Period.Last.In(r.location)
-	var before, last Entry
-	if !period.First.IsZero() {
-		if before, err = r.findLastEntryBefore(period.First); err != nil {
-			return nil, err
-		}
-	}
-	if last, err = r.findLastEntryBefore(s.Period.Last.Add(time.Nanosecond)); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	if last.GetCommitTimestamp() < before.GetCommitTimestamp() {
-		last = before
+	s.Period.First, s.Period.Last = s.Period.First.In(r.location), s.Period.Last.In(r.location)
+	end, err := r.findBoundary(s.Period.Last.Add(time.Nanosecond))
+	if err != nil {
+		return nil, err
 	}
-	s.OpeningBalance, s.ClosingBalance = before.GetBalance(), last.GetBalance()
-	s.Entries = r.iterateEntries(before.GetCommitTimestamp()+1, last.GetCommitTimestamp())
+	if end.timestamp < start.timestamp || end.next.GetCommitTimestamp() == start.next.GetCommitTimestamp() {
+		end = start
+	}
+	s.OpeningBalance, s.ClosingBalance = start.getBalance(account), end.getBalance(account)
+	s.Entries = r.iterateEntries(start.timestamp, end.timestamp-1)
 	return s, nil
 }
 
@@ -124,40 +122,52 @@ func (r *reader) convertEntry(entry *kaldenv1.Entry) Entry {
 	return Entry{entry, commitTime}
 }
 
-// readNearestEntry returns the first entry from timestamp on, or the last one up to it if isDescending, or the zero value.
-func (r *reader) readNearestEntry(timestamp uint64, isDescending bool) (Entry, error) {
-	request := &kaldenv1.ListEntriesRequest{Id: r.accountID, PageSize: 1, Descending: isDescending, MaxTimestamp: r.snapshot}
-	switch {
-	case isDescending && timestamp < ledger.MinTimestamp, !isDescending && timestamp > r.snapshot:
+// readNextEntry returns the first entry from timestamp on, or the zero value.
+func (r *reader) readNextEntry(timestamp uint64) (Entry, error) {
+	if timestamp > r.snapshot {
 		return Entry{}, nil
-	case isDescending:
-		request.MaxTimestamp = min(timestamp, r.snapshot)
-	default:
-		request.MinTimestamp = timestamp
 	}
-	page, err := r.api.ListEntries(r.ctx, request)
+	page, err := r.api.ListEntries(r.ctx, &kaldenv1.ListEntriesRequest{Id: r.accountID, PageSize: 1, MinTimestamp: timestamp, MaxTimestamp: r.snapshot})
 	if err != nil || len(page.Entries) == 0 {
 		return Entry{}, err
 	}
 	return r.convertEntry(page.Entries[0]), nil
 }
 
-// findLastEntryBefore returns the last entry that was booked before instant, or the zero value. An imported entry
+// boundary separates the entries that committed before timestamp from the others. It needs none of the former,
+// which a cluster lacks after a restore from a snapshot.
+type boundary struct {
+	timestamp uint64
+	// next is the first entry from timestamp on, or the zero value.
+	next Entry
+}
+
+// getBalance returns the balance before the boundary. account is that of the reader's snapshot.
+func (b boundary) getBalance(account *kaldenv1.Account) int64 {
+	if b.next.Entry == nil {
+		return account.Balance
+	}
+	return b.next.Balance - b.next.Amount
+}
+
+// findBoundary returns the first boundary from instant on that follows all entries booked before instant. An imported entry
 // commits after its booking time, so it bisects the commit timestamps from instant on if one of them follows.
-func (r *reader) findLastEntryBefore(instant time.Time) (Entry, error) {
-	low, high := max(ledger.ConvertTime(instant), ledger.MinTimestamp), r.snapshot+1
-	for probe := low; low < high; probe = low + (high-low)/2 {
-		next, err := r.readNearestEntry(probe, false)
+func (r *reader) findBoundary(instant time.Time) (boundary, error) {
+	found, high := boundary{timestamp: max(ledger.ConvertTime(instant), ledger.MinTimestamp)}, r.snapshot+1
+	for probe := found.timestamp; found.timestamp < high; probe = found.timestamp + (high-found.timestamp)/2 {
+		next, err := r.readNextEntry(probe)
 		switch {
 		case err != nil:
-			return Entry{}, err
+			return boundary{}, err
 		case next.Entry != nil && next.BookingTime.Before(instant):
-			low = next.CommitTimestamp + 1
+			found.timestamp = next.CommitTimestamp + 1
 		default:
 			high = probe
 		}
 	}
-	return r.readNearestEntry(low-1, true)
+	var err error
+	found.next, err = r.readNextEntry(found.timestamp)
+	return found, err
 }
 
 // After pageGrowthInterval consecutive pages, a reduced page size doubles. A link that stays slow thus has a timeout at most that often.

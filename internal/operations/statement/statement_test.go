@@ -30,6 +30,8 @@ type mockLedger struct {
 	kaldenv1.LedgerClient
 	currency string
 	entries  []*kaldenv1.Entry
+	// cutoffTimestamp is that of a snapshot from which the ledger was restored. The entries up to it are unavailable.
+	cutoffTimestamp uint64
 }
 
 func parseTimestamp(text string) uint64 {
@@ -56,13 +58,20 @@ func (m *mockLedger) addEntry(commitTime string, entry *kaldenv1.Entry) {
 }
 
 func (m *mockLedger) GetAccount(context.Context, *kaldenv1.GetAccountRequest, ...grpc.CallOption) (*kaldenv1.Account, error) {
-	return &kaldenv1.Account{Currency: m.currency, Timestamp: parseTimestamp("2027-03-01T00:00:00Z")}, nil
+	account := &kaldenv1.Account{Currency: m.currency, Timestamp: parseTimestamp("2027-03-01T00:00:00Z")}
+	for _, entry := range m.entries {
+		account.Balance += entry.Amount
+	}
+	return account, nil
 }
 
 func (m *mockLedger) ListEntries(_ context.Context, request *kaldenv1.ListEntriesRequest, _ ...grpc.CallOption) (*kaldenv1.ListEntriesResponse, error) {
 	entries := slices.DeleteFunc(slices.Clone(m.entries), func(entry *kaldenv1.Entry) bool {
 		return entry.CommitTimestamp < request.MinTimestamp || entry.CommitTimestamp > request.MaxTimestamp
 	})[len(request.PageToken):]
+	if slices.ContainsFunc(entries, func(entry *kaldenv1.Entry) bool { return entry.CommitTimestamp <= m.cutoffTimestamp }) {
+		return nil, status.Error(codes.Unavailable, "the history is not attached")
+	}
 	if request.Descending {
 		slices.Reverse(entries)
 	}
@@ -84,6 +93,21 @@ func captureOutput(t *testing.T, write func(io.Writer) error) []byte {
 	var output bytes.Buffer
 	require.NoError(t, write(&output))
 	return output.Bytes()
+}
+
+func TestPeriodAfterTheCutoffNeedsNoHistory(t *testing.T) {
+	api := newMockLedger("EUR")
+	api.cutoffTimestamp = parseTimestamp("2027-01-10T00:00:00Z")
+	for _, bounds := range [][2]string{{"2027-01-11", ""}, {"2027-01-11", "2027-01-12"}, {"2027-01-11", "2027-01-31"}, {"2027-02-10", ""}} {
+		expected, actual := readStatement(t, newMockLedger("EUR"), bounds[0], bounds[1], ""), readStatement(t, api, bounds[0], bounds[1], "")
+		require.Equal(t, string(captureOutput(t, expected.WriteJSON)), string(captureOutput(t, actual.WriteJSON)), "bounds=%q", bounds)
+		_, err := FindCommitPeriod(t.Context(), api, "alice", actual.Period)
+		require.NoError(t, err, "bounds=%q", bounds)
+	}
+	period, err := ledger.ParsePeriod("2027-01-01", "", "")
+	require.NoError(t, err)
+	_, err = Read(t.Context(), api, "alice", period, nil)
+	require.Equal(t, codes.Unavailable, status.Code(err))
 }
 
 func TestPeriodSelectsEntriesByBookingTime(t *testing.T) {

@@ -62,11 +62,11 @@ func TestBackupLagOfTheEmptyCheckpointCountsFromTheAttachment(t *testing.T) {
 		eventloop.Spawn(target.Process, func(task *eventloop.Task) {
 			client := placement.Client{Loop: target.Process, Task: task, Sender: target.Router, Deadline: target.Process.Now() + time.Hour}
 			for range 2 {
-				attachment, err := target.Core.Sealer.ReadAttachment(task, client.Deadline)
+				attachment, err := target.Sealer.ReadAttachment(task, client.Deadline)
 				assert.NoError(t, err)
-				_, err = target.Core.Sealer.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 7, Attach: true, Epoch: attachment.Epoch}, client.Deadline)
+				_, err = target.Sealer.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 7, Attach: true, Epoch: attachment.Epoch}, client.Deadline)
 				assert.NoError(t, err)
-				attachment, err = target.Core.Sealer.ReadAttachment(task, client.Deadline)
+				attachment, err = target.Sealer.ReadAttachment(task, client.Deadline)
 				assert.NoError(t, err)
 				assert.Zero(t, attachment.Release.Timestamp)
 				task.Sleep(20 * time.Second)
