@@ -24,6 +24,8 @@ type Replica struct {
 	scanCount int
 	// failedCopyCount is the number of consecutive copies that no peer could serve.
 	failedCopyCount int
+	// peerNeeds backs Index.NeedsPeer, by address.
+	peerNeeds map[string]*peerNeed
 }
 
 // postChange runs change on the loop.

@@ -72,7 +72,7 @@ func (ms *membership) setReplicas(targets []protocol.Location, generation uint64
 	}
 	next := ms.newNextDescriptor()
 	var roleChanges []*raftpb.ConfChangeSingle
-	surplusIndex, areLearnersReady := -1, true
+	surplusIndex, areLearnersReady, keepsLearner := -1, true, false
 	for index := range next.Replicas {
 		member := &next.Replicas[index]
 		isTarget := slices.ContainsFunc(targets, func(target protocol.Location) bool { return target.Store == member.Store })
@@ -80,6 +80,8 @@ func (ms *membership) setReplicas(targets []protocol.Location, generation uint64
 		case isTarget && member.Role == quorum.RoleLearner:
 			member.Role, areLearnersReady = quorum.RoleIncoming, areLearnersReady && r.replicator.isCaughtUp(member.ID)
 			roleChanges = append(roleChanges, newChange(raftpb.ConfChangeAddNode, member.ID))
+		case !isTarget && member.Role == quorum.RoleLearner && ms.isUp(*member) && r.store.options.NeedsLearner != nil && r.store.options.NeedsLearner(r.rangeID, member.Address):
+			keepsLearner = true
 		case !isTarget && member.Role == quorum.RoleLearner:
 			surplusIndex = index
 		case !isTarget:
@@ -94,7 +96,7 @@ func (ms *membership) setReplicas(targets []protocol.Location, generation uint64
 	switch {
 	case r.descriptor.IsJoint():
 	case absentIndex < 0 && surplusIndex < 0 && len(roleChanges) == 0:
-		return true, nil
+		return !keepsLearner, nil
 	case !ms.canChange() || generation != r.descriptor.Generation:
 	case surplusIndex >= 0:
 		ms.removeLearner(surplusIndex)

@@ -141,6 +141,7 @@ func Open(options Options) (*Node, error) {
 		BufferBytes:    int(min(options.MemoryBytes/bufferDivisor, maxBufferBytes)),
 		LogBytes:       int(options.MemoryBytes / logDivisor),
 		GetCachedRoute: n.findRoute,
+		NeedsLearner:   func(rangeID protocol.RangeID, address string) bool { return n.KeyIndex.NeedsPeer(rangeID, address) },
 		// No call succeeds without a majority of the oracle's hosts, so waiting for them fails no further call.
 		CounterObserverKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds, Version: n.Version,
 		Provenance: options.Provenance, HasSharedAnchor: options.HasSharedAnchor,

@@ -56,3 +56,38 @@ func TestKeyIndexIsCopiedFromItsOnlyReplicaWithoutTheHistory(t *testing.T) {
 	require.Zero(t, leader.GetKeyIndex().GetStatistics().IncompleteReplicaCount)
 	c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
 }
+
+func TestRangeThatMovesFasterThanItsKeyIndexKeepsAFormerVoter(t *testing.T) {
+	c := startRestoreStepTest(t)
+	c.writeLedger()
+	c.replaceCluster(nil)
+	require.NoError(t, c.waitForRepair())
+	c.isLayoutPinned = true
+	var targets []protocol.Location
+	for range 3 {
+		added := c.addNode()
+		c.startNode(added)
+		c.World.RunFor(time.Second)
+		targets = append(targets, added.GetLocation())
+	}
+	// The real index of a large ledger takes hours to copy.
+	route, isCopyDelayed := c.World.Route, true
+	c.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if isCopyDelayed && frame[0] == protocol.FrameKeyIndex {
+			return nil
+		}
+		return route(from, to, frame)
+	}
+	isMoved := false
+	c.runOperator(time.Hour, func(_ *Gateway, admin placement.Client) {
+		isMoved = moveRange(admin, keyspace.TableRequest.GetStartKey(), targets) == nil
+	})
+	c.World.RunFor(30 * time.Second)
+	c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
+
+	isCopyDelayed = false
+	require.True(t, c.World.RunUntil(stageTimeout, func() bool { return isMoved }))
+	c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
+	c.World.RunFor(30 * time.Second)
+	require.NoError(t, c.checkKeyIndexes())
+}
