@@ -6,11 +6,11 @@
 
 **Cause.** Both cases were accepted on purpose, and nodes built indexes from the unchecked archive, so that an intact ledger would refuse no key.
 
-**Fix.** A review now has the rules of a repair: it refuses such keys, and no node builds an index from the archive before it is complete. The second index check after a sign of damage is gone with that.
+**Fix.** A review now has the rules of a repair: it refuses such keys, and no node builds an index from the archive before it is complete. An operator who knows that b2df62df has never run gets the former rules with `trust_archive`.
 
 **Cost.** While it lasts, an intact ledger refuses 0.01% of the new keys per year of the bank's history, and the continuation of an import whose last rows are archived. A range that has lost all its indexes accepts no new key.
 
 **What remains.** The review posts before it has checked the indexes. Waiting for the check would stop every direct upgrade for 20 minutes per day of history, and
 [stop an upgraded gateway](recovery-lost-archive-repair-head.md) until the last node is upgraded, because earlier releases cannot be checked. The earlier release pays such a key again too.
 
-**Test.** `TestReviewRefusesALostKeyWhileNoReplicaHasAnIndex`, `TestReviewRefusesALostKeyWhosePrefixAnotherRowHas`, and the expected failure `TestKnownBugReviewTrustsAKeyIndexBeforeItsCheck`.
+**Test.** `TestReviewRefusesALostKeyWhileNoReplicaHasAnIndex`, `TestReviewRefusesALostKeyWhosePrefixAnotherRowHas`, `TestTrustedReviewPostsWithoutAnIndexAndChecksTheNewOnesOnceItFindsDamage`, `TestOnlyAReviewTrustsTheArchive`, and the expected failure `TestKnownBugReviewTrustsAKeyIndexBeforeItsCheck`.

@@ -85,6 +85,7 @@ func TestReviewRefusesALostKeyWhileNoReplicaHasAnIndex(t *testing.T) {
 		f.GetNode(index).GetKeyIndex().RequireRebuild()
 	}
 	f.requireNoPayment()
+	require.Contains(t, f.postTransfer("new").Message, "trust_archive")
 	f.World.RunFor(10 * time.Second) // The nodes must build no index from the archive.
 	f.requireNoPayment()
 	f.isEvidenceHeld = false
@@ -103,6 +104,43 @@ func TestReviewRefusesALostKeyWhosePrefixAnotherRowHas(t *testing.T) {
 	f.startHeldReview()
 	f.requireNoPayment()
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+}
+
+func TestTrustedReviewPostsWithoutAnIndexAndChecksTheNewOnesOnceItFindsDamage(t *testing.T) {
+	f := newFixture(t)
+	f.startHeldReview()
+	f.gateway.Process.Kill(true)
+	f.gateway, f.trustsArchive = f.Gateways[1], true
+	f.startRepair(f.gateway, false)
+	f.World.RunFor(3 * time.Second)
+	require.True(t, f.readWholeStatus().IsTrusted)
+	f.requireNoPayment()
+	for index := range f.Nodes {
+		f.GetNode(index).GetKeyIndex().RequireRebuild()
+	}
+	startTime := f.gateway.Process.Now()
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+	require.Less(t, f.gateway.Process.Now()-startTime, time.Second, "the nodes build new indexes after 2 s")
+	f.World.RunFor(20 * time.Second)
+	require.NotZero(t, f.GetNode(0).GetKeyIndex().GetStatistics().ArchiveCopyCount)
+
+	f.isEvidenceHeld = false
+	f.World.RunFor(20 * time.Second)
+	require.False(t, f.readStatus().AreIndexesVerified)
+	require.Equal(t, kaldenv1.Outcome_NOT_ATTEMPTED, f.postTransfer("committed").Outcome)
+}
+
+func TestOnlyAReviewTrustsTheArchive(t *testing.T) {
+	f := newFixture(t)
+	f.isEvidenceHeld, f.trustsArchive = true, true
+	f.upgradeNodes()
+	f.startRepair(f.gateway, false)
+	f.runRepairUntil(func(current archiverepair.Head) bool { return current.AreIndexesVerified })
+	for index := range f.Nodes {
+		f.GetNode(index).GetKeyIndex().RequireRebuild()
+	}
+	f.World.RunFor(10 * time.Second)
+	f.requireNoPayment()
 }
 
 func TestRowThatAwaitsItsPurgeDoesNotHideTheLossOfItsCopy(t *testing.T) {

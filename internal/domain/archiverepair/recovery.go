@@ -23,7 +23,7 @@ func ReadRequiredCoverage(task *eventloop.Task, transactions *txn.Client, timing
 // key indexes may lack keys, drops that state, and continues the steps if they have ended. transactions may reach an incomplete range.
 func (r *repairer) checkRecoveredHead(task *eventloop.Task, transactions *txn.Client) error {
 	// No head has shown a sign of damage.
-	if r.savedState == txn.ArchiveUnknown || r.savedState == txn.ArchiveUnderReview || r.savedState == txn.ArchiveUnderVerifiedReview {
+	if r.savedState == txn.ArchiveUnknown || txn.ArchiveComplete < r.savedState && r.savedState <= txn.ArchiveUnderReview {
 		return nil
 	}
 	recovering := &repairer{Options: r.Options, task: task}

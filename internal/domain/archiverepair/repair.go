@@ -10,6 +10,7 @@
 //  2. The absence from a key index counts only if that index is verified, or was copied from verified ones or built from such cold replicas.
 //     A replica marks any other verdict as unverified. A leader uses such an index only while its current head does not distrust it.
 //     Gateways accept these two only if Options.TrustsKeyIndex, head.IsPrecautionary or head.IsIndexChecked applies.
+//     The operator can waive both rules for a review, with Options.TrustsArchive.
 //  3. A step only adds rows of final outcomes or freezes a period, and raises no coverage. It may be repeated, also concurrently.
 //  4. A repair completes only if no node of b2df62df has been a member since it began.
 //  5. The head states that a key index may lack keys before a write removes the evidence for that.
@@ -60,6 +61,8 @@ type Options struct {
 	ListProcesses             func(placement.Client) (placement.ProcessList, error)
 	// TrustsKeyIndex accepts the keys that a key index lacks, before the repair has checked the indexes.
 	TrustsKeyIndex bool
+	// TrustsArchive sets head.IsTrusted in a review, for all processes.
+	TrustsArchive bool
 	// ReadUncommittedFrom is that of the sealer.
 	ReadUncommittedFrom func(task *eventloop.Task, deadline time.Duration) (uint64, error)
 	// SaveState stores each new state that a head implies, and LoadState returns the last of an earlier process, or txn.ArchiveUnknown.
@@ -240,9 +243,14 @@ func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
 			return true, nil
 		}
 	}
+	isNewlyTrusted := r.TrustsArchive && current.IsPrecautionary && !current.IsTrusted
+	current.IsTrusted = current.IsTrusted || isNewlyTrusted
 	r.setState(r.chooseState(current))
 	if current.Stage == "" || current.IsProvisional && !hasEarlierRelease {
 		return false, r.beginRepair(current, hasEarlierRelease)
+	}
+	if isNewlyTrusted {
+		return false, r.writeHead(current)
 	}
 	if current.version != r.observedVersion {
 		r.observedVersion, r.observedTime = current.version, r.Loop.Now()
@@ -264,6 +272,8 @@ func (r *repairer) chooseState(current head) txn.ArchiveState {
 	switch {
 	case current.IsComplete:
 		return txn.ArchiveComplete
+	case current.IsTrustedReview():
+		return txn.ArchiveUnderTrustedReview
 	case current.IsPrecautionary && current.AreIndexesVerified:
 		return txn.ArchiveUnderVerifiedReview
 	case current.IsPrecautionary:
@@ -403,8 +413,19 @@ func (r *repairer) continueRepair(next head) (isIdle bool, err error) {
 	return isIdle, err
 }
 
-// recordLostKey ends a review.
-func (h *head) recordLostKey() { h.MayIndexesLackKeys, h.IsPrecautionary = true, false }
+// recordDamage sets MayIndexesLackKeys. The index check starts again if nodes could build indexes from the archive until now.
+func (h *head) recordDamage() {
+	if h.IsTrustedReview() {
+		h.AreIndexesVerified, h.VerifiedStoreIDs, h.IndexCheck = false, nil, indexCheck{}
+	}
+	h.MayIndexesLackKeys = true
+}
+
+// recordLostKey is recordDamage for a certain loss, which ends a review.
+func (h *head) recordLostKey() {
+	h.recordDamage()
+	h.IsPrecautionary = false
+}
 
 // publishDamage stores next, and waits until each node has read it, or has stopped using, serving and building an index that it excludes.
 func (r *repairer) publishDamage(next head) error {

@@ -64,6 +64,7 @@ type fixture struct {
 	isEvidenceHeld bool
 	// isLogUnavailable suspends the repair before it cancels lost keys.
 	isLogUnavailable bool
+	trustsArchive    bool
 	// savedState is the file of the gateway.
 	savedState txn.ArchiveState
 }
@@ -165,7 +166,7 @@ func (s heldSender) Send(kind protocol.Kind, deadline time.Duration, operation p
 func (f *fixture) startRepair(gateway *testcluster.Gateway, trustsKeyIndex bool) {
 	archiverepair.Start(archiverepair.Options{
 		Loop: gateway.Process, Logger: slog.New(slog.DiscardHandler), Router: gateway.Router, Transactions: gateway.Transactions, TrustsKeyIndex: trustsKeyIndex,
-		LoadState: func() txn.ArchiveState { return f.savedState }, SaveState: func(state txn.ArchiveState) { f.savedState = state },
+		TrustsArchive: f.trustsArchive, LoadState: func() txn.ArchiveState { return f.savedState }, SaveState: func(state txn.ArchiveState) { f.savedState = state },
 		// The ledger counts as one of storage format 1.
 		ReadUncommittedFrom: func(*eventloop.Task, time.Duration) (uint64, error) {
 			if f.isLogUnavailable {

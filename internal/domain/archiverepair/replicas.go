@@ -80,7 +80,7 @@ func (r *repairer) uniteReplicas(next *head) error {
 	// A silent replica may lack a row too.
 	silentCount := len(descriptor.Replicas) - len(pages)
 	if len(lacking) > 0 && maxLackingCount+silentCount >= keyindex.SourceCount && !next.MayIndexesLackKeys {
-		next.MayIndexesLackKeys = true
+		next.recordDamage()
 		return errDamageNotStored
 	}
 	if err := r.writeRows(next, lacking); err != nil {

@@ -35,13 +35,20 @@ type ArchiveRepairStatus struct {
 	// IsPrecautionary means that no present data directory has run b2df62df, and that no key is known to be lost.
 	// An erased directory may have passed its loss on.
 	IsPrecautionary bool `json:"is_precautionary,omitempty"`
+	// IsTrusted means that the operator has stated that no process of b2df62df has ever run.
+	IsTrusted bool `json:"is_trusted,omitempty"`
 	// MayIndexesLackKeys means that an index has lacked a key, or that two cold replicas may have. Only a check of each index then proves it.
 	MayIndexesLackKeys bool `json:"may_indexes_lack_keys,omitempty"`
 }
 
+// IsTrustedReview reports whether the archive counts as whole before IsComplete. The first sign of damage ends that, and restarts the check of the indexes.
+func (s *ArchiveRepairStatus) IsTrustedReview() bool {
+	return s.IsTrusted && s.IsPrecautionary && !s.MayIndexesLackKeys
+}
+
 // DistrustsStore reports whether the key index of storeID must be discarded. The check has missed a store that has returned after it.
 func (s *ArchiveRepairStatus) DistrustsStore(storeID protocol.StoreID) bool {
-	return slices.Contains(s.DistrustedStoreIDs, storeID) || s.AreIndexesVerified && !slices.Contains(s.VerifiedStoreIDs, storeID)
+	return slices.Contains(s.DistrustedStoreIDs, storeID) || s.AreIndexesVerified && !s.IsTrustedReview() && !slices.Contains(s.VerifiedStoreIDs, storeID)
 }
 
 // ArchiveState tells a Client whether a key without an archived row is new.
@@ -50,6 +57,8 @@ type ArchiveState uint32
 const (
 	// ArchiveComplete is the state of a new Client.
 	ArchiveComplete ArchiveState = iota
+	// ArchiveUnderTrustedReview is ArchiveUnderReview, but also accepts a key for which no replica has an index, or whose prefix another archived key has.
+	ArchiveUnderTrustedReview
 	// ArchiveUnderVerifiedReview is ArchiveUnderRepair for an archive of which no key is known to be lost. It lets a backup begin.
 	ArchiveUnderVerifiedReview
 	// ArchiveUnderReview precedes that state, and also accepts the proof of a key index that is not verified.
@@ -87,6 +96,8 @@ func (c *Client) SetArchiveState(state ArchiveState) {
 func (c *Client) getArchiveState() ArchiveState {
 	return ArchiveState(c.options.archiveState.state.Load())
 }
+
+var errUndecidedInReview = fmt.Errorf("no key index proves the request key new (see trust_archive): %w", ErrArchiveUnderRepair)
 
 var errIndexUnchecked = fmt.Errorf("a key index may lack request keys (see trust_key_index): %w", ErrArchiveUnderRepair)
 

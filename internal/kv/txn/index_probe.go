@@ -1,9 +1,9 @@
 package txn
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -19,23 +19,51 @@ type absenceProbe struct {
 }
 
 func (p *absenceProbe) IsCurrent(result []byte) bool {
-	return p.provesAbsence(result) || hasVerdict(result, keyindex.VerdictMatch)
+	verdict := p.decodeVerdict(result)
+	return verdict == keyindex.VerdictAbsent || verdict == keyindex.VerdictMatch
 }
 
-func (p *absenceProbe) provesAbsence(result []byte) bool {
-	return hasVerdict(result, keyindex.VerdictAbsent) || p.acceptsUnverified && hasVerdict(result, keyindex.VerdictUnverified)
+func (p *absenceProbe) decodeVerdict(result []byte) keyindex.Verdict {
+	if len(result) != 2 || mvcc.Status(result[0]) != mvcc.StatusOK {
+		return keyindex.VerdictUnknown
+	} else if p.acceptsUnverified && keyindex.Verdict(result[1]) == keyindex.VerdictUnverified {
+		return keyindex.VerdictAbsent
+	}
+	return keyindex.Verdict(result[1])
 }
 
-func hasVerdict(result []byte, verdict keyindex.Verdict) bool {
-	return bytes.Equal(result, []byte{byte(mvcc.StatusOK), byte(verdict)})
-}
-
-// probeAnyIndex yields whether the key index of a replica proves that the periods up to purgedID lack digest.
-func probeAnyIndex(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, acceptsUnverified bool, done func(isAbsent bool)) {
+// probeAnyIndex yields whether the key index of any replica has digest, or lacks it in the periods up to purgedID.
+// If none can tell, it yields the verdict of the leader.
+func probeAnyIndex(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, acceptsUnverified bool, done func(keyindex.Verdict)) {
 	probe := &absenceProbe{acceptsUnverified: acceptsUnverified}
 	probe.Key, probe.Payload = keyspace.AppendRequestKey(nil, digest), mvcc.AppendProbeKeyIndex(nil, []Digest{digest}, purgedID)
-	probe.Done = func(result []byte, err error) { done(err == nil && probe.provesAbsence(result)) }
+	probe.Done = func(result []byte, err error) {
+		if err != nil {
+			result = nil
+		}
+		done(probe.decodeVerdict(result))
+	}
 	sender.Send(protocol.KindReplicaRead, deadline, probe)
+}
+
+// findSharedPrefix reports whether the archive has a row with the prefix of digest, which explains a match in a key index.
+func findSharedPrefix(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, done func(isFound bool)) {
+	prefix := keyindex.GetPrefix(keyspace.AppendRequestKey(nil, digest))
+	scan := mvcc.Scan{
+		Kind: mvcc.ScanRequests, MaxTimestamp: math.MaxUint64,
+		StartKey: keyspace.AppendArchiveKey(nil, keyindex.GetLowestKey(prefix)), EndKey: keyspace.AppendArchiveKey(nil, keyindex.GetLowestKey(prefix+1)),
+	}
+	readArchive(sender, deadline, scan.StartKey, scan.AppendTo(nil), purgedID, func(answer reply) {
+		page, _, err := decodeRowPage(scan.Kind, answer)
+		// The repair may have restored the key's own row since its lookup.
+		for _, row := range page.rows {
+			if Digest(row.Key[1:]) == digest {
+				done(false)
+				return
+			}
+		}
+		done(err == nil && len(page.rows) > 0)
+	})
 }
 
 // lookUpArchivedRequest is findArchivedRequest for a key that the index of its leader has not proven absent. If the archive cannot
@@ -48,11 +76,22 @@ func lookUpArchivedRequest(sender protocol.Sender, deadline time.Duration, diges
 			done(archived)
 			return
 		}
-		probeAnyIndex(sender, deadline, digest, purgedID, state == ArchiveUnderReview || lacksHistory, func(isAbsent bool) {
-			if isAbsent {
+		finishLookup := func(isNew bool) {
+			switch {
+			case isNew:
 				done(reply{status: mvcc.StatusNotFound})
-			} else {
+			case !lacksHistory && (state == ArchiveUnderReview || state == ArchiveUnderVerifiedReview):
+				done(reply{status: archived.status, err: errUndecidedInReview})
+			default:
 				done(reply{status: archived.status, err: archived.err})
+			}
+		}
+		isTrusted := state == ArchiveUnderTrustedReview && !lacksHistory
+		probeAnyIndex(sender, deadline, digest, purgedID, isTrusted || state == ArchiveUnderReview || lacksHistory, func(verdict keyindex.Verdict) {
+			if isTrusted && verdict == keyindex.VerdictMatch {
+				findSharedPrefix(sender, deadline, digest, purgedID, finishLookup)
+			} else {
+				finishLookup(verdict == keyindex.VerdictAbsent || isTrusted && verdict == keyindex.VerdictUnindexed)
 			}
 		})
 	})

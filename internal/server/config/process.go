@@ -88,6 +88,9 @@ type Gateway struct {
 	// TrustKeyIndex lets the gateway post before the archive repair has checked the key indexes. It ends that outage, but
 	// a key can pay again if b2df62df has built an index from replicas that lacked it (journal/upgrade-deleted-archived-requests.md).
 	TrustKeyIndex bool `json:"trust_key_index,omitempty"`
+	// TrustArchive states that no process of b2df62df has ever run in the cluster. A review of the archive then accepts the keys that no
+	// index decides. If that is wrong, such a key can pay again (journal/review-accepted-undecided-keys.md).
+	TrustArchive bool `json:"trust_archive,omitempty"`
 	// APITLS holds the server certificate of the API and the CA of client certificates.
 	APITLS          TLSFiles `json:"api_tls"`
 	CredentialsFile string   `json:"credentials_file"`

@@ -20,7 +20,7 @@ type archiveStateFile struct {
 // savedStateNames differ in more than one bit, so a damaged file names no state.
 var savedStateNames = map[txn.ArchiveState]string{
 	txn.ArchiveComplete: "complete", txn.ArchiveUnderReview: "under_review", txn.ArchiveUnderRepair: "under_repair", txn.ArchiveUnchecked: "unchecked",
-	txn.ArchiveUnderVerifiedReview: "under_verified_review",
+	txn.ArchiveUnderVerifiedReview: "under_verified_review", txn.ArchiveUnderTrustedReview: "under_trusted_review",
 }
 
 func newArchiveStateFile(settings *config.Gateway, clusterID config.ClusterID) archiveStateFile {

@@ -87,8 +87,9 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	archiveState := newArchiveStateFile(settings, clusterID)
 	logic.Recovery.CheckArchiveRepair = archiverepair.Start(archiverepair.Options{
 		Loop: loop, Logger: slog.Default(), Timing: logic.Timing, Router: logic.Router, Transactions: logic.Transactions, RandomReads: logic.RandomReads,
-		ListProcesses: placement.Client.ListProcesses, TrustsKeyIndex: settings.TrustKeyIndex, ReadUncommittedFrom: logic.Sealer.ReadUncommittedFrom,
-		LoadState: archiveState.loadState, SaveState: archiveState.saveState,
+		ListProcesses: placement.Client.ListProcesses, TrustsKeyIndex: settings.TrustKeyIndex, TrustsArchive: settings.TrustArchive,
+		ReadUncommittedFrom: logic.Sealer.ReadUncommittedFrom,
+		LoadState:           archiveState.loadState, SaveState: archiveState.saveState,
 	})
 	loop.Post(logic.Proofs.StartPolling)
 	loop.Post(logic.Search.StartIndexing)

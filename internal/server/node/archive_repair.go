@@ -63,6 +63,8 @@ func (n *Node) readRequiredCoverage(task *eventloop.Task, options Options) (peri
 	}
 	if status, err := n.readRepairStatus(task, options); err == nil && status.IsComplete {
 		return status.RequiredCoverage, nil
+	} else if err == nil && status.IsTrustedReview() {
+		return 0, nil
 	}
 	return 0, errArchiveUnderRepair
 }
