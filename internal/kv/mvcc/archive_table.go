@@ -167,8 +167,8 @@ func (t *archiveTable) readArchivedRow(key []byte, purgedID uint64, foundStatus 
 	if id, isCell := keyspace.ParseCellKey(keyspace.GetHotKey(key)); isCell {
 		return t.appendAbsence(result, id.RecordID)
 	}
-	if foundStatus == StatusFinal && t.hasLostRequest(key) {
-		return append(appendStatus(result, StatusFinal), lostRequest...)
+	if row, found := t.findLostRequest(key); found && foundStatus == StatusFinal {
+		return append(appendStatus(result, StatusFinal), row...)
 	}
 	return t.appendAbsence(result, 0)
 }

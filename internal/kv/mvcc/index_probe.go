@@ -95,25 +95,29 @@ func (t *requestTable) detachIndexRead(key []byte, compute func() []byte) {
 	t.detachedRows, t.detachedScan = t.rows.NewScanSnapshot(storage.ColumnData, key, append(slices.Clip(key), 0)), compute
 }
 
-// lostRequest is the archived row of the lowest digest of a prefix whose real row is lost. The archive repair writes it for a
-// cancellation or refusal of storage format 1, of which only the key indexes have a trace. No other row has its timestamp.
-var lostRequest = (&Request{State: RequestCancelled, StartTimestamp: 1, Timestamp: 1}).EncodeRow()
+// The archive repair writes a substitute under the lowest digest of a prefix whose real row is lost: a cancellation or refusal of
+// storage format 1, of which only the key indexes have a trace. Its timestamp is in January 1970, and differs for each prefix,
+// because a restore stores a copy of each cancellation under its timestamp.
 
 // NewLostRequestRow returns the row with which a cold range answers for each request key of prefix that has no row.
 func NewLostRequestRow(prefix uint64) Row {
-	return Row{Key: keyindex.GetLowestKey(prefix), Value: lostRequest}
+	return Row{Key: keyindex.GetLowestKey(prefix), Value: (&Request{State: RequestCancelled, StartTimestamp: prefix + 1, Timestamp: prefix + 1}).EncodeRow()}
 }
 
-// hasLostRequest reports whether the range has the result of NewLostRequestRow for the prefix of an archive key.
-func (t *archiveTable) hasLostRequest(key []byte) bool {
+// IsLostRequest reports whether the outcome of digest with timestamp is a result of NewLostRequestRow.
+func IsLostRequest(digest Digest, timestamp uint64) bool {
+	return timestamp == keyindex.GetPrefix(keyspace.AppendRequestKey(nil, digest))+1
+}
+
+// findLostRequest returns the row of NewLostRequestRow for the prefix of an archive key, if the range has it.
+func (t *archiveTable) findLostRequest(key []byte) (row []byte, found bool) {
 	hotKey := keyspace.GetHotKey(key)
 	if len(hotKey) != requestKeySize {
-		return false
+		return nil, false
 	}
-	lostKey := keyspace.AppendArchiveKey(nil, keyindex.GetLowestKey(keyindex.GetPrefix(hotKey)))
-	if !t.span.ContainsKey(lostKey) {
-		return false
+	lost := NewLostRequestRow(keyindex.GetPrefix(hotKey))
+	if lostKey := keyspace.AppendArchiveKey(nil, lost.Key); t.span.ContainsKey(lostKey) {
+		row, _ = t.rows.Get(storage.ColumnData, lostKey)
 	}
-	row, _ := t.rows.Get(storage.ColumnData, lostKey)
-	return bytes.Equal(row, lostRequest)
+	return row, bytes.Equal(row, lost.Value)
 }

@@ -199,7 +199,10 @@ func buildCluster(ctx context.Context, backup *source, options Options, target T
 
 // archiveRows always archives after a snapshot, so that the hot ranges get a purged bound above its cutoff.
 func (o *Options) archiveRows(ctx context.Context, backup *source, staged *logapply.Staging, rangeBytes int) error {
-	if backup.snapshot == nil {
+	// Only a cold range applies such a row to the other keys of its prefix.
+	if backup.snapshot == nil && backup.hasLostRequests {
+		return staged.ArchiveTables(ctx, backup.report.StartTimestamp, selectHotTables)
+	} else if backup.snapshot == nil {
 		return staged.ArchiveHistory(ctx, rangeBytes, backup.report.StartTimestamp)
 	}
 	history, err := backup.describeHistory(o)

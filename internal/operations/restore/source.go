@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/domain/attestation"
 	"github.com/kalden/kalden/internal/domain/logapply"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 	"github.com/kalden/kalden/internal/operations/provision"
@@ -75,6 +76,8 @@ type source struct {
 	storedStatus backupformat.Status
 	// highestTimestamp is the highest timestamp that has been read from the backup.
 	highestTimestamp uint64
+	// hasLostRequests is set once a result of mvcc.NewLostRequestRow has been read.
+	hasLostRequests bool
 	// storedCheckpoint is that of the export in the store.
 	storedCheckpoint []byte
 	// export is the log. prepareExport replaces it.
@@ -263,6 +266,7 @@ func (s *source) visitRequestsIn(ctx context.Context, selected backupformat.Inte
 			if err != nil {
 				return err
 			}
+			s.hasLostRequests = s.hasLostRequests || mvcc.IsLostRequest(mvcc.Digest(request.RequestDigest), request.Timestamp)
 			if s.highestTimestamp = max(s.highestTimestamp, request.Timestamp); request.Cancelled {
 				s.report.CancellationCount++
 			} else {
