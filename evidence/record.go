@@ -151,7 +151,11 @@ func AppendOpening(buffer []byte, header *Header, opening *Opening) []byte {
 
 // AppendRecord appends a record of any type but TypeKeyChange.
 func AppendRecord(buffer []byte, record *Record) []byte {
-	prefix := record.appendTo(buffer, record.Type)
+	header := record.Header
+	if record.Type == TypeStateRoot {
+		header.Caller = record.StateRoot.formatCallerField()
+	}
+	prefix := header.appendTo(buffer, record.Type)
 	return markTaggedRecord(record.AppendBody(prefix), len(buffer), len(prefix))
 }
 
@@ -236,7 +240,7 @@ func ParseRecord(data []byte) (Record, error) {
 		record.Update = readAccountUpdate(&input, fields)
 	case TypeStateSecret:
 	case TypeStateRoot:
-		record.StateRoot = readStateRoot(&input)
+		record.StateRoot, record.Caller = readStateRoot(&input, record.Caller), ""
 	case TypeAdminAction:
 		record.AdminAction = readAdminAction(&input)
 	case TypeKeyChange:

@@ -3,6 +3,7 @@ package evidence
 import (
 	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"strconv"
@@ -15,15 +16,32 @@ type StateRoot struct {
 	// CutoffTimestamp is the snapshot: RootHash covers exactly the records that committed at or before it.
 	CutoffTimestamp uint64    `json:"cutoff_timestamp,string"`
 	RootHash        tlog.Hash `json:"root_hash"`
+	// ExternalIDRootHash is zero, or the root of a second tree whose entries also have their external IDs. The record has it in
+	// the position of Header.Caller, which release b2df62df accepts unread, so it is no part of the body or of its fingerprint.
+	ExternalIDRootHash tlog.Hash `json:"external_id_root_hash,omitzero"`
+}
+
+// HasExternalIDRoot reports whether ExternalIDRootHash is set.
+func (r *StateRoot) HasExternalIDRoot() bool { return r.ExternalIDRootHash != tlog.Hash{} }
+
+func (r *StateRoot) formatCallerField() string {
+	if !r.HasExternalIDRoot() {
+		return ""
+	}
+	return hex.EncodeToString(r.ExternalIDRootHash[:])
 }
 
 func (r *StateRoot) appendTo(buffer []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(buffer, r.CutoffTimestamp), r.RootHash[:]...)
 }
 
-func readStateRoot(input *decoder) *StateRoot {
+func readStateRoot(input *decoder, callerField string) *StateRoot {
 	root := &StateRoot{CutoffTimestamp: input.readTimestamp("cutoff_timestamp")}
 	copy(root.RootHash[:], input.readFixed("root_hash", tlog.HashSize))
+	decoded, _ := hex.DecodeString(callerField) // The comparison detects a failure.
+	if copy(root.ExternalIDRootHash[:], decoded); root.formatCallerField() != callerField {
+		input.setError("caller=%.80q of a state root must be empty, or a hash in lowercase hexadecimal", callerField)
+	}
 	return root
 }
 

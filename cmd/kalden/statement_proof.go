@@ -126,6 +126,8 @@ type statementSummary struct {
 	// RootIndex is the index of the state root in the log of TreeSize records.
 	RootIndex uint64 `json:"root_index,string"`
 	TreeSize  uint64 `json:"tree_size,string"`
+	// CoversExternalIDs is false if the proof does not tell whether an entry has an external ID.
+	CoversExternalIDs bool `json:"covers_external_ids"`
 	// Entries has the first maxPrintedEntryCount.
 	Entries []statetree.Entry `json:"entries,omitzero"`
 }
@@ -134,7 +136,7 @@ func summarizeStatement(statement *statetree.Statement) *statementSummary {
 	header, receipt := &statement.Header, statement.Receipt
 	return &statementSummary{
 		AccountID: header.AccountID, Currency: header.Currency, MinTimestamp: header.MinTimestamp, MaxTimestamp: header.MaxTimestamp,
-		OpeningBalance: header.OpeningBalance, ClosingBalance: header.ClosingBalance, EntryCount: header.EntryCount,
+		OpeningBalance: header.OpeningBalance, ClosingBalance: header.ClosingBalance, EntryCount: header.EntryCount, CoversExternalIDs: header.CoversExternalIDs(),
 		CutoffTimestamp: receipt.Leaf.StateRoot.CutoffTimestamp, RootIndex: receipt.Index, TreeSize: receipt.Checkpoint.TreeSize,
 	}
 }
@@ -146,6 +148,9 @@ func (s *statementSummary) printPeriod(output io.Writer) {
 	}
 	fmt.Fprintf(output, "Account\t%q, in minor units of %q\nFrom\t%s\nTo\t%s\n", s.AccountID, s.Currency, from, formatTimestamp(s.MaxTimestamp))
 	fmt.Fprintf(output, "Opening balance\t%d\nClosing balance\t%d\nEntries\t%d\n", s.OpeningBalance, s.ClosingBalance, s.EntryCount)
+	if !s.CoversExternalIDs {
+		fmt.Fprintln(output, "External IDs\tnot covered by this proof")
+	}
 }
 
 // verifyProofFile verifies a statement or a receipt. It reads path once, so that may be a pipe.
@@ -185,10 +190,17 @@ func verifyStatement(command *cobra.Command, input io.Reader, rootKey ed25519.Pu
 			formatTimestamp(summary.CutoffTimestamp), summary.RootIndex)
 		summary.printPeriod(output)
 		summary.printTrust(output)
-		fmt.Fprintln(output, "\nENTRY\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE\tCOUNTERPARTIES\tVALUE DATE\tREFERENCE\tORIGINAL TIME")
-		for _, entry := range entries {
-			fmt.Fprintf(output, "%d\t%s\t%d\t%+d\t%d\t%q\t%q\t%q\t%s\n", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp), entry.TransferID,
-				entry.Amount, entry.Balance, strings.Join(entry.CounterpartyAccountIDs, " "), entry.ValueDate, entry.Reference, entry.OriginalTime)
+		fmt.Fprint(output, "\nENTRY\tCOMMITTED\tTRANSFER\tAMOUNT\tBALANCE\tCOUNTERPARTIES\tVALUE DATE\tREFERENCE\tORIGINAL TIME")
+		if summary.CoversExternalIDs {
+			fmt.Fprint(output, "\tEXTERNAL ID")
 		}
+		for _, entry := range entries {
+			fmt.Fprintf(output, "\n%d\t%s\t%d\t%+d\t%d\t%q\t%q\t%q\t%s", entry.SequenceNumber, formatTimestamp(entry.CommitTimestamp), entry.TransferID,
+				entry.Amount, entry.Balance, strings.Join(entry.CounterpartyAccountIDs, " "), entry.ValueDate, entry.Reference, entry.OriginalTime)
+			if summary.CoversExternalIDs {
+				fmt.Fprintf(output, "\t%q", entry.ExternalID)
+			}
+		}
+		fmt.Fprintln(output)
 	})
 }

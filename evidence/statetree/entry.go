@@ -5,6 +5,7 @@ package statetree
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -21,6 +22,8 @@ const (
 	tagEntrySalt
 	tagAccountSalt
 	tagEmptySubtree
+	tagDetailsWithExternalID
+	tagExternalIDTreeSecret
 )
 
 // Secret is the salt of an evidence.TypeStateSecret record.
@@ -31,10 +34,39 @@ type Secret [evidence.SaltSize]byte
 type PeriodSecret struct {
 	Secret
 	LastTimestamp uint64
+	// CoversExternalIDs selects the tree of evidence.StateRoot.ExternalIDRootHash.
+	CoversExternalIDs bool
+}
+
+// NewTree returns the tree of a root whose newest secret is s. The two trees have different salts, so that their equal
+// hashes do not show which accounts have no external ID.
+func (s *PeriodSecret) NewTree(cutoffTimestamp uint64) Tree {
+	if s.CoversExternalIDs {
+		return Tree{Secret: Secret(s.deriveSalt(tagExternalIDTreeSecret, cutoffTimestamp, "")), CutoffTimestamp: cutoffTimestamp}
+	}
+	return Tree{Secret: s.Secret, CutoffTimestamp: cutoffTimestamp}
+}
+
+// NewEntry is Secret.NewEntry, with the external ID if s.CoversExternalIDs.
+func (s *PeriodSecret) NewEntry(record *evidence.Record, accountID string, amount int64) Entry {
+	entry := s.Secret.NewEntry(record, accountID, amount)
+	if s.CoversExternalIDs {
+		entry.ExternalID = record.Transfer.ExternalID
+	}
+	return entry
 }
 
 // Secrets is sorted by LastTimestamp.
 type Secrets []PeriodSecret
+
+// CoverExternalIDs returns a copy of s with CoversExternalIDs.
+func (s Secrets) CoverExternalIDs() Secrets {
+	covering := slices.Clone(s)
+	for index := range covering {
+		covering[index].CoversExternalIDs = true
+	}
+	return covering
+}
 
 // FindSecret returns the secret whose period has timestamp, or nil.
 func (s Secrets) FindSecret(timestamp uint64) *PeriodSecret {
@@ -69,6 +101,7 @@ type Entry struct {
 	OriginalTime           string   `json:"original_time,omitempty"`
 	Reverses               uint64   `json:"reverses,string,omitempty"`
 	HoldID                 uint64   `json:"hold_id,string,omitempty"`
+	ExternalID             string   `json:"external_id,omitempty"`
 	Salt                   []byte   `json:"salt"`
 }
 
@@ -90,6 +123,10 @@ func (s *Secret) NewEntry(record *evidence.Record, accountID string, amount int6
 // HashDetails returns the hash of all fields but SequenceNumber, CommitTimestamp and Balance.
 func (e *Entry) HashDetails() tlog.Hash {
 	input := appendString(append(make([]byte, 0, 512), tagDetails), e.Salt)
+	if e.ExternalID != "" {
+		input[0] = tagDetailsWithExternalID
+		input = appendString(input, e.ExternalID)
+	}
 	for _, number := range [...]uint64{e.TransferID, uint64(e.Amount), e.Reverses, e.HoldID} {
 		input = binary.BigEndian.AppendUint64(input, number)
 	}

@@ -13,8 +13,13 @@ import (
 	"github.com/kalden/kalden/evidence"
 )
 
-// Format is the value of Header.Format.
-const Format = "kalden-statement-v1"
+// The values of Header.Format.
+const (
+	// Format does not tell whether an entry has an external ID.
+	Format = "kalden-statement-v1"
+	// ExternalIDFormat has all external IDs, and leads to evidence.StateRoot.ExternalIDRootHash.
+	ExternalIDFormat = "kalden-statement-v2"
+)
 
 // FilePrefix starts every version of a proof file.
 const FilePrefix = `{"format":"kalden-statement-`
@@ -39,6 +44,9 @@ type Header struct {
 	// Receipt is that of the state root.
 	Receipt string `json:"receipt"`
 }
+
+// CoversExternalIDs reports whether the entries have their external IDs.
+func (h *Header) CoversExternalIDs() bool { return h.Format == ExternalIDFormat }
 
 // Boundary describes the entries on one side of a period.
 type Boundary struct {

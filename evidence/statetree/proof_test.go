@@ -185,7 +185,7 @@ func TestFileHasNoUnverifiedText(t *testing.T) {
 		require.ErrorContains(t, f.verifyFile([]byte(strings.Replace(file, `"amount":"2"`, replacement, 1))), "line 3 is not in the canonical encoding")
 	}
 	require.ErrorContains(t, f.verifyFile([]byte(file+"paid\n")), "line 5")
-	require.ErrorContains(t, f.verifyFile([]byte(strings.Replace(file, "-v1", "-v2", 1))), `format="kalden-statement-v2" is not supported`)
+	require.ErrorContains(t, f.verifyFile([]byte(strings.Replace(file, "-v1", "-v3", 1))), `format="kalden-statement-v3" is not supported`)
 	_, err := statetree.VerifyProof(strings.NewReader(file), evidence.GetPublicKey(evidence.DeriveKey("other")), nil)
 	require.ErrorContains(t, err, "root key")
 }

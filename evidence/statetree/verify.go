@@ -35,8 +35,8 @@ func VerifyProof(input io.Reader, rootKey ed25519.PublicKey, visitEntry func(*En
 	statement := &Statement{}
 	header := &statement.Header
 	err := readLine(&lines, header)
-	if header.Format != Format && header.Format != "" {
-		return nil, fmt.Errorf("format=%q is not supported, expected %q", header.Format, Format)
+	if header.Format != Format && !header.CoversExternalIDs() && (header.Format != "" || err == nil) {
+		return nil, fmt.Errorf("format=%q is not supported, expected %q or %q", header.Format, Format, ExternalIDFormat)
 	}
 	if err != nil {
 		return nil, err
@@ -57,7 +57,11 @@ func VerifyProof(input io.Reader, rootKey ed25519.PublicKey, visitEntry func(*En
 	if err := header.appendSuffix(&account.Entries); err != nil {
 		return nil, err
 	}
-	if len(header.Path) > 8*len(Position{}) || computeStateRoot(account, header.Salt, header.Path) != statement.Receipt.Leaf.StateRoot.RootHash {
+	rootHash := statement.Receipt.Leaf.StateRoot.RootHash
+	if header.CoversExternalIDs() {
+		rootHash = statement.Receipt.Leaf.StateRoot.ExternalIDRootHash
+	}
+	if len(header.Path) > 8*len(Position{}) || computeStateRoot(account, header.Salt, header.Path) != rootHash {
 		return nil, errors.New("the statement is not the one under the signed state root: it was changed, or entries were omitted, reordered or added")
 	}
 	return statement, nil
@@ -96,10 +100,10 @@ func readLine[T Header | Entry](r *lineReader, value *T) error {
 
 func (h *Header) checkRootRecord(record *evidence.Record) error {
 	switch {
-	case h.Format != Format:
-		return fmt.Errorf("format=%q is not supported, expected %q", h.Format, Format)
 	case record.Type != evidence.TypeStateRoot:
 		return fmt.Errorf("the receipt is that of a %s, expected a %s", record.Type, evidence.TypeStateRoot)
+	case h.CoversExternalIDs() && !record.StateRoot.HasExternalIDRoot():
+		return fmt.Errorf("format=%q needs a state root that covers external IDs", h.Format)
 	case h.MinTimestamp > h.MaxTimestamp || h.MaxTimestamp > record.StateRoot.CutoffTimestamp:
 		return fmt.Errorf("min_timestamp=%d, max_timestamp=%d and the state root's cutoff_timestamp=%d do not ascend",
 			h.MinTimestamp, h.MaxTimestamp, record.StateRoot.CutoffTimestamp)
@@ -138,6 +142,8 @@ func (h *Header) appendEntries(tree *evidence.Tree, lines *lineReader, visitEntr
 			return nil
 		case err != nil:
 			return err
+		case entry.ExternalID != "" && !h.CoversExternalIDs():
+			return fmt.Errorf("line %d has an external_id, which format=%q does not cover", lines.lineNumber, h.Format)
 		case entry.SequenceNumber != tree.Size+1:
 			return fmt.Errorf("line %d has sequence_number=%d, expected %d", lines.lineNumber, entry.SequenceNumber, tree.Size+1)
 		case entry.CommitTimestamp < minTimestamp || entry.CommitTimestamp > h.MaxTimestamp:

@@ -42,10 +42,14 @@ func (v *verification) checkStateRoots(ctx context.Context, pathPrefix string) e
 	if err == nil {
 		err = v.checkRootGroup(ctx, pathPrefix+"-fixed", fixed)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = v.checkRootGroup(ctx, pathPrefix, rotated)
 	}
-	return v.checkRootGroup(ctx, pathPrefix, rotated)
+	if err == nil {
+		err = v.checkRootGroup(ctx, pathPrefix+"-external-ids", rotated.selectExternalIDRoots())
+	}
+	v.report.StateRootCount = len(fixed.roots) + len(rotated.roots)
+	return err
 }
 
 // groupStateRoots checks the order of all state records of a log.
@@ -55,6 +59,8 @@ func groupStateRoots(records []stateRecord) (fixed, rotated rootGroup, _ error) 
 		switch {
 		case record.Type == evidence.TypeStateRoot && rotated.hasSecretAt(record.StateRoot.CutoffTimestamp):
 			rotated.roots = append(rotated.roots, record)
+		case record.Type == evidence.TypeStateRoot && record.StateRoot.HasExternalIDRoot():
+			reason = "it is a state root that covers external IDs, but no numbered state secret has committed at its cutoff"
 		case record.Type == evidence.TypeStateRoot && fixed.secrets != nil:
 			fixed.roots = append(fixed.roots, record)
 		case record.Type == evidence.TypeStateRoot:
@@ -84,6 +90,18 @@ func (g *rootGroup) hasSecretAt(commitTimestamp uint64) bool {
 	return secret != nil && secret.LastTimestamp == commitTimestamp
 }
 
+// selectExternalIDRoots returns the group whose RootHash values are the ExternalIDRootHash values of g.
+func (g *rootGroup) selectExternalIDRoots() rootGroup {
+	selected := rootGroup{secrets: g.secrets.CoverExternalIDs()}
+	for _, root := range g.roots {
+		if root.StateRoot.HasExternalIDRoot() {
+			root.StateRoot = &evidence.StateRoot{CutoffTimestamp: root.StateRoot.CutoffTimestamp, RootHash: root.StateRoot.ExternalIDRootHash}
+			selected.roots = append(selected.roots, root)
+		}
+	}
+	return selected
+}
+
 func (v *verification) checkRootGroup(ctx context.Context, pathPrefix string, group rootGroup) error {
 	roots := group.roots
 	if len(roots) == 0 {
@@ -95,7 +113,7 @@ func (v *verification) checkRootGroup(ctx context.Context, pathPrefix string, gr
 	replay := stateReplay{maxAccountCount: cmp.Or(v.maxPartitionKeys, defaultMaxPartitionKeys)}
 	for _, root := range roots {
 		cutoff := root.StateRoot.CutoffTimestamp
-		replay.trees = append(replay.trees, statetree.Tree{Secret: group.secrets.FindSecret(cutoff).Secret, CutoffTimestamp: cutoff})
+		replay.trees = append(replay.trees, group.secrets.FindSecret(cutoff).NewTree(cutoff))
 	}
 	children, err := replay.hashChildren(ctx, pathPrefix, 0, min(runtime.GOMAXPROCS(0), maxReplayWorkerCount), func(events *partitions) error {
 		return v.writeStateEvents(ctx, events, group.secrets, roots[len(roots)-1].index)
@@ -109,7 +127,6 @@ func (v *verification) checkRootGroup(ctx context.Context, pathPrefix string, gr
 				"its state root is not that of the records up to cutoff_timestamp=%d, so statement proofs against it may be false", root.StateRoot.CutoffTimestamp)}
 		}
 	}
-	v.report.StateRootCount += len(roots)
 	return nil
 }
 

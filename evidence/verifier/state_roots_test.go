@@ -94,3 +94,21 @@ func TestFalseStateRootsFail(t *testing.T) {
 		require.ErrorContains(t, err, test.expectedMessage, name)
 	}
 }
+
+func TestSecondTreeIsRecomputed(t *testing.T) {
+	for _, externalID := range []string{"E2E-17", "E2E-18", ""} {
+		log := testlog.New()
+		log.AddIdentifiedTransfer("E2E-17")
+		secrets := statetree.Secrets{log.AddNumberedSecret(1)}
+		second := log.ComputeSaltedState(t, secrets.CoverExternalIDs())
+		second.Entries["alice"][0].ExternalID = externalID
+		log.AddTwoTreeRoot(log.ComputeSaltedState(t, secrets), second)
+		report, err := VerifyExport(t.Context(), log.Export(t), Options{RootKey: log.GetRootKey()})
+		if externalID != "E2E-17" {
+			require.ErrorContains(t, err, "its state root is not that of the records")
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, 1, report.StateRootCount)
+	}
+}

@@ -33,6 +33,8 @@ type harness struct {
 	t             *testing.T
 	gateway       *testcluster.Gateway
 	transferCount int
+	// hasExternalIDs gives the payments of all customers but customer-0 an external ID.
+	hasExternalIDs bool
 }
 
 func newHarness(t *testing.T, seed uint64) *harness {
@@ -53,9 +55,12 @@ func (h *harness) openAccount(accountID string) {
 func (h *harness) postPayments(count int) {
 	var futures []*testcluster.Future[*kaldenv1.TransferResult]
 	for range count {
-		h.transferCount++
+		var externalID string
+		if h.transferCount++; h.hasExternalIDs && h.transferCount%customerCount != 0 {
+			externalID = fmt.Sprint("E2E-", h.transferCount)
+		}
 		futures = append(futures, testcluster.StartCall(h.gateway, ledger.NewTransferCall("shop", &kaldenv1.TransferRequest{
-			RequestKey: fmt.Sprintf("key-%d", h.transferCount), Reference: fmt.Sprintf("order %d", h.transferCount),
+			RequestKey: fmt.Sprintf("key-%d", h.transferCount), Reference: fmt.Sprintf("order %d", h.transferCount), ExternalId: externalID,
 			Postings: []*kaldenv1.Posting{{
 				DebitAccountId: fmt.Sprintf("customer-%d", h.transferCount%customerCount), CreditAccountId: "merchant", Amount: 3, Currency: "EUR",
 			}},
@@ -290,7 +295,8 @@ func TestBusyAccountResumesAfterAFailure(t *testing.T) {
 	sender := &failingSender{QueueingSender: h.gateway.Router, failingID: last.TransferId}
 	h.replaceSender(sender)
 	h.publishState(proofs.Request{})
-	require.Less(t, sender.readCount, 2*4200+2048, "the entries before the failure were read again")
+	// Each of the two trees reads a record once for each of its two accounts.
+	require.Less(t, sender.readCount, 2*2*4200+2048, "the entries before the failure were read again")
 	require.Equal(t, 1, h.countVerifiedRoots())
 }
 

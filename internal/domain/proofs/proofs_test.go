@@ -8,12 +8,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/statetree"
 	"github.com/kalden/kalden/internal/base/eventloop"
 )
 
 // ProofRowKinds are the kinds of rows that a proof reads.
 var ProofRowKinds = []byte{kindPage, kindDirectory, kindSegment, kindChunk, kindRotatedChunk}
+
+// ExternalIDKindOffset is below the kinds of the second tree.
+const ExternalIDKindOffset = externalIDKindOffset
 
 // FixedChunkKind occurs only in a root without IsRotated.
 const FixedChunkKind = kindChunk
@@ -32,6 +36,25 @@ func (s *Service) BeginFixedRoot(task *eventloop.Task, deadline time.Duration) (
 	head.Pending = Root{CutoffTimestamp: cutoff, RebuildTimestamp: head.RebuildTimestamp, Slot: 1 - head.Newest.Slot}
 	return cutoff, errors.Join(secretErr, headErr, err, s.writeHead(rows, &head))
 }
+
+// CommitFirstTree begins and commits a root as release b2df62df does, which computes no second tree.
+func (s *Service) CommitFirstTree(task *eventloop.Task, deadline time.Duration) (Root, error) {
+	rows := s.newStore(task, deadline)
+	head, headErr := s.readHead(rows)
+	if err := errors.Join(headErr, s.beginRoot(rows, &head)); err != nil {
+		return Root{}, err
+	}
+	hash, err := s.buildTree(rows, head.Pending)
+	if err != nil {
+		return Root{}, err
+	}
+	head.Newest, head.Pending = head.Pending, Root{}
+	head.Newest.TransferID, err = rows.commitRecord(evidence.Record{Type: evidence.TypeStateRoot, StateRoot: &evidence.StateRoot{CutoffTimestamp: head.Newest.CutoffTimestamp, RootHash: hash}})
+	return head.Newest, errors.Join(err, s.writeHead(rows, &head))
+}
+
+// IsCaughtUp reports whether the gateway has found the second tree of the newest root complete.
+func (s *Service) IsCaughtUp() bool { return s.caughtUpRoot == s.head.Newest }
 
 // LoseNewestRecord makes the head name a record that does not exist.
 func (s *Service) LoseNewestRecord(task *eventloop.Task) error {

@@ -34,6 +34,8 @@ type Query struct {
 	IsCosigned bool
 	// IsRotated is that of the root, and selects the salts of ReadLines.
 	IsRotated bool
+	// CoversExternalIDs is that of the header, and makes ReadLines include the external IDs.
+	CoversExternalIDs bool
 	// Identity is that of txn.StatementQuery.
 	Identity string
 }
@@ -54,6 +56,24 @@ func (s *Service) ProveStatement(task *eventloop.Task, query *Query, deadline ti
 	if err != nil {
 		return nil, err
 	}
+	receipt, signedRoot, err := s.proveRoot(rows, root, query.IsCosigned)
+	if err != nil {
+		return nil, err
+	}
+	if query.CoversExternalIDs = false; signedRoot.HasExternalIDRoot() {
+		secondTree, err := s.loadTree(rows, root.selectSecondTree())
+		if err != nil {
+			return nil, err
+		}
+		secondAccount, secondPath, err := readAccountPath(rows, secondTree, root.selectSecondTree(), query.AccountID)
+		if err != nil {
+			return nil, err
+		}
+		// An account without any external ID keeps the format that every verifier knows.
+		if !slices.Equal(secondAccount.Entries.Subtrees, account.Entries.Subtrees) {
+			root, tree, account, path, query.CoversExternalIDs = root.selectSecondTree(), secondTree, secondAccount, secondPath, true
+		}
+	}
 	period, leafHashes, err := readBoundaries(rows, tree, *query)
 	if err != nil {
 		return nil, err
@@ -69,19 +89,33 @@ func (s *Service) ProveStatement(task *eventloop.Task, query *Query, deadline ti
 	if err != nil {
 		return nil, err
 	}
+	if header.Path, header.Receipt = path, string(receipt); query.CoversExternalIDs {
+		header.Format = statetree.ExternalIDFormat
+	}
+	return header, nil
+}
+
+// proveRoot returns the receipt of root, and the content of its record.
+func (s *Service) proveRoot(rows *store, root Root, isCosigned bool) (receipt []byte, _ *evidence.StateRoot, _ error) {
 	waitForRecord := s.options.Sealer.WaitForRecord
-	if query.IsCosigned {
+	if isCosigned {
 		waitForRecord = s.options.Sealer.WaitForCosignedRecord
 	}
-	record, err := waitForRecord(task, root.TransferID, deadline)
+	record, err := waitForRecord(rows.task, root.TransferID, rows.deadline)
 	if errors.Is(err, txn.ErrNotFound) {
-		return nil, fmt.Errorf("%w: a recovery has lost the record of the newest one; `kalden evidence publish-state` shows the progress of the next", ErrRootUnavailable)
+		return nil, nil, fmt.Errorf("%w: a recovery has lost the record of the newest one; `kalden evidence publish-state` shows the progress of the next", ErrRootUnavailable)
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	receipt, err := s.options.Sealer.ProveRecord(task, record, deadline)
-	header.Path, header.Receipt = path, string(receipt)
-	return header, err
+	if receipt, err = s.options.Sealer.ProveRecord(rows.task, record, rows.deadline); err != nil {
+		return nil, nil, err
+	}
+	stored, err := rows.readEvidence([]uint64{root.TransferID})
+	if err != nil {
+		return nil, nil, err
+	}
+	_, parsed, err := evidence.ParseStored(stored[0].Value)
+	return receipt, parsed.StateRoot, err
 }
 
 func (s *Service) selectRoot(rows *store, query *Query) (Root, error) {
@@ -221,6 +255,9 @@ func (s *Service) ReadLines(task *eventloop.Task, query Query, deadline time.Dur
 	secrets, err := s.loadSecrets(rows, query.IsRotated, query.MaxTimestamp)
 	if err != nil {
 		return lines, err
+	}
+	if query.CoversExternalIDs {
+		secrets = secrets.CoverExternalIDs()
 	}
 	page, err := callClient(rows, (*txn.Client).ReadStatementWithEvidence, txn.StatementQuery{
 		AccountID: query.AccountID, MinTimestamp: query.MinTimestamp, MaxTimestamp: query.MaxTimestamp, Limit: PageSize, Identity: query.Identity,

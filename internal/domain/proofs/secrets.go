@@ -103,9 +103,12 @@ func (s *Service) loadTree(rows *store, root Root) (*saltedTree, error) {
 	if err != nil {
 		return nil, err
 	}
+	if root.coversExternalIDs {
+		secrets = secrets.CoverExternalIDs()
+	}
 	newest := secrets.FindSecret(root.CutoffTimestamp)
 	if root.IsRotated && newest.LastTimestamp != root.CutoffTimestamp {
 		return nil, errLostRows
 	}
-	return &saltedTree{statetree.Tree{Secret: newest.Secret, CutoffTimestamp: root.CutoffTimestamp}, secrets}, nil
+	return &saltedTree{newest.NewTree(root.CutoffTimestamp), secrets}, nil
 }

@@ -29,7 +29,7 @@ func (s *Service) buildSegments(rows *store, tree *saltedTree, root Root) error 
 			eventloop.Spawn(s.options.Loop, func(task *eventloop.Task) {
 				for len(indexes) > 0 && err == nil {
 					builder := &segmentBuilder{store: s.newStore(task, 0), tree: tree, root: root, index: indexes[0]}
-					indexes = indexes[1:]
+					indexes, builder.isCancelled = indexes[1:], rows.isCancelled
 					segmentErr := builder.buildUnlessTaken()
 					err = cmp.Or(err, segmentErr)
 				}
@@ -179,8 +179,9 @@ func (b *segmentBuilder) buildPages(pages []*page) error {
 
 // readStartingRows returns the newest row of each page. A row of any earlier cutoff is a valid start, and so is a missing one.
 func (b *segmentBuilder) readStartingRows(pages []*page) ([]txn.DerivedRow, error) {
-	roots := []Root{{Slot: 1 - b.root.Slot}}
-	if b.isResumed {
+	roots := []Root{{Slot: 1 - b.root.Slot, coversExternalIDs: b.root.coversExternalIDs}}
+	// The previous root may lack some pages of the second tree.
+	if b.isResumed || b.root.coversExternalIDs {
 		roots = append(roots, b.root)
 	}
 	var names [][]byte

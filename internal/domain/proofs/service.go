@@ -14,6 +14,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/statetree"
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -52,6 +54,9 @@ type Service struct {
 	startTimestamp uint64
 	isPolling      bool
 	head           Head
+	// isCatchingUp is set while startCatchUp has a task. caughtUpRoot is the last root whose second tree it has found complete.
+	isCatchingUp bool
+	caughtUpRoot Root
 }
 
 // Root identifies a state root and its rows.
@@ -65,6 +70,9 @@ type Root struct {
 	Slot byte `json:"slot"`
 	// IsRotated means that the cutoff is the commit timestamp of a numbered secret. Only roots of wire version 3 lack it.
 	IsRotated bool `json:"is_rotated,omitempty"`
+
+	// coversExternalIDs selects the rows of the root's second tree.
+	coversExternalIDs bool
 }
 
 // Head is the replicated state of the publication.
@@ -201,8 +209,12 @@ func (s *Service) measureProgress(rows *store, head Head, request Request, publi
 			return publication, err
 		}
 	}
-	_, missing, err := rows.readSegments(head.Pending)
-	publication.CompletedPercent = 100 * (segmentCount - len(missing)) / segmentCount
+	treeRoots, err := rows.listTreeRoots(head)
+	for index := 0; index < len(treeRoots) && err == nil; index++ {
+		var missing []uint64
+		_, missing, err = rows.readSegments(treeRoots[index])
+		publication.CompletedPercent += 100 * (segmentCount - len(missing)) / segmentCount / len(treeRoots)
+	}
 	return publication, err
 }
 
@@ -218,8 +230,11 @@ func (s *Service) advancePublication(rows *store) error {
 	} else if err == nil && head.Pending.RebuildTimestamp < head.RebuildTimestamp {
 		err = s.beginRoot(rows, &head) // The pending root may always fail on the rows that the rebuild replaces.
 	}
-	if err != nil || head.Pending.CutoffTimestamp == 0 {
+	if err != nil {
 		return err
+	} else if head.Pending.CutoffTimestamp == 0 {
+		s.startCatchUp(head.Newest)
+		return nil
 	}
 	// No stored hash may cover a record that a recovery can lose, and a backup that has the root must have all its records.
 	root := head.Pending
@@ -230,21 +245,20 @@ func (s *Service) advancePublication(rows *store) error {
 	if head, err = s.readHead(rows); err != nil || head.Pending != root {
 		return err
 	}
-	tree, err := s.loadTree(rows, root)
-	if err == nil {
-		err = s.buildSegments(rows, tree, root)
+	treeRoots, err := rows.listTreeRoots(head)
+	var hashes [2]tlog.Hash
+	isComplete := true
+	for index := 0; index < len(treeRoots) && err == nil; index++ {
+		hashes[index], err = s.buildTree(rows, treeRoots[index])
+		isComplete = isComplete && hashes[index] != tlog.Hash{}
 	}
 	if errors.Is(err, errLostRows) {
 		// Either the head has changed, and this write fails, or a recovery of its range has set it back.
 		return s.beginRoot(rows, &head)
-	} else if err != nil {
+	} else if err != nil || !isComplete {
 		return err
 	}
-	segments, missing, err := rows.readSegments(root)
-	if err != nil || len(missing) > 0 {
-		return err
-	}
-	body := &evidence.StateRoot{CutoffTimestamp: root.CutoffTimestamp, RootHash: tree.HashSubtree(segments, segmentLevel, 0)}
+	body := &evidence.StateRoot{CutoffTimestamp: root.CutoffTimestamp, RootHash: hashes[0], ExternalIDRootHash: hashes[1]}
 	if root.TransferID, err = rows.commitRecord(evidence.Record{Type: evidence.TypeStateRoot, StateRoot: body}); err != nil {
 		return err
 	}
@@ -253,6 +267,22 @@ func (s *Service) advancePublication(rows *store) error {
 	}
 	head.Newest, head.Pending = root, Root{}
 	return s.writeHead(rows, &head)
+}
+
+// buildTree returns the hash of the tree that root selects, or zero while another gateway computes a segment.
+func (s *Service) buildTree(rows *store, root Root) (tlog.Hash, error) {
+	tree, err := s.loadTree(rows, root)
+	if err == nil {
+		err = s.buildSegments(rows, tree, root)
+	}
+	if err != nil {
+		return tlog.Hash{}, err
+	}
+	segments, missing, err := rows.readSegments(root)
+	if err != nil || len(missing) > 0 {
+		return tlog.Hash{}, err
+	}
+	return tree.HashSubtree(segments, segmentLevel, 0), nil
 }
 
 func (s *Service) beginRootIfDue(rows *store, head *Head) error {

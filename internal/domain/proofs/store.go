@@ -43,8 +43,18 @@ const (
 	kindRotatedChunk
 )
 
+// externalIDKindOffset is added to the kind of each row of the tree that covers external IDs.
+const externalIDKindOffset = 0x10
+
+func (r Root) convertKind(kind byte) byte {
+	if r.coversExternalIDs {
+		return kind + externalIDKindOffset
+	}
+	return kind
+}
+
 func getRowName(kind byte, root Root, index uint64) []byte {
-	return binary.BigEndian.AppendUint32([]byte{kind, root.Slot}, uint32(index))
+	return binary.BigEndian.AppendUint32([]byte{root.convertKind(kind), root.Slot}, uint32(index))
 }
 
 func getChunkName(root Root, accountID string, chunkIndex uint64) []byte {
@@ -52,11 +62,11 @@ func getChunkName(root Root, accountID string, chunkIndex uint64) []byte {
 	if root.IsRotated {
 		kind = kindRotatedChunk
 	}
-	return binary.BigEndian.AppendUint64(keyspace.AppendAccountKey([]byte{kind}, accountID), chunkIndex)
+	return binary.BigEndian.AppendUint64(keyspace.AppendAccountKey([]byte{root.convertKind(kind)}, accountID), chunkIndex)
 }
 
 func getProgressName(accountID string, root Root) []byte {
-	return binary.BigEndian.AppendUint64(keyspace.AppendAccountKey([]byte{kindProgress}, accountID), root.RebuildTimestamp)
+	return binary.BigEndian.AppendUint64(keyspace.AppendAccountKey([]byte{root.convertKind(kindProgress)}, accountID), root.RebuildTimestamp)
 }
 
 func newWrite(name []byte, version uint64, value []byte) txn.DerivedWrite {
@@ -106,6 +116,8 @@ type store struct {
 	task *eventloop.Task
 	// deadline is zero in a publication, whose calls each have stepTimeout and yield to transfers.
 	deadline time.Duration
+	// isCancelled, if set, makes callClient fail with errCancelled.
+	isCancelled func() bool
 }
 
 func (s *Service) newStore(task *eventloop.Task, deadline time.Duration) *store {
@@ -116,6 +128,9 @@ func (s *store) getDeadline() time.Duration { return cmp.Or(s.deadline, s.Loop.N
 
 // callClient awaits a method of txn.Client.
 func callClient[A, T any](s *store, method func(*txn.Client, A, time.Duration, func(T, error)), argument A) (T, error) {
+	if s.isCancelled != nil && s.isCancelled() {
+		return *new(T), errCancelled
+	}
 	client := s.Transactions
 	if s.deadline == 0 {
 		client = s.PacedTransactions

@@ -48,7 +48,7 @@ func (l *Log) ComputeState(t testing.TB) *State {
 
 // ComputeSaltedState is ComputeState under secrets, which must cover all leaves.
 func (l *Log) ComputeSaltedState(t testing.TB, secrets statetree.Secrets) *State {
-	state := &State{Tree: statetree.Tree{Secret: secrets.FindSecret(l.Timestamp).Secret, CutoffTimestamp: l.Timestamp}, Entries: map[string][]statetree.Entry{}}
+	state := &State{Tree: secrets.FindSecret(l.Timestamp).NewTree(l.Timestamp), Entries: map[string][]statetree.Entry{}}
 	balances := map[string]int64{}
 	for _, data := range l.Leaves {
 		leaf, err := evidence.ParseLeaf(data)
@@ -89,6 +89,22 @@ func (l *Log) AddStateRoot(state *State) {
 	state.RootIndex = len(l.Leaves)
 	l.AddStateRecord(evidence.Record{Type: evidence.TypeStateRoot, StateRoot: &evidence.StateRoot{
 		CutoffTimestamp: state.CutoffTimestamp, RootHash: state.HashSubtree(state.listLeaves(), statetree.LeafLevel, 0),
+	}})
+}
+
+// AddTwoTreeRoot commits the root of state, with that of second as its ExternalIDRootHash.
+func (l *Log) AddTwoTreeRoot(state, second *State) {
+	state.RootIndex, second.RootIndex = len(l.Leaves), len(l.Leaves)
+	l.AddStateRecord(evidence.Record{Type: evidence.TypeStateRoot, StateRoot: &evidence.StateRoot{
+		CutoffTimestamp: state.CutoffTimestamp, RootHash: state.HashSubtree(state.listLeaves(), statetree.LeafLevel, 0),
+		ExternalIDRootHash: second.HashSubtree(second.listLeaves(), statetree.LeafLevel, 0),
+	}})
+}
+
+// AddIdentifiedTransfer commits a transfer of 1 to "alice" with externalID.
+func (l *Log) AddIdentifiedTransfer(externalID string) {
+	l.AddRecord(evidence.Record{Type: evidence.TypeTransfer, Transfer: evidence.Transfer{
+		ExternalID: externalID, Postings: []evidence.Posting{{DebitAccountID: "funding", CreditAccountID: "alice", Amount: 1, Currency: "EUR"}},
 	}})
 }
 

@@ -27,6 +27,9 @@ const proofTokenFormat = "%d-%d"
 // rotatedTokenSuffix follows the bounds if proofs.Query.IsRotated is set.
 const rotatedTokenSuffix = "-r"
 
+// externalIDTokenSuffix follows that if proofs.Query.CoversExternalIDs is set. Release b2df62df refuses such a token.
+const externalIDTokenSuffix = "-x"
+
 var proofsRoles = map[string]config.Role{
 	kaldenv1.Proofs_ProveStatement_FullMethodName: config.RoleRead,
 	kaldenv1.Proofs_PublishState_FullMethodName:   config.RoleAdmin,
@@ -65,7 +68,8 @@ func parseProofQuery(request *kaldenv1.ProveStatementRequest) (proofs.Query, err
 		return query, err
 	}
 	var bounds string
-	bounds, query.IsRotated = strings.CutSuffix(request.PageToken, rotatedTokenSuffix)
+	bounds, query.CoversExternalIDs = strings.CutSuffix(request.PageToken, externalIDTokenSuffix)
+	bounds, query.IsRotated = strings.CutSuffix(bounds, rotatedTokenSuffix)
 	_, _ = fmt.Sscanf(bounds, proofTokenFormat, &query.MinTimestamp, &query.MaxTimestamp) // The comparison detects a failure.
 	if fmt.Sprintf(proofTokenFormat, query.MinTimestamp, query.MaxTimestamp) != bounds || query.MinTimestamp == 0 || query.MinTimestamp > query.MaxTimestamp {
 		return query, status.Errorf(codes.InvalidArgument, "page_token=%.64q was not returned by this call", request.PageToken)
@@ -108,6 +112,9 @@ func (s *proofsService) ProveStatement(ctx context.Context, request *kaldenv1.Pr
 		response.NextPageToken = fmt.Sprintf(proofTokenFormat, lines.NextTimestamp, query.MaxTimestamp)
 		if query.IsRotated {
 			response.NextPageToken += rotatedTokenSuffix
+		}
+		if query.CoversExternalIDs {
+			response.NextPageToken += externalIDTokenSuffix
 		}
 	}
 	return response, nil
