@@ -18,8 +18,10 @@ const (
 	maxBacklogTickCount = int64(250 * time.Millisecond / tickInterval)
 	// A call with less than this many periods left may expire in the transport's queue.
 	minRemainingPeriodCount = 2
-	// reorderInterval limits the cost of reorderUnsentCalls.
-	reorderInterval = 100 * time.Millisecond
+	// reorderTickCount limits the cost of reorderUnsentCalls.
+	reorderTickCount = 10
+	// A period has at least minPeriodTickCount ticks, between which responses are read, so a pause of this process does not look like a slow link.
+	minPeriodTickCount = 4
 )
 
 // sendWindow limits the bytes that a stream has sent and its gateway has not received to what the link carries in one period.
@@ -41,6 +43,9 @@ type sendWindow struct {
 	isTiming    bool
 	timedItemID uint64
 	lagDuration time.Duration
+	// tickTime is that of the latest tick.
+	tickTime  time.Duration
+	tickCount int
 }
 
 type windowPeriod struct {
@@ -87,12 +92,15 @@ func (w *sendWindow) isLagging(periodDuration time.Duration) bool {
 	return w.isTiming && w.lagDuration > periodDuration
 }
 
-func (w *sendWindow) handleTick(periodDuration time.Duration, hasBacklog bool) {
+// handleTick measures the time between ticks, which a large backlog or busy processors prolong.
+func (w *sendWindow) handleTick(now, periodDuration time.Duration, hasBacklog bool) {
+	elapsed := min(now-w.tickTime, periodDuration/minPeriodTickCount)
+	w.tickTime, w.tickCount = now, w.tickCount+1
 	wasLagging := w.isLagging(periodDuration)
-	if w.lagDuration += tickInterval; !wasLagging && w.isLagging(periodDuration) {
+	if w.lagDuration += elapsed; !wasLagging && w.isLagging(periodDuration) {
 		w.timedItemID = w.lastMessageItemID // The stream lags until its queue has drained.
 	}
-	if w.period.duration += tickInterval; w.period.duration < periodDuration {
+	if w.period.duration += elapsed; w.period.duration < periodDuration {
 		return
 	}
 	isBusy := !w.period.wasIdle && w.unreceivedBytes > 0
@@ -127,9 +135,9 @@ func (s *stream[Request, Result]) updateWindow() {
 	s.mutex.Lock()
 	hasBacklog := len(s.unsent) > 0
 	periodDuration := max(minWindowPeriod, d.silenceTimeout)
-	s.window.handleTick(periodDuration, hasBacklog)
-	if s.window.period.duration%reorderInterval == 0 {
-		s.reorderUnsentCalls(d.client.getTime(), minRemainingPeriodCount*periodDuration)
+	now := d.client.getTime()
+	if s.window.handleTick(now, periodDuration, hasBacklog); s.window.tickCount%reorderTickCount == 0 {
+		s.reorderUnsentCalls(now, minRemainingPeriodCount*periodDuration)
 	}
 	s.isLagging.Store(s.window.isLagging(periodDuration))
 	isFull := s.window.getFreeBytes() <= 0

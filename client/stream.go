@@ -203,7 +203,7 @@ func (s *stream[Request, Result]) runSession(ctx, unaryCtx context.Context) (kee
 	s.unansweredTickCount.Store(0)
 	s.unreadyTickCount.Store(0)
 	s.mutex.Lock()
-	s.window = sendWindow{receivedBytes: state.GetReceivedBytes()}
+	s.window = sendWindow{receivedBytes: state.GetReceivedBytes(), tickTime: d.client.getTime()}
 	s.isOpen.Store(true)
 	s.mutex.Unlock()
 	d.dispatchDelayed()

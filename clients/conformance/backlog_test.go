@@ -6,6 +6,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -136,6 +138,50 @@ func TestShortBacklogStaysAtThePreferredGateway(t *testing.T) {
 		preferred.receivedBytesOverride.Store(new(uint64(0)))
 		requireCommittedResults(t, waitForResults())
 		require.Zero(t, distant.itemCount.Load())
+	})
+}
+
+// Pauses of the process prolong its ticks, as a large backlog does. The Go client runs in this process, and has a test of its own.
+func TestWindowHoldsASecondOfItemsDespiteLateTicks(t *testing.T) {
+	t.Parallel()
+	runWithSilenceTimeout(t, time.Second, func(t *testing.T, open openFunc) {
+		t.Parallel()
+		const itemsPerSecond = 64
+		gateway := &linkGateway{uploadTimePerByte: 10 * time.Microsecond}
+		connection, isDriver := open(gateway.startServer(t)).(*driver)
+		if !isDriver {
+			t.Skip("TestWindowKeepsASlowLinkBusyAndItsQueueShort covers this client")
+		}
+		ledger := kaldenv1.NewLedgerClient(connection)
+		requireCommittedResults(t, startLargeBatch(t, ledger, "first-", recoveryTimeout)())
+		var batches []func() []*kaldenv1.TransferResult
+		for batchIndex := range 9 {
+			batches = append(batches, startLargeBatch(t, ledger, fmt.Sprint(batchIndex, "-"), 15*time.Second))
+		}
+		var pauses sync.WaitGroup
+		ctx, stopPauses := context.WithCancel(t.Context())
+		pauses.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				_ = connection.process.Signal(syscall.SIGSTOP) // It fails only if the driver has exited, which fails its calls.
+				time.Sleep(150 * time.Millisecond)
+				_ = connection.process.Signal(syscall.SIGCONT)
+			}
+		})
+		time.Sleep(15 * time.Second)
+		stopPauses()
+		pauses.Wait()
+		for _, waitForResults := range batches {
+			waitForResults()
+		}
+		earlierCount := gateway.itemCount.Load()
+		requireCommittedResults(t, startLargeBatch(t, ledger, "last-", recoveryTimeout)())
+		var lateCount int
+		for key, number := range gateway.requestKeys.Range {
+			if number.(int64) > earlierCount && !strings.HasPrefix(key.(string), "last-") {
+				lateCount++
+			}
+		}
+		require.Less(t, lateCount, 4*itemsPerSecond, "expired transfers in the transport")
 	})
 }
 

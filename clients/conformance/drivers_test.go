@@ -78,6 +78,7 @@ func openGoClient(t *testing.T, clusterFile string, silenceTimeout time.Duration
 // driver passes unary calls to the client in another process.
 type driver struct {
 	grpc.ClientConnInterface
+	process     *os.Process
 	input       io.Writer
 	lastID      atomic.Int64
 	resultsByID sync.Map
@@ -96,7 +97,7 @@ func startDriver(t *testing.T, command []string, clusterFile string, silenceTime
 		require.ErrorIs(t, process.Wait(), context.Canceled, "a closed client must let its process exit with status 0")
 	})
 
-	started := &driver{input: input}
+	started := &driver{process: process.Process, input: input}
 	go func() {
 		lines := bufio.NewScanner(output)
 		for lines.Buffer(nil, 8<<20); lines.Scan(); {

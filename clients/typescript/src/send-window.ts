@@ -6,7 +6,9 @@ const MAX_SATURATED_PERIOD_COUNT = 4;
 /** A call with less than this many periods left may expire in the transport's queue. */
 const MIN_REMAINING_PERIOD_COUNT = 2;
 /** It limits the cost of reordering a backlog. */
-const REORDER_INTERVAL_MS = 100;
+const REORDER_TICK_COUNT = 5;
+/** A period has at least this many ticks, between which responses are read, so a pause of this process does not look like a slow link. */
+const MIN_PERIOD_TICK_COUNT = 4;
 
 const createPeriod = (initialUnreceivedBytes: number) => ({ initialUnreceivedBytes, durationMs: 0, receivedBytes: 0, wasIdle: false, hasResult: false });
 
@@ -29,6 +31,7 @@ export class SendWindow {
   #isDraining = false;
   #saturatedPeriodCount = 0;
   #period = createPeriod(0);
+  #tickCount = 0;
   readonly periodMs: number;
 
   constructor(silenceTimeoutMs: number) {
@@ -47,7 +50,7 @@ export class SendWindow {
   }
 
   get isReorderDue(): boolean {
-    return this.#period.durationMs % REORDER_INTERVAL_MS === 0;
+    return this.#tickCount % REORDER_TICK_COUNT === 0;
   }
 
   recordMessage(firstItemId: number, byteCount: number): void {
@@ -69,9 +72,11 @@ export class SendWindow {
     this.#isDraining &&= itemId < this.#lastMessageItemId;
   }
 
-  handleTick(tickMs: number, hasBacklog: boolean): void {
+  /** Takes the time since the previous tick, which a large backlog or busy processors prolong. */
+  handleTick(elapsedMs: number, hasBacklog: boolean): void {
+    this.#tickCount++;
     this.excessiveUploadMs = 0;
-    if ((this.#period.durationMs += tickMs) < this.periodMs) {
+    if ((this.#period.durationMs += Math.min(elapsedMs, this.periodMs / MIN_PERIOD_TICK_COUNT)) < this.periodMs) {
       return;
     }
     const isBusy = !this.#period.wasIdle && this.#unreceivedBytes > 0;

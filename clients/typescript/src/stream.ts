@@ -83,6 +83,7 @@ export class Stream {
   /** When the first and the newest message arrived, on the clock of performance.now. */
   #openTime = 0;
   #responseTime = 0;
+  #tickTime = performance.now();
   /** How long the gateway may still take for any result, once an item without one has expired. It counts ticks too. */
   #stallTimeoutMs = Infinity;
   /** How long the gateway has been unready with calls in flight, without finishing one. */
@@ -305,7 +306,8 @@ export class Stream {
       const message = isSent ? `gateway ${this.gateway.url} has not answered` : `the call has waited behind others to gateway ${this.gateway.url}, and was not sent to it`;
       this.#endAttempt(itemId, { code: status.DEADLINE_EXCEEDED, message, isAmbiguous: this.protocol.isWriting && isSent });
     }
-    this.#window.handleTick(TICK_MS, this.#unsentItems.size > 0);
+    this.#window.handleTick(now - this.#tickTime, this.#unsentItems.size > 0);
+    this.#tickTime = now;
     if (this.#window.isReorderDue) {
       this.#reorderUnsentItems(now);
     }

@@ -16,7 +16,9 @@ final class SendWindow {
   /** A call with less than this many periods left may expire in the transport's queue. */
   private static final int MIN_REMAINING_PERIOD_COUNT = 2;
   /** It limits the cost of reordering a backlog. */
-  private static final long REORDER_INTERVAL_MS = 100;
+  private static final int REORDER_TICK_COUNT = 5;
+  /** A period has at least this many ticks, between which responses are read, so a pause of this process does not look like a slow link. */
+  private static final int MIN_PERIOD_TICK_COUNT = 4;
 
   private static final class Period {
     long durationMs;
@@ -37,6 +39,7 @@ final class SendWindow {
   private int saturatedPeriodCount;
   private Period period = new Period();
   private long excessiveUploadMs;
+  private long tickCount;
 
   SendWindow(long silenceTimeoutMs) {
     periodMs = Math.max(MIN_PERIOD_MS, silenceTimeoutMs);
@@ -63,7 +66,7 @@ final class SendWindow {
   }
 
   boolean isReorderDue() {
-    return period.durationMs % REORDER_INTERVAL_MS == 0;
+    return tickCount % REORDER_TICK_COUNT == 0;
   }
 
   void recordMessage(long firstItemId, int byteCount) {
@@ -85,9 +88,11 @@ final class SendWindow {
     isDraining &= itemId < lastMessageItemId;
   }
 
-  void handleTick(boolean hasBacklog) {
+  /** Takes the time since the previous tick, which a large backlog or busy processors prolong. */
+  void handleTick(long elapsedMs, boolean hasBacklog) {
+    tickCount++;
     excessiveUploadMs = 0;
-    period.durationMs += Stream.TICK_MS;
+    period.durationMs += Math.min(elapsedMs, periodMs / MIN_PERIOD_TICK_COUNT);
     if (period.durationMs < periodMs) {
       return;
     }

@@ -89,6 +89,7 @@ final class Stream<RequestT extends Message, ResponseT> {
   /** When the first and the newest response arrived, on the clock of System.nanoTime. */
   private long openNanos;
   private long responseNanos;
+  private long tickNanos = System.nanoTime();
   /** How long the gateway may still take for any result, once an item without one has expired. It counts ticks too. */
   private long stallTimeoutMs = NO_TIMEOUT;
   /** How long the gateway has been unready with calls in flight, without finishing one. */
@@ -403,7 +404,8 @@ final class Stream<RequestT extends Message, ResponseT> {
           isSent ? "gateway " + gateway.url() + " has not answered" : "the call has waited behind others to gateway " + gateway.url() + ", and was not sent to it");
       endAttempt(itemId, call -> Attempt.createFailure(status, protocol.isWriting() && isSent));
     }
-    window.handleTick(!unsentItemIds.isEmpty());
+    window.handleTick(TimeUnit.NANOSECONDS.toMillis(nowNanos - tickNanos), !unsentItemIds.isEmpty());
+    tickNanos = nowNanos;
     if (window.isReorderDue()) {
       reorderUnsentItems(nowNanos);
     }
