@@ -17,6 +17,6 @@ The same change ends three leads of that test and of the one before it:
 | A node that returned during the check could adopt a partition that the earlier pages had missed. | A store that joins a range while its index is unverified deletes its partitions of that range first. |
 | Equal cold replicas counted as a proof of the indexes, although damaged ones may have been replaced since. | That holds only while a node of an earlier release prevents the check. |
 
-**Cost.** After its start, a node's leaders ask the cold ranges for new keys until it has read the head. A gateway that has posted beside nodes of b2df62df waits for the check after their upgrade.
+**Cost.** A starting node's leaders ask the cold ranges for new keys until it has read the head, unless its store has the file `keys-verified` from a complete one. A gateway that has posted beside nodes of b2df62df waits for the check after their upgrade.
 
-**Test.** `TestIndexOfACutOffNodeIsCheckedAndThenProvesNothing`, `TestCutOffNodeThatIsBehindDoesNotStallTheIndexCheck`, `TestStoreThatJoinsARangeAgainKeepsOnlyAVerifiedIndex`.
+**Test.** `TestIndexOfACutOffNodeIsCheckedAndThenProvesNothing`, `TestCutOffNodeThatIsBehindDoesNotStallTheIndexCheck`, `TestStoreThatJoinsARangeAgainKeepsOnlyAVerifiedIndex`, `TestRestartedNodeUsesOnlyAVerifiedIndexWithoutTheHead`.

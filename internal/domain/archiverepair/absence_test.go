@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/archiverepair"
+	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -68,6 +69,26 @@ func TestCutOffNodeThatIsBehindDoesNotStallTheIndexCheck(t *testing.T) {
 	require.True(t, f.readStatus().AreIndexesVerified)
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
 	f.requireReplays()
+}
+
+func TestRestartedNodeUsesOnlyAVerifiedIndexWithoutTheHead(t *testing.T) {
+	for name, isVerified := range map[string]bool{"Verified": true, "BeforeTheRepair": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			if f.upgradeNodes(); isVerified {
+				f.startRepair(f.gateway, false)
+				f.awaitCompletion()
+			}
+			f.World.RunFor(time.Second)
+			f.cutOffNode(2)
+			f.RestartNode(2, false)
+			f.World.RunFor(5 * time.Second)
+			initial := keyindex.NewLookup(keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest("test", "committed")))
+			lookups := []keyindex.Lookup{initial}
+			f.GetNode(2).GetKeyIndex().RunLookups(lookups)
+			require.Equal(t, isVerified, lookups[0] != initial, "whether the lookup has searched the index")
+		})
+	}
 }
 
 func (f *fixture) startHeldReview() {

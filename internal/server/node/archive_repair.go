@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/kv/placement"
@@ -14,17 +16,23 @@ import (
 // repairPollInterval, before scaling, is the time between two reads of the status of the archive repair.
 const repairPollInterval = 250 * time.Millisecond
 
+// verifiedMarkerName is an empty file of a store that a complete repair has not distrusted. Its key index then serves from its start, also while the journal's range is unavailable.
+const verifiedMarkerName = "keys-verified"
+
 var errArchiveUnderRepair = fmt.Errorf("%w until a gateway has confirmed that it has all request rows", keyindex.ErrArchiveIncomplete)
 
 // watchArchiveRepair applies the results of the index check to the key index. Any store can have copied an index that lacks keys, so
 // until the indexes are verified, it uses its own only while a current status does not distrust it.
 func (n *Node) watchArchiveRepair(options Options) {
-	n.KeyIndex.SetVerified(false)
-	n.KeyIndex.SuspendLookups(true)
+	markerPath := options.FS.PathJoin(n.Store.GetDirectory(), verifiedMarkerName)
+	_, markerErr := options.FS.Stat(markerPath)
+	isVerified := markerErr == nil
+	n.KeyIndex.SetVerified(isVerified)
+	n.KeyIndex.SuspendLookups(!isVerified)
 	lifetime := options.Timing.Apply(txn.ArchiveRepairStatusLifetime)
 	options.Loop.Post(func() {
 		eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
-			for isVerified := false; ; {
+			for {
 				readTime := options.Loop.Now()
 				status, err := n.readRepairStatus(task, options)
 				if err == nil {
@@ -40,6 +48,9 @@ func (n *Node) watchArchiveRepair(options Options) {
 					n.KeyIndex.SuspendLookups(!isVerified && (err != nil || options.Loop.Now()-readTime >= lifetime))
 				}
 				if updateSuspension(); err == nil && status.IsComplete {
+					if markerErr != nil && !status.DistrustsStore(n.Store.GetID()) {
+						task.RunBlocking(func() { writeVerifiedMarker(options, markerPath) })
+					}
 					return
 				}
 				task.Sleep(options.Timing.Apply(repairPollInterval))
@@ -47,6 +58,17 @@ func (n *Node) watchArchiveRepair(options Options) {
 			}
 		})
 	})
+}
+
+// writeVerifiedMarker needs no sync: without the file, the next process only waits for the status.
+func writeVerifiedMarker(options Options, path string) {
+	file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil {
+		options.Logger.Warn("cannot record that the key index is verified", "path", path, "error", err)
+	}
 }
 
 func (n *Node) readRepairStatus(task *eventloop.Task, options Options) (txn.ArchiveRepairStatus, error) {
