@@ -2,6 +2,8 @@ package core
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,6 +20,9 @@ const maxChecksumRoundCount = 8
 
 // historyLeaderTimeout, before scaling, exceeds an election.
 const historyLeaderTimeout = 10 * time.Second
+
+// versionPropagationDelay, before scaling, exceeds the time in which all running nodes learn a new cluster version.
+const versionPropagationDelay = 2 * time.Second
 
 // AuditRangeCount is the most ranges in a page of checksums, and how far ahead a scan probes nodes.
 const AuditRangeCount = 256
@@ -38,7 +43,7 @@ func (c *Core) ComputeChecksums(client placement.Client, startKey []byte, rangeL
 				results[index].Status.Route = routes[index]
 				return
 			}
-			results[index], errs[index] = client.SendAdmin(protocol.AdminRequest{Action: protocol.ActionChecksum, Key: keys[index]})
+			results[index], errs[index] = computeRangeChecksums(client, keys[index])
 			if errs[index] == nil && !results[index].IsDone {
 				errs[index] = status.Errorf(codes.Unavailable, "the replicas of the range of key %x did not all report a checksum", keys[index])
 			}
@@ -61,6 +66,18 @@ func (c *Core) ComputeChecksums(client placement.Client, startKey []byte, rangeL
 		response.NextPageToken = nextKey
 	}
 	return response, nil
+}
+
+// computeRangeChecksums compares the replicas of an index range twice if they differ. The saved state of one that was never
+// written depends on the cluster version, which the nodes learn at different times.
+func computeRangeChecksums(client placement.Client, key []byte) (protocol.AdminResponse, error) {
+	request := protocol.AdminRequest{Action: protocol.ActionChecksum, Key: key}
+	response, err := client.SendAdmin(request)
+	if err != nil || !keyspace.IsIndexKey(key) || len(slices.Compact(slices.Collect(maps.Values(response.Checksums)))) < 2 {
+		return response, err
+	}
+	client.Task.Sleep(min(client.Timing.Apply(versionPropagationDelay), (client.Deadline-client.Loop.Now())/2))
+	return client.SendAdmin(request)
 }
 
 // findLeaderlessHistory reports for each of keys whether it is in a history range that has no leader within historyLeaderTimeout.
