@@ -39,8 +39,8 @@ func init() {
 		},
 		{
 			"backup_attaches_with_old_checkpoint", "internal/domain/sealer", "backup",
-			"			current.BackupID, current.Epoch = request",
-			"if current.BackupID == 0 { head, _ := s.ReadHead(task, deadline); current.Release = newRelease(cmp.Or(head, s.head)) }\ncurrent.BackupID, current.Epoch = request",
+			"			current.BackupID, current.Epoch, current.FirstTimestamp = request",
+			"if current.BackupID == 0 { head, _ := s.ReadHead(task, deadline); current.Release = newRelease(cmp.Or(head, s.head)) }\ncurrent.BackupID, current.Epoch, current.FirstTimestamp = request",
 		},
 		{
 			"backup_restores_killed_round", restoreDirectory, "backup",
