@@ -42,7 +42,7 @@ type rotationStep struct {
 }
 
 var rotationSteps = map[string]rotationStep{
-	"trust":   {(*provision.Directory).TrustNextAuthority, "Copy these files to their servers and clients, and restart each of them before the step reissue:"},
+	"trust":   {(*provision.Directory).TrustNextAuthority, "Copy these files to their servers and clients, and api-ca.crt also to load balancers and Prometheus. Restart each of them before the step reissue:"},
 	"reissue": {(*provision.Directory).ReissueCertificates, "Copy these files to their servers before the step drop; no restart is needed:"},
 	"drop":    {(*provision.Directory).DropPreviousAuthority, "Copy these files to their servers and clients; each trusts the previous CA until it restarts:"},
 }

@@ -83,6 +83,7 @@ func TestInitCreatesAndExtendsACluster(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(settings), `"monitoring_address": "127.0.0.1:7403"`)
 	runKalden(t, withDirectory("certificate", "rotate-ca", "cluster", "trust")...)
+	require.Contains(t, runKalden(t, withDirectory("certificate", "rotate-ca", "api", "trust")...), "load balancers")
 	requireKaldenFailure(t, "ask the cluster of", withDirectory("certificate", "rotate-ca", "cluster", "reissue")...)
 	runKalden(t, withDirectory("certificate", "rotate-ca", "cluster", "reissue", "--unchecked")...)
 	requireKaldenFailure(t, "no file was changed", withDirectory("certificate", "rotate-ca", "cluster", "drop")...)
