@@ -16,7 +16,6 @@ The followers had the page but not yet its commit index, so after the power cut 
 
 **Cost.** One more write per pass and cold range. The archiver of an earlier release keeps the window.
 
-**Still open.** Placement can likewise record a membership change before a survivor has synced its commit index: `TestKnownBugPowerCutAtAMembershipChangeNeedsNoOperator`.
-That needs both survivors' disks to be slower than the leader's next report and placement's own commit.
+Placement can likewise record a membership change before a survivor has synced its commit index, which has [another fix](power-cut-at-membership-change.md).
 
 **Test.** `TestPowerCutAtTheLastPageOfAPeriodNeedsNoOperator`.

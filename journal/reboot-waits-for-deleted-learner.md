@@ -7,6 +7,7 @@
 - **Rejected:** a tombstone cannot count as an answer. It does not tell this case from a learner that was promoted, led, and was removed later, and whose entries an old image lacks.
 - **Fix:** the leader sends the removed member the committed descriptor, and its store answers a query with that. A newer descriptor ends the round, and the next one needs all members of that descriptor.
   A learner that runs could already supply a descriptor in this way, so no rule changes.
-- **Cost:** one more message per notice of a removal, which earlier releases ignore, and one descriptor in memory per range that a store has left.
-- **Still open:** the descriptor is only in memory, so the range still waits if the learner's node restarts too. Storing it needs a storage format, because an earlier release takes unknown metadata for damage.
-- **Tests:** `TestRebootDuringLearnerRemovalNeedsNoOperator`, and for the open case `TestKnownBugRebootBesideRestartedLearnerNeedsNoOperator` and `TestWaitForDeletedLearnerEndsWhenTheFencedVoterReturns`.
+- **Cost:** one more message per notice of a removal, which earlier releases ignore, and one descriptor, in memory and in the metadata, per range that a store has left.
+- **After a restart of the learner's node** the range still waited, because the first fix kept the descriptor only in memory. It is now written with the tombstone.
+  That seemed to need a storage format, because an earlier release takes an unknown value of the metadata for damage. It skips an unknown key with an empty value, so the key holds the descriptor.
+- **Tests:** `TestRebootDuringLearnerRemovalNeedsNoOperator`, `TestRebootBesideRestartedLearnerNeedsNoOperator`, and `TestWaitForDeletedLearnerEndsWhenTheFencedVoterReturns` for a learner that is down.

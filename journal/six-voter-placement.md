@@ -36,4 +36,4 @@ Two untrusted survivors resume once one has placement's descriptor and the perio
 - **They skip an era of terms.** The replaced voter then deletes its replica on its return, instead of reporting a conflict about entries that nothing needs.
 
 **A failed attempt** also let the leader remove a voter that returns with such entries before its replacement. In the test, that voter had observed the image's sync counter
-and retired it at once, which left no quorum for the removal. The code was deleted, and the case is a known issue.
+and retired it at once, which left no quorum for the removal. The code was deleted. That voter now [rebuilds its replica](returning-history-voter-conflict.md).

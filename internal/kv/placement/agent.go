@@ -40,6 +40,7 @@ type LocalStore interface {
 	ObserveDescriptor(descriptor *protocol.Descriptor)
 	ProposeFinality(rangeID protocol.RangeID)
 	BeginHistoryChecks(lostStores []protocol.StoreID) []multiraft.HistoryCheck
+	CommitLoggedDescriptor(check multiraft.HistoryCheck, descriptor *protocol.Descriptor)
 	FinishHistoryCheck(check multiraft.HistoryCheck, completeID protocol.ReplicaID)
 }
 

@@ -43,7 +43,8 @@ func (a *Agent) startHistoryChecks() {
 		lostStores := a.feedback.LostStores
 		for _, check := range a.store.BeginHistoryChecks(lostStores) {
 			checker := historyChecker{func() Client { return a.newClient(task, requestTimeout) }, a.options.ReplicaSender, lostStores}
-			if complete, err := checker.findCompleteVoter(check.RangeID); err == nil {
+			commitDescriptor := func(descriptor *protocol.Descriptor) { a.store.CommitLoggedDescriptor(check, descriptor) }
+			if complete, err := checker.findCompleteVoter(check.RangeID, commitDescriptor); err == nil {
 				a.logger.Info("history range resumes without its lost voter", "range_id", check.RangeID, "complete_replica", complete.Address)
 				a.store.FinishHistoryCheck(check, complete.ID)
 			} else {
@@ -69,7 +70,8 @@ type requiredPeriod struct {
 }
 
 // findCompleteVoter returns a voter that has applied the directory's descriptor of the range, and every row that anything relies on.
-func (c historyChecker) findCompleteVoter(rangeID protocol.RangeID) (protocol.Replica, error) {
+// It first passes that descriptor to commitDescriptor.
+func (c historyChecker) findCompleteVoter(rangeID protocol.RangeID, commitDescriptor func(*protocol.Descriptor)) (protocol.Replica, error) {
 	descriptor, err := c.newClient().FindRange(rangeID)
 	if err != nil {
 		return protocol.Replica{}, err
@@ -77,6 +79,7 @@ func (c historyChecker) findCompleteVoter(rangeID protocol.RangeID) (protocol.Re
 	if descriptor == nil || !descriptor.IsHistory() {
 		return protocol.Replica{}, errors.New("the directory has no such history range")
 	}
+	commitDescriptor(descriptor)
 	periods := []requiredPeriod{{startKey: descriptor.StartKey}}
 	if !descriptor.IsFinal {
 		if periods, err = c.appendRequiredPeriods(periods, descriptor); err != nil {

@@ -35,9 +35,18 @@ func (l *rangeLog) contradictsCommitted(p position) bool {
 func (r *replica) detectConflict(m *member, committed position) bool {
 	isConflict := r.log.contradictsCommitted(committed)
 	if isConflict {
-		r.reportConflict(m)
+		r.handleContradiction(m, committed.Term)
 	}
 	return isConflict
+}
+
+// handleContradiction takes the term of the entry, or of the leader, that contradicts the replica's history.
+func (r *replica) handleContradiction(m *member, term uint64) {
+	if r.mayDifferByHistoryCheck(term) {
+		r.sendTermGaps(m, false)
+	} else {
+		r.reportConflict(m)
+	}
 }
 
 // revealsConflict tests the rule that a leader has every entry committed in its term or an earlier one.
@@ -62,7 +71,8 @@ func (r *replica) revealsConflict(message *raftpb.Message) bool {
 // ignoresMessage reports whether the Raft message of m must not reach the library.
 func (r *replica) ignoresMessage(m *member, message *raftpb.Message) bool {
 	if r.revealsConflict(message) {
-		r.runOnLoop(func() { r.reportConflict(m) })
+		term := message.GetTerm()
+		r.runOnLoop(func() { r.handleContradiction(m, term) })
 		return true
 	}
 	if r.isPassive() && isFromLeader(message) {
@@ -110,7 +120,7 @@ func (r *replica) detectExclusion(m *member, gaps termGaps) bool {
 
 // refusesSnapshot reports whether the snapshot with metadata would overwrite or delete another history.
 func (r *replica) refusesSnapshot(sender *member, metadata replicaMetadata) bool {
-	return r.detectExclusion(sender, metadata.termGaps) || r.detectConflict(sender, metadata.applied) || r.hasConflict()
+	return r.rebuildIfSuperseded(metadata.termGaps) || r.detectExclusion(sender, metadata.termGaps) || r.detectConflict(sender, metadata.applied) || r.hasConflict()
 }
 
 // handleRemoved deletes the replica, unless it has committed entries that its range has lost.

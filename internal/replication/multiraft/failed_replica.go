@@ -2,26 +2,32 @@ package multiraft
 
 import (
 	"bytes"
+	"errors"
 	"math"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/rejoin"
+	"github.com/kalden/kalden/internal/replication/repair"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // A damaged replica returns to its range in one of two ways: it is reopened from its own rows, or a snapshot
-// replaces them. It keeps its log in both, unless the snapshot ends before that log begins.
+// replaces them. It keeps its log in both, unless the snapshot ends before that log begins or the log is superseded.
 
 // failedReplica is the repair.Replica of a stopped replica. It keeps watching the members.
 type failedReplica struct {
 	*replica
 	members []*member
+	// isSuperseded means that the log contradicts that of the range, and is discarded with the rows.
+	isSuperseded bool
+	// sourceIDs are the members whose logs are known to supersede it.
+	sourceIDs []protocol.ReplicaID
 }
 
 // stopForFailure takes the replica out of Raft. No job may own it.
 func (r *replica) stopForFailure(cause error) {
-	s, failed := r.store, &failedReplica{replica: r}
+	s, failed := r.store, &failedReplica{replica: r, isSuperseded: errors.Is(cause, repair.ErrSuperseded)}
 	for _, m := range r.membership.members {
 		failed.members = append(failed.members, &member{Replica: m.Replica, peer: s.monitor.Watch(m.Address)})
 	}
@@ -85,8 +91,12 @@ func (f *failedReplica) DeleteRows(linkRows, done func()) {
 		spans:    []storage.Span{{StartKey: f.descriptor.StartKey, EndKey: f.descriptor.EndKey}},
 		metadata: []storage.MetadataWrite{newReplicaDeletion(f.rangeID)},
 		done: func() {
-			f.releaseRows()
-			done()
+			if f.releaseRows(); f.isSuperseded {
+				f.store.discardLog(f.log)
+				f.store.handshake.syncBatch(done)
+			} else {
+				done()
+			}
 		},
 	})
 }

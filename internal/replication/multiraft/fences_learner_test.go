@@ -11,7 +11,7 @@ import (
 
 // rebootAfterLearnerRemoval lets rebooted lead, remove a learner beside the fenced node dead, and lose power once the
 // learner has deleted its replica. survivor stores the removal, and learns of its commit only if isCommitDelivered.
-// With restartsLearner, the learner's store forgets it too.
+// With restartsLearner, the learner's store restarts too.
 func rebootAfterLearnerRemoval(t *testing.T, isCommitDelivered, restartsLearner bool) (f *fenceTest, key []byte) {
 	f = startFenceTest(t, 1, 5)
 	learner := f.nodes[8]
@@ -49,7 +49,14 @@ func TestRebootDuringLearnerRemovalNeedsNoOperator(t *testing.T) {
 	f.requireKeys([][]byte{key})
 }
 
+func TestRebootBesideRestartedLearnerNeedsNoOperator(t *testing.T) {
+	f, key := rebootAfterLearnerRemoval(t, false, true)
+	f.requireKeys([][]byte{key})
+}
+
 func TestWaitForDeletedLearnerEndsWhenTheFencedVoterReturns(t *testing.T) {
 	f, key := rebootAfterLearnerRemoval(t, false, true)
+	learner := f.nodes[8]
+	f.crashNodes(learner)
 	f.requireWaitUntilReturn(key, f.rebooted, f.dead)
 }

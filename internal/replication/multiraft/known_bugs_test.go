@@ -13,13 +13,6 @@ import (
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
-func TestKnownBugRebootBesideRestartedLearnerNeedsNoOperator(t *testing.T) {
-	knownbug.ExpectFailure(t, "a round without a fenced voter needs every learner, and one that has deleted its replica and restarted never answers", `range did not answer before the deadline`, func(t *testing.T) {
-		f, key := rebootAfterLearnerRemoval(t, false, true)
-		f.requireKeys([][]byte{key})
-	})
-}
-
 // In each case rebooted and the observers without its fence are a quorum, which could have taken a release.
 func TestKnownBugRebootWithFewFenceHoldersNeedsNoOperator(t *testing.T) {
 	for name, injectFault := range map[string]func(f *fenceTest){

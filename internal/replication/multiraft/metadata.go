@@ -18,6 +18,7 @@ const (
 	metadataReplica
 	metadataTombstone
 	metadataConflict
+	metadataRemoval
 )
 
 // storeMetadata is written with every flush. With the header of each log batch, it reveals rows

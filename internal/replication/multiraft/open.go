@@ -121,6 +121,8 @@ func (s *Store) loadMetadata() (stored storeMetadata, err error) {
 			s.tombstones[protocol.RangeID(keyReader.ReadUint64())] = protocol.ReplicaID(reader.ReadUvarint())
 		case metadataConflict:
 			s.loadConflict(&keyReader, &reader)
+		case metadataRemoval:
+			s.peerRouter.loadRemoval(&keyReader)
 		}
 		if err := reader.Finish(); err != nil {
 			return fmt.Errorf("%w: metadata key %x: %w", errInconsistent, key, err)

@@ -19,8 +19,8 @@ type peerRouter struct {
 	store *Store
 	// earlyMessages holds recent messages for ranges that a split may be about to create.
 	earlyMessages []earlyMessage
-	// removals has the descriptors that have removed replicas of this store since the process started.
-	removals map[protocol.RangeID]*protocol.Descriptor
+	// removals has the descriptors that have removed replicas of this store.
+	removals map[protocol.RangeID]removal
 }
 
 // earlyMessage is a vote request that arrived before the split that creates its recipient.
@@ -222,6 +222,7 @@ func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body [
 		if failed := pr.store.repairer.FindFailure(header.rangeID); failed != nil && failed.Replica.id == header.to {
 			if answer, err := rejoin.DecodeAnswer(body); err == nil {
 				failed.HandleAnswer(header.from, answer)
+				failed.Replica.recordSource(header.from, answer)
 			}
 			return
 		}
@@ -247,6 +248,8 @@ func (pr *peerRouter) handleMessage(peer *liveness.Peer, header envelope, body [
 		r.handlePositionAnswer(m, body)
 	case messageConflict:
 		r.stopForConflict(m)
+	case messageTermGaps:
+		r.handleTermGaps(m, body)
 	case messageApplyLag:
 		r.replicator.handleApplyLag(m, body)
 	case messageNotLeader:

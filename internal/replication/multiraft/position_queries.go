@@ -21,6 +21,9 @@ const (
 	messageConflict
 	// messageRemovalDescriptor precedes messageRemoved. It has a committed descriptor that lacks the recipient. Earlier releases ignore it.
 	messageRemovalDescriptor
+	// messageTermGaps replaces messageConflict where a history check may explain the difference. It has the
+	// sender's termGaps, after a bool that is set in a reply. Earlier releases ignore it.
+	messageTermGaps
 )
 
 func (r *replica) sendPositionQuery(query rejoin.Query, recipients []protocol.ReplicaID) {
@@ -62,7 +65,7 @@ func (pr *peerRouter) answerPositionQuery(peer *liveness.Peer, header envelope, 
 	answer := rejoin.Answer{RoundID: query.RoundID}
 	if header.to <= s.tombstones[header.rangeID] {
 		// A newer descriptor ends the round, so this answer never counts.
-		if answer.Descriptor = pr.removals[header.rangeID]; query.RoundID != 0 && answer.Descriptor != nil && answer.Descriptor.Generation > query.Generation {
+		if answer.Descriptor = pr.removals[header.rangeID].descriptor; query.RoundID != 0 && answer.Descriptor != nil && answer.Descriptor.Generation > query.Generation {
 			s.frameSender.sendMessage(peer, header.newReply(messagePosition), answer.EncodeBody())
 		}
 		return

@@ -254,7 +254,7 @@ func (r *replica) deleteReplica() {
 	s.tombstones[descriptor.ID] = max(s.tombstones[descriptor.ID], r.id)
 	s.flusher.enqueueStorageJob(storageJob{
 		spans:    []storage.Span{{StartKey: descriptor.StartKey, EndKey: descriptor.EndKey}},
-		metadata: []storage.MetadataWrite{newReplicaDeletion(descriptor.ID), newTombstoneWrite(descriptor.ID, s.tombstones[descriptor.ID])},
+		metadata: append(s.peerRouter.takeRemovalWrites(descriptor.ID), newReplicaDeletion(descriptor.ID), newTombstoneWrite(descriptor.ID, s.tombstones[descriptor.ID])),
 		done: func() {
 			r.releaseRows()
 			delete(s.logs, descriptor.ID)

@@ -48,6 +48,9 @@ func (d *snapshotDestination) CheckOffer(metadata []byte) (*protocol.Descriptor,
 	if r := s.replicas[d.header.rangeID]; r != nil && r.isRunning() && r.refusesSnapshot(newSender(d.peer, d.header), d.metadata) {
 		return nil, snapshot.StatusRejected
 	}
+	if failed := s.repairer.FindFailure(d.header.rangeID); failed != nil && failed.Replica.refusesSource(d.header.from, d.metadata.applied) {
+		return nil, snapshot.StatusRejected
+	}
 	return d.metadata.descriptor, s.checkSnapshot(d.metadata)
 }
 

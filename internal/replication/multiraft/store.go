@@ -143,6 +143,7 @@ func newStore(options Options) *Store {
 	s.logWriter = logWriter{store: s, observedCounters: liveness.NewObservedCounters(), open: &logBatch{sequence: 1}, writing: &logBatch{}}
 	s.frameSender = frameSender{store: s, frameIndexes: make(map[destination]int)}
 	s.ticker.store, s.handshake.store, s.requestRouter.store, s.peerRouter.store, s.executor.store = s, s, s, s, s
+	s.peerRouter.removals = make(map[protocol.RangeID]removal)
 	s.diskWatchdog.FS = options.FS
 	s.flusher.store, s.snapshots = s, s.newSnapshots()
 	s.verificationJobs = s.pacer.NewJobQueue(background.ClassVerification, s.snapshots.environment.ChunkBytes)

@@ -36,6 +36,16 @@ func (m *Machine) BeginHistoryCheck(view *View, lostStores []protocol.StoreID) (
 	return m.history.id
 }
 
+// HasHighestLog reports whether the check with checkID is valid, and all members that are up have answered with no higher log than the replica's.
+func (m *Machine) HasHighestLog(view *View, checkID uint64) bool {
+	ms := m.getMembers(view)
+	ms.silentStores = m.history.silentStores
+	isPending := func(listed protocol.Replica) bool {
+		return listed.ID != ms.ownID && ms.isUp(listed) && !m.round.hasAnswer(listed.ID)
+	}
+	return checkID == m.history.id && ms.canResumeHistory() && !ms.hasMember(isPending) && !view.Last.IsBefore(m.round.highest) && !m.isBelowFloor(view)
+}
+
 // FinishHistoryCheck records that the member completeID was complete at some time after the check with checkID began.
 func (m *Machine) FinishHistoryCheck(view *View, checkID uint64, completeID protocol.ReplicaID) Effects {
 	if checkID != m.history.id {

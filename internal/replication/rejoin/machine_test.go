@@ -154,6 +154,8 @@ func (c *machineTest) runCommand(t *testing.T, data *datadriven.TestData) string
 	case "begin-history-check":
 		c.checkID = c.machine.BeginHistoryCheck(view, scanIDs[protocol.StoreID](input, "lost", nil))
 		return fmt.Sprintf("has_begun=%t", c.checkID != 0)
+	case "compare-logs":
+		return fmt.Sprintf("has_highest_log=%t", c.machine.HasHighestLog(view, c.checkID))
 	case "finish-history-check":
 		c.performEffects(c.machine.FinishHistoryCheck(view, c.checkID, protocol.ReplicaID(store)))
 	case "list-waits":

@@ -18,5 +18,5 @@
 //  3. No key is excised while the span of a replica contains it.
 //  4. A replica that has violated an invariant is not rebuilt unless its rows are damaged too, because a
 //     committed entry violates it on every replica.
-//  5. An outvoted replica is never reopened, and the links to its rows outlast the repair, because the quorum could be wrong.
+//  5. An outvoted or superseded replica is never reopened, and the links to its rows outlast the repair, because the quorum could be wrong.
 package repair

@@ -12,6 +12,9 @@ import (
 // ErrOutvoted is the failure of a replica whose rows must be replaced although they can be read.
 var ErrOutvoted = errors.New("the other voters form a quorum and agree on a different checksum of the rows")
 
+// ErrSuperseded is like ErrOutvoted, for a replica of a history range whose log the range has given up.
+var ErrSuperseded = errors.New("the range has resumed without this replica, and without entries on which nothing relies")
+
 // Replica is one that has failed and left Raft.
 type Replica interface {
 	GetDescriptor() *protocol.Descriptor

@@ -79,11 +79,11 @@ func (rp *Repairer[R]) FindFailure(rangeID protocol.RangeID) *Failure[R] {
 	return nil
 }
 
-// AddFailure records that replica has stopped at appliedIndex. Any cause but storage.ErrCorrupt and ErrOutvoted is a violated invariant.
+// AddFailure records that replica has stopped at appliedIndex. Any cause but storage.ErrCorrupt, ErrOutvoted and ErrSuperseded is a violated invariant.
 func (rp *Repairer[R]) AddFailure(replica R, appliedIndex uint64, cause error) {
 	logger, rangeID, tick := rp.options.Logger, replica.GetDescriptor().ID, rp.options.Store.GetTick()
 	failure := &Failure[R]{
-		Replica: replica, store: rp.options.Store, state: StateDamaged, isOutvoted: errors.Is(cause, ErrOutvoted),
+		Replica: replica, store: rp.options.Store, state: StateDamaged, isOutvoted: errors.Is(cause, ErrOutvoted) || errors.Is(cause, ErrSuperseded),
 		reopenTick: tick + minRecheckTickCount, sourceTick: tick, hasIntactLog: map[protocol.ReplicaID]bool{},
 	}
 	switch {
