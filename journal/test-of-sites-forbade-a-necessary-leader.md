@@ -10,3 +10,6 @@
 
 **Not explained.** In 2 of 20 seeds the third site wins one further election; seed 0, which CI runs, is not among them. The earlier assertion failed in 4 of 20 seeds, and in 1 of 20 without the indexer.
 A comparison with the shortest remaining log explained neither. That is now the expected failure `TestKnownBugLeastPreferredSiteWinsAnElection`. Placement moves such a leader afterwards, and no transfer took over a second.
+
+**Explained for one seed.** A trace of the votes shows that the first site died while one of its voters was campaigning for a handover. The survivors thus had no leader to forget, and used the random backoff, which ignores the order of the sites.
+Letting a preferred voter answer an early candidate with a campaign of its own changed nothing, and was removed. A backoff by site would make this rarer, but cannot exclude it without delaying every such election.
