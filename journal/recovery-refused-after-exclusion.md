@@ -19,9 +19,7 @@ It also failed for a silent gateway, which broke a script that waits for the pla
 **The choice of a backup.** The journal's survivor now describes its heads in the survey, so the two refusals that ask for `--backup` or `--without-backup` precede the exclusion too.
 The first version also refused early if the lost nodes already ran with empty disks. That broke a script which forces the ranges in this way, and protected no disk.
 
-**Not moved.** Missing records and the checks of the replay. They follow from the survivors' rows and uncommitted entries after the supply, and no range takes a write before its force.
-A default refusal whenever a gateway has restarted would stop the documented way to the report. The remaining remedy is to read the records from an excluded store's files, which was not built.
-`--dry-run` warns, and `TestKnownBugMissingRecordsShowOnlyAfterTheExclusion` shows the bug.
+**Moved later.** [Missing records and a possible loss](recovery-found-missing-records-after-exclusion.md).
 
 **Cost.** One more survey, of all replicas, if placement is unavailable.
 

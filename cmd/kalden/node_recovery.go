@@ -93,6 +93,7 @@ func newAcceptDataLossCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		steps.ExpectsLoss = true
 		return steps.Run()
 	})
 }

@@ -31,7 +31,7 @@ type rangeRecovery struct {
 	command                                  *cobra.Command
 	location, checkpointPath, acceptedLossID *string
 	isWithoutBackup, allowsUnattested        *bool
-	areDisksErased                           *bool
+	areDisksErased, forcesExclusion          *bool
 	openStore                                func(string) (objectstore.Store, error)
 }
 
@@ -43,6 +43,7 @@ func addRecoveryFlags(command *cobra.Command) rangeRecovery {
 		checkpointPath:   command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint that anyone has kept; the recovered log must extend it"),
 		acceptedLossID:   command.Flags().String("accept-loss", "", "`LOSS_ID` of an earlier report: let the ranges serve although the outcomes that it lists may be lost"),
 		areDisksErased:   command.Flags().Bool(recovery.ErasureFlag, false, "state that the disks of the lost nodes are erased or destroyed; needed if they held the oracle's majority and a gateway is down"),
+		forcesExclusion:  command.Flags().Bool(recovery.ExclusionFlag, false, "exclude the lost disks although only they may have some outcomes; this accepts no loss"),
 		allowsUnattested: addUnattestedFlag(command),
 		openStore:        addStoreFlags(command),
 	}
@@ -106,6 +107,7 @@ func (r rangeRecovery) newSteps(cluster *client.Client, lostNames []string) (*re
 	}
 	steps := &recovery.Command{
 		LostNames: lostNames, GatewayURLs: options.URLs, IsWithoutBackup: *r.isWithoutBackup, AcceptedLossID: *r.acceptedLossID, AreDisksErased: *r.areDisksErased,
+		ForcesExclusion: *r.forcesExclusion,
 		SendStep: func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
 			if url == "" {
 				return r.runStep(cluster, recoveryStepTimeout, request)

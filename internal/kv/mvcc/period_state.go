@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -49,13 +50,18 @@ func DecodePeriodState(encoded []byte, descriptor *protocol.Descriptor) PeriodSt
 
 // LacksPeriodOf reports whether s, that of a cold range, lacks a period that the hot range has archived.
 func (s *PeriodState) LacksPeriodOf(hot *PeriodState) bool {
+	return s.LacksPeriodUpTo(hot, math.MaxUint64)
+}
+
+// LacksPeriodUpTo is LacksPeriodOf for the periods up to the first whose ID is at least maxID.
+func (s *PeriodState) LacksPeriodUpTo(hot *PeriodState, maxID uint64) bool {
 	for index, step := range hot.periods {
 		endKey := hot.span.EndKey
 		if index+1 < len(hot.periods) {
 			endKey = hot.periods[index+1].startKey
 		}
 		startKey, endKey := getHigherKey(step.startKey, s.span.StartKey), getLowerKey(endKey, s.span.EndKey)
-		if bytes.Compare(startKey, endKey) < 0 && s.periods.getLowestID(startKey, endKey) < step.periodID {
+		if bytes.Compare(startKey, endKey) < 0 && s.periods.getLowestID(startKey, endKey) < min(step.periodID, maxID) {
 			return true
 		}
 	}

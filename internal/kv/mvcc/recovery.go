@@ -85,6 +85,14 @@ func AppendSurvey(buffer, key, endKey []byte) []byte {
 	return append(append(beginOperation(buffer, codeSurvey, key), 0), endKey...)
 }
 
+// ReadForSurvey implements multiraft.SurveyReader for the operations of AppendSurvey and AppendScanTraces.
+func (m *Machine) ReadForSurvey(operation []byte) []byte {
+	if operationCode, key, arguments := cutOperation(operation); operationCode == codeSurvey && m.span.ContainsKey(key) {
+		return m.surveyRange(key, arguments, nil)
+	}
+	return nil
+}
+
 func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
 	if source := TraceSource(reader.ReadUint8()); source >= TracesInPeriods {

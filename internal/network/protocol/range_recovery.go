@@ -44,6 +44,20 @@ type ReplicaSurvey struct {
 	LacksQuorum bool `json:"lacks_quorum,omitempty"`
 	// Spans selects the replicas that overlap one of these descriptors.
 	Spans []*Descriptor `json:"spans,omitempty"`
+	// ExtentTimestamp, unless it is nil, asks the replicas of Spans for their Extent after that start timestamp.
+	ExtentTimestamp *uint64 `json:"extent_timestamp,omitempty"`
+	// Read, unless it is empty, is an operation that each listed replica of its key answers from the entries that it has applied.
+	Read []byte `json:"read,omitempty"`
+}
+
+// ReplicaExtent is what a replica would have after a force.
+type ReplicaExtent struct {
+	// Watermark would be RangeRecovery.Timestamp.
+	Watermark uint64 `json:"watermark"`
+	// With ListsAttempts, StartTimestamps has, in order, at least the attempts after both Watermark and ReplicaSurvey.ExtentTimestamp
+	// of which an evidence range has a row, a lock or an unapplied prewrite.
+	ListsAttempts   bool     `json:"lists_attempts,omitempty"`
+	StartTimestamps []uint64 `json:"start_timestamps,omitempty"`
 }
 
 // SurveyedReplica describes a running replica.
@@ -59,6 +73,9 @@ type SurveyedReplica struct {
 	Waits []Wait `json:"waits,omitempty"`
 	// State is that of a multiraft.StateDescriber.
 	State []byte `json:"state,omitempty"`
+	// Extent and ReadResult are nil unless the survey asks for them. Like State, they are absent while the replica runs a job.
+	Extent     *ReplicaExtent `json:"extent,omitempty"`
+	ReadResult []byte         `json:"read_result,omitempty"`
 }
 
 // ForceCommand makes a replica the only voter of its range, unless Lossless is set. It has no effect unless the replica is still in

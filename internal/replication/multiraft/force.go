@@ -36,7 +36,14 @@ func (s *Store) surveyReplicas(survey *protocol.ReplicaSurvey) (replicas []proto
 		}
 		lacksQuorum := r.election.leaderID == 0 || !r.descriptor.HasQuorum(r.membership.isUp)
 		if r.descriptor.IsIncomplete() || survey.LacksQuorum && lacksQuorum || slices.ContainsFunc(survey.Spans, r.descriptor.Overlaps) {
-			replicas = append(replicas, r.describeForSurvey())
+			surveyed := r.describeForSurvey()
+			if survey.ExtentTimestamp != nil && r.isMachineIdle() && slices.ContainsFunc(survey.Spans, r.descriptor.Overlaps) {
+				surveyed.Extent = r.describeExtent(*survey.ExtentTimestamp)
+			}
+			if reader, canRead := r.machine.(SurveyReader); canRead && len(survey.Read) > 0 && r.isMachineIdle() {
+				r.applier.runGuarded(func() { surveyed.ReadResult = reader.ReadForSurvey(survey.Read) })
+			}
+			replicas = append(replicas, surveyed)
 		}
 	}
 	return replicas
@@ -82,6 +89,12 @@ func collectWaits(visitWaits func(func(protocol.Location, protocol.WaitCause))) 
 // StateDescriber is a StateMachine whose recovery needs its state before the force.
 type StateDescriber interface {
 	DescribeState() []byte
+}
+
+// SurveyReader is a StateMachine that answers protocol.ReplicaSurvey.Read.
+type SurveyReader interface {
+	// ReadForSurvey changes nothing. It returns nil for an operation that it does not support, or whose key it lacks.
+	ReadForSurvey(operation []byte) []byte
 }
 
 // WatermarkMeasurer is a StateMachine that can bound the writes that it has missed.

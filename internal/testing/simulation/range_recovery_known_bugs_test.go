@@ -4,25 +4,21 @@ package simulation
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
-func TestKnownBugMissingRecordsShowOnlyAfterTheExclusion(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range recovery finds a missing record only after it has excluded the disks that have it", `the lost stores are excluded`, func(t *testing.T) {
-		c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
-		c.separateRanges(keyspace.TableEvidence.GetStartKey())
-		c.killNode(c.survivor, true)
-		c.postTransfer("lost", 7)
-		c.World.RunFor(time.Second)
-		c.loseDisks()
+// A hold needs an opening whose commit timestamp only the victims have.
+func TestKnownBugFailedCheckShowsOnlyAfterTheExclusion(t *testing.T) {
+	knownbug.ExpectFailure(t, "a range recovery finds a failed check only after it has excluded the disks that would pass it", `the lost stores are excluded`, func(t *testing.T) {
+		c := loseOpeningOfCreditAccount(t, hotTableKeys)
 		c.restartGateways()
-		_, err := c.runCommand()
-		require.ErrorContains(t, err, "lack their signed record")
+		_, err := c.runCommandOnce(c.newCommand())
+		require.ErrorIs(t, err, recovery.ErrRefused)
 		require.Empty(t, c.survivor.GetStore().ListAbandonedStores(), "the lost stores are excluded")
 	})
 }

@@ -38,6 +38,8 @@ type Command struct {
 	AcceptedLossID  string
 	// AreDisksErased states that the lost stores can never start again.
 	AreDisksErased bool
+	// ForcesExclusion omits the refusals of ErrBeforeExclusion, as AreDisksErased does. ExpectsLoss keeps only that for missing records.
+	ForcesExclusion, ExpectsLoss bool
 	// SendStep executes request on the gateway at url, or on any if that is empty.
 	SendStep func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error)
 	// HandleReport is called before the release, after which no step could compute the report again.
@@ -48,8 +50,8 @@ type Command struct {
 }
 
 // CheckPlan returns the ranges that Run would recover, or the refusal that would precede its first exclusion. It changes nothing.
-// A refusal because of a silent gateway, or that asks whether there is a backup, is only printed, so that the operator sees the plan
-// before ending a process, erasing a disk or attaching a volume.
+// A refusal because of a silent gateway, that asks whether there is a backup, or that is an ErrBeforeExclusion, is only printed, so that
+// the operator sees the plan before ending a process, erasing a disk or attaching a volume.
 func (c *Command) CheckPlan() (*kaldenv1.RecoverRangesResponse, error) {
 	plan, err := c.collectSources()
 	if err != nil {
@@ -60,6 +62,11 @@ func (c *Command) CheckPlan() (*kaldenv1.RecoverRangesResponse, error) {
 		if plan, err = c.requestPlan(); err != nil {
 			return nil, err
 		}
+	}
+	if c.needsPreview(plan) {
+		if _, err := c.previewReplay(); err != nil {
+			warnings = append(warnings, err.Error())
+		}
 	} else if len(c.sources.listSilentGateways(gatewayRegistry{urls: plan.GatewayUrls}, nil)) > 0 {
 		checked, err := c.requestPlan()
 		if warnings = checked.GetWarnings(); err != nil {
@@ -69,17 +76,7 @@ func (c *Command) CheckPlan() (*kaldenv1.RecoverRangesResponse, error) {
 	for _, warning := range warnings {
 		c.PrintProgress("WARNING: without --dry-run, the command would stop: " + warning)
 	}
-	if c.mayLackRecords(plan) {
-		c.PrintProgress("WARNING: an evidence range continues from a survivor that may lag, and a gateway has restarted or does not answer. " +
-			"The command can tell only after the exclusion whether records are missing, so first try to bring back one of the lost disks.")
-	}
 	return plan, nil
-}
-
-func (c *Command) mayLackRecords(plan *kaldenv1.RecoverRangesResponse) bool {
-	return slices.ContainsFunc(plan.Ranges, func(planned *kaldenv1.RecoveredRange) bool {
-		return keyspace.GetTable(planned.StartKey) == keyspace.TableEvidence && planned.Survivor != "" && !planned.IsLossless
-	}) && (len(c.sources.SilentGateways) > 0 || slices.ContainsFunc(c.sources.Gateways, func(state *gatewayState) bool { return state.RestartTimestamp != 0 }))
 }
 
 func (c *Command) requestPlan() (*kaldenv1.RecoverRangesResponse, error) {
@@ -130,8 +127,16 @@ func (c *Command) checkBackupFiles(plan *kaldenv1.RecoverRangesResponse) error {
 
 // Run returns nil once all ranges serve.
 func (c *Command) Run() error {
-	if _, err := c.collectSources(); err != nil {
+	plan, err := c.collectSources()
+	if err != nil {
 		return err
+	}
+	if c.needsPreview(plan) {
+		if report, err := c.previewReplay(); report != nil {
+			return cmp.Or(c.HandleReport(report), err)
+		} else if err != nil {
+			return err
+		}
 	}
 	started, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: c.LostNames})
 	if slices.ContainsFunc(started.GetRanges(), mayLackSettings) {

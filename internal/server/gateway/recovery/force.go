@@ -41,6 +41,9 @@ func (r *recoveryRequest) planRecovery(lostNames []string) (*kaldenv1.RecoverRan
 	if p.backupChoiceErr != nil {
 		response.Warnings = append(response.Warnings, p.backupChoiceErr.Error())
 	}
+	if r.sources.NeedsPreview {
+		return response, r.previewReplay(p, response)
+	}
 	return response, nil
 }
 
@@ -304,7 +307,7 @@ func (r *recoveryRequest) findSupplyTimestamp() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	_, lowest := r.client.listWindows(now)
+	_, lowest := r.client.ranges.listWindows(now, r.client.transactions.CountTails)
 	requestLow := findLowestTimestamp(r.client.ranges.listRanges(keyspace.TableRequest))
 	if last := r.client.ranges[len(r.client.ranges)-1]; keyspace.IsArchiveKey(last.StartKey) {
 		requestLow = 0

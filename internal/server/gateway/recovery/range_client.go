@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -176,7 +175,7 @@ func (c *rangeClient) loadAdjacentRanges(key []byte) error {
 
 func (c *rangeClient) addRange(descriptor *protocol.Descriptor) {
 	c.ranges = append(c.ranges, &incompleteRange{Descriptor: descriptor})
-	slices.SortFunc(c.ranges, func(first, second *incompleteRange) int { return bytes.Compare(first.StartKey, second.StartKey) })
+	c.ranges.sortByKey()
 }
 
 // executeOperation returns the payload of an operation that must yield StatusOK.

@@ -46,6 +46,10 @@ type coverageGap struct {
 // rangeSet has the incomplete ranges, in key order.
 type rangeSet []*incompleteRange
 
+func (s rangeSet) sortByKey() {
+	slices.SortFunc(s, func(first, second *incompleteRange) int { return bytes.Compare(first.StartKey, second.StartKey) })
+}
+
 // findRange returns the range that contains key, or nil.
 func (s rangeSet) findRange(key []byte) *incompleteRange {
 	index, _ := slices.BinarySearchFunc(s, key, func(r *incompleteRange, key []byte) int { return cmp.Or(bytes.Compare(r.EndKey, key), -1) })

@@ -38,7 +38,7 @@ func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, req
 	case kaldenv1.RecoverRangesRequest_PLAN:
 		return r.planRecovery(request.LostNodes)
 	case kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY:
-		return &kaldenv1.RecoverRangesResponse{GatewayState: protocol.EncodeJSON(describeGateway(logic))}, nil
+		return &kaldenv1.RecoverRangesResponse{GatewayState: protocol.EncodeJSON(describeMemory(logic, r.sources.SoughtTransferIDs))}, nil
 	case kaldenv1.RecoverRangesRequest_START:
 		return r.startRecovery(request.LostNodes)
 	case kaldenv1.RecoverRangesRequest_SUPPLY:

@@ -40,10 +40,10 @@ type replayScope struct {
 func (s *replayScope) mayLackRequests() bool { return s.requestWindow.High > 0 }
 
 // listWindows returns the windows up to bound, and the lowest timestamp below them or else the highest possible.
-func (c *rangeClient) listWindows(bound uint64) (windows []decision.EvidenceWindow, lowest uint64) {
+func (s rangeSet) listWindows(bound uint64, countTails func(minTimestamp, maxTimestamp uint64) int) (windows []decision.EvidenceWindow, lowest uint64) {
 	lowest = math.MaxUint64
-	for _, target := range c.ranges.listRanges(keyspace.TableEvidence) {
-		for tailIndex := range c.transactions.CountTails(min(target.Recovery.GetWatermark()+1, bound), bound) {
+	for _, target := range s.listRanges(keyspace.TableEvidence) {
+		for tailIndex := range countTails(min(target.Recovery.GetWatermark()+1, bound), bound) {
 			startKey := getHigherKey(target.StartKey, keyspace.AppendEvidenceKey(nil, byte(tailIndex), target.Recovery.GetWatermark()+1))
 			endKey := getLowerKey(target.EndKey, keyspace.AppendEvidenceKey(nil, byte(tailIndex), bound+1))
 			if bytes.Compare(startKey, endKey) < 0 {
@@ -138,7 +138,7 @@ func (c *factCollector) chooseInterval() (err error) {
 		return fmt.Errorf("%w: a checkpoint has timestamp=%d, but the oracle is at timestamp=%d; correct the clocks, and repeat the command", ErrRefused, newest, c.scope.bound)
 	}
 	c.sleepScaled(time.Second) // The attempts on other ranges end, so that none is rolled back.
-	c.scope.windows, c.scope.windowLow = c.listWindows(c.scope.bound)
+	c.scope.windows, c.scope.windowLow = c.ranges.listWindows(c.scope.bound, c.transactions.CountTails)
 	c.chooseHistoryBound()
 	head, lowestCommit := c.scope.journal.stored.Head, min(c.scope.windowLow, c.ranges.findLowestCoveredWatermark())
 	for _, target := range c.ranges.listRanges(keyspace.TableAccount) {

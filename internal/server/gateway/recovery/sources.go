@@ -31,6 +31,10 @@ type sources struct {
 	MayHaveBackup bool
 	// RangeKeys has the start keys of the incomplete ranges, which saves each SUPPLY a survey.
 	RangeKeys [][]byte
+	// NeedsPreview adds the result of previewReplay to a plan.
+	NeedsPreview bool
+	// SoughtTransferIDs, in order, selects gatewayState.FoundTransferIDs.
+	SoughtTransferIDs []uint64
 }
 
 // gatewayState is the memory of one gateway process.
@@ -47,9 +51,12 @@ type gatewayState struct {
 	RestartTimestamp uint64
 	RackPreference   placement.RackPreference
 
-	// The other fields are set once the gateway has supplied its outcomes. The first two are those of txn.RecentOutcomes.
-	FirstTimestamp    uint64
+	// FoundTransferIDs has those of sources.SoughtTransferIDs whose records the gateway has.
+	FoundTransferIDs []uint64
+	// EvictedTimestamps is that of txn.RecentOutcomes. A gateway of an earlier release sets it only with the other fields.
 	EvictedTimestamps []uint64
+	// The other fields are set once the gateway has supplied its outcomes. FirstTimestamp is that of txn.RecentOutcomes.
+	FirstTimestamp uint64
 	// LockCoverage is that of txn.RecentOutcomes. Without it only EvictedTimestamps counts.
 	LockCoverage *txn.LockCoverage
 	// HasRecordedKey reports that this process has committed the certificate of RecordKeyID, and knows of no earlier one,
@@ -102,6 +109,18 @@ func describeGateway(gateway *core.Core) *gatewayState {
 	}
 	if state.RackPreference = gateway.Recovery.GetRackPreference(); gateway.HasPredecessor {
 		state.RestartTimestamp = gateway.Transactions.GetFirstTimestamp()
+	}
+	return state
+}
+
+// describeMemory adds to describeGateway what the preview of a replay needs.
+func describeMemory(gateway *core.Core, soughtTransferIDs []uint64) *gatewayState {
+	state, recent := describeGateway(gateway), gateway.Transactions.ListRecentOutcomes()
+	state.EvictedTimestamps = recent.EvictedTimestamps[:]
+	for _, row := range slices.Concat(recent.Committed, recent.Unanswered) {
+		if _, isSought := slices.BinarySearch(soughtTransferIDs, row.StartTimestamp); isSought {
+			state.FoundTransferIDs = append(state.FoundTransferIDs, row.StartTimestamp)
+		}
 	}
 	return state
 }

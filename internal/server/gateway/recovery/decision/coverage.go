@@ -125,6 +125,16 @@ func (d decider) checkUnread(sent *Attempt) (isUnread bool) {
 	return isUnread
 }
 
+// Format1LossReason explains Facts.LacksFormat1Source.
+const Format1LossReason = "a survivor may lack refusals and cancellations of storage format 1, which only a backup from after that upgrade has"
+
+// FindUntracedLoss returns the part of a plan that depends on no attempt: its UnverifiedTimestamp, and the reasons.
+func FindUntracedLoss(facts *Facts) *Plan {
+	d := decider{facts, &Plan{}}
+	d.findUntracedLoss()
+	return d.plan
+}
+
 // findUntracedLoss looks for attempts whose evidence row and request row may both be lost, and that no source covers.
 func (d decider) findUntracedLoss() {
 	backup, requests := d.facts.Backup, d.facts.RequestWindow
@@ -135,6 +145,6 @@ func (d decider) findUntracedLoss() {
 		}
 	}
 	if d.facts.LacksFormat1Source {
-		d.plan.addLossReason("a survivor may lack refusals and cancellations of storage format 1, which only a backup from after that upgrade has")
+		d.plan.addLossReason(Format1LossReason)
 	}
 }
