@@ -158,6 +158,11 @@ func (c *Command) Run() error {
 	if err := cmp.Or(c.HandleReport(report), c.checkReport(report)); err != nil {
 		return err
 	}
+	for _, undecided := range report.UndecidedAttempts {
+		if undecided.AssumedOutcome == kaldenv1.Outcome_OUTCOME_UNSPECIFIED {
+			c.sources.RolledBackIDs = append(c.sources.RolledBackIDs, undecided.TransferId)
+		}
+	}
 	c.PrintProgress("Each range serves once it has a second replica. Start another node if only one is left.")
 	_, err = c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
 	return err

@@ -15,6 +15,9 @@ func (r *recoveryRequest) releaseRanges() error {
 	if err := r.loadRanges(protocol.StageReplayed); err != nil {
 		return err
 	}
+	if err := r.removeRolledBackLocks(); err != nil {
+		return err
+	}
 	for _, target := range r.client.ranges {
 		if err := r.client.waitForSecondVoter(target); err != nil {
 			return err

@@ -31,6 +31,8 @@ type sources struct {
 	MayHaveBackup bool
 	// RangeKeys has the start keys of the incomplete ranges, which saves each SUPPLY a survey.
 	RangeKeys [][]byte
+	// RolledBackIDs has the undecided attempts that the replay has left without an outcome. Only the release gets it.
+	RolledBackIDs []uint64
 	// NeedsPreview adds the result of previewReplay to a plan.
 	NeedsPreview bool
 	// SoughtTransferIDs, in order, selects gatewayState.FoundTransferIDs.
