@@ -31,8 +31,10 @@ The inference and both rules above still apply after it, and so do all checks.
 
 **Cost.** About 70 bytes per change in a backup's manifest.
 
-**Open.** A gateway of `0ed8e51` describes no changes, and its backup has no attestation: `TestKnownBugSeveralMissedTailChangesBlockRecovery`. It could supply its records before the oracle is forced, so that their rows show the changes. That was not tried.
-The earlier form of that test had stopped failing, because placement moved the second tail when it came into use again.
+**A backup without an attestation** describes no changes, so that recovery stayed refused. The command now sends up to 32,768 of its transfer IDs from after the survivor's limit, evenly sampled.
+One that no range has must be in a lost tail. A change that such a sample causes begins as early as the rows allow, which also covers the records between the samples.
+The cost is a second read of the backup's newest records. A missed interval that has no sample is still refused, as is a repetition if the first command lacked the backup.
+The tests are `TestRecoveryInfersMissedTailChangesFromRecordsOfBackup` and `TestSamplesPutEveryRecordOfTheLostTailThere`.
 
 ## A lost tail that the recovered oracle never selects
 

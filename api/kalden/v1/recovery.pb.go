@@ -210,6 +210,7 @@ type RecoverRangesResponse struct {
 	// The ranges that the step concerns.
 	Ranges []*RecoveredRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// Of START: the timestamp from which the survivors may lack outcomes that a backup has, or 0 if they lack none.
+	// Of PLAN: the timestamp from which the oracle's survivor may lack changes of the tails, or 0 unless an evidence range is lost too.
 	SupplyTimestamp uint64 `protobuf:"varint,2,opt,name=supply_timestamp,json=supplyTimestamp,proto3" json:"supply_timestamp,omitempty"`
 	// Of PLAN and START: the URL of each registered gateway, by name.
 	GatewayUrls map[string]string `protobuf:"bytes,8,rep,name=gateway_urls,json=gatewayUrls,proto3" json:"gateway_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

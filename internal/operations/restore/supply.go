@@ -112,6 +112,7 @@ func (s *Supply) GetState() *recovery.BackupState {
 		Release:       sealer.Release{SignedCheckpoint: s.export.SignedCheckpoint, TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp},
 		RecoveryPoint: s.manifest.GetRecoveryPoint(), UndecidedTimestamps: s.manifest.Unsealed.UndecidedTimestamps,
 		ClusterID: s.clusterID, MinUncoveredTimestamp: max(minUnsealed, s.manifest.Unsealed.Timestamp+1), SignerKeyIDs: signerKeyIDs, TailChanges: s.attested.TailChanges,
+		IsAttested: s.attested.Timestamp != 0,
 	}
 }
 

@@ -446,6 +446,7 @@ func TestRecoveryOfOracleThatMissedDecreaseOfTails(t *testing.T) {
 		c.postTransfer(fmt.Sprint(index), 1)
 	}
 	c.takeBackup()
+	c.command.Backup.IsAttested = true // The command then samples no records, so only the rows show the change.
 	c.loseDisks()
 	c.restartGateways()
 	report, err := c.recoverRanges()
@@ -477,6 +478,7 @@ func TestRecoveryOfOracleThatMissedIncreaseOfTails(t *testing.T) {
 		c.postTransfer(fmt.Sprint(index), 1)
 	}
 	c.takeBackup()
+	c.command.Backup.IsAttested = true // The command then samples no records, so only the rows show the change.
 	c.loseDisks()
 	c.restartGateways()
 	_, err := c.recoverRanges()

@@ -23,18 +23,6 @@ func TestKnownBugFailedCheckShowsOnlyAfterTheExclusion(t *testing.T) {
 	})
 }
 
-// The backup has no attestation, so no source describes the changes.
-func TestKnownBugSeveralMissedTailChangesBlockRecovery(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range recovery is refused if the oracle's survivor has missed several changes of the tails that no source describes", `the recovery is refused.*restore a backup`, func(t *testing.T) {
-		c := startFirstTailLossTest(t)
-		c.missTailChanges()
-		c.takeBackup()
-		c.loseDisks()
-		c.restartGateways()
-		c.requireRecoveredTransfers(20)
-	})
-}
-
 func TestKnownBugManyPurgedUnansweredCommitsBlockRecovery(t *testing.T) {
 	knownbug.ExpectFailure(t, "a range recovery is refused if an account has purged only some of many unanswered commits, and the archive and their request range have lost them",
 		`the records of all sources do not yield that version`, func(t *testing.T) {

@@ -177,13 +177,28 @@ func TestRecoveryTakesMissedTailChangesFromEarlierProcess(t *testing.T) {
 }
 
 // The backup has no attestation, so no source describes the changes.
+func TestRecoveryInfersMissedTailChangesFromRecordsOfBackup(t *testing.T) {
+	c := startFirstTailLossTest(t)
+	c.missTailChanges()
+	c.takeBackup()
+	c.loseDisks()
+	c.restartGateways()
+	c.requireRecoveredTransfers(20)
+}
+
+// Only the backup has the records that show the changes, and the first command lacks it.
 func TestRecoveryRefusesTailChangesThatNoSourceDescribes(t *testing.T) {
 	c := startFirstTailLossTest(t)
 	c.missTailChanges()
 	c.takeBackup()
 	c.loseDisks()
 	c.restartGateways()
+	backup := c.command.Backup
+	c.command.Backup = nil
 	_, err := c.runCommand()
+	require.ErrorIs(t, err, recovery.ErrRefused)
+	c.command.Backup = backup
+	_, err = c.runCommand()
 	require.ErrorIs(t, err, recovery.ErrRefused)
 	require.ErrorContains(t, err, "restore a backup")
 	c.requireNoRelease()
@@ -206,6 +221,7 @@ func TestPausedGatewayHidesNoMissedIncreaseOfTails(t *testing.T) {
 		c.postTransfer(fmt.Sprint(index), 1)
 	}
 	c.takeBackup()
+	c.command.Backup.IsAttested = true // The command then samples no records, so only the rows show the change.
 	c.loseDisks()
 	c.restartGateways()
 	paused.Process.SetPaused(false)

@@ -262,7 +262,7 @@ func TestDryRunWarnsOfRecordsThatOnlyTheLostDisksMayHave(t *testing.T) {
 		dryRun.PrintProgress = func(message string) { printed += message }
 		_, err := dryRun.CheckPlan()
 		require.NoError(t, err)
-		require.Equal(t, hasRestarted, strings.Contains(printed, "whether records are missing"))
+		require.Equal(t, hasRestarted, strings.Contains(printed, "only the lost disks may have some acknowledged outcomes"))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -40,6 +41,9 @@ func (r *recoveryRequest) planRecovery(lostNames []string) (*kaldenv1.RecoverRan
 	response := &kaldenv1.RecoverRangesResponse{Ranges: p.ranges, GatewayUrls: r.surveyor.gateways.urls, NodeNames: p.names}
 	if p.backupChoiceErr != nil {
 		response.Warnings = append(response.Warnings, p.backupChoiceErr.Error())
+	}
+	if limit, _, err := oracle.DecodeState(p.oracleState); err == nil && slices.ContainsFunc(p.listLossyRanges(), isEvidenceRange) {
+		response.SupplyTimestamp = limit + 1
 	}
 	if r.sources.NeedsPreview {
 		return response, r.previewReplay(p, response)
@@ -129,10 +133,13 @@ func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descript
 	// Only the directory lists a range without a survivor.
 	mayLackReplica := f.mayNeedCreation || len(p.unforceable) > 0 || !lacksDirectory && !coversAllKeys(directory) || lacksDirectory && !f.hasForced && len(p.commands) > 0
 	if !f.hasForced {
-		// That table includes the archive.
+		// The journal's table includes the archive.
 		isJournalKey := func(key []byte) bool { return keyspace.GetTable(key) == keyspace.TableJournal }
-		if err := f.surveyor.fetchStates(p.clusterSurvey, p.listLossySurvivors(isJournalKey)); err != nil {
+		oracles := p.listLossySurvivors(func(key []byte) bool { return keyspace.GetTable(key) == keyspace.TableOracle })
+		if err := f.surveyor.fetchStates(p.clusterSurvey, append(p.listLossySurvivors(isJournalKey), oracles...)); err != nil {
 			return err
+		} else if len(oracles) > 0 {
+			p.oracleState = oracles[0].State
 		}
 	}
 	if coldStates := p.listColdSurvivors(); mayLackReplica || !f.hasForced && len(coldStates) > 0 {
@@ -255,6 +262,10 @@ func addForcedRanges(forced []*kaldenv1.RecoveredRange, p *planner) []*kaldenv1.
 		}
 	}
 	return forced
+}
+
+func isEvidenceRange(descriptor *protocol.Descriptor) bool {
+	return keyspace.GetTable(descriptor.StartKey) == keyspace.TableEvidence
 }
 
 func containsRange(ranges []*kaldenv1.RecoveredRange, target *kaldenv1.RecoveredRange) bool {

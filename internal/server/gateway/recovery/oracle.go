@@ -173,7 +173,8 @@ func (r *recoveryRequest) buildOracleRecovery(lostStores []protocol.StoreID, sur
 		}
 	}
 	schedule := keyspace.TailSchedule{InitialCount: r.client.gateway.Transactions.GetTailSchedule().InitialCount, Changes: changes}
-	if schedule.Changes = inferTailChanges(schedule, laterKeys); lacksGatewayMemory {
+	samples := r.client.ranges.listSampleHints(r.sources.SampledTransferIDs, knownTimestamp, laterKeys)
+	if schedule.Changes = inferTailChanges(schedule, knownTimestamp, laterKeys, samples); lacksGatewayMemory {
 		var lastRowTimestamp uint64
 		for _, key := range laterKeys {
 			lastRowTimestamp = max(lastRowTimestamp, mvcc.GetEvidenceTimestamp(key))

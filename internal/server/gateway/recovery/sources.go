@@ -31,6 +31,8 @@ type sources struct {
 	MayHaveBackup bool
 	// RangeKeys has the start keys of the incomplete ranges, which saves each SUPPLY a survey.
 	RangeKeys [][]byte
+	// SampledTransferIDs has some of the records after the limit of the oracle's survivor, of a backup that describes no changes of the tails. Only the start gets it.
+	SampledTransferIDs []uint64
 	// RolledBackIDs has the undecided attempts that the replay has left without an outcome. Only the release gets it.
 	RolledBackIDs []uint64
 	// NeedsPreview adds the result of previewReplay to a plan.
@@ -97,7 +99,8 @@ type BackupState struct {
 	MinUncoveredTimestamp uint64
 	// SignerKeyIDs has the keys of its checkpoint and its attestation, unless the operator has waived their check.
 	SignerKeyIDs []evidence.KeyID
-	// TailChanges is that of its attestation.
+	// TailChanges is that of its attestation, if it IsAttested.
+	IsAttested  bool
 	TailChanges []keyspace.TailChange
 }
 

@@ -75,29 +75,82 @@ func (s rangeSet) planIncreaseToLostTail(schedule keyspace.TailSchedule, knownTi
 	return best
 }
 
-// inferTailChanges returns the changes of schedule, and further ones such that each of keys is in the tail of its timestamp.
-// For those rows any such schedule is as good as the lost one, which no process remembers.
-func inferTailChanges(schedule keyspace.TailSchedule, keys [][]byte) []keyspace.TailChange {
+// tailHint is a start timestamp whose tail is known to be one that isValidTail accepts.
+type tailHint struct {
+	timestamp   uint64
+	isValidTail func(tailIndex byte) bool
+	// isSample marks a record that no range has. Others may be near it, of which no hint tells.
+	isSample bool
+}
+
+func (h tailHint) isExplainedBy(tailCount int) bool {
+	return h.isValidTail(keyspace.GetTailIndex(h.timestamp, tailCount))
+}
+
+// listSampleHints returns a hint for each of transferIDs after knownTimestamp that has none of keys. Its tail must be lost.
+func (s rangeSet) listSampleHints(transferIDs []uint64, knownTimestamp uint64, keys [][]byte) (hints []tailHint) {
+	hasRow := map[uint64]bool{}
+	for index := 0; index < len(keys) && len(transferIDs) > 0; index++ {
+		hasRow[mvcc.GetEvidenceTimestamp(keys[index])] = true
+	}
+	for _, transferID := range transferIDs {
+		isLost := func(tailIndex byte) bool {
+			target := s.findRange(keyspace.AppendEvidenceKey(nil, tailIndex, transferID))
+			return target != nil && transferID > target.Recovery.GetWatermark()
+		}
+		if transferID > knownTimestamp && !hasRow[transferID] {
+			hints = append(hints, tailHint{transferID, isLost, true})
+		}
+	}
+	return hints
+}
+
+// inferTailChanges returns the changes of schedule, and further ones such that each of keys is in the tail of its timestamp, and samples hold.
+// For those rows any such schedule is as good as the lost one, which no process remembers. It sorts keys, which follow knownTimestamp.
+func inferTailChanges(schedule keyspace.TailSchedule, knownTimestamp uint64, keys [][]byte, samples []tailHint) []keyspace.TailChange {
 	slices.SortFunc(keys, func(first, second []byte) int {
 		return cmp.Compare(mvcc.GetEvidenceTimestamp(first), mvcc.GetEvidenceTimestamp(second))
 	})
-	countExplained := func(getTailCount func(timestamp uint64) int) int {
-		for index, key := range keys {
-			if timestamp := mvcc.GetEvidenceTimestamp(key); keyspace.GetTailIndex(timestamp, getTailCount(timestamp)) != key[1] {
-				return index
-			}
+	hints := slices.Clone(samples)
+	for _, key := range keys {
+		hints = append(hints, tailHint{timestamp: mvcc.GetEvidenceTimestamp(key), isValidTail: func(tailIndex byte) bool { return tailIndex == key[1] }})
+	}
+	slices.SortStableFunc(hints, func(first, second tailHint) int { return cmp.Compare(first.timestamp, second.timestamp) })
+	findUnexplained := func(index int, getTailCount func(timestamp uint64) int) int {
+		for index < len(hints) && hints[index].isExplainedBy(getTailCount(hints[index].timestamp)) {
+			index++
 		}
-		return len(keys)
+		return index
 	}
 	changes := slices.Clone(schedule.Changes)
-	for keys = keys[countExplained(func(timestamp uint64) int { return schedule.GetMaxCount(timestamp, timestamp) }):]; len(keys) > 0; {
-		best, explainedCount := keyspace.TailChange{MinTimestamp: mvcc.GetEvidenceTimestamp(keys[0]), TailCount: keyspace.MaxTailCount}, 0
+	for index := findUnexplained(0, func(timestamp uint64) int { return schedule.GetMaxCount(timestamp, timestamp) }); index < len(hints); {
+		best, endIndex := keyspace.TailChange{MinTimestamp: hints[index].timestamp, TailCount: keyspace.MaxTailCount}, index
 		for tailCount := 1; tailCount <= keyspace.MaxTailCount; tailCount++ {
-			if count := countExplained(func(uint64) int { return tailCount }); count > explainedCount {
-				best.TailCount, explainedCount = tailCount, count
+			if next := findUnexplained(index, func(uint64) int { return tailCount }); next > endIndex {
+				best.TailCount, endIndex = tailCount, next
 			}
 		}
-		changes, keys = append(changes, best), keys[max(explainedCount, 1):]
+		if hints[index].isSample && endIndex > index {
+			best.MinTimestamp, best.IsAutomatic = min(best.MinTimestamp, findEarliestStart(hints[:index], best.TailCount, knownTimestamp, changes)), true
+		}
+		if !hints[index].isSample || endIndex > index { // No count puts any other sample in a lost tail, and the replay refuses that.
+			changes = append(changes, best)
+		}
+		index = max(endIndex, index+1)
 	}
 	return changes
+}
+
+// findEarliestStart returns the lowest timestamp from which tailCount can follow changes and explains hints.
+func findEarliestStart(hints []tailHint, tailCount int, knownTimestamp uint64, changes []keyspace.TailChange) uint64 {
+	start := knownTimestamp + 1
+	if len(changes) > 0 {
+		start = max(start, changes[len(changes)-1].MinTimestamp)
+	}
+	for _, hint := range slices.Backward(hints) {
+		if !hint.isExplainedBy(tailCount) {
+			return max(start, hint.timestamp+1)
+		}
+	}
+	return start
 }
