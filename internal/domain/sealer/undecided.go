@@ -2,7 +2,6 @@ package sealer
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -21,9 +20,10 @@ type lockedRecord struct {
 	row    *mvcc.AttemptRow
 	stored []byte
 	record evidence.Record
+	writes ledger.Writes
 }
 
-// decideByAccounts sets Committed in each locked row whose attempt has committed on one of its accounts.
+// decideByAccounts sets Committed in each locked row whose attempt has committed on one of its accounts, or in its cell.
 // It adds the inferred openings and the undecided imports to response.
 //
 // A gateway that dies while it commits its secondaries leaves such attempts, and without their primaries no
@@ -34,15 +34,17 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 	if err != nil {
 		return err
 	}
-	deadline = min(deadline, s.options.Loop.Now()+s.options.Timing.Apply(inspectionTimeout))
+	callDeadline, timeout := deadline, s.options.Timing.Apply(inspectionTimeout)
+	deadline = min(deadline, s.options.Loop.Now()+timeout)
 	maps.DeleteFunc(s.searchedTimestamps, func(id txn.LockID, _ uint64) bool { return id.StartTimestamp < s.head.RescanTimestamp })
 	maps.DeleteFunc(s.lockedSearchTimestamps, func(id txn.LockID, _ uint64) bool { return id.StartTimestamp < s.head.RescanTimestamp })
-	ids, records, err := s.listAccountLocks(task, rows, deadline)
+	records, err := s.readLockedRecords(task, rows, deadline)
 	if err != nil {
 		return err
 	}
+	ids, holders := listAccountLocks(records)
 	for index, lock := range s.inspectLocks(task, ids, deadline) {
-		id, locked := ids[index], records[index]
+		id, locked := ids[index], holders[index]
 		if locked.row.Committed != nil || !lock.IsAbsent && (!lock.IsPresent || locked.record.Type == evidence.TypeOpening || !s.isSearchBesideLockDue(id, timestamp)) {
 			continue
 		}
@@ -63,7 +65,8 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 			s.lockedSearchTimestamps[id] = timestamp
 		}
 	}
-	for _, locked := range slices.Compact(records) {
+	s.decideByCells(task, records, min(callDeadline, s.options.Loop.Now()+timeout))
+	for _, locked := range records {
 		switch record := &locked.record; {
 		case locked.row.Committed != nil && record.Type == evidence.TypeOpening:
 			response.InferredTransferIds = append(response.InferredTransferIds, record.TransferID)
@@ -81,8 +84,42 @@ func (s *Sealer) isSearchBesideLockDue(id txn.LockID, timestamp uint64) bool {
 	return timestamp >= last+(last-id.StartTimestamp)
 }
 
-// listAccountLocks returns the account locks of the locked rows' attempts, and for each its record.
-func (s *Sealer) listAccountLocks(task *eventloop.Task, rows []mvcc.AttemptRow, deadline time.Duration) (ids []txn.LockID, records []*lockedRecord, err error) {
+// decideByCells covers the commits that have reached no account, such as an update of a hold to its present amount, which locks none.
+func (s *Sealer) decideByCells(task *eventloop.Task, records []*lockedRecord, deadline time.Duration) {
+	var versions []txn.CellVersion
+	var writers []*lockedRecord
+	for _, locked := range records {
+		if start := locked.row.StartTimestamp; locked.row.Committed == nil && locked.writes.Cell != nil {
+			versions, writers = append(versions, txn.CellVersion{ID: locked.writes.Cell.GetID(start), StartTimestamp: start}), append(writers, locked)
+		}
+	}
+	if len(versions) == 0 {
+		return
+	}
+	commitTimestamps, _ := eventloop.Await(task, func(done func([]uint64, error)) { s.options.Transactions.FindCellCommits(versions, deadline, done) })
+	for index, commitTimestamp := range commitTimestamps {
+		if locked := writers[index]; commitTimestamp != 0 {
+			locked.row.Committed = &mvcc.Evidence{StartTimestamp: locked.row.StartTimestamp, CommitTimestamp: commitTimestamp, Value: locked.stored}
+		}
+	}
+}
+
+// listAccountLocks returns the account locks of records, and for each its record.
+func listAccountLocks(records []*lockedRecord) (ids []txn.LockID, holders []*lockedRecord) {
+	for _, locked := range records {
+		adds := locked.writes.Adds
+		if put := locked.writes.Put; put != nil {
+			adds = []txn.Add{{AccountID: put.AccountID}}
+		}
+		for _, add := range adds {
+			ids, holders = append(ids, txn.LockID{StartTimestamp: locked.row.StartTimestamp, AccountID: add.AccountID}), append(holders, locked)
+		}
+	}
+	return ids, holders
+}
+
+// readLockedRecords returns the records in the locks of rows, except the key changes.
+func (s *Sealer) readLockedRecords(task *eventloop.Task, rows []mvcc.AttemptRow, deadline time.Duration) (records []*lockedRecord, err error) {
 	evidenceIDs := make([]txn.LockID, len(rows))
 	for index, row := range rows {
 		evidenceIDs[index].StartTimestamp = row.StartTimestamp
@@ -94,23 +131,17 @@ func (s *Sealer) listAccountLocks(task *eventloop.Task, rows []mvcc.AttemptRow, 
 		}
 		locked := &lockedRecord{row: &rows[index], stored: lock.Value}
 		if _, locked.record, err = evidence.ParseStored(lock.Value); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if locked.record.Type == evidence.TypeKeyChange {
 			continue
 		}
-		writes, err := ledger.PlanRecord(&locked.record)
-		if err != nil {
-			return nil, nil, err
+		if locked.writes, err = ledger.PlanRecord(&locked.record); err != nil {
+			return nil, err
 		}
-		if writes.Put != nil {
-			writes.Adds = []txn.Add{{AccountID: writes.Put.AccountID}}
-		}
-		for _, add := range writes.Adds {
-			ids, records = append(ids, txn.LockID{StartTimestamp: locked.row.StartTimestamp, AccountID: add.AccountID}), append(records, locked)
-		}
+		records = append(records, locked)
 	}
-	return ids, records, nil
+	return records, nil
 }
 
 func (s *Sealer) inspectLocks(task *eventloop.Task, ids []txn.LockID, deadline time.Duration) []txn.InspectedLock {

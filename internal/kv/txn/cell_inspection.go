@@ -1,0 +1,52 @@
+package txn
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// CellVersion names the version of a cell that the attempt with StartTimestamp writes.
+type CellVersion struct {
+	ID             keyspace.CellID
+	StartTimestamp uint64
+}
+
+// FindCellCommits yields, in request order, the commit timestamp of each version that is the latest of its cell. It waits for no lock,
+// and never fails. 0 proves nothing: the version may have been replaced, or its range may not have answered.
+func (c *Client) FindCellCommits(versions []CellVersion, deadline time.Duration, done func([]uint64, error)) {
+	gatherResults(len(versions), func(index int, done func(uint64, error)) {
+		key, start := keyspace.AppendCellKey(nil, versions[index].ID), versions[index].StartTimestamp
+		encodeScan := func(key []byte, source mvcc.TraceSource) []byte {
+			return mvcc.AppendScanTraces(nil, key, append(slices.Clip(key), 0), source, start)
+		}
+		// A cell moves in this order.
+		scans := [][]byte{encodeScan(key, mvcc.TracesRetained), encodeScan(key, mvcc.TracesInPeriods), encodeScan(keyspace.AppendArchiveKey(nil, key), mvcc.TracesInPeriods)}
+		c.findTraceCommit(scans, start, deadline, done)
+	}, done)
+}
+
+// findTraceCommit executes scans until one has a row, and yields its timestamp if the attempt with startTimestamp has written it.
+func (c *Client) findTraceCommit(scans [][]byte, startTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
+	if len(scans) == 0 || c.options.Sender.IsUnavailable(mvcc.GetOperationKey(scans[0])) {
+		done(0, nil)
+		return
+	}
+	c.sendOperation(protocol.KindRead, deadline, mvcc.GetOperationKey(scans[0]), scans[0], func(answer reply) {
+		var page mvcc.TracePage
+		switch {
+		case answer.status != mvcc.StatusOK || json.Unmarshal(answer.payload, &page) != nil:
+			done(0, nil)
+		case len(page.Traces) == 0:
+			c.findTraceCommit(scans[1:], startTimestamp, deadline, done)
+		case page.Traces[0].StartTimestamp == startTimestamp:
+			done(page.Traces[0].Timestamp, nil)
+		default:
+			done(0, nil)
+		}
+	})
+}
