@@ -102,7 +102,8 @@ func TestAllRangesRecoverFromLaggingSurvivorAndRestartedGateways(t *testing.T) {
 			return strings.Contains(plan, "oracle")
 		})
 	}
-	require.Contains(t, runWithAcceptedLoss(t, arguments...), "PASSED")
+	requireKaldenFailure(t, "before it has excluded any disk", arguments...)
+	require.Contains(t, runWithAcceptedLoss(t, append(arguments, "--force-exclusion")...), "PASSED")
 	requireVerified(t, benchmark)
 }
 

@@ -62,6 +62,23 @@ func TestMissingRecordsAreListedBeforeTheExclusion(t *testing.T) {
 	callGateway[*kaldenv1.TransferEvidence](t, c.run, &kaldenv1.GetEvidenceRequest{TransferId: paid.TransferId})
 }
 
+// The backup precedes the transfer, so only the victims and the killed gateway have had its record.
+func TestRecoveryNamesRecordThatTheBackupLacksToo(t *testing.T) {
+	c := startTotalLossTest(t, 1)
+	c.takeBackup()
+	staged := c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 7), false)
+	c.commitFirstSecondary(staged)
+	c.loseDisks()
+	c.restartGateways()
+	report, err := c.runCommand()
+	require.ErrorContains(t, err, "1 committed transfers lack their signed record, also in the backup")
+	require.Len(t, report.MissingRecords, 1)
+	require.Equal(t, staged.start, report.MissingRecords[0].TransferId)
+	require.Greater(t, staged.start, c.command.Backup.RecoveryPoint)
+	require.Empty(t, report.LossId)
+	c.requireNoRelease()
+}
+
 func TestMissingRecordOfArchivedRequestIsListedBeforeTheExclusion(t *testing.T) {
 	c, paid := startLaggingTailTest(t, frequentPasses, 1)
 	c.World.RunFor(5 * time.Second)

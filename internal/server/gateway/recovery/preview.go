@@ -60,7 +60,7 @@ func (s *sources) listKnownGaps(registry gatewayRegistry) (gaps []decision.Memor
 		// The highest timestamp would describe a silent gateway.
 		gap := decision.MemoryGap{Name: state.Name, ProcessTimestamp: min(state.RestartTimestamp, math.MaxUint64-1)}
 		if copy(gap.EvictedTimestamps[:], state.EvictedTimestamps) == 0 {
-			gap.Name, gap.ProcessTimestamp = state.Name+", of an earlier release, may be one that", math.MaxUint64-1
+			gap.ProcessTimestamp, gap.IsUndescribed = math.MaxUint64, true
 		}
 		gaps = append(gaps, gap)
 	}

@@ -90,8 +90,10 @@ def save_checkpoint(cluster):
 
 
 def recover_with_acceptance(cluster, *arguments):
-    """Is run_recovery, but repeats the command with --accept-loss if it lists a loss. Raises AssertionError unless the recovery then succeeds."""
+    """Is run_recovery, but repeats the command with --force-exclusion and --accept-loss if it asks for them. Raises AssertionError unless the recovery then succeeds."""
     recovery = run_recovery(cluster, *arguments)
+    if recovery[0] != 0 and "only the lost disks may have" in recovery[2]:
+        recovery = run_recovery(cluster, *arguments, "--force-exclusion")
     if recovery[0] != 0 and recovery[1].get("loss_id"):
         recovery = run_recovery(cluster, *arguments, "--accept-loss", recovery[1]["loss_id"])
     assert recovery[0] == 0, "the recovery has failed: " + describe_recovery(*recovery)

@@ -56,6 +56,8 @@ type MemoryGap struct {
 	Name string
 	// IsBeforeUpgrade marks the time in which placement has recorded no removal.
 	IsBeforeUpgrade bool
+	// IsUndescribed marks a gateway of an earlier release that has yet to supply its outcomes.
+	IsUndescribed bool
 }
 
 func (g *MemoryGap) getTimestamp(tailIndex int) uint64 {
@@ -99,6 +101,8 @@ func (d decider) checkMemoryGaps(finalTimestamp uint64, getTimestamp func(*Memor
 			if isCovered { // This gap is the last. A new or restored cluster also has it, up to about the start of its gateways.
 				d.plan.addLossReason("the cluster has not recorded whether a gateway has been removed before the end of its upgrade, and may have answered until then")
 			}
+		case gap.IsUndescribed:
+			d.plan.addLossReason("gateway %s runs an earlier release, which does not tell beforehand whether it has forgotten answers", gap.Name)
 		case gap.Name == "":
 			d.plan.addLossReason("a gateway that has been removed may have answered until timestamp=%d", gap.ProcessTimestamp)
 		case gap.ProcessTimestamp == math.MaxUint64:
