@@ -144,13 +144,14 @@ func addVerifyFlags(command *cobra.Command, progress *stageProgress) func(locati
 	checkpointPath := command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint known to be released, which the backup must extend")
 	isSealedOnly := command.Flags().Bool("sealed-only", false, "omit the transfers that the backup stored while sealing was stopped")
 	omittedIDs := command.Flags().UintSlice("omit-transfers", nil, "comma-separated `IDS` of unsealed transfers to omit, because they depend on a lost one")
+	acceptsBrokenTerms := command.Flags().Bool(restore.BrokenTermsFlag, false, "keep unsealed records that break a block or a freeze, because an earlier release has signed them")
 	fromSnapshot := command.Flags().Bool("from-snapshot", false, "start at a state snapshot; after a restore, \"kalden restore-history\" attaches the earlier outcomes")
 	readVerifiedSnapshots := addVerifiedSnapshotsFlag(command)
 	allowsUnattested, openBase := addUnattestedFlag(command), addBaseBackupFlag(command, openStore)
 	var acceptsRepeatedKeys bool
 	addRepeatedKeysFlag(command, &acceptsRepeatedKeys)
 	return func(location string) (options restore.VerifyOptions, err error) {
-		options.AcceptsRepeatedKeys = acceptsRepeatedKeys
+		options.AcceptsRepeatedKeys, options.AcceptsBrokenTerms = acceptsRepeatedKeys, *acceptsBrokenTerms
 		for _, transferID := range *omittedIDs {
 			options.OmittedTransferIDs = append(options.OmittedTransferIDs, uint64(transferID))
 		}

@@ -125,6 +125,8 @@ type partitionState struct {
 	// repeatedOutcomes is empty unless acceptsRepeatedKeys is set.
 	acceptsRepeatedKeys bool
 	repeatedOutcomes    []RepeatedOutcome
+	// checkEffect may be nil.
+	checkEffect EffectCheck
 }
 
 func newPartitionState() *partitionState {
@@ -166,7 +168,7 @@ func (s *partitionState) applyEvent(event []byte) error {
 	case namespaceHistory:
 		err = s.applyHistoryEvent(key, content)
 	default:
-		err = s.applyAccountEvent(key, content)
+		err = s.applyAccountEvent(key, index, content)
 	}
 	if err != nil {
 		return &RecordError{Index: index, TransferID: transferID, Reason: err.Error()}
@@ -208,7 +210,7 @@ func (s *partitionState) applyRecordEvent(subjectID, index uint64, kind byte, co
 	return nil
 }
 
-func (s *partitionState) applyAccountEvent(accountID, content []byte) error {
+func (s *partitionState) applyAccountEvent(accountID []byte, index uint64, content []byte) error {
 	account := s.accounts[string(accountID)]
 	if account == nil {
 		account = &evidence.AccountState{}
@@ -218,7 +220,12 @@ func (s *partitionState) applyAccountEvent(accountID, content []byte) error {
 	if effect.Currency = account.Currency; string(currency) != account.Currency {
 		effect.Currency = unique.Make(string(currency)).Value()
 	}
-	if err := account.ApplyEffect(&effect); err != nil {
+	before := *account
+	err := account.ApplyEffect(&effect)
+	if err == nil && s.checkEffect != nil {
+		err = s.checkEffect(index, new(before), new(effect)) // The copies keep both off the heap without a check.
+	}
+	if err != nil {
 		return fmt.Errorf("account %q %w", accountID, err)
 	}
 	return nil

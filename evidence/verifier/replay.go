@@ -34,6 +34,7 @@ type currencyTotal struct {
 type replay struct {
 	maxKeyCount         int
 	acceptsRepeatedKeys bool
+	checkEffect         EffectCheck
 	visitState          func(*partitionState) error
 	// states holds *partitionState values, whose maps have grown to the size of a partition.
 	states           sync.Pool
@@ -48,7 +49,7 @@ type replay struct {
 // receives the final state of each partition in order, so the replay is then sequential.
 func replayEvents(ctx context.Context, events *partitions, options *Options, visitState func(*partitionState) error) (map[string]*currencyTotal, []RepeatedOutcome, error) {
 	run := replay{
-		maxKeyCount: cmp.Or(options.maxPartitionKeys, defaultMaxPartitionKeys), acceptsRepeatedKeys: options.AcceptsRepeatedKeys,
+		maxKeyCount: cmp.Or(options.maxPartitionKeys, defaultMaxPartitionKeys), acceptsRepeatedKeys: options.AcceptsRepeatedKeys, checkEffect: options.CheckEffect,
 		visitState: visitState, totals: map[string]*currencyTotal{},
 	}
 	workerCount := min(runtime.GOMAXPROCS(0), maxReplayWorkerCount)
@@ -106,7 +107,7 @@ func (r *replay) replayInMemory(events *partitions, index int) error {
 	state, isReused := r.states.Get().(*partitionState)
 	if !isReused {
 		state = newPartitionState()
-		state.acceptsRepeatedKeys = r.acceptsRepeatedKeys
+		state.acceptsRepeatedKeys, state.checkEffect = r.acceptsRepeatedKeys, r.checkEffect
 	}
 	defer r.states.Put(state)
 	state.clearKeys()

@@ -29,6 +29,9 @@ const (
 	ballastBytesPerRecord = 512
 )
 
+// EffectCheck receives an account before the effect of the record with index, and changes neither. It is called concurrently.
+type EffectCheck func(index uint64, account *evidence.AccountState, effect *evidence.Effect) error
+
 // Options configures VerifyExport.
 type Options struct {
 	// RootKey is the bank's public key.
@@ -50,6 +53,8 @@ type Options struct {
 	SkipsStateRoots bool
 	// AcceptsRepeatedKeys lists a further outcome of a request key in Report.RepeatedOutcomes, instead of failing.
 	AcceptsRepeatedKeys bool
+	// CheckEffect, if not nil, adds a rule for the accounts.
+	CheckEffect EffectCheck
 	// maxPartitionKeys overrides defaultMaxPartitionKeys in tests.
 	maxPartitionKeys int
 }

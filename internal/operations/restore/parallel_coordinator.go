@@ -40,7 +40,7 @@ func coordinateRestore(ctx context.Context, options Options, topology provision.
 	layout := provision.Layout(filepath.Join(workDirectory, clusterName))
 	arguments := backupformat.ComputeHash(protocol.EncodeJSON([]any{
 		topology, options.RootKey, options.ReleasedCheckpoint, options.IsSealedOnly, options.OmittedTransferIDs, options.StartTime.UTC(), options.AllowsFork,
-		options.AllowsUnattested, options.EndorsedTimestamps, backup.snapshot != nil, options.MinSnapshotAge, options.AcceptsRepeatedKeys,
+		options.AllowsUnattested, options.EndorsedTimestamps, backup.snapshot != nil, options.MinSnapshotAge, options.AcceptsRepeatedKeys, options.AcceptsBrokenTerms,
 	}))
 	plan, err := readPlan(workDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -143,7 +143,7 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 	}
 	export := backup.export
 	p.Build, p.PlacementSeed, p.VerifierSeed, p.RangeBytes = getBuildID(), mathrand.Uint64()|1, rand.Text(), cmp.Or(options.RangeBytes, defaultRangeBytes)
-	p.AcceptsRepeatedKeys = options.AcceptsRepeatedKeys
+	p.AcceptsRepeatedKeys, p.ChecksTerms = options.AcceptsRepeatedKeys, options.checksTerms(&backup.manifest)
 	p.RootKey, p.SignedCheckpoint, p.ReleasedCheckpoint, p.TreeSize = options.RootKey, export.SignedCheckpoint, options.ReleasedCheckpoint, export.Checkpoint.TreeSize
 	p.Manifest, p.StoredStatus, p.StoredCheckpoint, p.Attested = backup.manifest, backup.storedStatus, backup.storedCheckpoint, backup.attested
 	overlay := tiles.Directory(filepath.Join(backup.workDirectory, overlayName))

@@ -49,6 +49,7 @@ type parallelPlan struct {
 	RootKey                              ed25519.PublicKey
 	SignedCheckpoint, ReleasedCheckpoint []byte
 	AcceptsRepeatedKeys                  bool `json:",omitempty"`
+	ChecksTerms                          bool `json:",omitempty"`
 	StoredCheckpoint                     []byte
 	Manifest                             backupformat.Manifest
 	Attested                             attestation.State

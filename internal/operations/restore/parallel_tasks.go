@@ -207,7 +207,9 @@ func (w *nodeWorker) replayShard(ctx context.Context, shard int, startTimestamp 
 	}
 	var writes logapply.Batch
 	options := verifier.Options{TemporaryDirectory: temporaryDirectory, AcceptsRepeatedKeys: w.plan.AcceptsRepeatedKeys}
-	staged.AcceptsRepeatedKeys = w.plan.AcceptsRepeatedKeys
+	if staged.AcceptsRepeatedKeys = w.plan.AcceptsRepeatedKeys; w.plan.ChecksTerms {
+		options.CheckEffect = newTermsCheck(w.plan.Manifest.TreeSize)
+	}
 	summary.Sums, err = verifier.VerifyEvents(ctx, options, func(addEvent func([]byte) error) error {
 		return w.client.readStreams(ctx, 2*shardCount, selectStream, func(_, _ int, block []byte) (err error) {
 			for table := range writes {

@@ -40,6 +40,8 @@ type VerifyOptions struct {
 	AllowsUnattested bool
 	// AcceptsRepeatedKeys accepts several outcomes of one request key. A restored key keeps its first commit, or else its first outcome.
 	AcceptsRepeatedKeys bool
+	// AcceptsBrokenTerms keeps the unsealed records that the terms of their accounts would refuse without an omitted attempt.
+	AcceptsBrokenTerms bool
 	// OmittedTransferIDs names records after the backup's checkpoint that are ignored.
 	OmittedTransferIDs []uint64
 	// ReportProgress receives the progress of each stage. It must not be nil.
@@ -238,6 +240,9 @@ func (s *source) verifyRecords(ctx context.Context, options verifier.Options) (*
 func (s *source) verifyExport(ctx context.Context, options verifier.Options) error {
 	options.RootKey, options.TemporaryDirectory, options.AcceptsRepeatedKeys = s.RootKey, s.workDirectory, s.AcceptsRepeatedKeys
 	options.EarlierCheckpoint, options.OriginalCheckpoint = s.ReleasedCheckpoint, s.storedCheckpoint
+	if s.checksTerms(&s.manifest) {
+		options.CheckEffect = newTermsCheck(s.manifest.TreeSize)
+	}
 	verified, err := s.verifyRecords(ctx, options)
 	if err != nil {
 		return fmt.Errorf("NOT VERIFIED: %w", err)
