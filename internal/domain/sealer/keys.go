@@ -54,13 +54,10 @@ func (s *Sealer) HasRevokedCheckpointKey() bool {
 // key is revoked. While the request rows of a sealed key are unavailable, the head of the log takes
 // their place: it proves that the key was not revoked at the head's timestamp.
 func (s *Sealer) maintainKeys(task *eventloop.Task) {
+	var certifiedTimestamp uint64
 	for _, signer := range []*evidence.Signer{s.options.CheckpointSigner, s.options.RecordSigner} {
-		certificate := signer.GetCertificate()
-		s.completeStartupStep(task, "record a key certificate", func() error {
-			if s.head.hasActiveKey(signer) {
-				return nil
-			}
-			_, err := s.commitKeyChange(task, certificate, certificate.Name, s.getDeadline())
+		s.completeStartupStep(task, "record a key certificate", func() (err error) {
+			certifiedTimestamp, err = s.certifyKey(task, signer)
 			return err
 		})
 	}
@@ -88,6 +85,8 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 			s.checkedTimestamp = timestamp
 		case err != nil && isActive:
 			s.checkedTimestamp = max(s.checkedTimestamp, s.head.Timestamp)
+		case err != nil && s.head.Timestamp < certifiedTimestamp:
+			s.checkedTimestamp = max(s.checkedTimestamp, certifiedTimestamp) // A revocation commits only after its certificate.
 		case err != nil:
 			s.options.Logger.Warn("cannot check for a revocation", "key_id", keyID, "error", err)
 		}

@@ -114,4 +114,16 @@ func TestGatewayIsNotReadyWhileItCannotSign(t *testing.T) {
 	require.NoError(t, gateway.CheckReadiness())
 	announcements.floorTimestamp = gateway.Sealer.GetLastHead().Timestamp + 1
 	require.ErrorContains(t, gateway.CheckReadiness(), "cannot sign")
+
+	announcements.floorTimestamp = 0
+	canSignWithoutAnnouncements := func() bool {
+		gateway.Sealer.GetLastHead().AnnouncedFrom = 0 // A head of wire version 3 has none.
+		timestamp, _ := gateway.Sealer.GetNewestSample()
+		return gateway.Sealer.CanSign(timestamp)
+	}
+	require.True(t, canSignWithoutAnnouncements())
+	require.NoError(t, gateway.CheckReadiness())
+	gateway.StepClock(2 * time.Hour)
+	require.True(t, h.World.RunUntil(2*time.Second, func() bool { return !canSignWithoutAnnouncements() }))
+	require.ErrorContains(t, gateway.CheckReadiness(), "cannot sign")
 }

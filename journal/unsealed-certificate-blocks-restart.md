@@ -1,0 +1,17 @@
+# A gateway with unsealed certificates stayed unready after a restart
+
+**Found by** the test of readiness after a power loss, a model. That test then waited for a receipt, which hid the bug.
+
+**How it showed.** A gateway had served with new keys, and restarted before their certificates were sealed. While the request range of one certificate was down, sealing stood still too, so the gateway stayed unready although most transfers needed no such range.
+
+**Cause.** Only the sealed head and the certificate's request row showed that it had committed.
+
+**Fix.** After the commit, and before it becomes ready, the gateway stores the commit timestamp in a derived row of the journal table. If the request row is unavailable, that row proves the certificate, and that the key was not revoked by then.
+It counts only until the head passes its timestamp, so it says nothing about a revoked key, or about a certificate that a range recovery has lost.
+
+A file on the gateway was rejected, because it would outlast a restore. A scan of the tails would miss a certificate whose record is still locked.
+
+**Cost.** One lookup and one write for each new key, and a row of about 50 bytes that stays. In that outage the start takes three timeouts of 4 s instead of one.
+
+**Tests.** `TestGatewayWithUnsealedCertificatesBecomesReady` and `TestGatewayWithARevokedKeyStaysUnreadyInAnOutage`. The script `readyz-passes-while-gateway-cannot-sign` no longer waits for a receipt, and fails without the fix.
+`TestGatewayIsNotReadyWhileItCannotSign` steps the clock again.
