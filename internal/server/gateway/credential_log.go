@@ -62,6 +62,11 @@ type credentialLog struct {
 	authorities       []accessChange
 	// recordedDigests is nil until the first start of the gateway has set it.
 	recordedDigests map[string]string
+	// isSaved is false while the file differs from recordedDigests.
+	isSaved bool
+	// changedNames has the names that this process has begun to record, and lastVersion the list that it has recorded last.
+	changedNames map[string]bool
+	lastVersion  []*config.Credential
 	// mutex guards versions, which has each loaded list that is not recorded yet.
 	mutex    sync.Mutex
 	versions [][]*config.Credential
@@ -70,6 +75,7 @@ type credentialLog struct {
 
 func newCredentialLog(settings *config.Gateway) (*credentialLog, error) {
 	l := &credentialLog{path: filepath.Join(filepath.Dir(settings.StateFile), "recorded-credentials.json"), gatewayName: settings.Name, loaded: make(chan struct{}, 1)}
+	l.changedNames, l.isSaved = map[string]bool{}, true
 	// No credential's name has a space.
 	for name, path := range map[string]string{"cluster CA": settings.ClusterTLS.CAFile, "API CA": settings.APITLS.CAFile} {
 		content, err := os.ReadFile(path)
@@ -99,8 +105,9 @@ func (l *credentialLog) addVersion(credentials []*config.Credential) {
 	}
 }
 
-// recordVersions runs until ctx is done. credentials must call addVersion.
-func (l *credentialLog) recordVersions(ctx context.Context, credentials *config.Credentials, logic *core.Core, recorder *adminlog.Recorder) {
+// startRecording records the versions of credentials, which must call addVersion. stop waits until all that were loaded before
+// it are recorded, or for recordTimeout. It needs the running loop.
+func (l *credentialLog) startRecording(ctx context.Context, credentials *config.Credentials, logic *core.Core, recorder *adminlog.Recorder) (stop func()) {
 	recordAction := func(action adminlog.PendingAction) error {
 		callCtx, cancel := context.WithTimeout(ctx, recordTimeout)
 		defer cancel()
@@ -109,16 +116,56 @@ func (l *credentialLog) recordVersions(ctx context.Context, credentials *config.
 		})
 		return err
 	}
-	for ctx.Err() == nil {
-		if err := l.recordQueuedVersions(recordAction); err != nil && ctx.Err() == nil {
+	history, stopping, stopped := make(chan loggedDigests, 1), make(chan struct{}), make(chan struct{})
+	go func() { history <- readLoggedDigests(ctx, logic, recorder, l.gatewayName) }()
+	go func() {
+		defer close(stopped)
+		// A listing reloads a changed file, and logs any error.
+		l.recordVersions(stopping, history, func() { _, _ = credentials.ListCredentials() }, recordAction)
+	}()
+	return func() {
+		close(stopping)
+		select {
+		case <-stopped:
+		case <-time.After(recordTimeout):
+			slog.Warn("stopping although a change of the credentials may have no record", "timeout", recordTimeout)
+		}
+	}
+}
+
+// recordVersions makes a last attempt after stopping is closed.
+func (l *credentialLog) recordVersions(stopping <-chan struct{}, history <-chan loggedDigests, reload func(), recordAction func(adminlog.PendingAction) error) {
+	for isStopping := false; ; {
+		if err := l.recordQueuedVersions(recordAction); err != nil {
 			slog.Warn("cannot record a change of the credentials yet", "error", err)
 		}
+		if isStopping {
+			return
+		}
 		select {
-		case <-ctx.Done():
+		case <-stopping:
+			isStopping = true
+		case logged := <-history:
+			l.compareWithLog(logged)
 		case <-l.loaded:
 		case <-time.After(credentialPollInterval):
-			_, _ = credentials.ListCredentials() // That reloads a changed file, and logs any error.
+			reload()
 		}
+	}
+}
+
+// compareWithLog makes the next attempt record each name that differs from its last record, whatever the file of recordedDigests
+// has. That is stale if the gateway's directory is an old image, or if an earlier process could not write it.
+func (l *credentialLog) compareWithLog(logged loggedDigests) {
+	for name, digest := range logged {
+		if !l.changedNames[name] {
+			l.recordedDigests[name] = digest
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.versions) == 0 {
+		l.versions = append(l.versions, l.lastVersion)
 	}
 }
 
@@ -126,12 +173,15 @@ func (l *credentialLog) recordQueuedVersions(recordAction func(adminlog.PendingA
 	l.mutex.Lock()
 	versions := l.versions
 	l.mutex.Unlock()
+	if !l.isSaved {
+		l.saveDigests()
+	}
 	for _, credentials := range versions {
 		if err := l.recordChanges(credentials, recordAction); err != nil {
 			return err
 		}
 		l.mutex.Lock()
-		l.versions = l.versions[1:]
+		l.versions, l.lastVersion = l.versions[1:], credentials
 		l.mutex.Unlock()
 	}
 	return nil
@@ -169,7 +219,7 @@ func (l *credentialLog) recordChanges(credentials []*config.Credential, recordAc
 	}
 	// After a crash the log may have either state of these names, so the next process records them whatever they then are.
 	for _, change := range changes {
-		l.recordedDigests[change.Name] = "unknown"
+		l.recordedDigests[change.Name], l.changedNames[change.Name] = "unknown", true
 	}
 	if len(changes) > 0 {
 		l.saveDigests()
@@ -187,8 +237,11 @@ func (l *credentialLog) recordChanges(credentials []*config.Credential, recordAc
 	return nil
 }
 
+// saveDigests logs the first of consecutive failures. Each later attempt to record repeats it.
 func (l *credentialLog) saveDigests() {
-	if err := config.WriteJSON(l.path, recordedAccess{config.FormatVersion, l.recordedDigests}, config.SecretMode); err != nil {
+	err := config.WriteJSON(l.path, recordedAccess{config.FormatVersion, l.recordedDigests}, config.SecretMode)
+	if err != nil && l.isSaved {
 		slog.Warn("cannot save the recorded credentials", "error", err)
 	}
+	l.isSaved = err == nil
 }

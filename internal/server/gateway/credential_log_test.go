@@ -51,3 +51,92 @@ func TestCredentialLogOmitsNoChange(t *testing.T) {
 	require.Contains(t, parameters[1], `"name":"admin","prefix_counts"`)
 	require.NotContains(t, parameters[1], "payer")
 }
+
+// credentialFixture is the directory of a gateway, and the actions that its processes have recorded.
+type credentialFixture struct {
+	t        *testing.T
+	settings *config.Gateway
+	actions  []adminlog.PendingAction
+}
+
+func newCredentialFixture(t *testing.T) *credentialFixture {
+	settings, directory := &config.Gateway{}, t.TempDir()
+	settings.StateFile, settings.ClusterTLS.CAFile, settings.APITLS.CAFile = filepath.Join(directory, "state"), filepath.Join(directory, "ca"), filepath.Join(directory, "ca")
+	require.NoError(t, os.WriteFile(settings.APITLS.CAFile, nil, 0o600))
+	return &credentialFixture{t: t, settings: settings}
+}
+
+func (f *credentialFixture) recordAction(action adminlog.PendingAction) error {
+	f.actions = append(f.actions, action)
+	return nil
+}
+
+func (f *credentialFixture) startProcess(credentials ...*config.Credential) *credentialLog {
+	changes, err := newCredentialLog(f.settings)
+	require.NoError(f.t, err)
+	changes.addVersion(credentials)
+	require.NoError(f.t, changes.recordQueuedVersions(f.recordAction))
+	return changes
+}
+
+func (f *credentialFixture) foldActions() loggedDigests {
+	logged := loggedDigests{}
+	for _, action := range f.actions {
+		logged.applyAction(&action.AdminAction, f.settings.Name)
+	}
+	return logged
+}
+
+func (f *credentialFixture) compareWithLog(changes *credentialLog, logged loggedDigests) {
+	changes.compareWithLog(logged)
+	require.NoError(f.t, changes.recordQueuedVersions(f.recordAction))
+}
+
+func TestStaleDigestFileHidesNoChange(t *testing.T) {
+	admin, cards := &config.Credential{Name: "admin"}, &config.Credential{Name: "cards"}
+	for expected, versions := range map[string][2][]*config.Credential{`"name":"cards","prefix_counts"`: {{admin, cards}, {admin}}, `"name":"cards","is_removed":true`: {{admin}, {admin, cards}}} {
+		f := newCredentialFixture(t)
+		path := f.startProcess(versions[0]...).path
+		image, err := os.ReadFile(path)
+		require.NoError(t, err)
+		f.startProcess(versions[1]...)
+		f.compareWithLog(f.startProcess(versions[1]...), f.foldActions())
+		require.Len(t, f.actions, 1)
+
+		require.NoError(t, os.WriteFile(path, image, 0o600))
+		changes := f.startProcess(versions[0]...)
+		logged := f.foldActions()
+		f.compareWithLog(changes, logged)
+		require.Len(t, f.actions, 2)
+		require.Contains(t, f.actions[1].Parameters, expected)
+		f.compareWithLog(changes, logged)
+		require.Len(t, f.actions, 2, "the process has recorded the name since it read the log")
+	}
+}
+
+func TestFailedSaveOfTheDigestsIsRepeated(t *testing.T) {
+	f, admin := newCredentialFixture(t), &config.Credential{Name: "admin"}
+	f.settings.StateFile = filepath.Join(t.TempDir(), "absent", "state")
+	changes := f.startProcess(admin)
+	require.NoError(t, os.Mkdir(filepath.Dir(changes.path), 0o700))
+	require.NoError(t, changes.recordQueuedVersions(f.recordAction))
+	f.startProcess(admin, &config.Credential{Name: "cards"})
+	require.Len(t, f.actions, 1)
+}
+
+// The last version is loaded during the record of the first, just before the stop.
+func TestVersionThatPrecedesTheStopIsRecorded(t *testing.T) {
+	f, stopping := newCredentialFixture(t), make(chan struct{})
+	changes := f.startProcess()
+	changes.addVersion([]*config.Credential{{Name: "first"}})
+	changes.recordVersions(stopping, nil, func() {}, func(action adminlog.PendingAction) error {
+		if len(f.actions) == 0 {
+			changes.addVersion([]*config.Credential{{Name: "last"}})
+			<-changes.loaded
+			close(stopping)
+		}
+		return f.recordAction(action)
+	})
+	require.Len(t, f.actions, 2)
+	require.Contains(t, f.actions[1].Parameters, `"name":"last"`)
+}

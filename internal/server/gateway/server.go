@@ -104,10 +104,11 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	coreCtx, stopCore := context.WithCancel(context.WithoutCancel(ctx))
 	group, apiCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return member.Run(apiCtx, loop, logic.Router, describe) })
-	go credentialChanges.recordVersions(apiCtx, clientCredentials, logic, recorder)
+	stopRecording := credentialChanges.startRecording(coreCtx, clientCredentials, logic, recorder)
 	group.Go(func() error { return network.Run(coreCtx, logic) })
 	group.Go(func() error {
 		defer stopCore()
+		defer stopRecording()
 		return server.ServeAPI(apiCtx, listener, grpcListener, apiTLS)
 	})
 	loop.Run(coreCtx)

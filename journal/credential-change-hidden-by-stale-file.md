@@ -1,0 +1,16 @@
+# A change of the credentials could miss its record
+
+**Found by** the independent test of uploads and administrative records, a model, by reading the code.
+
+**How it showed.** A revoked credential returned with an old image of the gateway's directory, and the log still ended with its removal. A failed write of `recorded-credentials.json` had the same effect.
+A change that was loaded after SIGTERM, while the API still admitted calls, had no record if it was undone before the next start.
+
+**Cause.** The gateway took that file for the state of the log, and stopped recording when its drain began.
+
+**Fix.** Once it is ready, a gateway reads its own records from the log and records each name that differs from them. It repeats a failed write of the file every second. It records until the drain has ended, and then once more.
+
+A change still takes effect before its record is saved, so that a revocation never waits. A crash in that moment, with the change undone before the next start, leaves no record.
+
+**Cost.** Each start reads all administrative actions in the background. A restored or replaced gateway records the credentials that differ from the last records under its name. A hung disk delays a stop by up to 5 s.
+
+**Tests.** `TestStaleDigestFileHidesNoChange`, `TestFailedSaveOfTheDigestsIsRepeated`, `TestVersionThatPrecedesTheStopIsRecorded` and the script `old-gateway-image-records-credential`.
