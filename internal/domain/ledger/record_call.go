@@ -14,7 +14,7 @@ import (
 // maxConflictDelay bounds the random pause after a conflict, which keeps two calls from rejecting each other again.
 const maxConflictDelay = 16 * time.Millisecond
 
-// claimDelay is the age from which a call that has had a conflict makes younger calls yield to it.
+// claimDelay is the age from which a call that has had a conflict, or has a long draft, makes younger calls yield to it.
 const claimDelay = 50 * time.Millisecond
 
 // claimRenewalInterval leaves most of a claim's lifetime of 1 s for the prewrite that follows a draft.
@@ -75,10 +75,12 @@ type recordCall struct {
 	// isRepeatable means that any number of such calls can commit on that record. Only those can starve another call.
 	isRepeatable bool
 	startTime    time.Duration
+	// claimLongDraft is for a drafter that has many more sequential reads to make. The deadline may not allow a second such draft.
+	claimLongDraft func()
 }
 
 // newRecordCall takes a record with the fields that the request determines.
-func newRecordCall(caller, requestKey string, requested *evidence.Record, draftRecord drafter) Call[*kaldenv1.TransferResult] {
+func newRecordCall(caller, requestKey string, requested *evidence.Record, draftRecord drafter) *recordCall {
 	call := &recordCall{
 		caller: caller, requestKey: requestKey, digest: evidence.ComputeRequestDigest(caller, requestKey),
 		fingerprint: computeFingerprint(requested), draftRecord: draftRecord, needsExtensions: tagged.HasBlock(requested.AppendBody(make([]byte, 0, inputBufferSize))),
@@ -133,9 +135,17 @@ func (c *recordCall) startDraft(ledger *Ledger, deadline time.Duration, done fun
 			c.commitDraft(ledger, drafted, deadline, done)
 		}
 	}
+	mayClaim := func() bool { return ledger.transactions.GetLoop().Now()-c.startTime >= claimDelay }
+	acquires := c.conflictCount > 0 && mayClaim()
+	c.claimLongDraft = func() {
+		if !acquires && mayClaim() {
+			acquires = true
+			ledger.transactions.CheckCellClaim(&c.claim, true, deadline, func(bool) {})
+			c.renewClaim(ledger, deadline, func() bool { return pendingCount > 0 })
+		}
+	}
 	if c.claim.RecordID != 0 && (c.isRepeatable || c.conflictCount > 0) {
 		pendingCount++
-		acquires := c.conflictCount > 0 && ledger.transactions.GetLoop().Now()-c.startTime >= claimDelay
 		ledger.transactions.CheckCellClaim(&c.claim, acquires, deadline, func(hasOlderClaim bool) {
 			mustYield = hasOlderClaim
 			finishStep()

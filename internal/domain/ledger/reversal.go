@@ -28,14 +28,15 @@ func (t *storedTransfer) isReversible() bool {
 	return t.record != nil && t.record.Type == evidence.TypeTransfer && t.record.Transfer.Reverses == 0
 }
 
-func readTransfer(client *txn.Client, transferID uint64, deadline time.Duration, done func(storedTransfer, error)) {
+// readTransfer passes onLongSearch to readReversals.
+func readTransfer(client *txn.Client, transferID uint64, deadline time.Duration, onLongSearch func(), done func(storedTransfer, error)) {
 	readRecord(client, transferID, deadline, func(record *evidence.Record, commitTimestamp uint64, err error) {
 		stored := storedTransfer{record: record, commitTimestamp: commitTimestamp}
 		if err != nil || !stored.isReversible() {
 			done(stored, err)
 			return
 		}
-		readReversals(client, record, deadline, func(reversals reversalState, err error) {
+		readReversals(client, record, deadline, onLongSearch, func(reversals reversalState, err error) {
 			stored.reversals = reversals
 			done(stored, err)
 		})
@@ -64,8 +65,9 @@ func NewReverseTransferCall(caller string, request *kaldenv1.ReverseTransferRequ
 		Reverses: request.TransferId, Force: request.Force, Reference: request.Reference, ValueDate: request.ValueDate,
 	}}
 	setReversal(&requested.Transfer, evidence.Reversal{Amounts: slices.Clone(request.Amounts), HasValueDate: request.ValueDate != ""})
-	return newRecordCall(caller, request.RequestKey, &requested, func(client *txn.Client, deadline time.Duration, done func(draft, error)) {
-		readTransfer(client, requested.Transfer.Reverses, deadline, func(original storedTransfer, err error) {
+	var call *recordCall
+	call = newRecordCall(caller, request.RequestKey, &requested, func(client *txn.Client, deadline time.Duration, done func(draft, error)) {
+		readTransfer(client, requested.Transfer.Reverses, deadline, call.claimLongDraft, func(original storedTransfer, err error) {
 			if err != nil {
 				done(draft{}, err)
 				return
@@ -73,6 +75,7 @@ func NewReverseTransferCall(caller string, request *kaldenv1.ReverseTransferRequ
 			done(draftReversal(requested, &original))
 		})
 	})
+	return call
 }
 
 func validateReversalAmounts(amounts evidence.Amounts, isAllRemaining bool) error {
@@ -147,7 +150,7 @@ func NewGetTransferCall(request *kaldenv1.GetTransferRequest) Call[*kaldenv1.Tra
 	transferID := request.GetTransferId()
 	return &queryCall[storedTransfer, *kaldenv1.Transfer]{
 		query: func(client *txn.Client, deadline time.Duration, done func(storedTransfer, error)) {
-			readTransfer(client, transferID, deadline, done)
+			readTransfer(client, transferID, deadline, func() {}, done)
 		},
 		convert: func(stored storedTransfer, err error) (*kaldenv1.Transfer, error) {
 			switch {

@@ -18,6 +18,9 @@ import (
 //     subtracts from what all earlier ones have left.
 //  3. No cell follows one with an empty value.
 
+// longSearchCount reversals take a search of six reads. Few transfers have that many.
+const longSearchCount = 4
+
 // getReversalCellID puts index in place of a hold's deadline.
 func getReversalCellID(transferID, index uint64) keyspace.CellID {
 	return keyspace.CellID{DueTimestamp: index, RecordID: transferID}
@@ -57,8 +60,9 @@ func (s *reversalState) applyCell(row *txn.CellRow) error {
 }
 
 // readReversals finds the newest cell by an exponential and then a binary search. It ends with a present and an absent cell
-// of consecutive indexes, so the result was current at some time between those two reads.
-func readReversals(client *txn.Client, original *evidence.Record, deadline time.Duration, done func(reversalState, error)) {
+// of consecutive indexes, so the result was current at some time between those two reads. onLongSearch precedes each read
+// once longSearchCount cells are known.
+func readReversals(client *txn.Client, original *evidence.Record, deadline time.Duration, onLongSearch func(), done func(reversalState, error)) {
 	state := reversalState{remaining: make(evidence.Amounts, len(original.Transfer.Postings))}
 	for index, posting := range original.Transfer.Postings {
 		state.remaining[index] = posting.Amount
@@ -66,6 +70,9 @@ func readReversals(client *txn.Client, original *evidence.Record, deadline time.
 	absentIndex := uint64(math.MaxUint64)
 	var readNextCell func()
 	readNextCell = func() {
+		if state.count >= longSearchCount {
+			onLongSearch()
+		}
 		index := state.count + min(max(state.count, 1)-1, (absentIndex-state.count)/2)
 		client.ReadCell(getReversalCellID(original.TransferID, index), deadline, func(row txn.CellRow, err error) {
 			if err == nil && row.IsFinal {

@@ -106,3 +106,10 @@ func TestReversalKeepsItsClaimDuringALongDraft(t *testing.T) {
 	finalCount := *callCount
 	require.True(t, f.World.RunUntil(500*time.Millisecond, func() bool { return *callCount > finalCount+10 }), "the claim has outlasted its call")
 }
+
+func TestContendedReversalNeedsTimeForOnlyOneDraft(t *testing.T) {
+	for _, requestDelay := range []time.Duration{130 * time.Millisecond, 180 * time.Millisecond} {
+		result, _ := newFixture(t).runDelayedReversal(requestDelay)
+		require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome, "request_delay=%s: %v", requestDelay, result)
+	}
+}
