@@ -19,4 +19,4 @@ The same change ends three leads of that test and of the one before it:
 
 **Cost.** A starting node's leaders ask the cold ranges for new keys until it has read the head, unless its store has the file `keys-verified` from a complete one. A gateway that has posted beside nodes of b2df62df waits for the check after their upgrade.
 
-**Test.** `TestIndexOfACutOffNodeIsCheckedAndThenProvesNothing`, `TestCutOffNodeThatIsBehindDoesNotStallTheIndexCheck`, `TestStoreThatJoinsARangeAgainKeepsOnlyAVerifiedIndex`, `TestRestartedNodeUsesOnlyAVerifiedIndexWithoutTheHead`.
+**Test.** `TestIndexOfACutOffNodeIsCheckedAndThenProvesNothing`, `TestCutOffNodeThatIsBehindDoesNotStallTheIndexCheck`, `TestStoreThatJoinsARangeAgainKeepsOnlyAVerifiedIndex`, `TestRestartedNodeUsesOnlyAVerifiedIndexWithoutTheHead`, `TestEqualColdReplicasProveNoIndexThatCanBeChecked`.

@@ -30,4 +30,5 @@ Not covered: a resolver still trusts the archive during the repair, for a lock t
 
 **Cost.** One small period per request range, and `purge_delay` more until the repair is complete. A stalled purge now holds the repair back. A recovery from such a survivor reads the whole log.
 
-**Test.** `TestColdReplicaThatHasMissedTheRepairHidesNoRow`, `TestRecoveryFromASurvivorThatHasMissedTheRepairRestoresItsRows`, `TestRowThatAwaitsItsPurgeDoesNotHideTheLossOfItsCopy`.
+**Test.** `TestColdReplicaThatHasMissedTheRepairHidesNoRow`, `TestRecoveryFromASurvivorThatHasMissedTheRepairRestoresItsRows`, `TestRowThatAwaitsItsPurgeDoesNotHideTheLossOfItsCopy`,
+`TestColdReplicaBelowTheRequiredCoverageServesNoLookupAndNoIndex`, `TestNodeBuildsNoIndexOnceACompleteRepairIsSetBack`.

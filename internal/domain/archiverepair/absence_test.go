@@ -186,6 +186,60 @@ func TestRowThatAwaitsItsPurgeDoesNotHideTheLossOfItsCopy(t *testing.T) {
 	require.Zero(t, f.readHead().LostKeyCount, "the row was taken for one of the first release")
 }
 
+// replaceHead stands for the writes of another gateway, or for a recovery of the journal.
+func (f *fixture) replaceHead(next archiverepair.Head) {
+	f.runTask(func(client placement.Client) {
+		stored, err := eventloop.Await(client.Task, func(done func(txn.JournalHead, error)) {
+			f.gateway.Transactions.ReadJournalHead(txn.ArchiveRepairJournalID, client.Deadline, done)
+		})
+		require.NoError(f.t, err)
+		_, err = eventloop.Await(client.Task, func(done func(txn.JournalHead, error)) {
+			change := txn.JournalAppend{JournalID: txn.ArchiveRepairJournalID, ExpectedVersion: stored.Version, HeadValue: protocol.EncodeJSON(next)}
+			f.gateway.Transactions.AppendJournal(change, client.Deadline, done)
+		})
+		require.NoError(f.t, err)
+	})
+	f.World.RunFor(time.Second)
+}
+
+func (f *fixture) requireNoIndexBuild() {
+	for index := range f.Nodes {
+		f.GetNode(index).GetKeyIndex().RequireRebuild()
+	}
+	f.World.RunFor(20 * time.Second)
+	for index := range f.Nodes {
+		require.Zero(f.t, f.GetNode(index).GetKeyIndex().GetStatistics().ArchiveCopyCount)
+	}
+}
+
+// All replicas, hot and cold, stand for those that have missed the repair's period.
+func TestColdReplicaBelowTheRequiredCoverageServesNoLookupAndNoIndex(t *testing.T) {
+	f := newFixture(t)
+	f.upgradeNodes()
+	status := txn.ArchiveRepairStatus{IsComplete: true, RequiredCoverage: f.postTransfer("new").CommitTimestamp}
+	f.replaceHead(archiverepair.Head{ArchiveRepairStatus: status, Stage: archiverepair.StagePeriod})
+	f.startRepair(f.gateway, false)
+	f.awaitCompletion()
+	f.requireNoPayment()
+	f.requireNoIndexBuild()
+}
+
+func TestNodeBuildsNoIndexOnceACompleteRepairIsSetBack(t *testing.T) {
+	f := newFixture(t)
+	f.upgradeNodes()
+	f.replaceHead(archiverepair.Head{ArchiveRepairStatus: txn.ArchiveRepairStatus{IsComplete: true}})
+	f.replaceHead(archiverepair.Head{})
+	f.requireNoIndexBuild()
+}
+
+func TestEqualColdReplicasProveNoIndexThatCanBeChecked(t *testing.T) {
+	f := newFixture(t)
+	f.replaceHead(archiverepair.Head{Stage: archiverepair.StageConfirm, IsIndexChecked: true})
+	f.startRepair(f.gateway, false)
+	f.World.RunFor(time.Second)
+	require.Equal(t, txn.ArchiveUnchecked, f.savedState)
+}
+
 func (f *fixture) readHead() (current archiverepair.Head) {
 	f.runRepairUntil(func(read archiverepair.Head) bool {
 		current = read
