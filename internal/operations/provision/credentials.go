@@ -28,11 +28,34 @@ func (l Layout) ListCredentials() ([]config.Credential, error) {
 	return file.Credentials, nil
 }
 
+func matchName(name string) func(config.Credential) bool {
+	return func(credential config.Credential) bool { return credential.Name == name }
+}
+
+// findCredential refuses a name that a manual edit has repeated. It then returns the index of the first entry.
 func findCredential(file *config.CredentialsFile, name string) (index int, err error) {
-	if index = slices.IndexFunc(file.Credentials, func(credential config.Credential) bool { return credential.Name == name }); index < 0 {
+	if index = slices.IndexFunc(file.Credentials, matchName(name)); index < 0 {
 		err = fmt.Errorf("credential name=%q does not exist", name)
+	} else if slices.ContainsFunc(file.Credentials[index+1:], matchName(name)) {
+		err = fmt.Errorf("several credentials have name=%q; give each its own name in %s, or revoke them all", name, credentialsFile)
 	}
 	return index, err
+}
+
+// renameRepeatedGrants gives each later grant of a name the lowest numeric suffix that is unused.
+func renameRepeatedGrants(grants []config.Grant) {
+	firstIndexes := map[string]int{}
+	for index, grant := range slices.Backward(grants) {
+		firstIndexes[grant.Name] = index
+	}
+	for index, grant := range grants {
+		for suffix := 2; firstIndexes[grants[index].Name] != index; suffix++ {
+			name := fmt.Sprintf("%.54s-%d", grant.Name, suffix)
+			if _, isUsed := firstIndexes[name]; !isUsed {
+				grants[index].Name, firstIndexes[name] = name, index
+			}
+		}
+	}
 }
 
 // ReadGrant returns the grant of credential name.
@@ -63,6 +86,7 @@ func (d *Directory) createInitialCredentials(content Content) error {
 	if len(content.Identities) == 0 {
 		grants = append(grants, config.Grant{Name: AdminCredential, Identity: AdminCredential, Roles: config.AllRoles})
 	}
+	renameRepeatedGrants(grants)
 	for _, grant := range grants {
 		if err := d.IssueCredential(grant); err != nil {
 			return fmt.Errorf("issue credential name=%q: %w", grant.Name, err)
@@ -98,7 +122,7 @@ func (d *Directory) IssueCredential(grant config.Grant) error {
 	if err != nil {
 		return err
 	}
-	if _, err := findCredential(file, name); err == nil {
+	if slices.ContainsFunc(file.Credentials, matchName(name)) {
 		return fmt.Errorf("credential name=%q exists; to replace it, run `kalden credential rotate %[1]s NEW_NAME`", name)
 	}
 
@@ -154,17 +178,16 @@ func (d *Directory) GrantRoles(name string, roles []config.Role) error {
 	return d.writeCredentials(file, file.Credentials)
 }
 
-// RevokeCredential removes credential name from the credentials file of every gateway. Its identity stays known.
+// RevokeCredential removes every credential of name from the credentials file of every gateway. Its identity stays known.
 func (d *Directory) RevokeCredential(name string) error {
 	file, err := d.ReadCredentials()
 	if err != nil {
 		return err
 	}
-	index, err := findCredential(file, name)
-	if err != nil {
+	if index, err := findCredential(file, name); index < 0 {
 		return err
 	}
-	return d.writeCredentials(file, slices.Concat(file.Credentials[:index], file.Credentials[index+1:]))
+	return d.writeCredentials(file, slices.DeleteFunc(slices.Clone(file.Credentials), matchName(name)))
 }
 
 // writeCredentials stores file with credentials. It writes the operator's copy last, so that a
