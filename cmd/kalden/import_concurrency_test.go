@@ -89,5 +89,5 @@ func TestConcurrentImportsWithEqualRowsPostAnExternalIDOnce(t *testing.T) {
 		return err
 	}
 	err := runImport("first", interceptedImport{api.Import, func(*kaldenv1.ImportTransfersRequest) error { return runImport("second", api.Import) }})
-	require.ErrorContains(t, err, "the same accounts, amount and external_id")
+	require.ErrorContains(t, err, "the same accounts and external_id")
 }

@@ -42,12 +42,13 @@ func TestImportRefusesARowThatOnlyItsTimeTellsApart(t *testing.T) {
 		{earlier: "1:5:E1::Rent", later: "1:5:E1::Rent", options: importer.Options{ImportID: "rent", AllowRecurringRows: true}, isRefused: true},
 		{earlier: "1:5:::Rent", later: "2:5:::Rent", options: importer.Options{AllowRecurringRows: true}, isRefused: true},
 		{earlier: "1:5:::Rent", later: "2:5:::Rent", options: importer.Options{ImportID: "standing-order", AllowRecurringRows: true}},
+		{earlier: "1:5:E1::Rent", later: "1:6:E1::Rent", isRefused: true},
 		{earlier: "1:5:::Rent", later: "1:6:::Rent"},
 		{earlier: "1:5:::January", later: "1:5:::February"},
 		{earlier: "1:5::2019-01-01:Rent", later: "1:5::2019-02-01:Rent"},
 		{earlier: "1:5:E1::Rent", later: "1:5:E2::Rent"},
 		// Each field of the later row occurs in an earlier one.
-		{earlier: "1:5:E1::Rent 2:5::2019-01-01:Fee", later: "3:5:E2:2019-02-01:Rent 4:6:E1:2019-01-01:Fee"},
+		{earlier: "1:5:E1::Rent 2:5::2019-01-01:Fee", later: "3:5:E2:2019-02-01:Rent 4:6:E3:2019-01-01:Fee"},
 	} {
 		debitID, creditID := fmt.Sprint("bank-", index), fmt.Sprint("shop-", index)
 		runImport := func(rows string, month int, options importer.Options) error {

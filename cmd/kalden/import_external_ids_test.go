@@ -44,15 +44,15 @@ func TestImportRefusesTheExternalIDOfAnEarlierFile(t *testing.T) {
 	}
 	require.NoError(t, runImport(false, append(january, formatRow("joined", "E2E-J", 20, 1), formatRow("joined", "E2E-J", 30, 1))...))
 
-	const refusal = "line 3: another file has imported a posting with the same accounts, amount and external_id"
-	for _, copied := range []string{formatRow("", "E2E-0", 1, 2), formatRow("", "e2e-1099", 1, 2), formatRow("", "E2E-J", 30, 2), formatRow("", "E2E-J", 50, 2)} {
+	const refusal = "line 3: another file has imported a posting with the same accounts and external_id"
+	for _, copied := range []string{formatRow("", "E2E-0", 1, 2), formatRow("", "e2e-1099", 1, 2), formatRow("", "E2E-J", 30, 2), formatRow("", "E2E-J", 50, 2), formatRow("", "E2E-0", 300, 2)} {
 		require.ErrorContains(t, runImport(false, formatRow("", "E2E-NEW", 1, 2), copied), refusal, copied)
 	}
 	// The committed rows of a resumed import are not those of another file.
-	february := []string{formatRow("a", "E2E-0", 100, 2), formatRow("b", "E2E-0", 100, 3)}
+	february := []string{formatRow("a", "E2E-F", 100, 2), formatRow("b", "E2E-F", 100, 3)}
 	require.NoError(t, runImport(false, february[0]))
 	require.NoError(t, runImport(false, february...))
-	require.NoError(t, runImport(true, formatRow("c", "E2E-0", 100, 4)))
+	require.NoError(t, runImport(true, formatRow("c", "E2E-F", 100, 4)))
 	shop, err := api.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{Id: "shop"})
 	require.NoError(t, err)
 	require.EqualValues(t, 1450, shop.Balance)

@@ -2,6 +2,8 @@ package importer
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -37,19 +39,35 @@ func normalizeExternalID(externalID string) string {
 	return normalizeText(externalID)
 }
 
-// indexExternalID adds a key for each of postings, if next has an external ID. Only different IDs in one export tell two with the same key apart.
+// listExternalIDHashes covers the accounts of each posting and the external ID, if transfer has one. It omits the amount,
+// because another export may split or sum a payment in another way.
+func listExternalIDHashes(transfer *kaldenv1.ImportedTransfer) (hashes []entryHash) {
+	if externalID := normalizeExternalID(transfer.ExternalId); externalID != "" {
+		for _, posting := range transfer.Postings {
+			hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", posting.DebitAccountId, posting.CreditAccountId, externalID))
+			hashes = append(hashes, entryHash(hash[:]))
+		}
+	}
+	return hashes
+}
+
+// indexExternalID adds the keys of next, if it has an external ID. Within one export, different IDs or amounts tell two of postings apart.
 func (i *importer) indexExternalID(index *duplicateIndex, next record, postings []*kaldenv1.Posting) error {
 	externalID := normalizeExternalID(next.transfer.ExternalId)
 	if externalID == "" || i.AllowRepeatedExternalIDs {
 		return nil
 	}
-	group := -next.line
+	for _, hash := range listExternalIDHashes(next.transfer) {
+		if err := index.addKey(computeRowKey(keyExternalID, hash[:]), next.line, next.computeExportGroup()); err != nil {
+			return err
+		}
+	}
 	if next.hasUsableID() && !i.AllowRepeatedIDs {
-		group = next.computeExportGroup()
+		return nil
 	}
 	for _, posting := range postings {
 		content := convertTransfer(&kaldenv1.ImportedTransfer{Postings: []*kaldenv1.Posting{posting}, Reference: externalID}).AppendBody(make([]byte, 0, 256))
-		if err := index.addKey(computeRowKey(keyExternalID, content), next.line, group); err != nil {
+		if err := index.addKey(computeRowKey(keyExternalID, content), next.line, next.line); err != nil {
 			return err
 		}
 	}

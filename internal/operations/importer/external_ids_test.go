@@ -49,6 +49,7 @@ func TestExternalIDRevealsACopyInTheFile(t *testing.T) {
 		{rows: ":E1:5:1 :e1:5:2", isCopy: true},
 		{rows: "a:E1:5:1 :E1:5:2", isCopy: true},
 		{rows: "a:E1:5:1 | b:E1:5:2", isCopy: true},
+		{rows: ":E1:1:1 :E1:2:1 | :E1:3:2", isCopy: true},
 		{rows: "a:E1:5:1 a:E1:5:2", options: Options{AllowRepeatedIDs: true}, isCopy: true},
 		{rows: ":E1:5:1 :E1:5:1", options: Options{AllowEqualRows: true}, isCopy: true},
 		{rows: "a:E1:5:1 a:E1:6:1 :E1:6:2", options: Options{Format: Format{JoinRows: true}}, isCopy: true},
@@ -67,7 +68,7 @@ func TestExternalIDRevealsACopyInTheFile(t *testing.T) {
 			}
 		}
 		if _, faults := checkContent(t, content, test.options); test.isCopy {
-			require.ErrorContains(t, faults, "line 2 has a posting with the same accounts, amount and external_id", test.rows)
+			require.ErrorContains(t, faults, "line 2 has a posting with the same accounts and external_id", test.rows)
 		} else {
 			require.NoError(t, faults, test.rows)
 		}

@@ -49,12 +49,12 @@ func labelHashes(hashes []entryHash, labels []string) (labelled []entryHash) {
 	return labelled
 }
 
-// labelLister describes a transfer apart from its postings.
-type labelLister func(*kaldenv1.ImportedTransfer) []string
+// hashLister returns the hashes by which a transfer is compared.
+type hashLister func(*kaldenv1.ImportedTransfer) []entryHash
 
-// copyRule refuses a new row that shares an entry and one of its labels with a transfer of another file.
+// copyRule refuses a new row that shares one of its hashes with a transfer of another file.
 type copyRule struct {
-	listLabels labelLister
+	listHashes hashLister
 	newFault   func(next record, transferID uint64) *LineError
 }
 
@@ -114,14 +114,17 @@ func (i *importer) checkLatestEntry(ctx context.Context, checked *account, lates
 
 // checkLaterTransfers refuses each new row that equals one of laterEntries for which no committed row of the file accounts.
 func (i *importer) checkLaterTransfers(ctx context.Context) error {
-	return i.checkEntryHashes(ctx, listSameTimeLabels, copyRule{listSameTimeLabels, func(next record, transferID uint64) *LineError {
+	listHashes := func(transfer *kaldenv1.ImportedTransfer) []entryHash {
+		return labelHashes(listEntryHashes(transfer), listSameTimeLabels(transfer))
+	}
+	return i.checkEntryHashes(ctx, listHashes, copyRule{listHashes, func(next record, transferID uint64) *LineError {
 		return newLineError(next.line, "another file has imported this row, as transfer_id=%d; if it is not a copy, set --allow-equal-rows", transferID)
 	}})
 }
 
-// checkEntryHashes compares the file with laterEntries, which must have the labels of listStored, and clears them.
+// checkEntryHashes compares the file with laterEntries, which must have the hashes of listStored, and clears them.
 // Each committed row of the file accounts for one of them.
-func (i *importer) checkEntryHashes(ctx context.Context, listStored labelLister, rules ...copyRule) error {
+func (i *importer) checkEntryHashes(ctx context.Context, listStored hashLister, rules ...copyRule) error {
 	if len(i.laterEntries) == 0 {
 		return nil
 	}
@@ -131,9 +134,8 @@ func (i *importer) checkEntryHashes(ctx context.Context, listStored labelLister,
 		if next.transfer == nil {
 			return true
 		}
-		hashes := listEntryHashes(next.transfer)
 		if transferCount++; transferCount <= i.report.ExistingTransferCount {
-			for _, hash := range labelHashes(hashes, listStored(next.transfer)) {
+			for _, hash := range listStored(next.transfer) {
 				if transferIDs := i.laterEntries[hash]; len(transferIDs) > 0 {
 					i.laterEntries[hash] = transferIDs[:len(transferIDs)-1]
 				}
@@ -141,7 +143,7 @@ func (i *importer) checkEntryHashes(ctx context.Context, listStored labelLister,
 			return true
 		}
 		for _, rule := range rules {
-			for _, hash := range labelHashes(hashes, rule.listLabels(next.transfer)) {
+			for _, hash := range rule.listHashes(next.transfer) {
 				if transferIDs := i.laterEntries[hash]; len(transferIDs) > 0 {
 					return i.addFault(rule.newFault(next, transferIDs[0]))
 				}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestNetAmountRevealsACopyInTheFile(t *testing.T) {
-	const header, sameExternalID = transferHeader + ",external_id\n", "line 2 has a posting with the same accounts, amount and external_id"
+	const header, sameExternalID = transferHeader + ",external_id\n", "line 2 has a posting with the same accounts and external_id"
 	// A key has ID:DEBIT:CREDIT:AMOUNT:DAY:EXTERNAL_ID for each row, and | where another export starts.
 	for rows, expectedFault := range map[string]string{
 		"a:x:y:1:1:E a:x:y:2:1:E | b:x:y:3:2:E":             sameExternalID,
@@ -23,8 +23,10 @@ func TestNetAmountRevealsACopyInTheFile(t *testing.T) {
 		"a:x:y:7:1: a:x:z:2:1: | b:x:z:3:1: b:x:y:6:1:":     "line 5: its net amount for an account also occurs in the transfer at line 2",
 		"a:x:y:1:1:E a:x:y:2:1:E b:x:y:3:1:E":               "",
 		"a:x:y:1:1:E a:x:y:2:1:E | b:y:x:3:1:E":             "",
-		"a:x:y:1:1:E a:x:z:2:1:E | b:x:y:3:1:E":             "",
-		"a:x:y:1:1:E a:y:z:1:1:E | b:x:y:2:1:E b:y:z:2:1:E": "",
+		"a:x:y:1:1:E a:x:z:2:1:E | b:x:y:3:1:E":             sameExternalID,
+		"a:x:y:1:1:E a:y:z:1:1:E | b:x:y:2:1:E b:y:z:2:1:E": sameExternalID,
+		"a:x:y:1:1: a:x:z:2:1: | b:x:y:3:1:":                "",
+		"a:x:y:1:1: a:y:z:1:1: | b:x:y:2:1: b:y:z:2:1:":     "",
 	} {
 		content := header
 		for row := range strings.FieldsSeq(rows) {

@@ -21,7 +21,7 @@ const (
 	// keyContent covers one posting or net amount, because an export may start or end within a transfer.
 	keyContent
 	keyID
-	// keyExternalID covers one posting or net amount, and the external ID of its transfer.
+	// keyExternalID covers one posting or net amount, or only its accounts, and the external ID of its transfer.
 	keyExternalID
 )
 
@@ -142,7 +142,7 @@ func newDuplicateError(found duplicate, repeated record) *LineError {
 		return newLineError(found.line, "line %d also has id=%.60q, in this or another spelling; set --join-rows if consecutive rows with an identical id are the postings of one transfer, "+
 			"or --allow-repeated-ids if separate transfers share an id", found.firstLine, repeated.id)
 	case kind == keyExternalID:
-		return newLineError(found.line, "line %d has a posting with the same accounts, amount and external_id=%.60q; "+externalIDRemedy, found.firstLine, repeated.transfer.ExternalId)
+		return newLineError(found.line, "line %d has a posting with the same accounts and external_id=%.60q; "+externalIDRemedy, found.firstLine, repeated.transfer.ExternalId)
 	case kind == keyIDAndContent:
 		return newLineError(found.line, "%s repeats the transfer id=%.60q of line %d; remove it or, if it is not a copy, set --allow-repeated-ids and --allow-equal-rows",
 			subject, repeated.id, found.firstLine)

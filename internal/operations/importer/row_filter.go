@@ -50,12 +50,13 @@ func (f *rowFilter) addDetails(accountID, counterpartyID string, details rowDeta
 	}
 }
 
-// addHashes takes the entries of a row, and the labels that a stored transfer must not share with it.
-func (f *rowFilter) addHashes(hashes []entryHash, labels []string) {
+// addHashes adds the hashes that a stored transfer must not share with row.
+func (f *rowFilter) addHashes(row *kaldenv1.ImportedTransfer) {
+	hashes := listEntryHashes(row)
 	for _, hash := range hashes {
 		f.amounts.addKey(string(hash[:]))
 	}
-	for _, hash := range labelHashes(hashes, labels) {
+	for _, hash := range append(labelHashes(hashes, listConflictingLabels(row)), listExternalIDHashes(row)...) {
 		f.labels.addKey(string(hash[:]))
 	}
 }
@@ -82,8 +83,9 @@ func (f *rowFilter) mayHaveDetails(accountID string, entry *kaldenv1.Entry) bool
 	})
 }
 
-// selectHashes returns the labelled hashes of a stored transfer that a new row may have.
+// selectHashes returns those of listStoredHashes that a new row may have.
 func (f *rowFilter) selectHashes(stored *kaldenv1.ImportedTransfer) []entryHash {
 	hashes := slices.DeleteFunc(listEntryHashes(stored), func(hash entryHash) bool { return !f.amounts.mayHaveKey(string(hash[:])) })
-	return slices.DeleteFunc(labelHashes(hashes, listStoredLabels(stored)), func(hash entryHash) bool { return !f.labels.mayHaveKey(string(hash[:])) })
+	hashes = append(labelHashes(hashes, listStoredLabels(stored)), listExternalIDHashes(stored)...)
+	return slices.DeleteFunc(hashes, func(hash entryHash) bool { return !f.labels.mayHaveKey(string(hash[:])) })
 }

@@ -14,7 +14,7 @@ func TestFilterKeepsNoTransferThatMatchesOnlyPartsOfDifferentRows(t *testing.T) 
 	}
 	filter := new(rowFilter)
 	for _, row := range []*kaldenv1.ImportedTransfer{newTransfer(100, "NEW-1"), newTransfer(7, "")} {
-		filter.addHashes(listEntryHashes(row), listConflictingLabels(row))
+		filter.addHashes(row)
 	}
 	require.Empty(t, filter.selectHashes(newTransfer(100, "TX-1")))
 	require.NotEmpty(t, filter.selectHashes(newTransfer(100, "")))

@@ -53,14 +53,14 @@ func (d rowDetails) combineLabels(listPatterns func(value string) []string) []st
 const absentPattern, presentPattern = "absent", "present"
 
 // listStoredLabels describes a committed transfer. It has a label of listConflictingLabels of exactly those rows from which it
-// cannot be told apart, and of listExternalIDLabels of those with its external ID.
+// cannot be told apart.
 func listStoredLabels(transfer *kaldenv1.ImportedTransfer) []string {
-	return append(listExternalIDLabels(transfer), getRowDetails(transfer).combineLabels(func(value string) []string {
+	return getRowDetails(transfer).combineLabels(func(value string) []string {
 		if value == "" {
 			return []string{absentPattern}
 		}
 		return []string{presentPattern, strconv.Quote(value)}
-	})...)
+	})
 }
 
 func listConflictingLabels(transfer *kaldenv1.ImportedTransfer) []string {
@@ -72,11 +72,12 @@ func listConflictingLabels(transfer *kaldenv1.ImportedTransfer) []string {
 	})
 }
 
-func listExternalIDLabels(transfer *kaldenv1.ImportedTransfer) []string {
-	if externalID := normalizeExternalID(transfer.ExternalId); externalID != "" {
-		return []string{"external_id=" + externalID}
-	}
-	return nil
+func listStoredHashes(transfer *kaldenv1.ImportedTransfer) []entryHash {
+	return append(labelHashes(listEntryHashes(transfer), listStoredLabels(transfer)), listExternalIDHashes(transfer)...)
+}
+
+func listConflictingHashes(transfer *kaldenv1.ImportedTransfer) []entryHash {
+	return labelHashes(listEntryHashes(transfer), listConflictingLabels(transfer))
 }
 
 func (i *importer) checksExternalIDs() bool {
@@ -90,13 +91,13 @@ func (i *importer) checksRecurringRows() bool { return !i.AllowRecurringRows && 
 func (i *importer) checkStoredCopies(ctx context.Context) error {
 	var rules []copyRule
 	if i.checksExternalIDs() {
-		rules = append(rules, copyRule{listExternalIDLabels, func(next record, transferID uint64) *LineError {
-			return newLineError(next.line, "another file has imported a posting with the same accounts, amount and external_id=%.60q, as transfer_id=%d; "+externalIDRemedy,
+		rules = append(rules, copyRule{listExternalIDHashes, func(next record, transferID uint64) *LineError {
+			return newLineError(next.line, "another file has imported a posting with the same accounts and external_id=%.60q, as transfer_id=%d; "+externalIDRemedy,
 				next.transfer.ExternalId, transferID)
 		}})
 	}
 	if i.checksRecurringRows() {
-		rules = append(rules, copyRule{listConflictingLabels, func(next record, transferID uint64) *LineError {
+		rules = append(rules, copyRule{listConflictingHashes, func(next record, transferID uint64) *LineError {
 			return newLineError(next.line, "another file has imported this row as transfer_id=%d, or one that no external_id, value_date or reference tells apart from it; "+
 				"a corrected time, or another --time-zone or --date-order, looks the same; remove this row or, if it is not a copy, set --allow-recurring-rows and --import-id=%s",
 				transferID, i.report.ImportID)
@@ -142,7 +143,7 @@ func (i *importer) checkStoredCopies(ctx context.Context) error {
 	if err := readers.Wait(); err != nil {
 		return err
 	}
-	return i.checkEntryHashes(ctx, listStoredLabels, rules...)
+	return i.checkEntryHashes(ctx, listStoredHashes, rules...)
 }
 
 // hasOtherEntries reports whether an account with new rows has an entry that is not of this import.
@@ -169,7 +170,7 @@ func (i *importer) selectStatements(transfer *kaldenv1.ImportedTransfer, selecte
 		}
 	}
 	if isSelected {
-		filter.addHashes(listEntryHashes(transfer), append(listConflictingLabels(transfer), listExternalIDLabels(transfer)...))
+		filter.addHashes(transfer)
 	}
 }
 
