@@ -104,6 +104,8 @@ func (r *Reader) VisitLeaves(ctx context.Context, endIndex uint64, visit func(le
 func ReadPages[T any](ctx context.Context, r *Reader, endIndex uint64, decode func(Page) (T, error), consume func(_ T, next Cursor) error) error {
 	startIndex := r.Cursor.Size
 	switch {
+	case startIndex > r.Checkpoint.TreeSize:
+		return fmt.Errorf("the first %d records %w, which has only tree_size=%d: the source is older than the cursor, or has lost records", startIndex, ErrMismatch, r.Checkpoint.TreeSize)
 	case startIndex > endIndex || endIndex > r.Checkpoint.TreeSize:
 		return fmt.Errorf("cannot read from index %d up to %d of a checkpoint with tree_size=%d", startIndex, endIndex, r.Checkpoint.TreeSize)
 	case endIndex == 0:

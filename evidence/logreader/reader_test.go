@@ -104,6 +104,7 @@ func TestCursorOfAnotherLogIsRefused(t *testing.T) {
 	reader := openReader(t, shorter, 0)
 	reader.Cursor = openReader(t, snapshot, 300).Cursor
 	_, err := countLeaves(t, reader)
+	require.ErrorIs(t, err, logreader.ErrMismatch)
 	require.ErrorContains(t, err, "tree_size=200")
 }
 
