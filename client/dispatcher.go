@@ -39,6 +39,8 @@ var (
 // streamProtocol describes one streaming call of the API.
 type streamProtocol[Request, Result any] interface {
 	getMethod() string
+	// isWriting reports whether an item without a result may have had an effect.
+	isWriting() bool
 	// getMaxPreferringCallCount returns the calls per tick that one gateway keeps up with, or 0 if none is to be preferred.
 	getMaxPreferringCallCount() int64
 	getSize(request Request) int

@@ -106,6 +106,8 @@ func (readProtocol) getMaxPreferringCallCount() int64 { return maxPreferringRead
 
 func (readProtocol) getMethod() string { return kaldenv1.Ledger_StreamReads_FullMethodName }
 
+func (readProtocol) isWriting() bool { return false }
+
 func (readProtocol) getSize(item *kaldenv1.ReadItem) int { return item.SizeVT() }
 
 func (readProtocol) buildMessage(calls []*readCall, firstID uint64, now time.Duration, _ gatewayState) any {

@@ -100,7 +100,7 @@ type stream[Request, Result any] struct {
 type session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// unaryCtx ends the unary calls. It passes to the next session if this one only leaves an unready gateway.
+	// unaryCtx ends the unary calls. It passes to the next session if this one only leaves an unready gateway, or late results.
 	unaryCtx context.Context
 	// openTime is that of the first heartbeat.
 	openTime      time.Time
@@ -315,6 +315,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 	var results []itemResult[Result]
 	var calls []*call[Request, Result]
 	var uploadedBytes uint64
+	var late lateResults
 	for {
 		var state gatewayState
 		var err error
@@ -332,9 +333,11 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 			d.client.transportCredentials[s.gatewayIndex].receivedBytes.Add(-heartbeatBytes)
 		}
 		calls = calls[:0]
+		now, hasOnlyLateResults := d.client.getTime(), false
 		s.mutex.Lock()
 		for _, item := range results {
-			calls = append(calls, s.inFlight.removeCall(item.id))
+			c := s.inFlight.removeCall(item.id)
+			calls, hasOnlyLateResults = append(calls, c), late.recordResult(item.id, s.inFlight.nextNumber*maxBatchItemCount, c == nil, now)
 			s.window.recordResult(item.id)
 		}
 		if s.window.recordResponse(uploadedBytes); len(s.unsent) > 0 {
@@ -360,6 +363,10 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		d.outageBudget.addTokens(finalCount * outageTokensPerFinal)
 		clear(calls)
 		clear(results)
+		if hasOnlyLateResults && !d.protocol.isWriting() {
+			s.session.Load().hasLeft.Store(true)
+			return status.Error(codes.Unavailable, "its link carries only the results of expired reads")
+		}
 	}
 }
 

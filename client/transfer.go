@@ -162,6 +162,8 @@ func (p transferProtocol) getMaxPreferringCallCount() int64 {
 	return maxPreferringTransferCount
 }
 
+func (transferProtocol) isWriting() bool { return true }
+
 func (transferProtocol) getMethod() string { return kaldenv1.Ledger_StreamTransfers_FullMethodName }
 
 func (transferProtocol) getSize(operation kaldenv1.Operation) int { return operation.SizeVT() }

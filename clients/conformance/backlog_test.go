@@ -232,3 +232,25 @@ func TestExpiredUnaryCallsAreNotBufferedForALinkThatCarriesNothing(t *testing.T)
 		require.Zero(t, gateway.receiptHeaderCount.Load())
 	})
 }
+
+func TestReadDoesNotWaitBehindTheResultsOfExpiredOnes(t *testing.T) {
+	t.Parallel()
+	runWithSilenceTimeout(t, time.Minute, func(t *testing.T, open openFunc) {
+		t.Parallel()
+		gateway := new(linkGateway)
+		ledger := kaldenv1.NewLedgerClient(open(gateway.startServer(t)))
+		readHold := func(timeout time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			_, err := ledger.GetHold(ctx, new(kaldenv1.GetHoldRequest))
+			return err
+		}
+		require.NoError(t, readHold(recoveryTimeout))
+		var reads sync.WaitGroup
+		for range 1000 { // Their results take 50 s.
+			reads.Go(func() { _ = readHold(3 * time.Second) })
+		}
+		reads.Wait()
+		require.NoError(t, readHold(25*time.Second))
+	})
+}

@@ -169,11 +169,23 @@ func (g *linkGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 	}
 }
 
-// StreamReads sends only heartbeats.
+// StreamReads answers one read every 50 ms, in order and whatever its timeout, as a link does that large results fill.
 func (g *linkGateway) StreamReads(stream kaldenv1.Ledger_StreamReadsServer) error {
 	defer g.endedStreamCount.Add(1)
+	itemIDs := make(chan uint64, 10*maxPendingCalls)
+	go func() {
+		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
+			for _, item := range message.Items {
+				itemIDs <- item.ItemId
+			}
+		}
+	}()
 	for earlierFault := g.fault.Load(); g.fault.Load() == earlierFault; time.Sleep(50 * time.Millisecond) {
-		if err := stream.Send(&kaldenv1.StreamReadsResponse{ReceivedBytes: g.getReceivedBytes(stream.Context())}); err != nil {
+		response := &kaldenv1.StreamReadsResponse{ReceivedBytes: g.getReceivedBytes(stream.Context())}
+		if len(itemIDs) > 0 {
+			response.Results = []*kaldenv1.ReadItemResult{{ItemId: <-itemIDs, Response: &kaldenv1.ReadItemResult_Hold{Hold: new(kaldenv1.Hold)}}}
+		}
+		if err := stream.Send(response); err != nil {
 			return err
 		}
 	}

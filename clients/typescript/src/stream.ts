@@ -31,6 +31,8 @@ const SPARE_UNARY_CALL_COUNT = 16;
 const MAX_BACKLOG_MS = 250;
 /** A link counts as slow for this long after a late upload. If a second one is slow too, the client's own link is the likely cause. */
 const SLOW_LINK_MS = 10 * 60 * 1000;
+/** It exceeds a round trip, within which a gateway's own timeouts arrive. */
+const MAX_LATE_RESULT_MS = 1000;
 /** A gateway ends a stream with these codes only after it has answered every item that it started. */
 const DRAINED_CODES = [status.ABORTED, status.UNAUTHENTICATED, status.PERMISSION_DENIED];
 
@@ -78,6 +80,9 @@ export class Stream {
   #nextItemId = 0;
   /** The items from this ID on were started after the newest result had arrived. */
   #unansweredItemId = 0;
+  /** The results since #lateStartTime have all been of expired items with IDs below #lateEndItemId, which is 0 if the latest one was not. */
+  #lateStartTime = 0;
+  #lateEndItemId = 0;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   #silenceMs = 0;
   /** When the first and the newest message arrived, on the clock of performance.now. */
@@ -157,7 +162,7 @@ export class Stream {
     const isRejected = REJECTED_CODES.includes(code);
     const failure = { code: isRejected ? code : status.UNAVAILABLE, message: `gateway ${this.gateway.url}: ${details}`, isAmbiguous: false };
     this.#rpc = this.lastResponse = undefined;
-    this.#silenceMs = this.#stuckMs = this.#backlogMs = 0;
+    this.#silenceMs = this.#stuckMs = this.#backlogMs = this.#lateEndItemId = 0;
     this.#stallTimeoutMs = Infinity;
     this.failure = failure;
     for (const [itemId, call] of this.callsByItemId) {
@@ -200,12 +205,20 @@ export class Stream {
     this.#silenceMs = 0;
     this.#window.recordResponse(Number(response.receivedBytes));
     for (const result of response.results) {
-      const itemId = Number(result.itemId);
+      const itemId = Number(result.itemId), isExpired = !this.callsByItemId.has(itemId);
+      if (!isExpired || itemId >= this.#lateEndItemId) {
+        this.#lateStartTime = this.#responseTime;
+        this.#lateEndItemId = isExpired ? this.#nextItemId : 0;
+      }
       this.#window.recordResult(itemId);
       this.#unansweredItemId = this.#nextItemId;
       this.#stallTimeoutMs = Infinity;
       this.#stuckMs = 0;
       this.#endAttempt(itemId, this.protocol.classifyResult(result, this.callsByItemId.get(itemId)?.isAmbiguous ?? false));
+    }
+    // A small read can have a large result, so the window does not limit those. Only the end of the stream makes the gateway drop them.
+    if (!this.protocol.isWriting && response.results.length > 0 && this.#responseTime - this.#lateStartTime > MAX_LATE_RESULT_MS) {
+      this.end(status.UNAVAILABLE, "its link carries only the results of expired reads");
     }
     this.#sendItems();
   }

@@ -46,6 +46,8 @@ final class Stream<RequestT extends Message, ResponseT> {
   private static final int MAX_BACKLOG_MS = 250;
   /** A link counts as slow for this long after a late upload. If a second one is slow too, the client's own link is the likely cause. */
   private static final long SLOW_LINK_MS = TimeUnit.MINUTES.toMillis(10);
+  /** It exceeds a round trip, within which a gateway's own timeouts arrive. */
+  private static final long MAX_LATE_RESULT_NANOS = TimeUnit.SECONDS.toNanos(1);
   /** The client's thread decodes at most this many responses of one stream before its other tasks run. */
   private static final int MAX_REQUESTED_MESSAGE_COUNT = 4;
   private static final long NO_TIMEOUT = Long.MAX_VALUE;
@@ -82,6 +84,10 @@ final class Stream<RequestT extends Message, ResponseT> {
   private long nextItemId;
   /** The items from this ID on were started after the newest result had arrived. */
   private long unansweredItemId;
+  /** The results since lateStartNanos have all been of expired items with IDs below lateEndItemId, which is 0 if the latest one was not. */
+  private long lateStartNanos;
+  private long lateEndItemId;
+  private boolean hasOnlyLateResults;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   private long silenceMs = REOPEN_DELAY_MS;
   /** While it is set, the transport's thread may hold back responses, so a tick is no silence. */
@@ -197,12 +203,23 @@ final class Stream<RequestT extends Message, ResponseT> {
     failure = Status.OK;
     silenceMs = 0;
     window.recordResponse(protocol.getReceivedBytes(response));
+    hasOnlyLateResults = false;
     protocol.deliverResults(response, this);
+    // A small read can have a large result, so the window does not limit those. Only the end of the stream makes the gateway drop them.
+    if (hasOnlyLateResults && !protocol.isWriting()) {
+      end(Status.UNAVAILABLE.withDescription("its link carries only the results of expired reads"));
+    }
     sendItems();
   }
 
   /** Ends the attempt of an item. The result of one that has expired still shows that the gateway receives items. */
   void handleResult(long itemId, Function<Call, Attempt> getAttempt) {
+    boolean isExpired = !callsByItemId.containsKey(itemId);
+    if (!isExpired || itemId >= lateEndItemId) {
+      lateStartNanos = responseNanos;
+      lateEndItemId = isExpired ? nextItemId : 0;
+    }
+    hasOnlyLateResults = responseNanos - lateStartNanos > MAX_LATE_RESULT_NANOS;
     window.recordResult(itemId);
     unansweredItemId = nextItemId;
     stallTimeoutMs = NO_TIMEOUT;
@@ -226,6 +243,7 @@ final class Stream<RequestT extends Message, ResponseT> {
     silenceMs = 0;
     stuckMs = 0;
     backlogMs = 0;
+    lateEndItemId = 0;
     stallTimeoutMs = NO_TIMEOUT;
     // With these codes a gateway rejects only the stream. It still answers the unary calls, which may need other roles.
     boolean isRejected = status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
