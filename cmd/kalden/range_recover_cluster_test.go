@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,10 +21,26 @@ import (
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
-// startRecoveryCluster also returns the flag that selects the cluster.
-func startRecoveryCluster(t *testing.T, nodeCount int) (local *devcluster.Cluster, benchmark *workload.Benchmark, clusterFlag string) {
+// runWithVoterCounts runs test with three voters and with the default of six, of which it loses two thirds.
+func runWithVoterCounts(t *testing.T, test func(t *testing.T, voterCount int)) {
 	t.Parallel()
-	local = devclustertest.Start(t, devcluster.Options{NodeCount: nodeCount, GatewayCount: 2, RangesPerTable: 4, Placement: config.Placement{HotVoterCount: 3}})
+	for _, voterCount := range []int{3, 6} {
+		t.Run(fmt.Sprint(voterCount), func(t *testing.T) { test(t, voterCount) })
+	}
+}
+
+func listRecoveryArguments(clusterFlag string, victims []*devcluster.Process, flags ...string) []string {
+	arguments := append([]string{"range", "recover", clusterFlag}, flags...)
+	for _, victim := range victims {
+		arguments = append(arguments, victim.Name)
+	}
+	return slices.Clip(arguments)
+}
+
+// startRecoveryCluster also returns the flag that selects the cluster.
+func startRecoveryCluster(t *testing.T, nodeCount, voterCount int) (local *devcluster.Cluster, benchmark *workload.Benchmark, clusterFlag string) {
+	t.Parallel()
+	local = devclustertest.Start(t, devcluster.Options{NodeCount: nodeCount, GatewayCount: 2, RangesPerTable: 4, Placement: config.Placement{HotVoterCount: voterCount}})
 	require.NoError(t, local.WaitUntilHealthy(t.Context()))
 	options := workload.Options{Workload: "uniform", AccountCount: 300, EvidenceSampleSize: 1_000_000}
 	benchmark, err := prepareBenchmark(t.Context(), devclustertest.OpenClient(t, local), local.GetClusterFile(), options)
@@ -31,16 +48,16 @@ func startRecoveryCluster(t *testing.T, nodeCount int) (local *devcluster.Cluste
 	return local, benchmark, "--cluster=" + local.GetClusterFile()
 }
 
-func findReplicas(t *testing.T, local *devcluster.Cluster, flags ...string) (survivor *devcluster.Process, victims []*devcluster.Process) {
+func findReplicas(t *testing.T, local *devcluster.Cluster, flags ...string) (survivors, victims []*devcluster.Process) {
 	for _, name := range runKaldenJSON(t, append([]string{"range", "show"}, flags...)...)["replicas"].([]any) {
 		victims = append(victims, local.FindProcess(name.(string)))
 	}
-	return victims[0], victims[1:]
+	return victims[:len(victims)/3], victims[len(victims)/3:]
 }
 
-// loseDisksUnderLoad kills victims once survivor has missed 1,000 commits. The load ends only when it knows each outcome.
-func loseDisksUnderLoad(t *testing.T, benchmark *workload.Benchmark, duration time.Duration, survivor *devcluster.Process, victims []*devcluster.Process) (*atomic.Int64, *errgroup.Group) {
-	survivor.Kill()
+// loseDisksUnderLoad kills victims once survivors have missed 1,000 commits. The load ends only when it knows each outcome.
+func loseDisksUnderLoad(t *testing.T, benchmark *workload.Benchmark, duration time.Duration, survivors, victims []*devcluster.Process) (*atomic.Int64, *errgroup.Group) {
+	devcluster.KillProcesses(survivors)
 	var commitCount atomic.Int64
 	var load errgroup.Group
 	load.Go(func() error {
@@ -53,7 +70,7 @@ func loseDisksUnderLoad(t *testing.T, benchmark *workload.Benchmark, duration ti
 	})
 	waitUntil(t, "the survivor lags", func() bool { return commitCount.Load() >= 1000 })
 	devcluster.KillProcesses(victims)
-	require.NoError(t, survivor.Start())
+	require.NoError(t, devcluster.StartProcesses(survivors))
 	return &commitCount, &load
 }
 
@@ -67,14 +84,23 @@ func runWithAcceptedLoss(t *testing.T, arguments ...string) string {
 }
 
 func TestEvidenceTailRecoversFromLaggingSurvivorAndGateways(t *testing.T) {
-	local, benchmark, clusterFlag := startRecoveryCluster(t, 9)
-	survivor, victims := findReplicas(t, local, clusterFlag, "--evidence-tail")
-	_, load := loseDisksUnderLoad(t, benchmark, 3*time.Second, survivor, victims)
+	runWithVoterCounts(t, checkRecoveryOfEvidenceTail)
+}
+
+func checkRecoveryOfEvidenceTail(t *testing.T, voterCount int) {
+	local, benchmark, clusterFlag := startRecoveryCluster(t, 9, voterCount)
+	survivors, victims := findReplicas(t, local, clusterFlag, "--evidence-tail")
+	require.Len(t, victims, voterCount*2/3)
+	_, load := loseDisksUnderLoad(t, benchmark, 3*time.Second, survivors, victims)
+	arguments := listRecoveryArguments(clusterFlag, victims)
+	if voterCount == 6 {
+		arguments = append(arguments, "--without-backup") // Four of nine nodes can hold a request range too.
+	}
 	waitUntil(t, "the plan has the tail", func() bool {
-		plan, _, _ := captureKalden(t, "range", "recover", clusterFlag, "--dry-run", victims[0].Name, victims[1].Name)
+		plan, _, _ := captureKalden(t, append(slices.Clip(arguments), "--dry-run")...)
 		return strings.Contains(plan, "evidence")
 	})
-	output := runKalden(t, "range", "recover", clusterFlag, victims[0].Name, victims[1].Name)
+	output := runKalden(t, arguments...)
 	require.Contains(t, output, "Every acknowledged transfer is established.")
 	require.Contains(t, output, "PASSED")
 	require.NoError(t, load.Wait())
@@ -83,15 +109,19 @@ func TestEvidenceTailRecoversFromLaggingSurvivorAndGateways(t *testing.T) {
 
 // Only the gateways have the newest records. Their successors cannot show that no other process has answered in between.
 func TestAllRangesRecoverFromLaggingSurvivorAndRestartedGateways(t *testing.T) {
-	local, benchmark, clusterFlag := startRecoveryCluster(t, 3)
-	survivor, victims := local.Nodes[0], local.Nodes[1:]
-	survivor.Kill()
+	runWithVoterCounts(t, checkRecoveryFromRestartedGateways)
+}
+
+func checkRecoveryFromRestartedGateways(t *testing.T, voterCount int) {
+	local, benchmark, clusterFlag := startRecoveryCluster(t, voterCount, voterCount)
+	survivors, victims := local.Nodes[:voterCount/3], local.Nodes[voterCount/3:]
+	devcluster.KillProcesses(survivors)
 	_, err := benchmark.Run(t.Context(), workload.Load{Rate: 200, Duration: time.Second})
 	require.NoError(t, err)
 	devcluster.KillProcesses(victims)
 	require.NoError(t, victims[0].EraseData())
-	require.NoError(t, devcluster.StartProcesses(local.Nodes[:2]))
-	arguments := []string{"range", "recover", clusterFlag, victims[0].Name, victims[1].Name, "--without-backup"}
+	require.NoError(t, devcluster.StartProcesses(local.Nodes[:len(survivors)+1]))
+	arguments := listRecoveryArguments(clusterFlag, victims, "--without-backup")
 	for range 2 {
 		for _, gateway := range local.Gateways {
 			gateway.Stop()
@@ -107,15 +137,16 @@ func TestAllRangesRecoverFromLaggingSurvivorAndRestartedGateways(t *testing.T) {
 	requireVerified(t, benchmark)
 }
 
+// Four of nine nodes, which six voters would have to lose, can hold the tail too, and then no transfer continues.
 func TestAccountRangeRecoversFromLaggingSurvivorWhileTransfersContinue(t *testing.T) {
-	local, benchmark, clusterFlag := startRecoveryCluster(t, 9)
-	survivor, victims := findReplicas(t, local, clusterFlag, "--account", benchmark.GetMerchantID())
+	local, benchmark, clusterFlag := startRecoveryCluster(t, 9, 3)
+	survivors, victims := findReplicas(t, local, clusterFlag, "--account", benchmark.GetMerchantID())
 	require.Contains(t, runKalden(t, "range", "recover", clusterFlag, "--dry-run", victims[0].Name, victims[1].Name), "No range has lost its majority")
 
-	commitCount, load := loseDisksUnderLoad(t, benchmark, 12*time.Second, survivor, victims)
+	commitCount, load := loseDisksUnderLoad(t, benchmark, 12*time.Second, survivors, victims)
 	waitUntil(t, "the plan has the survivor", func() bool {
 		plan, _, _ := captureKalden(t, "range", "recover", clusterFlag, "--dry-run", victims[0].Name, victims[1].Name)
-		return strings.Contains(plan, survivor.Name)
+		return strings.Contains(plan, survivors[0].Name)
 	})
 	earlierCount := commitCount.Load()
 	requireKaldenFailure(t, victims[1].Name, "range", "recover", clusterFlag, victims[0].Name)
@@ -140,9 +171,13 @@ func TestAccountRangeRecoversFromLaggingSurvivorWhileTransfersContinue(t *testin
 }
 
 func TestAllRangesRecoverFromLaggingSurvivorAndBackup(t *testing.T) {
-	local, benchmark, clusterFlag := startRecoveryCluster(t, 3)
-	survivor, victims, location := local.Nodes[0], local.Nodes[1:], filepath.Join(t.TempDir(), "backup")
-	survivor.Kill()
+	runWithVoterCounts(t, checkRecoveryFromBackup)
+}
+
+func checkRecoveryFromBackup(t *testing.T, voterCount int) {
+	local, benchmark, clusterFlag := startRecoveryCluster(t, voterCount, voterCount)
+	survivors, victims, location := local.Nodes[:voterCount/3], local.Nodes[voterCount/3:], filepath.Join(t.TempDir(), "backup")
+	devcluster.KillProcesses(survivors)
 	_, err := benchmark.Run(t.Context(), workload.Load{Rate: 1000, Duration: time.Second})
 	require.NoError(t, err)
 	runKalden(t, "backup", "run", clusterFlag, location, "--once")
@@ -153,7 +188,7 @@ func TestAllRangesRecoverFromLaggingSurvivorAndBackup(t *testing.T) {
 	}
 	devcluster.KillProcesses(local.Gateways) // They have the newest records too.
 	require.NoError(t, devcluster.StartProcesses(local.ListProcesses()))
-	arguments := []string{"range", "recover", clusterFlag, victims[0].Name, victims[1].Name}
+	arguments := listRecoveryArguments(clusterFlag, victims)
 	waitUntil(t, "the plan has the oracle", func() bool {
 		plan, _, _ := captureKalden(t, append(slices.Clip(arguments), "--dry-run")...)
 		return strings.Contains(plan, "oracle")
