@@ -9,9 +9,14 @@ The backup kept the update undecided, so the restore had to omit the acknowledge
 
 **Fix.** The backup also reads the cell, open, final or archived, without waiting for a lock.
 
-**Remains.** A cell keeps only its latest version. If the next change replaces it before the backup's first inspection, no row has the commit timestamp: `TestKnownBugNextChangeOfAHoldHidesAnUndecidedCommit`.
-A substitute timestamp would contradict what the client was told, and a range recovery would copy it from the backup. The next change could commit its predecessor's evidence lock, at one more write per change. That was not built.
+**That was not enough.** The tester's script still failed: a cell keeps only its latest version, and the capture replaced it before the backup's first inspection. A change of a hold now also commits the evidence lock of the version that it has read,
+unless that is the first, whose record it has read, or is over a minute old. It does not wait for that write, which precedes its own record and is repeated like any commit of a secondary.
 
-**Cost.** Up to three reads per undecided attempt with a cell, in each round while sealing is stalled.
+| Rejected | Reason |
+|---|---|
+| A substitute timestamp | It would contradict what the client was told, and a range recovery would copy it from the backup. |
+| Commit the cell only after the evidence | The hold would stay locked for as long as the request range is down. |
 
-**Test.** `TestUndecidedAttemptIsDecidedByItsCell`.
+**Cost.** Up to three reads per undecided attempt with a cell, in each round while sealing is stalled. One lazy write per change of a hold that follows another within a minute.
+
+**Tests.** `TestUndecidedAttemptIsDecidedByItsCell`, `TestNextChangeOfAHoldKeepsTheCommitThatItReplaces`.

@@ -61,13 +61,15 @@ type storedHold struct {
 	HoldState
 	id      keyspace.CellID
 	version uint64
+	// commitTimestamp is that of version, if the cell was read.
+	commitTimestamp uint64
 	// body is nil if the record was not read.
 	body *evidence.Hold
 }
 
 func decodeHold(row *txn.CellRow) (*storedHold, error) {
 	reader := codec.NewReader(row.Value)
-	hold, flags := &storedHold{id: row.ID, version: row.StartTimestamp}, reader.ReadUint8()
+	hold, flags := &storedHold{id: row.ID, version: row.StartTimestamp, commitTimestamp: row.CommitTimestamp}, reader.ReadUint8()
 	if hold.State = holdStatus(flags &^ holdUpdatedFlag); flags&holdUpdatedFlag != 0 {
 		hold.UpdatedAmount = int64(reader.ReadUvarint())
 	}
@@ -118,7 +120,13 @@ func readHoldToChange(client *txn.Client, holdID uint64, isOptimistic bool, dead
 		if firstErr != nil || initial == nil {
 			done(nil, false, firstErr)
 		} else if isDue := timestamp >= initial.id.DueTimestamp; isDue || !isOptimistic {
-			initial.readLatestVersion(client, deadline, func(latest *storedHold, err error) { done(latest, isDue, err) })
+			initial.readLatestVersion(client, deadline, func(latest *storedHold, err error) {
+				// The read of the record has shown that the first version has its evidence.
+				if latest != nil && latest.State == holdPending && latest.version != holdID {
+					client.ForwardCommit(latest.version, latest.commitTimestamp)
+				}
+				done(latest, isDue, err)
+			})
 		} else {
 			done(initial, false, nil)
 		}

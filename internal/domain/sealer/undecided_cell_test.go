@@ -39,7 +39,7 @@ func newCaptureCall(holdID, _ uint64) resultCall {
 	return ledger.NewCaptureHoldCall("shop", &kaldenv1.CaptureHoldRequest{RequestKey: "capture", HoldId: holdID})
 }
 
-// requireDecidedByCell commits each call only in its cell, and inspects the first before any resolver does, as if its primary were lost.
+// requireDecidedByCell commits the first call only in its cell and the others normally, and inspects the first before any resolver does, as if its primary were lost.
 func requireDecidedByCell(t *testing.T, newCalls ...func(holdID, transferID uint64) resultCall) {
 	h := newHarness(t, 1, 1)
 	gateway := h.Gateways[0]
@@ -52,10 +52,12 @@ func requireDecidedByCell(t *testing.T, newCalls ...func(holdID, transferID uint
 	}
 	transferID := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).TransferId
 	holdID := commitCall(newHoldCall("first")).TransferId
+	normalLedger := gateway.Ledger
 	gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
 		Loop: gateway.Process, Sender: cellCommittingSender{gateway.Router}, Oracle: gateway.Oracle, SignRecords: gateway.RecordSigner.SignRecords,
 	}), gateway.RecordSigner.GetKeyID())
 	undecided := commitCall(newCalls[0](holdID, transferID))
+	gateway.Ledger = normalLedger
 	for _, newCall := range newCalls[1:] {
 		commitCall(newCall(holdID, transferID))
 	}
@@ -83,4 +85,12 @@ func TestUndecidedAttemptIsDecidedByItsCell(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { requireDecidedByCell(t, newCall) })
 	}
+}
+
+func TestNextChangeOfAHoldKeepsTheCommitThatItReplaces(t *testing.T) {
+	newPartialCapture := func(holdID, _ uint64) resultCall {
+		return ledger.NewCaptureHoldCall("shop", &kaldenv1.CaptureHoldRequest{RequestKey: "partial", HoldId: holdID, Amount: new(int64(5)), FinalCapture: new(false)})
+	}
+	t.Run("update", func(t *testing.T) { requireDecidedByCell(t, newUnchangedUpdateCall, newCaptureCall) })
+	t.Run("partial capture", func(t *testing.T) { requireDecidedByCell(t, newPartialCapture, newUnchangedUpdateCall) })
 }

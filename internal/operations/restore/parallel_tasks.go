@@ -226,7 +226,11 @@ func (w *nodeWorker) replayShard(ctx context.Context, shard int, startTimestamp 
 					writes[tag] = append(writes[tag], logapply.Operation{Payload: payload, ExpectedStatus: status})
 				}
 			}
-			return cmp.Or(err, staged.ApplyBatch(&writes))
+			// The shard that has the events of a contradicting write, and so could name its record, may be another.
+			if applyErr := staged.ApplyBatch(&writes); err == nil && applyErr != nil {
+				return fmt.Errorf("%w; `kalden backup verify` names any record that breaks a rule", applyErr)
+			}
+			return err
 		})
 	})
 	if _, isRuleBroken := errors.AsType[*verifier.RecordError](err); isRuleBroken {
