@@ -14,3 +14,5 @@ A repeated command does the same, so it also ends a recovery that is already blo
 and for an unattached history follow the exclusion.
 
 **Test.** `TestRecoveryFillsGapInColdRangeBesideLostRanges`.
+
+**A later review,** by a model, found that the repair of a gap excluded the named stores without looking for a `conflict`, which that would have ended. It is now refused like a force (`TestRepairOfAGapIsRefusedBesideAConflict`).

@@ -66,7 +66,7 @@ func (p *planner) planReopening() error {
 		p.ranges = append(p.ranges, convertRange(cold, ""))
 		p.addLostStores(cold.Replicas)
 	}
-	return nil
+	return p.requireNoConflict()
 }
 
 // reopenColdRanges makes p.reopened incomplete. The exclusion comes first, because a repeated command excludes nothing for an incomplete range.
