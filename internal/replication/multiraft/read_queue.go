@@ -130,6 +130,9 @@ func (q *readQueue) takeDueRequests(appliedIndex uint64) (readCount int) {
 		batch := &q.batches[0]
 		request := batch.requests[0]
 		if request.Kind != protocol.KindAdmin && request.operationCount > limit-readCount {
+			if request.firstIndex == 0 { // A refusal of the rest would discard the answers that are still to come.
+				request.arrivalTime = q.replica.store.now
+			}
 			request, batch.requests[0] = request.splitRead(limit - readCount)
 		} else if batch.requests = batch.requests[1:]; len(batch.requests) == 0 {
 			q.batches = slices.Delete(q.batches, 0, 1)

@@ -33,6 +33,7 @@ func (k echoKeySet) Read(key, result []byte, ticket multiraft.ReadTicket) []byte
 type readBurst struct {
 	*testCluster
 	pendingCount int
+	successCount int
 	// roundReadCounts holds the number of reads in each round that had any.
 	roundReadCounts []int
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"sync/atomic"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -86,7 +87,8 @@ func (rr *requestRouter) queueRequest(h *shard, request *clientRequest) {
 		h.runOnLoop(func() { rr.redirectRequest(request, rr.store.replicas[request.RangeID]) })
 		return
 	}
-	if r.answersAlone(request) {
+	// A request that waits would keep its whole frame in memory, with the finished requests of other ranges.
+	if request.Operations = bytes.Clone(request.Operations); r.answersAlone(request) {
 		rr.queuedBytes.Add(-int64(len(request.Operations)))
 		r.readQueue.startReplicaRead(request)
 		return

@@ -218,6 +218,7 @@ func (a *applier) finishRound() {
 	s := r.store
 	a.sendAnswers()
 	r.proposer.setWaitingReads(len(a.deferred) > 0)
+	r.readQueue.refuseLateReads()
 	r.readQueue.updateReadLimit(s.now - a.startTime)
 	a.sendOutcomes()
 	for _, read := range a.detachedReads {
