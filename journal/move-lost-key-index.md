@@ -6,8 +6,11 @@
 
 **Cause.** A move ended once the new replicas had the range's rows. The index takes far longer to copy, and only members serve it.
 
-**Fix.** Before a leader removes a former voter, it checks its own index. If that has a gap which the archive cannot fill and that member does not refuse to, the member stays a learner, and the move goes on polling.
+**Fix.** Before a leader removes a former voter, it asks the voters for the last part of the index. If fewer than half have it, and the archive cannot supply it, the member stays a learner, and the move goes on polling.
 The voters change as fast as before, and gateways ask the learner's index meanwhile.
+
+**First attempt.** It kept only a live learner, and only while the leader lacked the index. The independent test of these fixes, a model, broke it in three ways:
+a restart of the learners removed them, a split made them discard their unverified indexes like joining ones, and a leader that was the only holder died.
 
 | Rejected | Why |
 |---|---|
@@ -15,6 +18,6 @@ The voters change as fast as before, and gateways ask the learner's index meanwh
 | Serve retained partitions without a replica | They fall behind, no gateway finds them, and the operator stops a node as soon as it is empty. |
 | Keep the member in every cluster | A whole archive answers meanwhile, so decommissioning would take hours for no gain. |
 
-**Cost.** Such a move lasts as long as the copy. Placement plans it again every 30 minutes, and until then starts no other move of that range. If the disks of all replicas lose the index, only a whole archive brings it back.
+**Cost.** Each removal from a request range takes one more poll. Such a move lasts as long as the copy. Placement plans it again every 30 minutes, and until then starts no other move of that range. If the disks of all replicas lose the index, only a whole archive brings it back.
 
-**Test.** `TestRangeThatMovesFasterThanItsKeyIndexKeepsAFormerVoter`. It replaces an expected failure that deleted the index on all nodes in place of a move.
+**Test.** `TestMoveWaitsWhileOnlyOneVoterHasTheKeyIndex`, `TestDemotedVoterKeepsItsUnverifiedIndex`, and `TestRangeThatMovesFasterThanItsKeyIndexKeepsItsFormerVotersAcrossRestarts`, which replaces an expected failure that deleted the index on all nodes in place of a move.

@@ -96,6 +96,21 @@ func TestStoreThatJoinsARangeAgainKeepsOnlyAVerifiedIndex(t *testing.T) {
 	}
 }
 
+func TestDemotedVoterKeepsItsUnverifiedIndex(t *testing.T) {
+	c := newTestCluster(t, 1, 3, smallMemoryBytes)
+	c.runPasses(3, 3000)
+	n, archived := c.nodes[0], c.ranges[0]
+	n.index.SetVerified(false)
+	n.replicas[archived].Close()
+	descriptor := archived.Descriptor
+	descriptor.Replicas = []protocol.Replica{{Location: protocol.Location{Store: n.index.options.StoreID}, ID: 1, Role: quorum.RoleLearner}, {ID: 2, Role: quorum.RoleVoter}}
+	n.replicas[archived] = n.index.AddReplica(&descriptor)
+	n.replicas[archived].SetPeriods(archived.history, archived.purgedCount)
+	c.world.RunFor(time.Minute)
+	c.requireComplete(n)
+	require.Zero(t, n.index.GetStatistics().PeerCopyCount)
+}
+
 func TestProbeTellsAnAbsentKeyFromAnIndexThatProvesNothing(t *testing.T) {
 	c := newTestCluster(t, 1, 3, smallMemoryBytes)
 	c.runPasses(3, 3000)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/quorum"
 )
 
 // Replica tells the index of one local hot request replica. Its methods are safe on any goroutine.
@@ -24,8 +23,8 @@ type Replica struct {
 	scanCount int
 	// failedCopyCount is the number of consecutive copies that no peer could serve.
 	failedCopyCount int
-	// peerNeeds backs Index.NeedsPeer, by address.
-	peerNeeds map[string]*peerNeed
+	// peerNeeds backs Index.NeedsPeer, by the ID of the learner.
+	peerNeeds map[protocol.ReplicaID]*peerNeed
 }
 
 // postChange runs change on the loop.
@@ -41,14 +40,18 @@ func (x *Index) postChange(change func()) {
 func (x *Index) AddReplica(descriptor *protocol.Descriptor) *Replica {
 	added := &Replica{index: x, rangeID: descriptor.ID, span: newSpan(descriptor.StartKey, descriptor.EndKey)}
 	added.history.Store(&History{})
-	// A store joins a range as a learner. The check of the indexes has missed what it has kept from an earlier membership.
-	added.isDiscarding.Store(x.isUnverified.Load() && slices.ContainsFunc(descriptor.Replicas, func(member protocol.Replica) bool {
-		return member.Store == x.options.StoreID && member.Role == quorum.RoleLearner
-	}))
+	// The check of the indexes has missed what the store has kept from an earlier membership.
+	added.isDiscarding.Store(x.isUnverified.Load() && isJoining(descriptor, x.options.StoreID))
 	x.postChange(func() {
 		x.replicas = append(slices.DeleteFunc(x.replicas, func(other *Replica) bool { return other.span.overlapsSpan(added.span) }), added)
 	})
 	return added
+}
+
+// isJoining reports whether storeID has a learner that is newer than all voters. A demoted voter is older than its successor.
+func isJoining(descriptor *protocol.Descriptor, storeID protocol.StoreID) bool {
+	own, isMember := descriptor.FindStore(storeID)
+	return isMember && !slices.ContainsFunc(descriptor.Replicas, func(member protocol.Replica) bool { return member.Role.CanVote() && member.ID >= own.ID })
 }
 
 // SetPeriods reports the frozen periods, of which lookups need the first purgedCount.

@@ -80,7 +80,7 @@ func (ms *membership) setReplicas(targets []protocol.Location, generation uint64
 		case isTarget && member.Role == quorum.RoleLearner:
 			member.Role, areLearnersReady = quorum.RoleIncoming, areLearnersReady && r.replicator.isCaughtUp(member.ID)
 			roleChanges = append(roleChanges, newChange(raftpb.ConfChangeAddNode, member.ID))
-		case !isTarget && member.Role == quorum.RoleLearner && ms.isUp(*member) && r.store.options.NeedsLearner != nil && r.store.options.NeedsLearner(r.rangeID, member.Address):
+		case !isTarget && member.Role == quorum.RoleLearner && r.store.options.NeedsLearner != nil && r.store.options.NeedsLearner(r.descriptor, *member):
 			keepsLearner = true
 		case !isTarget && member.Role == quorum.RoleLearner:
 			surplusIndex = index

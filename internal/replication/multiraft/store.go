@@ -45,8 +45,8 @@ type Options struct {
 	// Provenance names the directory's owner and anchors. HasSharedAnchor is reported to operators.
 	Provenance      provenance.Options
 	HasSharedAnchor bool
-	// NeedsLearner, if set, reports whether a range that the store leads must keep its live learner at address, and so must not finish a move yet.
-	NeedsLearner func(rangeID protocol.RangeID, address string) bool
+	// NeedsLearner, if set, reports whether a range that the store leads must keep learner, and so must not finish a move yet.
+	NeedsLearner func(descriptor *protocol.Descriptor, learner protocol.Replica) bool
 	// IsDeterministic is passed to storage.Options.
 	IsDeterministic bool
 

@@ -141,7 +141,9 @@ func Open(options Options) (*Node, error) {
 		BufferBytes:    int(min(options.MemoryBytes/bufferDivisor, maxBufferBytes)),
 		LogBytes:       int(options.MemoryBytes / logDivisor),
 		GetCachedRoute: n.findRoute,
-		NeedsLearner:   func(rangeID protocol.RangeID, address string) bool { return n.KeyIndex.NeedsPeer(rangeID, address) },
+		NeedsLearner: func(descriptor *protocol.Descriptor, learner protocol.Replica) bool {
+			return n.KeyIndex.NeedsPeer(descriptor, learner)
+		},
 		// No call succeeds without a majority of the oracle's hosts, so waiting for them fails no further call.
 		CounterObserverKey: keyspace.TableOracle.GetStartKey(), Seeds: options.Seeds, Version: n.Version,
 		Provenance: options.Provenance, HasSharedAnchor: options.HasSharedAnchor,

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,37 +58,66 @@ func TestKeyIndexIsCopiedFromItsOnlyReplicaWithoutTheHistory(t *testing.T) {
 	c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
 }
 
-func TestRangeThatMovesFasterThanItsKeyIndexKeepsAFormerVoter(t *testing.T) {
-	c := startRestoreStepTest(t)
+// slowCopyTest moves the request range of a cluster without history. The real index of a large ledger takes hours to copy.
+type slowCopyTest struct {
+	*restoreStepTest
+	isCopyDelayed, isMoved bool
+}
+
+// startSlowCopy replaces the first replacedCount voters.
+func startSlowCopy(t *testing.T, replacedCount int) *slowCopyTest {
+	c := &slowCopyTest{restoreStepTest: startRestoreStepTest(t), isCopyDelayed: true}
 	c.writeLedger()
 	c.replaceCluster(nil)
 	require.NoError(t, c.waitForRepair())
 	c.isLayoutPinned = true
-	var targets []protocol.Location
-	for range 3 {
-		added := c.addNode()
-		c.startNode(added)
+	for range replacedCount {
+		c.startNode(c.addNode())
 		c.World.RunFor(time.Second)
-		targets = append(targets, added.GetLocation())
 	}
-	// The real index of a large ledger takes hours to copy.
-	route, isCopyDelayed := c.World.Route, true
+	var targets []protocol.Location
+	for _, n := range c.Nodes[replacedCount:] {
+		targets = append(targets, n.GetLocation())
+	}
+	route := c.World.Route
 	c.World.Route = func(from, to string, frame []byte) []time.Duration {
-		if isCopyDelayed && frame[0] == protocol.FrameKeyIndex {
+		if c.isCopyDelayed && len(frame) > 0 && frame[0] == protocol.FrameKeyIndex && slices.ContainsFunc(c.Nodes[3:], func(added *Node) bool { return added.Address == to }) {
 			return nil
 		}
 		return route(from, to, frame)
 	}
-	isMoved := false
 	c.runOperator(time.Hour, func(_ *Gateway, admin placement.Client) {
-		isMoved = moveRange(admin, keyspace.TableRequest.GetStartKey(), targets) == nil
+		c.isMoved = moveRange(admin, keyspace.TableRequest.GetStartKey(), targets) == nil
 	})
 	c.World.RunFor(30 * time.Second)
-	c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
+	return c
+}
 
-	isCopyDelayed = false
-	require.True(t, c.World.RunUntil(stageTimeout, func() bool { return isMoved }))
+func (c *slowCopyTest) requireMoveAfterCopy() {
+	c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
+	require.False(c.t, c.isMoved)
+	c.isCopyDelayed = false
+	require.True(c.t, c.World.RunUntil(stageTimeout, func() bool { return c.isMoved }))
 	c.requireOutcome(kaldenv1.Outcome_COMMITTED, newFinalTransfer(c.drawKey(), "bank", "shop", 1))
 	c.World.RunFor(30 * time.Second)
-	require.NoError(t, c.checkKeyIndexes())
+	require.NoError(c.t, c.checkKeyIndexes())
+}
+
+func TestRangeThatMovesFasterThanItsKeyIndexKeepsItsFormerVotersAcrossRestarts(t *testing.T) {
+	c := startSlowCopy(t, 3)
+	for _, n := range c.Nodes[:3] {
+		c.killNode(n, true)
+		c.World.RunFor(5 * time.Second)
+		c.startNode(n)
+		c.World.RunFor(5 * time.Second)
+	}
+	c.requireMoveAfterCopy()
+}
+
+func TestMoveWaitsWhileOnlyOneVoterHasTheKeyIndex(t *testing.T) {
+	startSlowCopy(t, 2).requireMoveAfterCopy()
+}
+
+func TestMoveOfOneVoterDoesNotWaitForItsKeyIndex(t *testing.T) {
+	require.True(t, startSlowCopy(t, 1).isMoved)
 }
