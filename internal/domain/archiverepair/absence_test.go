@@ -151,6 +151,32 @@ func TestTrustedReviewPostsWithoutAnIndexAndChecksTheNewOnesOnceItFindsDamage(t 
 	require.Equal(t, kaldenv1.Outcome_NOT_ATTEMPTED, f.postTransfer("committed").Outcome)
 }
 
+func TestOnlyAPurgedRowThatAReplicaLacksIsASignOfDamage(t *testing.T) {
+	for requestKey, isDamage := range map[string]bool{"hot": false, "committed": true} {
+		t.Run(requestKey, func(t *testing.T) {
+			f := newFixture(t)
+			f.outcomes["hot"] = f.postTransfer("hot")
+			// The second node has not applied the row yet, and the third is silent.
+			outcome, key := f.outcomes[requestKey], keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest("test", requestKey))
+			row := mvcc.Row{Key: key, Value: (&mvcc.Request{State: mvcc.RequestCommitted, StartTimestamp: outcome.TransferId, Timestamp: outcome.CommitTimestamp}).EncodeRow()}
+			f.cutOffNode(1)
+			f.executeWrite(mvcc.AppendArchiveRows(nil, keyspace.AppendArchiveKey(nil, key), keyspace.AppendArchiveKey(nil, keyspace.TableRequest.GetEndKey()), 0, []mvcc.Row{row}))
+			route, silentAddress := f.World.Route, f.GetNode(2).Address
+			f.World.Route = func(from, to string, frame []byte) []time.Duration {
+				if from == silentAddress && to == f.gateway.Process.GetName() {
+					return nil
+				}
+				return route(from, to, frame)
+			}
+			f.World.RunFor(10 * time.Second)
+			f.isEvidenceHeld, f.processes = true, newProcessList(newDirectNode())
+			f.startRepair(f.gateway, false)
+			f.runRepairUntil(func(current archiverepair.Head) bool { return current.Stage == archiverepair.StageEvidence })
+			require.Equal(t, isDamage, f.readWholeStatus().MayIndexesLackKeys)
+		})
+	}
+}
+
 func TestOnlyAReviewTrustsTheArchive(t *testing.T) {
 	f := newFixture(t)
 	f.isEvidenceHeld, f.trustsArchive = true, true

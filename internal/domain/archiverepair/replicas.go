@@ -80,8 +80,12 @@ func (r *repairer) uniteReplicas(next *head) error {
 	// A silent replica may lack a row too.
 	silentCount := len(descriptor.Replicas) - len(pages)
 	if len(lacking) > 0 && maxLackingCount+silentCount >= keyindex.SourceCount && !next.MayIndexesLackKeys {
-		next.recordDamage()
-		return errDamageNotStored
+		if purgedCount, err := r.countReplicasLackingPurgedRow(pages, lacking, keyspace.GetHotKey(endKey)); err != nil {
+			return err
+		} else if purgedCount > 0 && purgedCount+silentCount >= keyindex.SourceCount {
+			next.recordDamage()
+			return errDamageNotStored
+		}
 	}
 	if err := r.writeRows(next, lacking); err != nil {
 		return err
@@ -96,6 +100,33 @@ func (r *repairer) uniteReplicas(next *head) error {
 		next.Cursor = nil
 	}
 	return nil
+}
+
+// countReplicasLackingPurgedRow is the count of findLackingRows without the rows of lacking that are still hot. A pass is copying
+// those, and no index has been built from their copies.
+func (r *repairer) countReplicasLackingPurgedRow(pages [][]mvcc.Row, lacking []mvcc.Row, endKey []byte) (maxLackingCount int, _ error) {
+	digests := make([]txn.Digest, len(lacking))
+	for index, row := range lacking {
+		digests[index] = txn.Digest(row.Key[1:])
+	}
+	purgedIDs, err := eventloop.Await(r.task, func(done func([]uint64, error)) {
+		r.Transactions.GetBackgroundClient().ReadPurgedIDs(digests, r.deadline, done)
+	})
+	if err != nil {
+		return 0, fmt.Errorf("read the hot rows of row_count=%d that a cold replica lacks: %w", len(lacking), err)
+	}
+	r.task.RunBlocking(func() {
+		isHot := map[string]bool{}
+		for index, purgedID := range purgedIDs {
+			isHot[string(lacking[index].Key)] = purgedID == 0
+		}
+		purgedPages := make([][]mvcc.Row, len(pages))
+		for index, page := range pages {
+			purgedPages[index] = slices.DeleteFunc(slices.Clone(page), func(row mvcc.Row) bool { return isHot[string(row.Key)] })
+		}
+		_, maxLackingCount = findLackingRows(purgedPages, endKey)
+	})
+	return maxLackingCount, nil
 }
 
 // findLackingRows returns the rows below endKey that are not equal in all pages, and the most pages that lack one of them.
