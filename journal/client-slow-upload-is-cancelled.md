@@ -13,3 +13,5 @@ HTTP/2's window updates cannot serve: gRPC sends one only after a quarter of the
 `TestAPI/gRPC/received_bytes` covers the gateway. The tester's script passes with real gateways.
 
 **Open.** A proxy that ends TLS gives each call its own connection, so the count does not cover a unary call (`TestKnownBugSlowUploadToSeveralProxiesIsRepeated`).
+Three further ideas were rejected without a run. TCP's acknowledgements show nothing once the proxy's buffer has the request. Pings between its frames would show progress, but gRPC cannot send them, and servers limit their rate.
+A longer wait would fail the calls on a link that has really stalled.
