@@ -14,6 +14,9 @@ The first version still failed on real processes, because it read an account at 
 A cold range that lacks a period still needs its history, because each entry continues the previous one. Replicas now describe their periods in the survey, and that case is refused before any exclusion.
 A node of the previous release describes none, so during an upgrade that refusal can still be late.
 
+**A cold survivor that has missed `restore-history`** was still refused, also if the evidence table had all records. The replay now derives its entries from the first record on, at the cost of one scan of the whole table.
+The range's reads of that time stay unavailable until `restore-history` is repeated (`TestArchiveRegainsPeriodsWithoutItsOwnHistory`). If the evidence lacks the history too, only a backup has those records, and the supply of them was not built.
+
 **Rejected.** Refusing every such recovery early is simpler, but forces a restore for the weeks in which the history is attached. Letting `restore-history` write to incomplete ranges needs the old backup, which may be deleted by then.
 
 **Remains.** Deciding an unanswered commit of [some imports](recovery-after-import-needs-history.md), or one whose entries the archive has lost, reads older rows, and is refused late if they are missing.

@@ -32,5 +32,7 @@ With an incomplete archive it now counts the reads of every range, so the operat
 
 **Limit.** Finding which of many unanswered commits on one account yield its state is a subset sum, and the search gives up after 2^28 steps. It therefore first tries the commits whose keys
 the key index of a complete request range has (`TestRecoveryFindsPurgedHalfOfManyUnansweredCommits`). That is only a guess, which the same checks test. If the request range is lost too, the recovery is refused.
+A better search would not help. In the test, 2^56 sets of 30 commits share fewer than 2^35 balances, so a set that fits is almost never the one that arrived, and would give those keys wrong outcomes.
+Only prevention remains: a gateway could look up its unanswered commits before their rows are purged. That was not built.
 
 **The test of the read.** The reopening reads the account too, so that test passed without its explicit read. `TestUnansweredCommitIsPartOfTheLossOnlyIfItWasRead` has a control, and a mutation.

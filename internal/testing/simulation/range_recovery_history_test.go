@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
@@ -189,6 +190,29 @@ func TestRestoredClusterRegainsArchivedPeriods(t *testing.T) {
 	c.attachAllHistory(c.original)
 	c.loseArchiveAfterPasses()
 	c.requireRecovery()
+}
+
+// The evidence table has the history, from which the recovery derives the entries that the archive's survivor continues.
+func TestArchiveRegainsPeriodsWithoutItsOwnHistory(t *testing.T) {
+	c := startRestoredLossTest(t, 6, immediateArchiving)
+	c.loss.separateRanges(keyspace.AppendArchiveKey(nil, keyspace.AppendAccountKey(nil, "payee")))
+	c.loss.lostKeys = nil // Placement may move other cold ranges to the victims.
+	c.killNode(c.loss.survivor, true)
+	c.attachAllHistory(c.original)
+	c.loss.postTransfer("missed", 10)
+	c.loseDisks()
+	c.loss.command.IsWithoutBackup = true
+	c.loss.requireRecovery(false)
+	// The journal already counts the history as attached, so one shard has all of it.
+	options := c.newHistoryOptions(c.original, func(request proto.Message) (proto.Message, error) {
+		return c.callHistoryService(request, c.World.RunFor)
+	})
+	options.ShardCount = 1
+	c.attachHistory(options)
+	c.unavailableCount = 0
+	c.checkAnswers()
+	require.Zero(t, c.unavailableCount)
+	require.Equal(t, []int64{1, 11}, c.loss.listPayeeBalances())
 }
 
 func TestGapInArchiveWithoutHistoryIsRefusedBeforeAnyExclusion(t *testing.T) {

@@ -29,3 +29,16 @@ func TestKnownBugManyPurgedUnansweredCommitsBlockRecovery(t *testing.T) {
 			checkPurgedHalfOfCommits(t, keyspace.TableRequest.GetStartKey())
 		})
 }
+
+// The one survivor has every range.
+func TestKnownBugSurvivorWithoutHistoryAndAPeriodIsRefused(t *testing.T) {
+	knownbug.ExpectFailure(t, "a recovery is refused if the survivors of the archive and of the evidence have missed restore-history, and the former a later period", `cannot derive them without the history`, func(t *testing.T) {
+		c := startRestoredLossTest(t, 3, immediateArchiving)
+		c.loss.chooseVictims(keyspace.TableRequest.GetStartKey(), false)
+		c.killNode(c.loss.survivor, true)
+		c.attachAllHistory(c.original)
+		c.loss.postTransfer("missed", 10)
+		c.loseDisks()
+		c.requireRecovery()
+	})
+}

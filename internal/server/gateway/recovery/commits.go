@@ -23,8 +23,11 @@ func (a *planApplier) replayCommits() error {
 	for _, target := range a.ranges.listRanges(keyspace.TableAccount) {
 		target.steps = mvcc.AppendResetStep(nil, target.StartKey)
 	}
-	histories := splitHistories{}
-	err := a.visitRecords(a.scope.interval, nil, func(row *mvcc.Evidence) error { return a.addCommitSteps(row, histories) }, func() error {
+	histories, replayed := splitHistories{}, a.scope.interval
+	if slices.ContainsFunc(ranges, func(cold *incompleteRange) bool { return cold.lacksHistory }) {
+		replayed = interval{minTimestamp: 1, bound: a.scope.bound}
+	}
+	err := a.visitRecords(replayed, nil, func(row *mvcc.Evidence) error { return a.addCommitSteps(row, histories) }, func() error {
 		if err := a.continueSplitHistories(histories, ranges); err != nil {
 			return err
 		}

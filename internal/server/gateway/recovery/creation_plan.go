@@ -126,8 +126,17 @@ func (p creationPlanner) requireAllNodes(span *protocol.Descriptor) error {
 
 // requireAttachedHistory fails if a range lacks rows from before the snapshot of a restore, because the replay starts at the first record.
 func (p creationPlanner) requireAttachedHistory(span *protocol.Descriptor, current []*protocol.Descriptor) error {
+	if lacks, err := p.lacksHistory(current, keyspace.TableEvidence, keyspace.TableJournal); err != nil || !lacks {
+		return err
+	}
+	return refuseMissingReplica(span, ", and its rows cannot be derived without the history that `kalden restore-history` attaches; "+
+		"bring back one of its disks, or restore a backup")
+}
+
+// lacksHistory reports whether a range of current in one of tables lacks such rows, or would after its force.
+func (p creationPlanner) lacksHistory(current []*protocol.Descriptor, tables ...keyspace.Table) (bool, error) {
 	for _, descriptor := range current {
-		if table := keyspace.GetTable(descriptor.StartKey); table != keyspace.TableEvidence && table != keyspace.TableJournal {
+		if !slices.Contains(tables, keyspace.GetTable(descriptor.StartKey)) {
 			continue
 		}
 		// A range never loses its history, unless a force sets it back to its survivor.
@@ -139,14 +148,13 @@ func (p creationPlanner) requireAttachedHistory(span *protocol.Descriptor, curre
 			return replica.Descriptor.ID != descriptor.ID || len(replica.State) == 0 || replica.Store != cmp.Or(forcedStore, replica.Store)
 		})
 		if len(described) == 0 {
-			return fmt.Errorf("%w: no replica of range %d was idle; repeat the command", errIncompleteSurvey, descriptor.ID)
+			return false, fmt.Errorf("%w: no replica of range %d was idle; repeat the command", errIncompleteSurvey, descriptor.ID)
 		}
 		if !slices.ContainsFunc(described, func(replica surveyedReplica) bool { return !mvcc.LacksHistory(replica.State) }) {
-			return refuseMissingReplica(span, ", and its rows cannot be derived without the history that `kalden restore-history` attaches; "+
-				"bring back one of its disks, or restore a backup")
+			return true, nil
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // chooseHost is deterministic, so that concurrent commands create one replica.

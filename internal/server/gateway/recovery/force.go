@@ -148,7 +148,7 @@ func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descript
 			err = creationPlanner{p, survey, directory}.planCreations()
 		}
 		if err == nil && !f.hasForced && len(coldStates) > 0 {
-			err = f.surveyor.requireNoGap(survey, coldStates)
+			err = f.surveyor.requireNoGap(p, survey, coldStates)
 		}
 		if err != nil {
 			return err

@@ -17,7 +17,8 @@ import (
 
 // A restore from a snapshot gives every replica the effects of all outcomes up to that snapshot, and attaches their rows
 // later. No survivor can have missed one, so the replay starts at the snapshot, and needs none of those rows.
-// Only a cold range that lacks a period does, because each of its entries continues the previous one.
+// Only a cold range that lacks a period does, because each of its entries continues the previous one. If it has missed
+// `kalden restore-history` too, the replay derives its earlier entries from the evidence table, which must then have its history.
 
 // raiseWatermarksToSnapshot must precede StageMeasured, which stores the watermarks. The restored cluster has started
 // seconds after its snapshot, so rounding up covers none of its attempts.
@@ -84,6 +85,18 @@ func (c *rangeClient) scanInterval(visited interval, visit func([]mvcc.AttemptRo
 	return scanPages(c, c.transactions.ScanAttempts, txn.Scan{MinTimestamp: max(visited.minTimestamp, visited.historyBound+1), Timestamp: visited.bound}, visit)
 }
 
+// requireEvidenceHistory fails unless each evidence range has its rows from before the snapshot.
+func (c *rangeClient) requireEvidenceHistory() error {
+	for key := keyspace.TableEvidence.GetStartKey(); keyspace.GetTable(key) == keyspace.TableEvidence; {
+		survey, err := c.surveyRange(key, nil)
+		if err = cmp.Or(err, requireHistory(&survey)); err != nil {
+			return err
+		}
+		key = survey.EndKey
+	}
+	return nil
+}
+
 // listColdSurvivors returns the states of the cold ranges without history that p forces with a possible loss.
 func (p *planner) listColdSurvivors() (states []mvcc.PeriodState) {
 	for _, survivor := range p.listLossySurvivors(keyspace.IsArchiveKey) {
@@ -121,12 +134,15 @@ func (s *nodeSurveyor) findUnarchivedRange(all *clusterSurvey, lacksPeriod func(
 	return nil, nil
 }
 
-// requireNoGap is requireHistory before the force. all must have all replicas.
-func (s *nodeSurveyor) requireNoGap(all *clusterSurvey, coldStates []mvcc.PeriodState) error {
+// requireNoGap is requireEvidenceHistory before the force. all must have all replicas.
+func (s *nodeSurveyor) requireNoGap(p *planner, all *clusterSurvey, coldStates []mvcc.PeriodState) error {
 	replica, err := s.findUnarchivedRange(all, func(hot *mvcc.PeriodState) bool {
 		return slices.ContainsFunc(coldStates, func(cold mvcc.PeriodState) bool { return cold.LacksPeriodOf(hot) })
 	})
 	if replica == nil {
+		return err
+	}
+	if lacks, err := (creationPlanner{planner: p, all: all}).lacksHistory(all.listCurrentDescriptors(), keyspace.TableEvidence); err != nil || !lacks {
 		return err
 	}
 	return fmt.Errorf("%w: the survivor of the archive lacks rows of range %d, and cannot derive them without the history that `kalden restore-history` attaches; "+

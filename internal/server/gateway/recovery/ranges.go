@@ -20,6 +20,8 @@ type incompleteRange struct {
 	gaps []coverageGap
 	// lacksFirstPeriod is set if a gap has no period at all, not even that of a restore.
 	lacksFirstPeriod bool
+	// lacksHistory is set if a gap is in a range without the history of a restore, from which its entries continue.
+	lacksHistory bool
 	// coveredWatermark is the lowest mvcc.Survey.CoveredWatermark of a cold range.
 	coveredWatermark uint64
 	// purgedBound is that of an account range.

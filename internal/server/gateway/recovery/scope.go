@@ -95,7 +95,9 @@ func (c *factCollector) checkCoverage(cold *incompleteRange, hot *mvcc.Survey, r
 		required.purgedBound = hot.PurgedBound
 	}
 	if err == nil && survey.CoveredID < required.periodID {
-		cold.gaps, err = append(cold.gaps, required), requireHistory(&survey)
+		if cold.gaps = append(cold.gaps, required); survey.Missing.Bound != 0 && !cold.lacksHistory {
+			cold.lacksHistory, err = true, c.requireEvidenceHistory()
+		}
 		cold.lacksFirstPeriod = cold.lacksFirstPeriod || survey.CoveredID == 0
 	}
 	if err == nil && keyspace.GetTable(keyspace.GetHotKey(required.startKey)) == keyspace.TableRequest {

@@ -78,7 +78,10 @@ func (c *rangeClient) readFirstRow(startKey, endKey []byte) (first mvcc.Row, _ e
 	for _, prefix := range [][]byte{nil, keyspace.GetArchiveStartKey()} {
 		for key, endKey := slices.Concat(prefix, startKey), slices.Concat(prefix, endKey); bytes.Compare(key, endKey) < 0; {
 			survey, err := c.surveyRange(key, endKey)
-			if err = cmp.Or(err, requireHistory(&survey)); err != nil {
+			if target := c.ranges.findRange(key); err == nil && (target == nil || !target.lacksHistory) {
+				err = requireHistory(&survey)
+			}
+			if err != nil {
 				return first, err
 			}
 			if key = survey.EndKey; survey.FirstRow.Key == nil {
