@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,6 +156,43 @@ func TestRecoveryOfColdRangeReplaysEntryOfOldLock(t *testing.T) {
 	c.loseDisks()
 	c.requireRecovery(false)
 	require.Equal(t, []int64{1, 11, 111}, c.listPayeeBalances())
+}
+
+// The survivor has several periods that ended while the attempt held its locks, but not the one with its entries.
+func TestRecoveryOfColdRangeReplaysEntryOfLockThatOutlastsPeriods(t *testing.T) {
+	settings := frequentPasses
+	settings.PeriodDuration = time.Second
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 9, Archive: settings}, 1)
+	c.separateRanges(keyspace.GetArchiveStartKey())
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n == c.survivor || slices.Contains(c.victims, n) })
+	c.moveTo(keyspace.TableRequest.GetStartKey(), others[3:])
+	for _, accountID := range []string{"other-payer", "other-payee"} {
+		callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR", AllowNegative: true})
+	}
+	c.postTransfer("first", 1)
+	digest, route := mvcc.Digest{1, 2, 3, 4, 5, 6, 7, 8}, c.World.Route
+	c.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if strings.Contains(from, "node") && bytes.Contains(frame, digest[:]) && frame[0] == protocol.FrameRequest {
+			return nil // No resolver reads the primary.
+		}
+		return route(from, to, frame)
+	}
+	// The locks of the evidence stop the sealer, so the test commits that one itself.
+	staged := c.stageAttempt(newTransferRecord(digest, 100), true)
+	c.sendWrites(staged.encodeCommit(), mvcc.AppendResolveLock(nil, keyspace.AppendEvidenceKey(nil, 0, staged.start), staged.start, staged.commit))
+	for index := range evidence.BundleSize * 2 { // The replay starts at a bundle.
+		callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer(fmt.Sprint("other-", index), "other-payer", "other-payee", 1))
+		c.World.RunFor(20 * time.Millisecond)
+	}
+	c.killNode(c.survivor, true)
+	c.World.Route = route
+	c.World.RunFor(3 * time.Second)
+	c.postTransfer("later", 10)
+	c.World.RunFor(5 * time.Second)
+	c.lostKeys = nil
+	c.loseDisks()
+	c.requireRecovery(false)
+	require.Equal(t, []int64{1, 101, 111}, c.listPayeeBalances())
 }
 
 func TestRecoveryOfColdRangeSkipsTheRecordsThatItHasArchived(t *testing.T) {
