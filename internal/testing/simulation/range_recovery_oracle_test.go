@@ -81,6 +81,9 @@ func TestRecoveryChecksLostTailThatOracleHasNotSelected(t *testing.T) {
 	for _, key := range [][]byte{keyspace.TableRequest.GetStartKey(), keyspace.TableAccount.GetStartKey(), keyspace.AppendJournalKey(nil, 0)} {
 		c.moveTo(key, c.Nodes[1:])
 	}
+	// The sealer has then closed the second tail beyond its last use.
+	decreaseTimestamp := c.fetchTimestamp()
+	require.True(t, c.World.RunUntil(stageTimeout, func() bool { return c.Gateways[0].Sealer.GetLastHead().Timestamp > decreaseTimestamp }))
 	c.World.RunFor(time.Second)
 	unusedTimestamp := c.fetchTimestamp()
 	c.moveTo(keyspace.AppendEvidenceKey(nil, 1, 1<<63), c.Nodes[:3])
