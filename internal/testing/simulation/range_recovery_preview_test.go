@@ -20,8 +20,9 @@ func (c *rangeLossTest) requirePreviewRefusal(expectedMessage string) *kaldenv1.
 	var printed []string
 	dryRun := c.newCommand()
 	dryRun.PrintProgress = func(message string) { printed = append(printed, message) }
-	_, err := dryRun.CheckPlan()
+	plan, err := dryRun.CheckPlan()
 	require.NoError(c.t, err)
+	require.Contains(c.t, strings.Join(plan.Warnings, "\n"), expectedMessage)
 	require.Contains(c.t, strings.Join(printed, "\n"), expectedMessage)
 	report, err := c.runCommandOnce(c.newCommand())
 	require.ErrorIs(c.t, err, recovery.ErrBeforeExclusion)

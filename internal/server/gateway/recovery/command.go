@@ -76,6 +76,7 @@ func (c *Command) CheckPlan() (*kaldenv1.RecoverRangesResponse, error) {
 	for _, warning := range warnings {
 		c.PrintProgress("WARNING: without --dry-run, the command would stop: " + warning)
 	}
+	plan.Warnings = warnings
 	return plan, nil
 }
 
