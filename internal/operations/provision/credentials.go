@@ -42,17 +42,17 @@ func findCredential(file *config.CredentialsFile, name string) (index int, err e
 	return index, err
 }
 
-// renameRepeatedGrants gives each later grant of a name the lowest numeric suffix that is unused.
+// renameRepeatedGrants gives each grant of a repeated name the lowest numeric suffix that is unused. None keeps the name,
+// because it may be wider than the one whose files had it.
 func renameRepeatedGrants(grants []config.Grant) {
-	firstIndexes := map[string]int{}
-	for index, grant := range slices.Backward(grants) {
-		firstIndexes[grant.Name] = index
+	nameCounts := map[string]int{}
+	for _, grant := range grants {
+		nameCounts[grant.Name]++
 	}
 	for index, grant := range grants {
-		for suffix := 2; firstIndexes[grants[index].Name] != index; suffix++ {
-			name := fmt.Sprintf("%.54s-%d", grant.Name, suffix)
-			if _, isUsed := firstIndexes[name]; !isUsed {
-				grants[index].Name, firstIndexes[name] = name, index
+		for suffix := 1; nameCounts[grants[index].Name] > 1; suffix++ {
+			if name := fmt.Sprintf("%.54s-%d", grant.Name, suffix); nameCounts[name] == 0 {
+				grants[index].Name, nameCounts[name] = name, 1
 			}
 		}
 	}

@@ -74,9 +74,10 @@ func TestRestoreIssuesEachGrantOfARepeatedName(t *testing.T) {
 	require.NoError(t, restored.CreateWithContent(newTopology(), Content{
 		RootKey: evidence.DeriveKey("root"), Identities: identities, WriteStore: func(string, multiraft.Manifest) error { return nil },
 	}))
-	for name, expectedIdentity := range map[string]string{"admin": "admin", "admin-2": "cards", "admin-3": "reports"} {
+	for name, expectedIdentity := range map[string]string{"admin-1": "admin", "admin-2": "cards", "admin-3": "reports"} {
 		grant, err := restored.ReadGrant(name)
 		require.NoError(t, err)
 		require.Equal(t, expectedIdentity, grant.Identity)
 	}
+	require.NoFileExists(t, restored.GetClusterFile(AdminCredential))
 }
