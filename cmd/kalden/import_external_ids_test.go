@@ -57,3 +57,19 @@ func TestImportRefusesTheExternalIDOfAnEarlierFile(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1450, shop.Balance)
 }
+
+func TestImportFindsAnExternalIDBehindAClearingAccount(t *testing.T) {
+	t.Parallel()
+	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
+	const direct, cleared = "1,,payer-N,payee-N,5,EUR,TIME,E1\n", "2,,payer-N,clearing-N,5,EUR,TIME,E1\n2,,clearing-N,payee-N,5,EUR,TIME,E1\n"
+	for index, files := range [][2]string{{direct, cleared}, {cleared, direct}} {
+		buildArgs := func(rows, originalTime string) []string {
+			content := "id,allow_negative,debit_account_id,credit_account_id,amount,currency,original_time,external_id\n" +
+				"payer-N,true,,,,EUR,,\nclearing-N,,,,,EUR,,\npayee-N,,,,,EUR,,\n" + rows
+			content = strings.NewReplacer("-N", fmt.Sprint(index), "TIME", originalTime).Replace(content)
+			return []string{"import", clusterFlag, "--time-zone=UTC", "--join-rows", writeTemporaryFile(t, content)}
+		}
+		runKalden(t, buildArgs(files[0], "2019-01-01")...)
+		requireKaldenFailure(t, "the same accounts and external_id", buildArgs(files[1], "2019-02-01")...)
+	}
+}

@@ -39,11 +39,11 @@ func normalizeExternalID(externalID string) string {
 	return normalizeText(externalID)
 }
 
-// listExternalIDHashes covers the accounts of each posting and the external ID, if transfer has one. It omits the amount,
+// listExternalIDHashes covers each of listAccountPairs and the external ID, if transfer has one. It omits the amount,
 // because another export may split or sum a payment in another way.
 func listExternalIDHashes(transfer *kaldenv1.ImportedTransfer) (hashes []entryHash) {
 	if externalID := normalizeExternalID(transfer.ExternalId); externalID != "" {
-		for _, posting := range transfer.Postings {
+		for _, posting := range listAccountPairs(transfer) {
 			hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", posting.DebitAccountId, posting.CreditAccountId, externalID))
 			hashes = append(hashes, entryHash(hash[:]))
 		}

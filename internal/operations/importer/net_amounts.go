@@ -37,3 +37,25 @@ func listComparedPostings(transfer *kaldenv1.ImportedTransfer) []*kaldenv1.Posti
 	}
 	return postings
 }
+
+// listAccountPairs returns the postings of transfer, followed by one without an amount for each other pair of a net payer and a net payee.
+// Another export may omit the clearing account between those.
+func listAccountPairs(transfer *kaldenv1.ImportedTransfer) []*kaldenv1.Posting {
+	pairs := slices.Clip(transfer.Postings)
+	if len(pairs) == 1 {
+		return pairs
+	}
+	isPosted := map[[2]string]bool{}
+	for _, posting := range pairs {
+		isPosted[[2]string{posting.DebitAccountId, posting.CreditAccountId}] = true
+	}
+	entries, _ := convertTransfer(transfer).ComputeEntries(nil) // addTransfer reports any error.
+	for _, payer := range entries {
+		for _, payee := range entries {
+			if payer.Amount < 0 && payee.Amount > 0 && !isPosted[[2]string{payer.AccountID, payee.AccountID}] {
+				pairs = append(pairs, &kaldenv1.Posting{DebitAccountId: payer.AccountID, CreditAccountId: payee.AccountID})
+			}
+		}
+	}
+	return pairs
+}

@@ -19,6 +19,7 @@ func TestNetAmountRevealsACopyInTheFile(t *testing.T) {
 		"a:x:y:5:1:E a:y:x:2:1:E :x:y:3:2:E":                sameExternalID,
 		"a:x:y:1:1:E a:x:y:2:1:E a:x:z:9:1:E | b:x:y:3:2:E": sameExternalID,
 		"a:x:y:7:1:E a:x:z:2:1:E | b:x:z:3:2:E b:x:y:6:2:E": sameExternalID,
+		"a:x:z:3:1:E a:z:y:3:1:E | b:x:y:3:2:E":             sameExternalID,
 		"a:x:y:1:1: a:x:y:2:1: | b:x:y:3:1:":                "line 5: it also occurs in the transfer at line 2",
 		"a:x:y:7:1: a:x:z:2:1: | b:x:z:3:1: b:x:y:6:1:":     "line 5: its net amount for an account also occurs in the transfer at line 2",
 		"a:x:y:1:1:E a:x:y:2:1:E b:x:y:3:1:E":               "",

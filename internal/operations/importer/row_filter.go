@@ -45,6 +45,7 @@ type rowFilter struct{ details, amounts, labels bloomFilter }
 // addDetails adds what the statement of accountID would show of a posting.
 func (f *rowFilter) addDetails(accountID, counterpartyID string, details rowDetails) {
 	f.details.addKey(accountID, counterpartyID)
+	f.details.addKey(accountID, "", details[externalIDIndex])
 	for index, value := range details {
 		f.details.addKey(accountID, counterpartyID, strconv.Itoa(index), value)
 	}
@@ -61,12 +62,10 @@ func (f *rowFilter) addHashes(row *kaldenv1.ImportedTransfer) {
 	}
 }
 
-// mayHaveExternalID reports whether a new row may have the accounts and the external ID of entry.
+// mayHaveExternalID reports whether a new row may have the account and the external ID of entry.
 func (f *rowFilter) mayHaveExternalID(accountID string, entry *kaldenv1.Entry) bool {
 	externalID := normalizeExternalID(entry.ExternalId)
-	return externalID != "" && slices.ContainsFunc(entry.CounterpartyAccountIds, func(counterpartyID string) bool {
-		return f.details.mayHaveKey(accountID, counterpartyID, strconv.Itoa(externalIDIndex), externalID)
-	})
+	return externalID != "" && f.details.mayHaveKey(accountID, "", externalID)
 }
 
 // mayHaveDetails reports whether a new row may have the accounts of entry, and no rowDetails that tell them apart.

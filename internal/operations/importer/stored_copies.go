@@ -161,8 +161,11 @@ func (i *importer) sortAccounts(posting *kaldenv1.Posting) (shorter, longer *acc
 // selectStatements adds transfer to filter, and selects the accounts whose statements show any earlier copy of one of its postings.
 // A copy is in those of both its accounts, so the shorter one suffices, and none if one has only entries of this import.
 func (i *importer) selectStatements(transfer *kaldenv1.ImportedTransfer, selected map[*account]bool, filter *rowFilter) {
-	isSelected := false
-	for _, posting := range transfer.Postings {
+	isSelected, pairs := false, transfer.Postings
+	if normalizeExternalID(transfer.ExternalId) != "" {
+		pairs = listAccountPairs(transfer)
+	}
+	for _, posting := range pairs {
 		shorter, longer := i.sortAccounts(posting)
 		if shorter.hasOtherEntries() && longer.hasOtherEntries() {
 			selected[shorter], isSelected = true, true
