@@ -7,11 +7,15 @@
 **Cause.** Only the sealed head and the certificate's request row showed that it had committed.
 
 **Fix.** After the commit, and before it becomes ready, the gateway stores the commit timestamp in a derived row of the journal table. If the request row is unavailable, that row proves the certificate, and that the key was not revoked by then.
-It counts only until the head passes its timestamp, so it says nothing about a revoked key, or about a certificate that a range recovery has lost.
+It counts only until the head passes its timestamp, so it says nothing about a revoked key.
+
+The first version trusted the row for the life of the process. The independent test of the evidence, a model, lost the certificate in a range recovery, after which the gateway signed records that no verifier accepts.
+A recovery first excludes stores, and the nodes tell each gateway of that. A gateway with an unsealed certificate now stops signing as soon as it learns of an exclusion, until it has read or committed the certificate again.
+That also covers a gateway that had read the request row before the loss.
 
 A file on the gateway was rejected, because it would outlast a restore. A scan of the tails would miss a certificate whose record is still locked.
 
 **Cost.** One lookup and one write for each new key, and a row of about 50 bytes that stays. In that outage the start takes three timeouts of 4 s instead of one.
 
-**Tests.** `TestGatewayWithUnsealedCertificatesBecomesReady` and `TestGatewayWithARevokedKeyStaysUnreadyInAnOutage`. The script `readyz-passes-while-gateway-cannot-sign` no longer waits for a receipt, and fails without the fix.
+**Tests.** `TestGatewayWithUnsealedCertificatesBecomesReady`, `TestExclusionSuspendsSigningOnlyWithAnUnsealedCertificate` and `TestGatewayWithARevokedKeyStaysUnreadyInAnOutage`. The script `readyz-passes-while-gateway-cannot-sign` no longer waits for a receipt, and fails without the fix.
 `TestGatewayIsNotReadyWhileItCannotSign` steps the clock again.

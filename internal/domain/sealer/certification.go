@@ -9,24 +9,62 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
-// certificationRowKind starts the name of a derived row, which continues with a key ID. Its version is the commit timestamp
-// of that key's certificate, and its value the fingerprint. Package proofs uses lower kinds, and the search index 0xff.
+// A range recovery can lose a certificate that is not sealed. It first excludes stores, which the nodes tell every gateway. What
+// shows that such a certificate has committed therefore holds only until the number of excluded stores changes.
+
+// certificationRowKind starts the name of a derived row, which continues with a key ID. Its version is the commit timestamp of that key's
+// certificate, and its value the fingerprint and the number of excluded stores. Package proofs uses lower kinds, and the search index 0xff.
 const certificationRowKind = 0xf0
 
+// certification is what the gateway knows of the certificate of its signing key.
+type certification struct {
+	// commitTimestamp is zero once the certificate is sealed.
+	commitTimestamp uint64
+	exclusionCount  int
+}
+
+func (s *Sealer) countExclusions() int {
+	if s.options.CountExclusions == nil {
+		return 0
+	}
+	return s.options.CountExclusions()
+}
+
+func (s *Sealer) mayHaveLostCertificate() bool {
+	return s.certification.commitTimestamp != 0 && s.certification.exclusionCount != s.countExclusions()
+}
+
+// certifyKeys returns once the log has both certificates of the gateway.
+func (s *Sealer) certifyKeys(task *eventloop.Task) {
+	next := certification{exclusionCount: s.countExclusions()}
+	for _, signer := range []*evidence.Signer{s.options.CheckpointSigner, s.options.RecordSigner} {
+		s.completeStartupStep(task, "record a key certificate", func() (err error) {
+			next.commitTimestamp, err = s.certifyKey(task, signer)
+			return err
+		})
+	}
+	s.certification = next
+}
+
 // certifyKey returns the commit timestamp of the certificate of signer, which it commits if necessary, or zero if that is sealed.
-// Until then, a derived row takes the place of the request row while that is unavailable.
+// Until then, a derived row takes the place of the request row and the record while those are unavailable.
 func (s *Sealer) certifyKey(task *eventloop.Task, signer *evidence.Signer) (commitTimestamp uint64, _ error) {
 	if s.head.hasActiveKey(signer) {
 		return 0, nil
 	}
 	certificate, transactions := signer.GetCertificate(), s.options.Transactions
-	name, fingerprint := binary.BigEndian.AppendUint64([]byte{certificationRowKind}, uint64(signer.GetKeyID())), ComputeKeyChangeFingerprint(certificate)
-	if _, lookupErr := s.lookUpKeyChange(task, evidence.ActionCertify, signer.GetKeyID(), s.getDeadline()); lookupErr != nil {
+	name := binary.BigEndian.AppendUint64([]byte{certificationRowKind}, uint64(signer.GetKeyID()))
+	value := binary.AppendUvarint(ComputeKeyChangeFingerprint(certificate), uint64(s.countExclusions()))
+	result, lookupErr := s.lookUpKeyChange(task, evidence.ActionCertify, signer.GetKeyID(), s.getDeadline())
+	if lookupErr == nil && result.Outcome == txn.OutcomeCommitted {
+		_, _, lookupErr = s.readRecord(task, result.StartTimestamp, s.getDeadline()) // Its tail may await a recovery.
+	}
+	if lookupErr != nil {
 		rows, err := eventloop.Await(task, func(done func([]txn.DerivedRow, error)) {
 			transactions.ReadDerivedRows([][]byte{name}, s.getDeadline(), done)
 		})
-		// If the head has passed the row, it decides: the key may be revoked, or a range recovery may have lost the certificate.
-		if err != nil || !bytes.Equal(rows[0].Value, fingerprint) || rows[0].Version <= s.head.Timestamp {
+		// If the head has passed the row, it decides: the key may be revoked.
+		if err != nil || !bytes.Equal(rows[0].Value, value) || rows[0].Version <= s.head.Timestamp {
 			return 0, lookupErr
 		}
 		return rows[0].Version, nil
@@ -36,7 +74,7 @@ func (s *Sealer) certifyKey(task *eventloop.Task, signer *evidence.Signer) (comm
 		return 0, err
 	}
 	_, err = eventloop.Await(task, func(done func([]struct{}, error)) {
-		transactions.PutDerivedRows([]txn.DerivedWrite{{Name: name, DerivedRow: txn.DerivedRow{Version: result.Timestamp, Value: fingerprint}}}, s.getDeadline(), done)
+		transactions.PutDerivedRows([]txn.DerivedWrite{{Name: name, DerivedRow: txn.DerivedRow{Version: result.Timestamp, Value: value}}}, s.getDeadline(), done)
 	})
 	if err != nil {
 		s.options.Logger.Warn("until its certificate is sealed, a restart of the gateway needs that request row", "key_id", signer.GetKeyID(), "error", err)

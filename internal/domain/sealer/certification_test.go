@@ -47,6 +47,9 @@ func TestGatewayWithUnsealedCertificatesBecomesReady(t *testing.T) {
 	stopped.Process.Kill(true)
 	require.True(t, isReadyInOutage(sealedOptions), "a gateway with sealed certificates must become ready")
 	require.True(t, isReadyInOutage(unsealedOptions), "the restarted gateway is unready")
+	recoveredOptions := unsealedOptions
+	recoveredOptions.CountExclusions = func() int { return 2 }
+	require.False(t, isReadyInOutage(recoveredOptions), "a range recovery may lose the certificates")
 	require.False(t, isReadyInOutage(newOptions("new")), "the keys have no certificate")
 }
 
@@ -60,4 +63,20 @@ func TestGatewayWithARevokedKeyStaysUnreadyInAnOutage(t *testing.T) {
 	h.World.RunFor(10 * time.Second)
 	options.Transactions = txn.NewClient(txn.Options{Loop: gateway.Process, Sender: senderWithoutRequestRanges{gateway.Router, gateway.Process}, Oracle: gateway.Oracle})
 	require.False(t, h.World.RunUntil(30*time.Second, h.startExtraSealer(gateway, options).IsReady))
+}
+
+func TestExclusionSuspendsSigningOnlyWithAnUnsealedCertificate(t *testing.T) {
+	h := newHarness(t, 9, 1)
+	gateway, exclusionCount := h.Gateways[0], 0
+	service := h.startExtraSealer(gateway, sealer.Options{
+		RecordSigner: h.newSigner("new", evidence.PurposeRecords), CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+		CountExclusions: func() int { return exclusionCount },
+	})
+	require.True(t, h.World.RunUntil(5*time.Second, service.IsReady))
+	exclusionCount++
+	require.False(t, service.IsReady())
+	require.True(t, h.World.RunUntil(2*time.Second, service.IsReady))
+	h.World.RunFor(10 * time.Second)
+	exclusionCount++
+	require.True(t, service.IsReady())
 }

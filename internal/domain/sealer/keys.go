@@ -39,7 +39,9 @@ func (s *Sealer) CanSign(timestamp uint64) bool {
 }
 
 // IsReady reports whether the gateway's certificate has committed and no revocation has been seen.
-func (s *Sealer) IsReady() bool { return s.checkedTimestamp > 0 && !s.hasAnnouncedKey() }
+func (s *Sealer) IsReady() bool {
+	return s.checkedTimestamp > 0 && !s.hasAnnouncedKey() && !s.mayHaveLostCertificate()
+}
 
 func (s *Sealer) hasAnnouncedKey() bool {
 	return s.options.Oracle.GetRevocations().HasKey(uint64(s.options.RecordSigner.GetKeyID()))
@@ -54,13 +56,7 @@ func (s *Sealer) HasRevokedCheckpointKey() bool {
 // key is revoked. While the request rows of a sealed key are unavailable, the head of the log takes
 // their place: it proves that the key was not revoked at the head's timestamp.
 func (s *Sealer) maintainKeys(task *eventloop.Task) {
-	var certifiedTimestamp uint64
-	for _, signer := range []*evidence.Signer{s.options.CheckpointSigner, s.options.RecordSigner} {
-		s.completeStartupStep(task, "record a key certificate", func() (err error) {
-			certifiedTimestamp, err = s.certifyKey(task, signer)
-			return err
-		})
-	}
+	s.certifyKeys(task)
 	keyID := s.options.RecordSigner.GetKeyID()
 	logCheckpointRevocation := sync.OnceFunc(func() {
 		s.options.Logger.Error("checkpoint key is revoked: restart the gateway with a new one", "key_id", s.options.CheckpointSigner.GetKeyID())
@@ -69,6 +65,12 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 	for {
 		if s.HasRevokedCheckpointKey() {
 			logCheckpointRevocation()
+		}
+		if s.head.hasActiveKey(s.options.RecordSigner) {
+			s.certification = certification{}
+		} else if s.mayHaveLostCertificate() {
+			s.certifyKeys(task)
+			continue
 		}
 		var revocation txn.Result
 		timestamp, err := s.getTimestamp(task, s.getDeadline())
@@ -85,8 +87,8 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 			s.checkedTimestamp = timestamp
 		case err != nil && isActive:
 			s.checkedTimestamp = max(s.checkedTimestamp, s.head.Timestamp)
-		case err != nil && s.head.Timestamp < certifiedTimestamp:
-			s.checkedTimestamp = max(s.checkedTimestamp, certifiedTimestamp) // A revocation commits only after its certificate.
+		case err != nil && s.head.Timestamp < s.certification.commitTimestamp:
+			s.checkedTimestamp = max(s.checkedTimestamp, s.certification.commitTimestamp) // A revocation commits only after its certificate.
 		case err != nil:
 			s.options.Logger.Warn("cannot check for a revocation", "key_id", keyID, "error", err)
 		}

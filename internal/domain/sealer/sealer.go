@@ -66,6 +66,8 @@ type Options struct {
 	CheckpointSigner *evidence.Signer
 	// ClusterID binds the attestations of backups to this cluster.
 	ClusterID string
+	// CountExclusions, if set, returns the number of stores that the gateway knows to be excluded by range recoveries.
+	CountExclusions func() int
 	// MaxRoundSize is the number of new records after which a round ends early. Zero selects the default.
 	MaxRoundSize int
 }
@@ -118,6 +120,7 @@ type Sealer struct {
 	isCheckpointKeyRevoked bool
 	// checkedTimestamp is zero, or the highest timestamp by which RecordSigner is known to have no committed revocation.
 	checkedTimestamp uint64
+	certification    certification
 	// announcedFrom is zero, or a valid Head.AnnouncedFrom.
 	announcedFrom uint64
 	certificates  map[evidence.KeyID]*evidence.KeyChange

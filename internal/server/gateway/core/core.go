@@ -134,6 +134,7 @@ func New(options Options) *Core {
 	core.Sealer = sealer.Start(sealer.Options{
 		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions, Oracle: core.Oracle,
 		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner, MaxRoundSize: options.MaxSealingRoundSize, ClusterID: options.ClusterID,
+		CountExclusions: func() int { return len(core.Recovery.stores) },
 	})
 	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
 	shards := sharding.NewGroup(sharding.Options{Loop: loop, Sender: sender, PeekUnavailable: core.Router.PeekUnavailable, Oracle: core.Oracle, Trace: core.Router.GetTrace()})
