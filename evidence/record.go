@@ -153,7 +153,7 @@ func AppendOpening(buffer []byte, header *Header, opening *Opening) []byte {
 func AppendRecord(buffer []byte, record *Record) []byte {
 	header := record.Header
 	if record.Type == TypeStateRoot {
-		header.Caller = record.StateRoot.formatCallerField()
+		header.Caller = record.StateRoot.FormatCallerField()
 	}
 	prefix := header.appendTo(buffer, record.Type)
 	return markTaggedRecord(record.AppendBody(prefix), len(buffer), len(prefix))

@@ -17,14 +17,15 @@ type StateRoot struct {
 	CutoffTimestamp uint64    `json:"cutoff_timestamp,string"`
 	RootHash        tlog.Hash `json:"root_hash"`
 	// ExternalIDRootHash is zero, or the root of a second tree whose entries also have their external IDs. The record has it in
-	// the position of Header.Caller, which release b2df62df accepts unread, so it is no part of the body or of its fingerprint.
+	// the position of Header.Caller, where release b2df62df accepts any value, so it is no part of the body or of its fingerprint.
 	ExternalIDRootHash tlog.Hash `json:"external_id_root_hash,omitzero"`
 }
 
 // HasExternalIDRoot reports whether ExternalIDRootHash is set.
 func (r *StateRoot) HasExternalIDRoot() bool { return r.ExternalIDRootHash != tlog.Hash{} }
 
-func (r *StateRoot) formatCallerField() string {
+// FormatCallerField returns what the encoded record has in the position of Header.Caller.
+func (r *StateRoot) FormatCallerField() string {
 	if !r.HasExternalIDRoot() {
 		return ""
 	}
@@ -39,7 +40,7 @@ func readStateRoot(input *decoder, callerField string) *StateRoot {
 	root := &StateRoot{CutoffTimestamp: input.readTimestamp("cutoff_timestamp")}
 	copy(root.RootHash[:], input.readFixed("root_hash", tlog.HashSize))
 	decoded, _ := hex.DecodeString(callerField) // The comparison detects a failure.
-	if copy(root.ExternalIDRootHash[:], decoded); root.formatCallerField() != callerField {
+	if copy(root.ExternalIDRootHash[:], decoded); root.FormatCallerField() != callerField {
 		input.setError("caller=%.80q of a state root must be empty, or a hash in lowercase hexadecimal", callerField)
 	}
 	return root

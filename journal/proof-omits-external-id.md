@@ -7,9 +7,12 @@
 **Cause.** The hash of an entry was defined before external IDs existed, and every signed state root depends on it. Any gateway computes any segment of a root, and backup writers and verifiers compute it again,
 so a process of b2df62df would sign or reject a root wrongly if that hash changed.
 
-**Fix.** A root has a second tree, whose entries include the external ID. Its hash is in the record's `caller` field, which was empty, and which b2df62df accepts unread. The decoder moves it out of the caller.
+**Fix.** A root has a second tree, whose entries include the external ID. Its hash is in the record's `caller` field, which was empty, and which b2df62df accepts with any value. The decoder moves it out of the caller.
 The second tree has its own rows, and also covers the entries of earlier releases. Its first computation reads the whole ledger, so that runs between two roots, and the roots lack the tree until it is done.
 Only the proof of an account that has an external ID uses the new format.
+
+The independent test of the evidence, a model, found that b2df62df does read that field: it lists it among the callers of a state snapshot, so each release rejected the other's snapshots.
+A snapshot now lists it too, and a restore omits it (`TestSnapshotListsTheSecondRootHashAsACaller`).
 
 | Other attempt | Result |
 |---|---|

@@ -43,7 +43,7 @@ func planSnapshot(ctx context.Context, backup *source, options *Options) (planne
 	if err := backup.checkTreeEdge(ctx); err != nil {
 		return planned, err
 	}
-	planned = plannedSnapshot{Entry: backup.snapshot.GetEntry(), Position: backup.getSnapshotPosition(), Report: backup.report, Callers: backup.snapshot.Callers}
+	planned = plannedSnapshot{Entry: backup.snapshot.GetEntry(), Position: backup.getSnapshotPosition(), Report: backup.report, Callers: backup.snapshotIdentities}
 	planned.History, err = backup.describeHistory(options)
 	return planned, err
 }

@@ -78,7 +78,10 @@ func (s *source) selectSnapshot(ctx context.Context) error {
 		return fmt.Errorf("NOT VERIFIED: %w", err)
 	}
 	s.report.FromSnapshotTimestamp, s.report.RefusalCount, s.report.CancellationCount = s.snapshot.CutoffTimestamp, s.snapshot.RefusalCount, s.snapshot.CancellationCount
-	for _, caller := range s.snapshot.Callers {
+	if s.snapshotIdentities, err = s.snapshot.ListIdentities(ctx); err != nil {
+		return fmt.Errorf("NOT VERIFIED: %w", err)
+	}
+	for _, caller := range s.snapshotIdentities {
 		s.callers[caller] = true
 	}
 	return nil

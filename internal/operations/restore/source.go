@@ -92,6 +92,8 @@ type source struct {
 	snapshot  *statesnapshot.Snapshot
 	catalog   statesnapshot.Catalog
 	snapshots *statesnapshot.Backup
+	// snapshotIdentities is the result of snapshot.ListIdentities.
+	snapshotIdentities []string
 	// snapshotOwner is the backup that stores them: this one, or its base.
 	snapshotOwner *source
 	// callers holds the identities of the replayed transfers.

@@ -84,9 +84,9 @@ func (b *builder) listUncommitted(
 // AddLeaf implements verifier.IntervalOutput.
 func (b *builder) AddLeaf(encoded verifier.IndexedLeaf, leaf *evidence.Leaf) error {
 	if leaf.HasRequestKey() {
-		if index, isListed := slices.BinarySearch(b.next.Callers, leaf.Caller); !isListed {
-			b.next.Callers = slices.Insert(b.next.Callers, index, leaf.Caller)
-		}
+		b.addCaller(leaf.Caller)
+	} else if leaf.StateRoot != nil && leaf.StateRoot.HasExternalIDRoot() {
+		b.addCaller(leaf.StateRoot.FormatCallerField())
 	}
 	switch change := leaf.GetHoldChange(); {
 	case verifier.IsControlRecord(leaf.Type):
@@ -101,6 +101,12 @@ func (b *builder) AddLeaf(encoded verifier.IndexedLeaf, leaf *evidence.Leaf) err
 		return b.reversals.appendLeaf(leaf.Transfer.Reverses, encoded)
 	}
 	return nil
+}
+
+func (b *builder) addCaller(caller string) {
+	if index, isListed := slices.BinarySearch(b.next.Callers, caller); !isListed {
+		b.next.Callers = slices.Insert(b.next.Callers, index, caller)
+	}
 }
 
 // AddAccount implements verifier.IntervalOutput.

@@ -26,7 +26,8 @@ type Snapshot struct {
 	// RefusalCount and CancellationCount count those that started by the cutoff.
 	RefusalCount      uint64 `json:"refusal_count"`
 	CancellationCount uint64 `json:"cancellation_count"`
-	// Callers has the sorted identities of the records with a request key.
+	// Callers has the sorted identities of the records with a request key. Release b2df62df must build the same snapshot,
+	// so it also has the caller field of each state root, which ListIdentities omits.
 	Callers []string `json:"callers"`
 	// These are the hashes of the tables.
 	AccountsHash  string `json:"accounts"`
@@ -71,6 +72,23 @@ func (b *Backup) OpenSnapshot(ctx context.Context, entry Entry) (*Snapshot, erro
 func (b *Backup) readSnapshot(entry Entry) (*Snapshot, error) {
 	s := b.NewEmptySnapshot()
 	return s, b.readJSON(entry.Hash, s)
+}
+
+// ListIdentities returns the sorted identities of the records with a request key.
+func (s *Snapshot) ListIdentities(ctx context.Context) ([]string, error) {
+	leaves, err := s.ReadControlLeaves(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isRootField := map[string]bool{}
+	for _, encoded := range leaves {
+		if leaf, err := evidence.ParseLeaf(encoded.Data); err != nil {
+			return nil, fmt.Errorf("%w: record %d: %w", ErrInvalid, encoded.Index, err)
+		} else if leaf.StateRoot != nil {
+			isRootField[leaf.StateRoot.FormatCallerField()] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(s.Callers), func(caller string) bool { return isRootField[caller] }), nil
 }
 
 // GetEntry returns the entry of the snapshot in a catalog.

@@ -232,3 +232,20 @@ func TestLeafChangesKeepTheirOrderAcrossSpills(t *testing.T) {
 		require.Equal(t, []byte{byte(index % 10)}, value)
 	}
 }
+
+// Release b2df62df takes that field for a caller, and compares a stored snapshot with the one that it builds.
+func TestSnapshotListsTheSecondRootHashAsACaller(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addDeposit()
+	f.secrets = append(f.secrets, f.AddNumberedSecret(len(f.secrets)+1))
+	f.AddTwoTreeRoot(f.ComputeSaltedState(t, f.secrets), f.ComputeSaltedState(t, f.secrets.CoverExternalIDs()))
+	root, err := evidence.ParseLeaf(f.Leaves[len(f.Leaves)-1])
+	require.NoError(t, err)
+	f.addSnapshot()
+	snapshot := f.addSnapshot()
+	require.ElementsMatch(t, []string{"shop", root.StateRoot.FormatCallerField()}, snapshot.Callers)
+	identities, err := snapshot.ListIdentities(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{"shop"}, identities)
+}
