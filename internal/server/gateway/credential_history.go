@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"maps"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -15,9 +16,9 @@ import (
 )
 
 const (
-	historyPageSize = 64
-	// maxHistoryRetryDelay ends the doubling of the delay after a failed page.
-	maxHistoryRetryDelay = time.Minute
+	// historyPageSize exceeds the gaps that a listing passes, so a page without a further action is the last.
+	historyPageSize     = 64
+	historyPollInterval = 30 * time.Second
 )
 
 // loggedDigests is recordedAccess.Digests by the records in the log. It has only the names in those, with "" after a removal.
@@ -37,10 +38,38 @@ func (d loggedDigests) applyAction(action *evidence.AdminAction, gatewayName str
 	}
 }
 
-// readLoggedDigests repeats each page until it succeeds. It returns nil once ctx is done.
-func readLoggedDigests(ctx context.Context, logic *core.Core, recorder *adminlog.Recorder, gatewayName string) loggedDigests {
-	digests, retryDelay := loggedDigests{}, credentialPollInterval
-	for number := uint64(1); number != 0; {
+// logReading is the state of the log, as of a time after credentialLog.attemptCount had that value.
+type logReading struct {
+	digests      loggedDigests
+	attemptCount uint64
+}
+
+// logFollower folds the pages of actions into digests.
+type logFollower struct {
+	gatewayName string
+	digests     loggedDigests
+	// lastAction starts the next page. It is the zero value before the first action.
+	lastAction evidence.AdminAction
+}
+
+// applyPage reports whether the page from lastAction on has reached the end of the log. If a range recovery has lost lastAction, f starts again.
+func (f *logFollower) applyPage(page adminlog.Page) (isAtEnd bool) {
+	if f.lastAction.Number != 0 && (len(page.Leaves) == 0 || *page.Leaves[0].AdminAction != f.lastAction) {
+		f.digests, f.lastAction = loggedDigests{}, evidence.AdminAction{}
+		return false
+	}
+	for _, leaf := range page.Leaves {
+		f.lastAction = *leaf.AdminAction
+		f.digests.applyAction(leaf.AdminAction, f.gatewayName)
+	}
+	return page.NextNumber == 0 || len(page.Leaves) <= 1
+}
+
+// followLog sends a reading after each historyPollInterval, until ctx is done. Another gateway can commit an action of an earlier process at any time.
+func (l *credentialLog) followLog(ctx context.Context, logic *core.Core, recorder *adminlog.Recorder, readings chan<- logReading) {
+	follower, retryDelay := logFollower{gatewayName: l.gatewayName, digests: loggedDigests{}}, credentialPollInterval
+	for ctx.Err() == nil {
+		attemptCount, number := l.attemptCount.Load(), max(follower.lastAction.Number, 1)
 		callCtx, cancel := context.WithTimeout(ctx, recordTimeout)
 		page, err := core.RunTask(callCtx, logic, func(task *eventloop.Task, deadline time.Duration) (adminlog.Page, error) {
 			if err := logic.CheckReadiness(); err != nil {
@@ -50,20 +79,18 @@ func readLoggedDigests(ctx context.Context, logic *core.Core, recorder *adminlog
 			}
 			return adminlog.ReadPage(task, logic.Transactions, number, historyPageSize, deadline)
 		})
-		if cancel(); ctx.Err() != nil {
-			return nil
-		} else if err != nil {
-			if retryDelay == maxHistoryRetryDelay {
+		if cancel(); err != nil {
+			if retryDelay == historyPollInterval && ctx.Err() == nil {
 				slog.Warn("cannot compare the credentials with their records yet", "error", err)
 			}
 			wait.Sleep(ctx, retryDelay)
-			retryDelay = min(2*retryDelay, maxHistoryRetryDelay)
-			continue
+			retryDelay = min(2*retryDelay, historyPollInterval)
+		} else if retryDelay = credentialPollInterval; follower.applyPage(page) {
+			select {
+			case readings <- logReading{maps.Clone(follower.digests), attemptCount}:
+			case <-ctx.Done():
+			}
+			wait.Sleep(ctx, historyPollInterval)
 		}
-		for _, leaf := range page.Leaves {
-			digests.applyAction(leaf.AdminAction, gatewayName)
-		}
-		number = page.NextNumber
 	}
-	return digests
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -11,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -64,8 +67,8 @@ type credentialLog struct {
 	recordedDigests map[string]string
 	// isSaved is false while the file differs from recordedDigests.
 	isSaved bool
-	// changedNames has the names that this process has begun to record, and lastVersion the list that it has recorded last.
-	changedNames map[string]bool
+	// attemptCount counts the finished attempts to record changes, and lastVersion is the list that was recorded last.
+	attemptCount atomic.Uint64
 	lastVersion  []*config.Credential
 	// mutex guards versions, which has each loaded list that is not recorded yet.
 	mutex    sync.Mutex
@@ -75,7 +78,7 @@ type credentialLog struct {
 
 func newCredentialLog(settings *config.Gateway) (*credentialLog, error) {
 	l := &credentialLog{path: filepath.Join(filepath.Dir(settings.StateFile), "recorded-credentials.json"), gatewayName: settings.Name, loaded: make(chan struct{}, 1)}
-	l.changedNames, l.isSaved = map[string]bool{}, true
+	l.isSaved = true
 	// No credential's name has a space.
 	for name, path := range map[string]string{"cluster CA": settings.ClusterTLS.CAFile, "API CA": settings.APITLS.CAFile} {
 		content, err := os.ReadFile(path)
@@ -116,8 +119,8 @@ func (l *credentialLog) startRecording(ctx context.Context, credentials *config.
 		})
 		return err
 	}
-	history, stopping, stopped := make(chan loggedDigests, 1), make(chan struct{}), make(chan struct{})
-	go func() { history <- readLoggedDigests(ctx, logic, recorder, l.gatewayName) }()
+	history, stopping, stopped := make(chan logReading), make(chan struct{}), make(chan struct{})
+	go l.followLog(ctx, logic, recorder, history)
 	go func() {
 		defer close(stopped)
 		// A listing reloads a changed file, and logs any error.
@@ -134,7 +137,7 @@ func (l *credentialLog) startRecording(ctx context.Context, credentials *config.
 }
 
 // recordVersions makes a last attempt after stopping is closed.
-func (l *credentialLog) recordVersions(stopping <-chan struct{}, history <-chan loggedDigests, reload func(), recordAction func(adminlog.PendingAction) error) {
+func (l *credentialLog) recordVersions(stopping <-chan struct{}, history <-chan logReading, reload func(), recordAction func(adminlog.PendingAction) error) {
 	for isStopping := false; ; {
 		if err := l.recordQueuedVersions(recordAction); err != nil {
 			slog.Warn("cannot record a change of the credentials yet", "error", err)
@@ -156,9 +159,13 @@ func (l *credentialLog) recordVersions(stopping <-chan struct{}, history <-chan 
 
 // compareWithLog makes the next attempt record each name that differs from its last record, whatever the file of recordedDigests
 // has. That is stale if the gateway's directory is an old image, or if an earlier process could not write it.
-func (l *credentialLog) compareWithLog(logged loggedDigests) {
-	for name, digest := range logged {
-		if !l.changedNames[name] {
+func (l *credentialLog) compareWithLog(logged logReading) {
+	if logged.attemptCount != l.attemptCount.Load() {
+		return
+	}
+	for name, digest := range logged.digests {
+		// No record has all entries of a name that is repeated more often.
+		if len(l.recordedDigests[name]) <= maxChangesPerRecord*hex.EncodedLen(sha256.Size) {
 			l.recordedDigests[name] = digest
 		}
 	}
@@ -219,9 +226,10 @@ func (l *credentialLog) recordChanges(credentials []*config.Credential, recordAc
 	}
 	// After a crash the log may have either state of these names, so the next process records them whatever they then are.
 	for _, change := range changes {
-		l.recordedDigests[change.Name], l.changedNames[change.Name] = "unknown", true
+		l.recordedDigests[change.Name] = "unknown"
 	}
 	if len(changes) > 0 {
+		defer l.attemptCount.Add(1)
 		l.saveDigests()
 	}
 	for chunk := range slices.Chunk(changes, maxChangesPerRecord) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/server/config"
 )
@@ -88,7 +89,7 @@ func (f *credentialFixture) foldActions() loggedDigests {
 }
 
 func (f *credentialFixture) compareWithLog(changes *credentialLog, logged loggedDigests) {
-	changes.compareWithLog(logged)
+	changes.compareWithLog(logReading{digests: logged})
 	require.NoError(f.t, changes.recordQueuedVersions(f.recordAction))
 }
 
@@ -139,4 +140,34 @@ func TestVersionThatPrecedesTheStopIsRecorded(t *testing.T) {
 	})
 	require.Len(t, f.actions, 2)
 	require.Contains(t, f.actions[1].Parameters, `"name":"last"`)
+}
+
+// Another gateway commits a removal that an earlier process has left on the nodes.
+func TestLateRecordOfAnEarlierProcessIsCorrected(t *testing.T) {
+	f, cards := newCredentialFixture(t), &config.Credential{Name: "cards"}
+	f.startProcess()
+	changes := f.startProcess(cards)
+	require.NoError(t, f.recordAction(adminlog.PendingAction{AdminAction: evidence.AdminAction{Method: loadCredentialsMethod, Parameters: `{"changes":[{"name":"cards","is_removed":true}]}`}}))
+	for range 2 {
+		changes.compareWithLog(logReading{f.foldActions(), changes.attemptCount.Load()})
+		require.NoError(t, changes.recordQueuedVersions(f.recordAction))
+		require.Len(t, f.actions, 3)
+	}
+	require.Equal(t, f.actions[0], f.actions[2])
+}
+
+func TestFollowerStartsAgainAfterALostAction(t *testing.T) {
+	newPage := func(requestTime uint64) adminlog.Page {
+		action := &evidence.AdminAction{Number: 1, RequestTime: requestTime, Method: loadCredentialsMethod, Parameters: `{"changes":[{"name":"cards","sha256":"1"}]}`}
+		return adminlog.Page{Leaves: []evidence.Leaf{{Record: evidence.Record{AdminAction: action}}}}
+	}
+	for _, recovered := range []adminlog.Page{{}, newPage(2)} {
+		follower := logFollower{digests: loggedDigests{}}
+		for range 2 {
+			require.True(t, follower.applyPage(newPage(1)))
+		}
+		require.Equal(t, loggedDigests{"cards": "1"}, follower.digests)
+		require.False(t, follower.applyPage(recovered))
+		require.Equal(t, logFollower{digests: loggedDigests{}}, follower)
+	}
 }
