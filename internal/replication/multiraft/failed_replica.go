@@ -91,7 +91,8 @@ func (f *failedReplica) DeleteRows(linkRows, done func()) {
 		spans:    []storage.Span{{StartKey: f.descriptor.StartKey, EndKey: f.descriptor.EndKey}},
 		metadata: []storage.MetadataWrite{newReplicaDeletion(f.rangeID)},
 		done: func() {
-			if f.releaseRows(); f.isSuperseded {
+			f.releaseRows()
+			if f.isSuperseded {
 				f.store.discardLog(f.log)
 				f.store.handshake.syncBatch(done)
 			} else {
