@@ -18,6 +18,6 @@ a restart of the learners removed them, a split made them discard their unverifi
 | Serve retained partitions without a replica | They fall behind, no gateway finds them, and the operator stops a node as soon as it is empty. |
 | Keep the member in every cluster | A whole archive answers meanwhile, so decommissioning would take hours for no gain. |
 
-**Cost.** Each removal from a request range takes one more poll. Such a move lasts as long as the copy. Placement plans it again every 30 minutes, and until then starts no other move of that range. If the disks of all replicas lose the index, only a whole archive brings it back.
+**Cost.** Each removal from a request range takes one more poll. Such a move lasts as long as the copy. Placement plans it again every 5 s; with the usual 30 minutes it delayed the replacement of a lost voter (`TestKeptLearnerDelaysNoReplacementOfAVoter`). If the disks of all replicas lose the index, only a whole archive brings it back.
 
 **Test.** `TestMoveWaitsWhileOnlyOneVoterHasTheKeyIndex`, `TestDemotedVoterKeepsItsUnverifiedIndex`, and `TestRangeThatMovesFasterThanItsKeyIndexKeepsItsFormerVotersAcrossRestarts`, which replaces an expected failure that deleted the index on all nodes in place of a move.

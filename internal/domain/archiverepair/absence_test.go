@@ -12,11 +12,13 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/archiverepair"
+	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
 // cutOffNode lets a node reach only the fixture's gateway.
@@ -175,6 +177,52 @@ func TestOnlyAPurgedRowThatAReplicaLacksIsASignOfDamage(t *testing.T) {
 			require.Equal(t, isDamage, f.readWholeStatus().MayIndexesLackKeys)
 		})
 	}
+}
+
+func TestHoldExpiresWhileNoIndexDecidesItsKey(t *testing.T) {
+	f := newFixture(t)
+	f.startHeldReview()
+	created, err := testcluster.RunCall(f.gateway, ledger.NewCreateHoldCall("test", &kaldenv1.CreateHoldRequest{
+		RequestKey: "hold", DebitAccountId: "bank", CreditAccountId: "alice", Amount: 1, Currency: "EUR", TimeoutSeconds: 2,
+	}))
+	require.NoError(t, err)
+	f.Gateways[1].Process.Kill(true) // It follows no repair.
+	for index := range f.Nodes {
+		f.GetNode(index).GetKeyIndex().RequireRebuild()
+	}
+	f.World.RunFor(20 * time.Second)
+	hold, err := testcluster.RunCall(f.gateway, ledger.NewGetHoldCall(&kaldenv1.GetHoldRequest{HoldId: created.TransferId}))
+	require.NoError(t, err)
+	require.Equal(t, kaldenv1.Hold_EXPIRED, hold.State)
+}
+
+func TestSilentNodeWithTheOnlyIndexIsNotDistrusted(t *testing.T) {
+	f := newFixture(t)
+	f.upgradeNodes()
+	for index := range 2 {
+		f.GetNode(index).GetKeyIndex().RequireRebuild()
+	}
+	f.Nodes[2].SetPaused(true)
+	f.World.RunFor(5 * time.Second)
+	f.startRepair(f.gateway, false)
+	f.World.RunFor(time.Minute)
+	require.Empty(t, f.readStatus().DistrustedStoreIDs)
+	f.Nodes[2].SetPaused(false)
+	f.World.RunFor(5 * time.Second)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
+}
+
+func TestIndexTakesOnlyThePeriodsAfterTheStartOfTheRepairFromTheArchive(t *testing.T) {
+	f := newFixture(t)
+	f.upgradeNodes()
+	beforePeriod, afterPeriod := f.outcomes["committed"].CommitTimestamp, f.postTransfer("new").CommitTimestamp
+	for _, status := range []txn.ArchiveRepairStatus{{Timestamp: afterPeriod}, {Timestamp: beforePeriod, IsProvisional: true}} {
+		f.replaceHead(archiverepair.Head{ArchiveRepairStatus: status})
+		f.requireNoIndexBuild()
+	}
+	f.replaceHead(archiverepair.Head{ArchiveRepairStatus: txn.ArchiveRepairStatus{Timestamp: beforePeriod}})
+	f.World.RunFor(20 * time.Second)
+	require.Zero(t, f.GetNode(0).GetKeyIndex().GetStatistics().IncompleteReplicaCount)
 }
 
 func TestOnlyAReviewTrustsTheArchive(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
@@ -36,16 +37,27 @@ type indexCheck struct {
 
 // checkStep has the parameters of one call of checkIndexes.
 type checkStep struct {
-	transactions          *txn.Client
-	distrustedStoreIDs    []protocol.StoreID
-	distrustsSilentStores bool
+	transactions       *txn.Client
+	distrustedStoreIDs []protocol.StoreID
+}
+
+// checkedStores has the stores that a step has found fault with.
+type checkedStores struct {
+	lackingStoreIDs, silentStoreIDs []protocol.StoreID
+	// neededStoreIDs are silent, and may have the only index of a range or are too many of its members.
+	neededStoreIDs []protocol.StoreID
+}
+
+func (s *checkedStores) addStores(other checkedStores) {
+	s.lackingStoreIDs, s.silentStoreIDs = append(s.lackingStoreIDs, other.lackingStoreIDs...), append(s.silentStoreIDs, other.silentStoreIDs...)
+	s.neededStoreIDs = append(s.neededStoreIDs, other.neededStoreIDs...)
 }
 
 // checkedPage is the result of checkPage.
 type checkedPage struct {
-	nextScan        *txn.Scan
-	outcomeCount    int
-	lackingStoreIDs []protocol.StoreID
+	nextScan     *txn.Scan
+	outcomeCount int
+	checkedStores
 }
 
 // runConcurrently calls run with each index below count in a task of its own.
@@ -70,8 +82,9 @@ func (r *repairer) runConcurrently(count int, run func(concurrent *repairer, ind
 func (r *repairer) checkIndexes(next *head) error {
 	// The check yields to transfers only if no gateway waits for it.
 	step, check := checkStep{transactions: r.Transactions.GetBackgroundClient(), distrustedStoreIDs: next.DistrustedStoreIDs}, next.IndexCheck
-	if r.chooseState(*next) == txn.ArchiveUnchecked {
-		step.transactions, step.distrustsSilentStores = r.Transactions, r.Loop.Now()-r.firstFailureTime >= r.Timing.Apply(silenceTimeout)
+	isAwaited := r.chooseState(*next) == txn.ArchiveUnchecked
+	if isAwaited {
+		step.transactions = r.Transactions
 	}
 	if check.IntervalLength == 0 {
 		page, err := r.scanEvidence(step.transactions, txn.Scan{MinTimestamp: 1, Timestamp: next.Timestamp})
@@ -94,22 +107,39 @@ func (r *repairer) checkIndexes(next *head) error {
 		pages[index], err = concurrent.checkPage(step, scans[index])
 		return err
 	})
-	var lackingStoreIDs []protocol.StoreID
+	var stores checkedStores
 	check.Scans = nil
 	for _, page := range pages {
-		lackingStoreIDs, check.OutcomeCount = append(lackingStoreIDs, page.lackingStoreIDs...), check.OutcomeCount+uint64(page.outcomeCount)
+		stores.addStores(page.checkedStores)
+		check.OutcomeCount += uint64(page.outcomeCount)
 		if page.nextScan != nil {
 			check.Scans = append(check.Scans, *page.nextScan)
 		}
 	}
-	if len(lackingStoreIDs) > 0 {
-		return r.distrustStores(next, lackingStoreIDs)
+	if overdueStoreIDs := r.trackSilentStores(stores); isAwaited {
+		stores.lackingStoreIDs = append(stores.lackingStoreIDs, overdueStoreIDs...)
+	}
+	if len(stores.lackingStoreIDs) > 0 {
+		return r.distrustStores(next, stores.lackingStoreIDs)
 	}
 	if next.IndexCheck = check; err == nil && len(check.Scans) == 0 && check.NextTimestamp > next.Timestamp {
 		next.AreIndexesVerified = true
 		next.VerifiedStoreIDs, err = r.listRequestStores()
 	}
 	return err
+}
+
+// trackSilentStores returns the stores that have been silent in each step for silenceTimeout, and that no range needs.
+func (r *repairer) trackSilentStores(stores checkedStores) (overdueStoreIDs []protocol.StoreID) {
+	previous, now := r.silenceTimes, r.Loop.Now()
+	r.silenceTimes = map[protocol.StoreID]time.Duration{}
+	for _, storeID := range stores.silentStoreIDs {
+		r.silenceTimes[storeID] = cmp.Or(previous[storeID], now)
+		if now-r.silenceTimes[storeID] >= r.Timing.Apply(silenceTimeout) && !slices.Contains(stores.neededStoreIDs, storeID) {
+			overdueStoreIDs = append(overdueStoreIDs, storeID)
+		}
+	}
+	return overdueStoreIDs
 }
 
 // listRequestStores returns the stores that have a replica of a request range.
@@ -165,22 +195,19 @@ func (r *repairer) checkPage(step checkStep, scan txn.Scan) (checked checkedPage
 		descriptors, batches, digests = append(descriptors, descriptor), append(batches, digests[:count]), digests[count:]
 	}
 	err = r.runConcurrently(len(batches), func(concurrent *repairer, index int) error {
-		storeIDs, err := concurrent.findLackingStores(step, descriptors[index].Replicas, batches[index])
-		checked.lackingStoreIDs = append(checked.lackingStoreIDs, storeIDs...)
+		stores, err := concurrent.findLackingStores(step, descriptors[index].Replicas, batches[index])
+		checked.addStores(stores)
 		return err
 	})
 	return checked, err
 }
 
 // findLackingStores returns the stores of the members whose key index would prove one of digests absent although it is archived.
-func (r *repairer) findLackingStores(step checkStep, members []protocol.Replica, digests []txn.Digest) ([]protocol.StoreID, error) {
+func (r *repairer) findLackingStores(step checkStep, members []protocol.Replica, digests []txn.Digest) (checkedStores, error) {
 	first, err := r.probeMembers(step, members, digests, 0)
-	if step.canSpareStores(members, first.silentStoreIDs) {
-		return first.silentStoreIDs, nil
-	}
 	absent := first.absentDigests
 	if err != nil || len(absent) == 0 {
-		return nil, err
+		return first.listSilentStores(members), err
 	}
 	// An index need not have a key whose row is still hot.
 	purgedIDs, err := eventloop.Await(r.task, func(done func([]uint64, error)) { step.transactions.ReadPurgedIDs(absent, r.deadline, done) })
@@ -191,20 +218,20 @@ func (r *repairer) findLackingStores(step checkStep, members []protocol.Replica,
 		}
 	}
 	if err != nil || len(archived) == 0 {
-		return nil, err
+		return checkedStores{}, err
 	}
 	second, err := r.probeMembers(step, members, archived, slices.Max(purgedIDs))
-	if step.canSpareStores(members, second.silentStoreIDs) {
-		return second.silentStoreIDs, nil
-	}
-	return second.absentStoreIDs, err
+	stores := second.listSilentStores(members)
+	stores.lackingStoreIDs = second.absentStoreIDs
+	return stores, err
 }
 
-// canSpareStores reports whether the members on silentStoreIDs may be distrusted: they are a minority, and another index remains.
-func (s checkStep) canSpareStores(members []protocol.Replica, silentStoreIDs []protocol.StoreID) bool {
-	return s.distrustsSilentStores && len(silentStoreIDs) > 0 && 2*len(silentStoreIDs) < len(members) && slices.ContainsFunc(members, func(member protocol.Replica) bool {
-		return !slices.Contains(silentStoreIDs, member.Store) && !slices.Contains(s.distrustedStoreIDs, member.Store)
-	})
+// listSilentStores lets the silent members be distrusted if they are a minority, and another index remains.
+func (p probeResult) listSilentStores(members []protocol.Replica) checkedStores {
+	if p.hasIndex && 2*len(p.silentStoreIDs) < len(members) {
+		return checkedStores{silentStoreIDs: p.silentStoreIDs}
+	}
+	return checkedStores{silentStoreIDs: p.silentStoreIDs, neededStoreIDs: p.silentStoreIDs}
 }
 
 // probeResult has the digests that the key index of any member proves absent, and the stores of those members.
@@ -213,6 +240,8 @@ type probeResult struct {
 	absentStoreIDs []protocol.StoreID
 	// silentStoreIDs have not decided each digest, and are not distrusted yet.
 	silentStoreIDs []protocol.StoreID
+	// hasIndex means that another member that is not distrusted has an index for all digests.
+	hasIndex bool
 }
 
 // probeMembers fails unless each member has decided each digest, has no index for it, or is distrusted and proves none absent.
@@ -235,6 +264,7 @@ func (r *repairer) probeMembers(step checkStep, members []protocol.Replica, dige
 		if err != nil {
 			return fmt.Errorf("probe the key index at address=%s: %w", member.Address, err)
 		}
+		result.hasIndex = result.hasIndex || !isDistrusted && !slices.Contains(verdicts, keyindex.VerdictUnindexed)
 		provesAbsence := func(verdict keyindex.Verdict) bool {
 			return verdict == keyindex.VerdictAbsent || verdict == keyindex.VerdictUnverified && !isDistrusted
 		}

@@ -8,6 +8,7 @@
 //     the purged ID, so a replica that has missed the repair rejects it. Where that ID can be older, head.RequiredCoverage takes its place:
 //     in a gateway, in the build of an index, and for the survivor of a range recovery.
 //  2. The absence from a key index counts only if that index is verified, or was copied from verified ones or built from such cold replicas.
+//     A period that was frozen after the start of the repair has lost no row, so an index may take that from any replica with its coverage.
 //     A replica marks any other verdict as unverified. A leader uses such an index only while its current head does not distrust it.
 //     Gateways accept these two only if Options.TrustsKeyIndex, head.IsPrecautionary or head.IsIndexChecked applies.
 //     The operator can waive both rules for a review, with Options.TrustsArchive.
@@ -93,8 +94,6 @@ type head struct {
 	txn.ArchiveRepairStatus
 	// Stage is empty before the first step.
 	Stage stage `json:"stage,omitempty"`
-	// Timestamp is that of the first step. The repair covers the outcomes up to it.
-	Timestamp uint64 `json:"timestamp,omitempty"`
 	// IndexCheck advances before any stage, or beside the stages while it fails. It waits while IsProvisional is set.
 	IndexCheck indexCheck `json:"index_check,omitzero"`
 	// NeedsEvidenceRecheck means that a replica was silent in stageUnite. stageEvidence may then have accepted a row that
@@ -102,8 +101,6 @@ type head struct {
 	NeedsEvidenceRecheck bool `json:"needs_evidence_recheck,omitempty"`
 	// IsIndexChecked is set after the first pass of stageConfirm, which sees the rows of such a replica. It lets the gateways post while IsProvisional is set.
 	IsIndexChecked bool `json:"is_index_checked,omitempty"`
-	// IsProvisional means that a node ran an earlier release at Timestamp. The repair starts again once none does.
-	IsProvisional bool `json:"is_provisional,omitempty"`
 	// Cursor is the key at which the stage continues, or nil at its start.
 	Cursor []byte `json:"cursor,omitempty"`
 	// RecheckKey starts the first page of stageConfirm on which a replica was silent or lacked a row, or is nil.
@@ -137,9 +134,11 @@ type repairer struct {
 	// savedState is the content of Options.SaveState, and hasState is set once a head or placement has given a state.
 	savedState txn.ArchiveState
 	hasState   bool
-	// nextCheckTime follows a failed step of the index check, whose error is checkErr. Its steps have failed since firstFailureTime.
-	nextCheckTime, firstFailureTime time.Duration
-	checkErr                        error
+	// nextCheckTime follows a failed step of the index check, whose error is checkErr.
+	nextCheckTime time.Duration
+	checkErr      error
+	// silenceTimes has the loop time since which each store has been silent in every step of that check.
+	silenceTimes map[protocol.StoreID]time.Duration
 }
 
 // Start must precede the first call of options.Transactions. It repairs the archive, unless that is complete or another gateway does.
@@ -335,17 +334,12 @@ func (r *repairer) beginRepair(previous head, isProvisional bool) error {
 	if isProvisional && previous.IsPrecautionary {
 		first = stageWait
 	}
-	return r.writeHead(head{
-		ArchiveRepairStatus: previous.ArchiveRepairStatus, Stage: first, Timestamp: timestamp, IsProvisional: isProvisional,
-		RestoredRowCount: previous.RestoredRowCount, version: previous.version,
-	})
+	previous.Timestamp, previous.IsProvisional = timestamp, isProvisional
+	return r.writeHead(head{ArchiveRepairStatus: previous.ArchiveRepairStatus, Stage: first, RestoredRowCount: previous.RestoredRowCount, version: previous.version})
 }
 
 // continueIndexCheck makes one step of the index check. The head that it stores is the successor of next.
 func (r *repairer) continueIndexCheck(next head) error {
-	if r.checkErr == nil {
-		r.firstFailureTime = r.Loop.Now()
-	}
 	if r.checkErr = r.checkIndexes(&next); errors.Is(r.checkErr, errStoresDistrusted) {
 		return r.publishDamage(next)
 	} else if r.checkErr != nil {

@@ -258,7 +258,7 @@ func (e *expirer) startExpiry(row *txn.CellRow, now uint64) {
 	}
 	record := hold.newRelease(evidence.TypeExpiry)
 	write := newRecordWrite("", evidence.ComputeExpiryDigest(hold.id.RecordID), computeFingerprint(record), draft{record: record})
-	write.transaction.StartFloor = now
+	write.transaction.StartFloor, write.transaction.FailsIfRepeated = now, true
 	e.runningCount++
 	startTime, dueTimestamp := e.loop.Now(), row.ID.DueTimestamp
 	write.Start(e.ledger, e.getDeadline(), func() {

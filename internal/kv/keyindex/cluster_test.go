@@ -96,7 +96,7 @@ func (c *testCluster) startNode(n *testNode) {
 			}
 			return addresses, true
 		},
-		ScanArchive: func(startKey, endKey []byte, purgedID uint64, done func(KeyPage, error)) {
+		ScanArchive: func(startKey, endKey []byte, _, purgedID uint64, done func(KeyPage, error)) {
 			n.process.After(time.Millisecond, func() { done(c.scanArchive(startKey, endKey, purgedID), nil) })
 		},
 	})

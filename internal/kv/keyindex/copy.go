@@ -100,7 +100,7 @@ func (c *copier) fillGap(task *eventloop.Task, replica *Replica, gap coverage) e
 	if replica.failedCopyCount++; replica.failedCopyCount < peerRoundCount {
 		return fmt.Errorf("range_id=%d: %w", replica.rangeID, errNoSource)
 	}
-	request.source = c.newArchiveSource(gap.firstPeriod, request.periodID).readWithRetries
+	request.source = c.newArchiveSource(replica, gap.firstPeriod, request.periodID).readWithRetries
 	copyCount, err := &x.statistics.ArchiveCopyCount, x.addRun(task, request)
 	// The index of a single peer is then the only proof of absence anyway, and would be lost with that peer's replica.
 	if errors.Is(err, ErrArchiveIncomplete) && len(sources) == 1 {
@@ -156,11 +156,12 @@ func (p KeyPage) UnitePage(other KeyPage) KeyPage {
 	return p
 }
 
-func (c *copier) newArchiveSource(firstPeriod, purgedID uint64) pageSource {
+func (c *copier) newArchiveSource(replica *Replica, firstPeriod, purgedID uint64) pageSource {
+	firstID := replica.history.Load().GetID(firstPeriod + 1)
 	return func(task *eventloop.Task, selected span) (page, error) {
 		keys, err := eventloop.Await(task, func(done func(KeyPage, error)) {
 			// A range can end at a key that is shorter than a digest, and its neighbor may have fewer periods.
-			c.index.options.ScanArchive(GetLowestKey(selected.start), bytes.TrimRight(GetLowestKey(selected.end), "\x00"), purgedID, done)
+			c.index.options.ScanArchive(GetLowestKey(selected.start), bytes.TrimRight(GetLowestKey(selected.end), "\x00"), firstID, purgedID, done)
 		})
 		if keys.LacksFirstPeriod && firstPeriod == 0 {
 			return page{}, errNoHistory

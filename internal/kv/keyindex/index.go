@@ -53,8 +53,8 @@ type Options struct {
 	// IsAbandoned, if set, reports whether the partition of a request key must be deleted at once if no replica needs it.
 	IsAbandoned func(key []byte) bool
 	// ScanArchive yields a page of the archived request keys in [startKey, endKey), of at least the
-	// periods up to purgedID. It fails with ErrArchiveIncomplete if the archive is known to be no source for now.
-	ScanArchive func(startKey, endKey []byte, purgedID uint64, done func(KeyPage, error))
+	// periods from firstID, or from the first if that is 0, up to purgedID. It fails with ErrArchiveIncomplete if the archive is known to be no source for now.
+	ScanArchive func(startKey, endKey []byte, firstID, purgedID uint64, done func(KeyPage, error))
 }
 
 // KeyPage holds ascending request keys. ResumeKey starts the next page, and is nil in the last.

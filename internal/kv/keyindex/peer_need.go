@@ -85,6 +85,6 @@ func (c *copier) hasOtherSources(task *eventloop.Task, replica *Replica, descrip
 		}
 	}
 	last, periodID := replica.getLastCoverage()
-	_, err := c.newArchiveSource(0, periodID).readWithRetries(task, last.span)
+	_, err := c.newArchiveSource(replica, 0, periodID).readWithRetries(task, last.span)
 	return err == nil
 }

@@ -19,6 +19,8 @@ const (
 	// moveRequestTimeout outlasts the queue of an overloaded node.
 	moveRequestTimeout = 3 * requestTimeout
 	maxPollInterval    = 500 * time.Millisecond
+	// keptLearnerTimeout ends a move that only waits for the removal of learners, so that it delays no repair of its range.
+	keptLearnerTimeout = 5 * time.Second
 	failedMoveDelay    = time.Second
 	loadHoldDuration   = 3 * loadTimeConstant
 )
@@ -131,7 +133,7 @@ func (l *leader) executeMove(task *eventloop.Task, planned *move) (*protocol.Des
 // error the range may have extra members, which the scheduler then removes or promotes.
 func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol.RangeStatus) error {
 	deadline, delay := l.loop.Now()+l.timing.Apply(moveTimeout), pollInterval
-	reachedTime := l.loop.Now()
+	reachedTime, changeTime := l.loop.Now(), l.loop.Now()
 	for l.isCurrent() && l.loop.Now() < deadline {
 		if err := l.checkNewVoters(planned, status.Descriptor); err != nil {
 			return err
@@ -143,10 +145,13 @@ func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol
 			return err
 		}
 		if result.Status.Descriptor.Generation != status.Descriptor.Generation {
-			delay = pollInterval
+			delay, changeTime = pollInterval, l.loop.Now()
 		}
 		if *status = result.Status; result.IsDone {
 			return nil
+		}
+		if planned.hasVoters(status.Descriptor) && l.loop.Now()-changeTime >= l.timing.Apply(keptLearnerTimeout) {
+			return errMoveObsolete // The scheduler continues it.
 		}
 		if learner, isSilent := l.findSilentLearner(planned, *status); !isSilent {
 			reachedTime = l.loop.Now()
@@ -157,6 +162,14 @@ func (l *leader) setVoters(task *eventloop.Task, planned *move, status *protocol
 		delay = min(delay*5/4, maxPollInterval)
 	}
 	return errors.New("membership change timed out or the placement leader changed")
+}
+
+// hasVoters reports whether the voters of current are exactly the planned ones.
+func (m *move) hasVoters(current *protocol.Descriptor) bool {
+	return !current.IsJoint() && current.CountVoters() == len(m.voters) && !slices.ContainsFunc(m.voters, func(voter protocol.Location) bool {
+		member, isMember := current.FindStore(voter.Store)
+		return !isMember || !member.Role.CanVote()
+	})
 }
 
 // checkNewVoters fails if a failure or an operator's command has invalidated the plan of a move.

@@ -101,7 +101,7 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 // sendRequestOperation is sendOperation for the request row of digest, whether it is hot or archived.
 func (c *Client) sendRequestOperation(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
 	c.sendOperation(kind, deadline, key, payload, func(answer reply) {
-		c.completeRequestReply(deadline, Digest(key[1:]), answer, func(answer reply) {
+		c.completeRequestReply(deadline, Digest(key[1:]), answer, false, func(answer reply) {
 			if request, err := decodeRequest(answer); err == nil && request.State.IsFinal() {
 				c.rememberLookup(Digest(key[1:]), &request)
 			}

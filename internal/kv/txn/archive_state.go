@@ -24,6 +24,10 @@ const ArchiveRepairStatusLifetime = 2 * time.Second
 type ArchiveRepairStatus struct {
 	// IsComplete means that a replica of the archive has the row of each purged request if its coverage reaches RequiredCoverage.
 	IsComplete bool `json:"is_complete,omitempty"`
+	// Timestamp is that of the first step. The repair covers the outcomes up to it.
+	Timestamp uint64 `json:"timestamp,omitempty"`
+	// IsProvisional means that a node ran an earlier release at Timestamp. The repair starts again once none does.
+	IsProvisional bool `json:"is_provisional,omitempty"`
 	// RequiredCoverage is a timestamp that follows the last restored row, or zero. A replica that has missed the repair has no later period.
 	RequiredCoverage uint64 `json:"required_coverage,omitempty"`
 	// AreIndexesVerified means that each key index has the key of every archived outcome in the evidence table.
@@ -44,6 +48,11 @@ type ArchiveRepairStatus struct {
 // IsTrustedReview reports whether the archive counts as whole before IsComplete. The first sign of damage ends that, and restarts the check of the indexes.
 func (s *ArchiveRepairStatus) IsTrustedReview() bool {
 	return s.IsTrusted && s.IsPrecautionary && !s.MayIndexesLackKeys
+}
+
+// PrecedesPeriod reports whether the period with periodID was archived after the last node of b2df62df had gone.
+func (s *ArchiveRepairStatus) PrecedesPeriod(periodID uint64) bool {
+	return s.Timestamp != 0 && !s.IsProvisional && s.Timestamp < periodID
 }
 
 // DistrustsStore reports whether the key index of storeID must be discarded. The check has missed a store that has returned after it.
@@ -117,13 +126,17 @@ func (c *Client) shouldAwaitArchiveState(deadline time.Duration) bool {
 }
 
 // completeRequestReply is completeFromArchive in the state of c.
-func (c *Client) completeRequestReply(deadline time.Duration, digest Digest, answer reply, done func(reply)) {
+func (c *Client) completeRequestReply(deadline time.Duration, digest Digest, answer reply, trustsAbsence bool, done func(reply)) {
 	if answer.isProvisional() && answer.status != mvcc.StatusArchived && c.shouldAwaitArchiveState(deadline) {
 		delayed := reply{status: answer.status, payload: bytes.Clone(answer.payload)}
-		c.options.Loop.After(retryDelay, func() { c.completeRequestReply(deadline, digest, delayed, done) })
+		c.options.Loop.After(retryDelay, func() { c.completeRequestReply(deadline, digest, delayed, trustsAbsence, done) })
 		return
 	}
-	completeFromArchive(c.options.Sender, deadline, digest, answer, c.getArchiveState(), c.getRequiredCoverage(), done)
+	state := c.getArchiveState()
+	if trustsAbsence && state < ArchiveUnchecked {
+		state = ArchiveComplete
+	}
+	completeFromArchive(c.options.Sender, deadline, digest, answer, state, c.getRequiredCoverage(), done)
 }
 
 // ReadArchiveRepairStatus yields the zero value before the first write of the journal.

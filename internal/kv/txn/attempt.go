@@ -123,7 +123,7 @@ func (a *attempt) consultArchive(provisional reply) {
 	if isPrewrite {
 		deadline = a.deadline
 	}
-	a.transaction.client.completeRequestReply(deadline, a.identity.Primary, provisional, func(answer reply) {
+	a.transaction.client.completeRequestReply(deadline, a.identity.Primary, provisional, a.transaction.FailsIfRepeated, func(answer reply) {
 		if isPrewrite && answer.status == mvcc.StatusFinal {
 			a.releasePrimary() // Unlike a hot row, an archived one has not prevented the lock.
 		}

@@ -28,6 +28,8 @@ type Transaction struct {
 	StartFloor uint64
 	Deadline   time.Duration
 	Handler    Handler
+	// FailsIfRepeated means that Cell keeps the key from committing twice. An archive under repair then counts as proof that the key is new.
+	FailsIfRepeated bool
 	// IsPresigned bypasses Options.CanSign and Options.SignRecords.
 	IsPresigned bool
 	// CanCommit, if set, replaces Options.CanSign for a transaction with IsPresigned.

@@ -77,15 +77,15 @@ func (n *Node) readRepairStatus(task *eventloop.Task, options Options) (txn.Arch
 	})
 }
 
-// readRequiredCoverage returns the coverage with which a cold replica has all request rows. It reads the status each time, because
+// readRequiredCoverage returns the coverage with which a cold replica has all request rows of the periods from firstID on. It reads the status each time, because
 // a range recovery can set a complete repair back.
-func (n *Node) readRequiredCoverage(task *eventloop.Task, options Options) (periodID uint64, _ error) {
+func (n *Node) readRequiredCoverage(task *eventloop.Task, options Options, firstID uint64) (periodID uint64, _ error) {
 	if !options.WatchesArchiveRepair {
 		return 0, nil
 	}
 	if status, err := n.readRepairStatus(task, options); err == nil && status.IsComplete {
 		return status.RequiredCoverage, nil
-	} else if err == nil && status.IsTrustedReview() {
+	} else if err == nil && (status.IsTrustedReview() || status.PrecedesPeriod(firstID)) {
 		return 0, nil
 	}
 	return 0, errArchiveUnderRepair

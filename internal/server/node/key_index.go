@@ -26,9 +26,9 @@ func (n *Node) openKeyIndex(options Options) *keyindex.Index {
 		MemoryBytes: cmp.Or(options.KeyIndexBytes, options.MemoryBytes/keyIndexDivisor), ListPeers: n.Store.ListOtherMembers,
 		// The archive repair checks only the partitions of replicas, so no other may await the return of one.
 		IsAbandoned: func(key []byte) bool { return n.hasUnverifiedIndex && n.Store.IsHealthy() && !n.Store.HasReplica(key) },
-		ScanArchive: func(startKey, endKey []byte, purgedID uint64, done func(keyindex.KeyPage, error)) {
+		ScanArchive: func(startKey, endKey []byte, firstID, purgedID uint64, done func(keyindex.KeyPage, error)) {
 			eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
-				requiredCoverage, err := n.readRequiredCoverage(task, options)
+				requiredCoverage, err := n.readRequiredCoverage(task, options, firstID)
 				if err != nil {
 					done(keyindex.KeyPage{}, err)
 					return

@@ -64,8 +64,8 @@ type slowCopyTest struct {
 	isCopyDelayed, isMoved bool
 }
 
-// startSlowCopy replaces the first replacedCount voters.
-func startSlowCopy(t *testing.T, replacedCount int) *slowCopyTest {
+// prepareSlowCopy adds nodes that can replace the first replacedCount voters.
+func prepareSlowCopy(t *testing.T, replacedCount int) (_ *slowCopyTest, targets []protocol.Location) {
 	c := &slowCopyTest{restoreStepTest: startRestoreStepTest(t), isCopyDelayed: true}
 	c.writeLedger()
 	c.replaceCluster(nil)
@@ -75,7 +75,6 @@ func startSlowCopy(t *testing.T, replacedCount int) *slowCopyTest {
 		c.startNode(c.addNode())
 		c.World.RunFor(time.Second)
 	}
-	var targets []protocol.Location
 	for _, n := range c.Nodes[replacedCount:] {
 		targets = append(targets, n.GetLocation())
 	}
@@ -86,6 +85,12 @@ func startSlowCopy(t *testing.T, replacedCount int) *slowCopyTest {
 		}
 		return route(from, to, frame)
 	}
+	return c, targets
+}
+
+// startSlowCopy replaces the first replacedCount voters.
+func startSlowCopy(t *testing.T, replacedCount int) *slowCopyTest {
+	c, targets := prepareSlowCopy(t, replacedCount)
 	c.runOperator(time.Hour, func(_ *Gateway, admin placement.Client) {
 		c.isMoved = moveRange(admin, keyspace.TableRequest.GetStartKey(), targets) == nil
 	})
@@ -120,4 +125,33 @@ func TestMoveWaitsWhileOnlyOneVoterHasTheKeyIndex(t *testing.T) {
 
 func TestMoveOfOneVoterDoesNotWaitForItsKeyIndex(t *testing.T) {
 	require.True(t, startSlowCopy(t, 1).isMoved)
+}
+
+func TestKeptLearnerDelaysNoReplacementOfAVoter(t *testing.T) {
+	c, targets := prepareSlowCopy(t, 2)
+	c.runOperator(time.Minute, func(_ *Gateway, admin placement.Client) {
+		_ = moveRange(admin, keyspace.TableRequest.GetStartKey(), targets)
+	})
+	c.World.RunFor(70 * time.Second)
+	c.isLayoutPinned = false
+	c.World.RunFor(10 * time.Second) // Placement continues the move.
+	describeRange := func() (descriptor *protocol.Descriptor) {
+		c.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+			if status.IsLeader && keyspace.GetTable(status.Descriptor.StartKey) == keyspace.TableRequest {
+				descriptor = status.Descriptor
+			}
+		})
+		return descriptor
+	}
+	require.Len(t, describeRange().Replicas, 5)
+	lost, lostStore := c.Nodes[4], c.Nodes[4].Store
+	require.NoError(t, c.RestartNode(lost, true))
+	require.True(t, c.World.RunUntil(time.Minute, func() bool {
+		descriptor := describeRange()
+		if descriptor == nil {
+			return false
+		}
+		member, isMember := descriptor.FindStore(lostStore)
+		return !isMember || !member.Role.CanVote()
+	}))
 }
