@@ -29,12 +29,14 @@ func connectToHungStream(t *testing.T, queueDelay time.Duration) *Client {
 		return nil
 	}
 	c := createClient(t, Options{Timeout: 3 * time.Second}, gateway.startServer(t))
-	go func() {
-		for sleepUntilDone(t.Context(), tickInterval) {
-			c.transportCredentials[0].receivedBytes.Add(4 * minProgressBytes)
-		}
-	}()
+	go addOtherCallBytes(t.Context(), c)
 	return c
+}
+
+func addOtherCallBytes(ctx context.Context, c *Client) {
+	for sleepUntilDone(ctx, tickInterval) {
+		c.transportCredentials[0].receivedBytes.Add(4 * minProgressBytes)
+	}
 }
 
 func TestHungStreamIsReopenedBesideOtherCalls(t *testing.T) {
@@ -48,6 +50,21 @@ func TestFirstCallLeavesAHungStreamBesideOtherCalls(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, connectToHungStream(t, 0).PostTransfer(ctx, buildTransfers(1)[0]).Outcome)
+}
+
+func TestHungOpeningIsReplacedBesideOtherCalls(t *testing.T) {
+	var hasHung atomic.Bool
+	gateway := &mockGateway{answerTransfer: commitTransfer}
+	gateway.interceptStream = func(server any, rpc grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		if info.FullMethod != kaldenv1.Ledger_StreamTransfers_FullMethodName || hasHung.Swap(true) {
+			return handler(server, rpc)
+		}
+		<-rpc.Context().Done()
+		return nil
+	}
+	c := createClient(t, Options{}, gateway.startServer(t))
+	go addOtherCallBytes(t.Context(), c)
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.PostTransfer(t.Context(), buildTransfers(1)[0]).Outcome)
 }
 
 // The mock stands for a load balancer that gives every second stream of transfers to an isolated gateway.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -16,8 +17,10 @@ import (
 const (
 	// A first heartbeat within maxIdleLinkDelay has not waited behind a large message, so none explains the silence of another stream.
 	maxIdleLinkDelay = 100 * time.Millisecond
-	// If that was wrong, the message must still arrive. A replacement is therefore not replaced for its silence before minReplacementAge.
-	minReplacementAge = time.Minute
+	// If that was wrong, the repeated message must arrive. A replacement therefore stays if it falls silent within minReplacementAge of its opening.
+	minReplacementAge = 5 * time.Second
+	// A first heartbeat waits for no message of its own stream, so any later stream that overtakes it within openingTimeout replaces it.
+	openingTimeout = 400 * time.Millisecond
 	// replacementInterval is the pause between two attempts. It also lets a stream whose gateway has just recovered report that.
 	replacementInterval = 200 * time.Millisecond
 )
@@ -33,10 +36,13 @@ type replacementStream struct {
 // getReplacementTimeout returns how long the first heartbeat of a replacement for current may take, or 0 if current needs none.
 func (s *stream[Request, Result]) getReplacementTimeout(current *session) time.Duration {
 	hangTimeout := max(minHangTimeout, s.dispatcher.silenceTimeout)
+	silence := time.Duration(max(s.messageWaitTickCount.Load(), 0)) * tickInterval
 	switch {
+	case s.openingSession.Load() == current && silence > openingTimeout:
+		return openingTimeout
 	case !s.isOpen.Load() || s.dispatcher.client.options.MaxAttempts != 0:
 		return 0
-	case s.messageWaitTickCount.Load() > int64(hangTimeout/tickInterval) && (!current.isReplacement || time.Since(current.openTime) > minReplacementAge):
+	case silence > hangTimeout && (!current.isReplacement || time.Since(current.openTime)-silence > minReplacementAge):
 		return maxIdleLinkDelay
 	case s.unreadyTickCount.Load() >= reopenTickCount && s.hasItemsInFlight():
 		return hangTimeout
@@ -47,7 +53,7 @@ func (s *stream[Request, Result]) getReplacementTimeout(current *session) time.D
 
 // startReplacement runs at each tick.
 func (s *stream[Request, Result]) startReplacement() {
-	current := s.session.Load()
+	current := cmp.Or(s.openingSession.Load(), s.session.Load())
 	if current == nil {
 		return
 	}
