@@ -30,6 +30,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A busy account could stay spilled and unreadable](account-stays-spilled.md)
 - [A garnishment committed and blocked nothing](blocked-amount-with-overdraft.md)
 - [Card payments, and the checks of the new records](card-payments.md)
+- [Calls of `kalden chaos` reach their deadline between sites](chaos-timeouts-between-sites.md)
 - [A claim expired during a long draft](claim-expired-during-long-draft.md)
 - [Five round trips per transfer](commit-round-trips.md)
 - [Concurrent updates of one account starved each other](concurrent-updates-starve.md)
@@ -54,6 +55,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A refusal stored a reason of lower precedence](refusal-precedence.md)
 - [Refused voids kept a hold from expiring](refusals-block-expiry.md)
 - [A repeated opening showed a frozen account as open](repeated-opening-of-changed-account.md)
+- [A contended reversal needed time for two drafts](reversal-needed-two-drafts.md)
 - [One primary per transfer, or one for several](shared-primary.md)
 - [A spilled account blocked reads from before its lock in doubt](spilled-account-blocks-earlier-reads.md)
 - [Transactions: escrow, numbering and the account cache](transactions.md)
@@ -87,6 +89,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [An ID in the path silently replaced another in the body](path-id-conflict.md)
 - [Deadlines for progress](progress-deadlines.md)
 - [Reads beside transfers](reads-beside-transfers.md)
+- [Overloading reads and waiting receipts still delay transfers](reads-still-delay-transfers.md)
 - [A shutdown dropped the answer to a started batch](shutdown-drops-batch.md)
 - [Transfers that waited for one range caused refusals of others](stalled-transfers-refuse-others.md)
 - [Stream items and query parameters skipped documented checks](stream-item-checks.md)
@@ -97,10 +100,11 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 - [Periods do not age while the ledger is ahead](archive-age-uses-wall-clock.md)
 - [A later period hid a lost one](archive-gap.md)
+- [An ordinary archive pass counted as a sign of damage](archive-pass-counted-as-damage.md)
 - [No archive repair began after the only node of b2df62df was erased](archive-repair-skipped-after-erased-node.md)
 - [The archive repair stopped posting for weeks, and was skipped after an erased node](archive-repair-stopped-posting.md)
-- [A distrusted key index of a new store proves keys new](archive-repair-trusts-new-store.md)
-- [A replica that missed the archive repair makes keys pay again](archive-replica-missed-the-repair.md)
+- [A distrusted key index of a new store proved keys new](archive-repair-trusts-new-store.md)
+- [A replica that missed the archive repair made keys pay again](archive-replica-missed-the-repair.md)
 - [Archiving history to cold ranges](archive.md)
 - [The size, spread and repair of cold ranges](cold-ranges.md)
 - [The index check missed a node that returned later, and a review stopped a range that had moved](index-check-missed-returning-node.md)
@@ -109,8 +113,12 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Without the history, a leader that lacked its key index refused all new keys](leader-without-key-index.md)
 - [A lost cancellation of the first release was new again](lost-cancellation-of-first-release.md)
 - [One replica's lost rows spread through the archive and the key index](lost-rows-spread-through-archive.md)
+- [A range that moved faster than its key index refused all new keys](move-lost-key-index.md)
 - [A read error stops the key index for good](read-error-stops-key-index.md)
 - [The archive repair completed during the recovery of a cold range](repair-completed-during-cold-recovery.md)
+- [A range could lose its last usable key index during a repair](repair-lost-last-key-index.md)
+- [A review accepted keys that nothing proved new](review-accepted-undecided-keys.md)
+- [A hold did not expire while no index decided its key](review-stopped-expiries.md)
 - [The upgrade from storage format 3 deleted archived request rows](upgrade-deleted-archived-requests.md)
 
 ## Backup and restore
@@ -118,10 +126,13 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The role `admin` forged the history, and the audit passed](admin-forges-history.md)
 - [A block-level clone confirmed for the attached backup](backup-clone-confirms.md)
 - [An old copy of a backup passed for the original](backup-copy-with-reused-inode.md)
+- [The backup did not repeat a failed search beside a duplicate lock](backup-delayed-failed-search-beside-lock.md)
 - [A delayed or paused writer undid a detach](backup-detach-undone.md)
 - [The backup fell behind a sustained load without bound](backup-falls-behind-sustained-load.md)
 - [A restarted writer released receipts beside a lost file](backup-forgets-lost-file.md)
 - [A hung read stopped a new backup writer](backup-hangs-on-a-read.md)
+- [A new backup was reported 49 days behind](backup-lag-of-the-empty-checkpoint.md)
+- [A restore lost captures behind an update of their hold](backup-missed-commit-in-cell.md)
 - [Two clusters could write one backup](backup-of-two-clusters.md)
 - [A cancellation could be removed from a backup](backup-outcomes-were-unsigned.md)
 - [Splitting the package `backup`](backup-package-split.md)
@@ -169,10 +180,12 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A restore took an unreachable cluster for a stopped one](restore-beside-unreachable-cluster.md)
 - [A rehearsal's checkpoint let a backup do without its attestation](restore-checkpoint-removes-attestation.md)
 - [A parallel restore ended although a node had lost its store](restore-ends-without-lost-disk.md)
+- [A restore forgot the cancellations of the archive repair](restore-forgot-substitute-cancellations.md)
 - [A restore from a snapshot posts before it has its history](restore-from-snapshot.md)
 - [A restore issued a revoked `admin` credential again](restore-issues-revoked-admin.md)
 - [A new cluster kept the seeds of another cluster's topology](restore-keeps-old-seeds.md)
 - [A parallel restore kept the output of a damaged file](restore-keeps-unverified-task.md)
+- [A restore kept a closing without the end of the block that it needed](restore-kept-record-without-its-unblocking.md)
 - [A parallel restore destroyed stores](restore-node-destroys-store.md)
 - [A restore claimed to be complete beyond omitted attempts](restore-omits-acknowledged-attempts.md)
 - [A restore hung or panicked on a full disk](restore-on-full-disk.md)
@@ -197,10 +210,13 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 ## Changing servers and credentials
 
 - [Credentials that are limited to some accounts](account-prefixes.md)
+- [An action of an outage was lost with its gateway's disk](action-lost-with-gateway-disk.md)
 - [`kalden bench` posted to the bank's ledger](bench-posts-to-ledger-of-environment.md)
 - [A busy survivor hid a gap of the archive from the plan](busy-survivor-hid-archive-gap.md)
+- [A rotation of the API's CA stopped all calls behind a load balancer](ca-rotation-omits-load-balancers.md)
 - [Changing servers](changing-servers.md)
 - [Directory commands skipped their checks if the cluster did not answer](checks-skipped-without-an-answer.md)
+- [A change of the credentials could miss its record](credential-change-hidden-by-stale-file.md)
 - [A change of credentials had no record](credential-changes-without-record.md)
 - [Commands were denied to their documented roles](documented-roles-denied.md)
 - [An empty or repeated flag widened a command](empty-or-repeated-flag.md)
@@ -214,6 +230,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A copy of the operator directory could not revoke a credential](operator-directory-alone.md)
 - [The removal of a node that never started left its replicas](removal-of-unstarted-node.md)
 - [A repeated command took existing names for durable ones](repeated-command-not-durable.md)
+- [A repeated credential name outlasted its revocation, and blocked a restore](repeated-credential-name-in-commands.md)
 - [A credential with a repeated name had no record](repeated-credential-name-without-record.md)
 - [A replaced gateway ran again, and committed for a revoked credential](replaced-gateway-ran-again.md)
 - [A replaced node made the ranges grow to six voters](replaced-node-forgets-three-voters.md)
@@ -252,6 +269,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Incremental audits forgot a history that was not checked](incremental-audit-forgets-waived-history.md)
 - [Incremental audits never checked the search index or an unchanged open hold again](incremental-audit-skips-index-and-holds.md)
 - [Incremental audits](incremental-audit.md)
+- [A log cursor beyond a restored log was no mismatch](log-cursor-beyond-the-end.md)
 - [One verifying reader of the log](log-reader.md)
 - [The receipt of a partial reversal showed the amounts of denied postings](partial-reversal-reveals-postings.md)
 - [One evidence row for 16 records](record-groups.md)
@@ -260,6 +278,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A sealer that kept falling behind was never replaced](slow-sealer.md)
 - [Changing the number of evidence tails](tail-count.md)
 - [An increase of the tails added an unavailable one](unavailable-tail-was-added.md)
+- [A gateway with unsealed certificates stayed unready after a restart](unsealed-certificate-blocks-restart.md)
 - [`backup verify` did not read the hash tiles on S3](verify-accepts-lost-hash-tile.md)
 - [An empty flag disabled a verification](verify-empty-flag.md)
 - [`backup verify` refused a backup that a restore accepted](verify-refuses-unsealed-revocation.md)
@@ -270,24 +289,32 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 ## Go client and load balancers
 
 - [Answers that a client cannot misread](client-answers.md)
+- [The Go client moved a short backlog to a distant site](client-backlog-moved-to-distant-site.md)
 - [Concurrent batches got no outcomes on a slow link](client-backlog-sent-calls-too-late.md)
 - [A Go client's first batch waited behind its own receipts](client-batch-waits-behind-receipts.md)
 - [Balance reads waited behind statement pages](client-bulk-reads.md)
 - [Calls stayed at a site that was cut off](client-calls-at-unready-gateway.md)
+- [Java and TypeScript kept their calls at a very slow gateway](client-calls-stayed-at-slow-gateway.md)
 - [The longest timeout expired at once](client-deadline-overflow.md)
 - [One denied read failed permitted calls](client-denied-stream.md)
 - [A repeated batch never ended on a slow link](client-expired-calls-were-uploaded.md)
+- [Repeated reads never finished on a slow link](client-expired-reads-filled-the-link.md)
 - [An operation threw an exception if its deadline had passed](client-expired-timeout.md)
+- [Expired calls filled the memory of all three clients](client-expired-unary-calls-were-buffered.md)
 - [A new client's first call went to a gateway that was not ready](client-first-call-at-unready-gateway.md)
+- [The Go client's first calls failed at a hung or isolated gateway behind a proxy](client-first-calls-failed-behind-proxy.md)
 - [Clients in Java and TypeScript](client-in-java-and-typescript.md)
 - [The Go client returned INVALID for a committed transfer](client-invalid-after-commit.md)
+- [The Java client took the delay of its own transport for silence](client-java-took-its-transport-for-silence.md)
 - [Transfers failed on a link that was a little too slow](client-link-just-below-its-load.md)
+- [A call with a long deadline kept the Go client's other calls on a slow link](client-long-call-kept-others-on-slow-link.md)
 - [The Go client merged the responses of two attempts](client-merged-responses.md)
 - [An oversized request was retried as an overload](client-oversized-request.md)
 - [The Java and TypeScript clients sent requests that encoding had altered](client-request-altered-by-encoding.md)
 - [A call that nginx reset was not repeated](client-reset-by-proxy-was-final.md)
 - [A gateway's restart throttled the clients' unary calls](client-restart-throttled-unary-calls.md)
 - [The Go client kept presenting a revoked certificate](client-revoked-certificate.md)
+- [Several waiting methods took the whole limit of unary calls](client-several-waiting-methods.md)
 - [A large result on a slow link counted as silence](client-slow-link.md)
 - [The client cancelled a slow upload that would have met its deadline](client-slow-upload-is-cancelled.md)
 - [The Go client stayed with a gateway that its requests did not reach](client-stalled-requests.md)
@@ -300,6 +327,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Unary calls kept the Go client's reads at an isolated gateway](client-unary-call-kept-reads-at-isolated-gateway.md)
 - [The TypeScript client took its own upload for silence](client-upload-hid-heartbeats.md)
 - [Waiting receipts failed a client's openings and cancellations](client-waiting-calls-blocked-other-methods.md)
+- [A large backlog made the send window several seconds long](client-window-counted-late-ticks.md)
 - [The Java client could not use a gateway that `init` had accepted](java-host-with-underscore.md)
 - [nginx kept sending calls to a gateway that hung](nginx-keeps-connections-to-hung-gateway.md)
 - [nginx kept a restarted gateway marked as failed](nginx-keeps-gateway-failed.md)
@@ -356,6 +384,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [An import skipped rows that preceded a wider header](import-rows-before-wider-header.md)
 - [An import read a second header as an account](import-second-header.md)
 - [Two stray quotes dropped a transfer](import-stray-quote.md)
+- [An import posted the sum of earlier rows again](import-sum-of-rows-with-one-external-id.md)
 - [An import refused a title of words and dates](import-title-of-five-words.md)
 - [A credential without the role `post` moved money through an import](import-without-role-post.md)
 - [An import was denied a transfer that could not be a copy](import-zone-check-denied.md)
@@ -425,6 +454,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A long split key broke the audit for good](long-split-key.md)
 - [After a long outage of one rack, another rack acknowledged transfers alone](one-rack-gets-majority.md)
 - [The oracle grew to four voters, and one rack's loss then stopped all transfers](oracle-grows-to-four-voters.md)
+- [The oracle shrank to two live voters beside a dead node](oracle-shrinks-beside-dead-node.md)
 - [A range stayed with two voters in one rack](placement-partition-starved.md)
 - [Placement: schedule copysets, not ranges](placement.md)
 - [One definition of quorums and voter counts](quorum-package.md)
@@ -461,6 +491,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Range recovery](range-recovery.md)
 - [A gateway dropped its newest records with over 128 tails](recent-records-many-tails.md)
 - [A range recovery after an import still needed the history](recovery-after-import-needs-history.md)
+- [A delayed commit applied half of a transfer that a recovery had rolled back](recovery-applied-delayed-commit-in-part.md)
 - [A range recovery attached the previous cluster's backup](recovery-attaches-restored-backup.md)
 - [Range recovery decides in a pure function](recovery-decision-function.md)
 - [A range recovery rolled back transfers that span the last checkpoint](recovery-disproves-later-commit.md)
@@ -472,9 +503,11 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A range recovery took records from the backup of a rehearsal](recovery-foreign-backup.md)
 - [A range recovery forgot the cancellation of a gateway whose key was revoked](recovery-forgot-cancellation-of-revoked-gateway.md)
 - [A range recovery lost cancellations of storage format 1](recovery-format-1.md)
+- [A range recovery found missing records only after it had excluded the disks that have them](recovery-found-missing-records-after-exclusion.md)
 - [A range recovery from the third replica misses a conflict](recovery-from-third-replica-misses-conflict.md)
 - [An accepted loss left purged transfers in the balances](recovery-gave-up-purged-commit.md)
 - [A range recovery rolled back a commit that a block or a hold needed](recovery-ignored-rules-of-terms.md)
+- [A range recovery assumed an overdraft limit that never arrived](recovery-kept-limit-beside-block.md)
 - [A repeated range recovery ignored the backup, but reported its recovery point](recovery-late-backup.md)
 - [A recovery of the journal could lose what the archive repair had found](recovery-lost-archive-repair-head.md)
 - [Many unanswered commits blocked a range recovery](recovery-many-unanswered-commits.md)
@@ -531,6 +564,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Replicas, snapshots and the shared log](multiraft.md)
 - [A node with forwarders took no detour to placement](no-detour-with-forwarders.md)
 - [Waiting that load adds to replication](pipelining.md)
+- [Queued requests kept their frames in memory](queued-requests-keep-frames.md)
 - [An operator's command failed the reads of a final range](range-listing-fails-reads-of-final-range.md)
 - [A recovered node kept a slow one from handing over](recovered-node-blocked-handover.md)
 - [Routing and transport](routing.md)
@@ -545,6 +579,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Slow reads move the leader without end](slow-reads-move-leader.md)
 - [Slow rounds on all nodes starve a repair](slow-rounds-starve-repair.md)
 - [A snapshot waited for the scan of an audit](snapshot-waits-for-audit.md)
+- [An overloaded range executed only stale reads](stale-reads-fill-the-queue.md)
 - [The term of a removed replica hid later leaders](term-of-removed-replica.md)
 - [Confirming the disks, and recovering from three of six](trusted-disks.md)
 - [An unconfirmed snapshot took rows from its receiver](unconfirmed-snapshot-took-rows.md)
@@ -566,6 +601,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A shrinking oracle voids a fence](oracle-shrink-voids-fence.md)
 - [The original of a moved node took its name during a restart](original-took-name-during-restart.md)
 - [A power cut at a period's last page kept the archive waiting](power-cut-at-last-page.md)
+- [A power cut at a membership change kept a history range waiting](power-cut-at-membership-change.md)
 - [A rack on old images needs all four other voters](rack-on-images-needs-four-voters.md)
 - [Too few hosts hold a fence (open)](reboot-beside-earlier-death-is-not-fenced.md)
 - [A reboot beside a fenced voter waits for a deleted learner](reboot-waits-for-deleted-learner.md)
@@ -573,6 +609,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A restart beside waiting history stopped transfers](restart-beside-waiting-history.md)
 - [The original of a moved store voted with its old state](resumed-original-of-moved-store.md)
 - [A node that stopped before its first report could not give up its store](retirement-before-first-report.md)
+- [A returning voter of a history range reported a false conflict](returning-history-voter-conflict.md)
 - [The reboot runbook recommended `trust-disks` for an old copy](runbook-trusts-old-copy.md)
 - [A second start after a reboot loses the fence](second-start-after-reboot-loses-fence.md)
 - [`trust-disks` confirmed a copy that the previous release had detected](trust-disks-confirms-copy-from-before-upgrade.md)
@@ -599,7 +636,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The indexer stopped behind many ranges, or a waiting archive](many-index-ranges-stop-indexer.md)
 - [A past trial balance silently omitted imported history](past-trial-balance-omits-imports.md)
 - [A past trial balance timed out on large records](past-trial-balance-rereads-large-records.md)
-- [A statement proof omits the external ID](proof-omits-external-id.md)
+- [A statement proof omitted the external ID](proof-omits-external-id.md)
 - [A proof without an end lacked history that was imported after its root](proof-omits-history-imported-after-cutoff.md)
 - [A revoked credential received later records](revoked-feed-stream.md)
 - [Hashes of a lost state secret were used again](rows-of-a-lost-state-secret.md)
@@ -611,8 +648,10 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A state root included a transfer that a recovery had lost](state-root-includes-lost-transfer.md)
 - [The details of a statement's entries](statement-details.md)
 - [A reference became a formula after a line break](statement-formula.md)
+- [A statement after a snapshot's cutoff needed the history](statement-needs-history-for-its-opening-balance.md)
 - [The cost of a statement page](statement-page-cost.md)
 - [Large statement pages ended read streams and exhausted a gateway's memory](statement-page-memory.md)
+- [Statement pages and archive reads failed at the bank's peak](statement-pages-failed-at-the-peak.md)
 - [A postdated import was booked outside its statement](statement-postdated-entry.md)
 - [A proof had other entries than its statement](statement-proof-period.md)
 - [Proving one statement](statement-proofs.md)
@@ -638,6 +677,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Raft log: segment format and write path](raft-log.md)
 - [Read errors discard intact replicas and stores](read-errors-discard-intact-replicas.md)
 - [A resized sstable is accepted](resized-sstable-is-accepted.md)
+- [A leader passed a lost request row on, and the key paid twice](run-row-counts.md)
 - [Small damage retires a store or stops its node](small-damage-retires-store.md)
 - [A disk that a staged snapshot has filled never frees itself](staged-files-fill-disk.md)
 - [Storage engine: write-back buffer and flush by ingestion](storage-engine.md)
@@ -672,6 +712,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The checker's tests found no history to forge](test-of-checker-found-no-history.md)
 - [The alert test of orphan locks failed now and then](test-of-orphan-locks-met-unsealed-certificates.md)
 - [The test of sites forbade a leader that Raft requires](test-of-sites-forbade-a-necessary-leader.md)
+- [The test of an unused tail killed its survivor too early](test-of-unused-tail-preceded-its-closing.md)
 
 ## Timestamps and clocks
 
@@ -687,6 +728,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 ## Versions and upgrades
 
 - [Two releases disagreed on the checksum of a range in the span of the index](checksum-of-unwritten-index-range.md)
+- [Equal replicas differed while the cluster version rose](checksums-differ-at-the-version-change.md)
 - [`init remove` of a gateway failed before and during an upgrade](gateway-removal-fails-during-upgrade.md)
 - [A server that dies during the upgrade needs an upgrade of its peers, and an acceptance (open)](node-dies-during-upgrade.md)
 - [Wire version 4 is the oldest](oldest-wire-version-4.md)
