@@ -19,6 +19,9 @@ It also failed for a silent gateway, which broke a script that waits for the pla
 **The choice of a backup.** The journal's survivor now describes its heads in the survey, so the two refusals that ask for `--backup` or `--without-backup` precede the exclusion too.
 The first version also refused early if the lost nodes already ran with empty disks. That broke a script which forces the ranges in this way, and protected no disk.
 
+The independent test that records calls, a model, later saw that refusal follow the exclusion in a restored cluster, whose old signing keys were still active. The plan now counts such a key too
+(`TestChoiceOfBackupPrecedesTheExclusionBesideUnknownSigner`). A revoked key can still make it late, which a flag or the backup then resolves without the lost disks.
+
 **Moved later.** [Missing records and a possible loss](recovery-found-missing-records-after-exclusion.md).
 
 **Cost.** One more survey, of all replicas, if placement is unavailable.

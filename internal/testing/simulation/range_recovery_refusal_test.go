@@ -283,3 +283,16 @@ func TestChoiceOfBackupPrecedesTheExclusion(t *testing.T) {
 		})
 	}
 }
+
+// Only its signing key shows the other gateway, as it does those of the old cluster after a restore.
+func TestChoiceOfBackupPrecedesTheExclusionBesideUnknownSigner(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 2)
+	c.separateRanges(keyspace.AppendJournalKey(nil, 0))
+	c.Gateways[1].Process.Kill(true)
+	c.Gateways = c.Gateways[:1]
+	c.loseDisks()
+	c.command.IsWithoutBackup = false
+	_, err := c.runCommand()
+	require.ErrorContains(t, err, "may have missed the attachment of a backup")
+	require.Empty(t, c.survivor.GetStore().ListAbandonedStores())
+}

@@ -78,8 +78,18 @@ func (r *recoveryRequest) checkBackupChoice(lossyRanges []*protocol.Descriptor, 
 		return nil
 	}
 	states := append(slices.Clip(r.sources.Gateways), describeGateway(r.client.gateway))
-	if len(r.sources.SilentGateways) > 0 || slices.ContainsFunc(states, func(state *gatewayState) bool { return state.RestartTimestamp > stored.Head.Timestamp }) {
+	if len(r.sources.SilentGateways) > 0 || len(r.sources.Gateways) > 0 && hasOtherKey(stored.Head, states) || slices.ContainsFunc(states, func(state *gatewayState) bool { return state.RestartTimestamp > stored.Head.Timestamp }) {
 		return errNeedsAttachedBackup
 	}
 	return nil
+}
+
+// hasOtherKey reports whether head has an active signing key of none of states. The replay counts its holder as a silent gateway.
+func hasOtherKey(head *sealer.Head, states []*gatewayState) bool {
+	for keyID := range head.ActiveKeys {
+		if !slices.ContainsFunc(states, func(state *gatewayState) bool { return state.RecordKeyID == keyID || state.CheckpointKeyID == keyID }) {
+			return true
+		}
+	}
+	return false
 }
