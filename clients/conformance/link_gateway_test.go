@@ -10,6 +10,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,6 +23,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -46,6 +49,8 @@ type linkGateway struct {
 	// receivedBytesOverride, unless nil, is reported instead of the connection's received_bytes.
 	receivedBytesOverride atomic.Pointer[uint64]
 	rank                  uint32
+	// With endsAfterFirstMessage, the gateway shuts down once it has answered one message of transfers.
+	endsAfterFirstMessage bool
 	// streamWindowBytes is the flow control window of a stream, unless it is 0.
 	streamWindowBytes int32
 	// While isLinkPaused, no connection is read. While isStreamPaused, no stream of transfers is.
@@ -144,6 +149,9 @@ func (g *linkGateway) getReceivedBytes(ctx context.Context) uint64 {
 
 // StreamTransfers commits every transfer.
 func (g *linkGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServer) error {
+	if g.endsAfterFirstMessage && g.itemCount.Load() > 0 {
+		return status.Error(codes.Unavailable, "injected outage")
+	}
 	results := make(chan []*kaldenv1.TransferItemResult, maxPendingCalls)
 	go func() {
 		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
@@ -153,7 +161,9 @@ func (g *linkGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 				g.requestKeys.Store(item.Transfer.RequestKey, g.itemCount.Add(1))
 				batch = append(batch, &kaldenv1.TransferItemResult{ItemId: item.ItemId, Result: committed})
 			}
-			results <- batch
+			if results <- batch; g.endsAfterFirstMessage {
+				return
+			}
 		}
 	}()
 	for {
@@ -162,11 +172,25 @@ func (g *linkGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 		case <-time.After(50 * time.Millisecond):
 		case response.Results = <-results:
 		}
+		if g.endsAfterFirstMessage && len(response.Results) > 0 {
+			return sendLastResults(stream, response.Results)
+		}
 		response.ReceivedBytes = g.getReceivedBytes(stream.Context())
 		if err := stream.Send(response); err != nil {
 			return err
 		}
 	}
+}
+
+// sendLastResults sends each result in a message of its own, directly before the status.
+func sendLastResults(stream kaldenv1.Ledger_StreamTransfersServer, results []*kaldenv1.TransferItemResult) error {
+	for result := range slices.Chunk(results, 1) {
+		if err := stream.Send(&kaldenv1.StreamTransfersResponse{Results: result}); err != nil {
+			return err
+		}
+	}
+	stream.SetTrailer(metadata.Pairs("kalden-result-count", strconv.Itoa(len(results))))
+	return status.Error(codes.Aborted, "injected shutdown")
 }
 
 // StreamReads answers one read every 50 ms, in order and whatever its timeout, as a link does that large results fill.

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
@@ -77,7 +79,7 @@ func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 			}
 		}
 	}()
-	for {
+	for resultCount := 0; ; {
 		response := &kaldenv1.StreamTransfersResponse{IsGatewayUnready: g.isUnready || g.isUnreadyAfterItem && g.itemCount.Load() > 0, GatewayRank: g.rank, AcceptsAllRemaining: g.acceptsAllRemaining}
 		select {
 		case <-time.After(50 * time.Millisecond):
@@ -88,8 +90,10 @@ func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 			g.lastReversal.Store(item.ReverseTransfer)
 			switch reaction := g.reactions[min(int(g.itemCount.Add(1)), len(g.reactions))-1].(type) {
 			case error:
+				stream.SetTrailer(metadata.Pairs("kalden-result-count", strconv.Itoa(resultCount)))
 				return reaction
 			case *kaldenv1.TransferResult:
+				resultCount++
 				response.Results = []*kaldenv1.TransferItemResult{{ItemId: item.ItemId, Result: reaction}}
 			}
 		}

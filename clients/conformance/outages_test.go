@@ -4,6 +4,7 @@ package conformance
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -205,5 +206,19 @@ func TestBurstOfUnaryCallsEndsBehindACongestedProxy(t *testing.T) {
 			})
 		}
 		require.NoError(t, calls.Wait())
+	})
+}
+
+func TestResultsJustBeforeTheEndOfAStreamAreNotTakenForUnattempted(t *testing.T) {
+	t.Parallel()
+	runWithSilenceTimeout(t, longSilenceTimeout, func(t *testing.T, open openFunc) {
+		t.Parallel()
+		gateway := &linkGateway{endsAfterFirstMessage: true}
+		for index, result := range startLargeBatch(t, kaldenv1.NewLedgerClient(open(gateway.startServer(t))), "key-", defaultTimeout)() {
+			if _, hasCommitted := gateway.requestKeys.Load(fmt.Sprint("key-", index)); hasCommitted {
+				require.Contains(t, []kaldenv1.Outcome{kaldenv1.Outcome_COMMITTED, kaldenv1.Outcome_UNKNOWN}, result.Outcome, "index=%d", index)
+			}
+		}
+		require.Positive(t, gateway.itemCount.Load())
 	})
 }

@@ -35,6 +35,8 @@ const SLOW_LINK_MS = 10 * 60 * 1000;
 const MAX_LATE_RESULT_MS = 1000;
 /** A gateway ends a stream with these codes only after it has answered every item that it started. */
 const DRAINED_CODES = [status.ABORTED, status.UNAUTHENTICATED, status.PERMISSION_DENIED];
+/** grpc-js drops the responses that it has not delivered when an error status arrives. Only this trailer shows that none is missing. */
+const RESULT_COUNT_TRAILER = "kalden-result-count";
 
 /** With these codes a gateway rejects only the stream. It still answers the unary calls, which may need other roles. */
 const REJECTED_CODES = [status.UNAUTHENTICATED, status.PERMISSION_DENIED];
@@ -144,21 +146,26 @@ export class Stream {
 
   #open(): void {
     const rpc = this.gateway.openStream(this.protocol.path, this.protocol.decode);
-    let ending: StatusObject;
+    let ending: StatusObject, resultCount = 0;
     this.#rpc = rpc;
     this.#window = new SendWindow(this.silenceTimeoutMs);
     this.#silenceMs = 0;
-    rpc.on("data", (response: StreamResponse) => this.#rpc === rpc && this.#handleResponse(response));
+    rpc.on("data", (response: StreamResponse) => {
+      resultCount += response.results.length;
+      if (this.#rpc === rpc) {
+        this.#handleResponse(response);
+      }
+    });
     rpc.on("error", () => undefined); // The event "status" has the same information.
     rpc.on("status", (received: StatusObject) => (ending = received));
     // Unlike "status", this event follows the last "data".
-    rpc.on("end", () => this.#rpc === rpc && this.end(ending.code, ending.details));
+    rpc.on("end", () => this.#rpc === rpc && this.end(ending.code, ending.details, ending.metadata.get(RESULT_COUNT_TRAILER)[0] === String(resultCount)));
   }
 
   /** Cancels the stream, and ends the attempts in flight. */
-  end(code: status, details: string): void {
+  end(code: status, details: string, hasAllResults = false): void {
     const rpc = this.#rpc;
-    const isDrained = DRAINED_CODES.includes(code);
+    const isDrained = hasAllResults && DRAINED_CODES.includes(code);
     const isRejected = REJECTED_CODES.includes(code);
     const failure = { code: isRejected ? code : status.UNAVAILABLE, message: `gateway ${this.gateway.url}: ${details}`, isAmbiguous: false };
     this.#rpc = this.lastResponse = undefined;

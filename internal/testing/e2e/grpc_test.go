@@ -5,6 +5,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -144,4 +145,9 @@ func (f *fixture) testSlowReader(t *testing.T) {
 		require.NoError(t, err)
 		resultCount += len(response.Results)
 	}
+	require.NoError(t, stream.CloseSend())
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	require.Equal(t, []string{fmt.Sprint(messageCount * itemsPerMessage)}, stream.Trailer().Get("kalden-result-count"), "err=%v", err)
 }

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -38,7 +39,7 @@ var (
 // httpCall is a gRPC call that net/http carries, so that its connection can carry JSON too.
 // grpc.Server.ServeHTTP would read request bodies without flow control, and so without a memory bound.
 type httpCall struct {
-	// ServerStream is nil. The handlers use only Context and SendMsg.
+	// ServerStream is nil. The handlers use only Context, SendMsg and SetTrailer.
 	grpc.ServerStream
 	ctx      context.Context
 	deadline time.Time
@@ -143,6 +144,18 @@ func (c *httpCall) SendMsg(message any) error {
 	_, headerErr := c.writer.Write(binary.BigEndian.AppendUint32(make([]byte, 1, messageHeaderBytes), uint32(encoded.Len())))
 	_, messageErr := c.writer.Write(encoded.ReadOnlyData())
 	return errors.Join(headerErr, messageErr, http.NewResponseController(c.writer).Flush())
+}
+
+// SetTrailer implements grpc.ServerStream. Only the handler's goroutine calls it.
+func (c *httpCall) SetTrailer(trailer metadata.MD) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// A call without a message has only headers.
+	if c.hasMessage {
+		for name, values := range trailer {
+			c.writer.Header()[http.TrailerPrefix+name] = values
+		}
+	}
 }
 
 // writeStatus ends the call. Only the handler's goroutine calls it.

@@ -3,11 +3,13 @@ package apiserver
 import (
 	"errors"
 	"io"
+	"strconv"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/kalden/kalden/internal/server/gateway/admission"
@@ -27,6 +29,8 @@ const (
 	targetMessageBytes = 1 << 20
 	// queuedMessageBytes is the memory of a queued response in addition to its encoding.
 	queuedMessageBytes = 64
+	// resultCountTrailer lets a client notice that its gRPC library has dropped the last responses before an error status.
+	resultCountTrailer = "kalden-result-count"
 )
 
 var (
@@ -63,7 +67,8 @@ type itemStream struct {
 	// responses are encoded. The first stays in the list while it is being sent.
 	responses []queuedResponse
 	// unsentCount counts the submitted items whose results have not been sent.
-	unsentCount int
+	unsentCount     int
+	sentResultCount uint64
 	// backlogBytes is the size of responses and the resultBytes of the items that are not yet in one.
 	backlogBytes int
 	// Once isEnding is set no item starts, and the stream ends with endErr when every result is sent.
@@ -130,9 +135,10 @@ func (t *itemStream) serveItems(rpc grpc.ServerStream) error {
 		t.mutex.Lock()
 		batch, t.finished = t.finished, batch[:0]
 		isWriterIdle := len(t.responses) == 0
-		hasEnded, endErr := t.isEnding && t.unsentCount == 0 && isWriterIdle, t.endErr
+		hasEnded, endErr, sentResultCount := t.isEnding && t.unsentCount == 0 && isWriterIdle, t.endErr, t.sentResultCount
 		t.mutex.Unlock()
 		if hasEnded {
+			rpc.SetTrailer(metadata.Pairs(resultCountTrailer, strconv.FormatUint(sentResultCount, 10)))
 			return endErr
 		}
 		if len(batch) > 0 || isHeartbeatDue {
@@ -205,6 +211,7 @@ func (t *itemStream) writeResponses(rpc grpc.ServerStream) {
 			t.mutex.Lock()
 			t.responses[0], t.responses = queuedResponse{}, t.responses[1:]
 			t.unsentCount -= resultCount
+			t.sentResultCount += uint64(resultCount)
 			t.backlogBytes -= len(encoded)
 			signalWakeup(t.receiverWakeup)
 		}
