@@ -322,6 +322,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The Go client never left a hung gateway behind nginx](client-stays-at-hung-gateway-behind-nginx.md)
 - [The client kept its calls on a degraded link to one gateway](client-stays-on-degraded-link.md)
 - [The Java and TypeScript clients never recovered from an outage](client-stream-reset-livelock.md)
+- [The TypeScript client reported committed transfers as not attempted](client-typescript-dropped-last-results.md)
 - [Unary calls stayed at an isolated gateway](client-unary-at-unready-gateway.md)
 - [A burst of unary calls never ended behind nginx](client-unary-burst.md)
 - [Unary calls kept the Go client's reads at an isolated gateway](client-unary-call-kept-reads-at-isolated-gateway.md)

@@ -39,7 +39,7 @@ func listComparedPostings(transfer *kaldenv1.ImportedTransfer) []*kaldenv1.Posti
 }
 
 // listAccountPairs returns the postings of transfer, followed by one without an amount for each other pair of a net payer and a net payee.
-// Another export may omit the clearing account between those.
+// Another export may omit the clearing account between those. A transfer with several of both is a batch, whose pairs would be quadratic.
 func listAccountPairs(transfer *kaldenv1.ImportedTransfer) []*kaldenv1.Posting {
 	pairs := slices.Clip(transfer.Postings)
 	if len(pairs) == 1 {
@@ -50,10 +50,21 @@ func listAccountPairs(transfer *kaldenv1.ImportedTransfer) []*kaldenv1.Posting {
 		isPosted[[2]string{posting.DebitAccountId, posting.CreditAccountId}] = true
 	}
 	entries, _ := convertTransfer(transfer).ComputeEntries(nil) // addTransfer reports any error.
-	for _, payer := range entries {
-		for _, payee := range entries {
-			if payer.Amount < 0 && payee.Amount > 0 && !isPosted[[2]string{payer.AccountID, payee.AccountID}] {
-				pairs = append(pairs, &kaldenv1.Posting{DebitAccountId: payer.AccountID, CreditAccountId: payee.AccountID})
+	var payerIDs, payeeIDs []string
+	for _, entry := range entries {
+		if entry.Amount < 0 {
+			payerIDs = append(payerIDs, entry.AccountID)
+		} else if entry.Amount > 0 {
+			payeeIDs = append(payeeIDs, entry.AccountID)
+		}
+	}
+	if min(len(payerIDs), len(payeeIDs)) > 1 {
+		return pairs
+	}
+	for _, payerID := range payerIDs {
+		for _, payeeID := range payeeIDs {
+			if !isPosted[[2]string{payerID, payeeID}] {
+				pairs = append(pairs, &kaldenv1.Posting{DebitAccountId: payerID, CreditAccountId: payeeID})
 			}
 		}
 	}

@@ -56,3 +56,11 @@ func TestHashOfANetAmountIgnoresTheOrderOfPostings(t *testing.T) {
 	require.Equal(t, expected, hashNetAmount(newPosting("fees", 6), newPosting("shop", 99)))
 	require.NotEqual(t, expected, hashNetAmount(newPosting("taxes", 6), newPosting("shop", 99)))
 }
+
+func TestBatchHasOneAccountPairPerPosting(t *testing.T) {
+	batch := &kaldenv1.ImportedTransfer{}
+	for index := range 128 {
+		batch.Postings = append(batch.Postings, &kaldenv1.Posting{DebitAccountId: fmt.Sprint("payer-", index), CreditAccountId: fmt.Sprint("payee-", index), Amount: 1})
+	}
+	require.Len(t, listAccountPairs(batch), len(batch.Postings))
+}
