@@ -20,4 +20,4 @@ a restart of the learners removed them, a split made them discard their unverifi
 
 **Cost.** Each removal from a request range takes one more poll. Such a move lasts as long as the copy. Placement plans it again every 5 s; with the usual 30 minutes it delayed the replacement of a lost voter (`TestKeptLearnerDelaysNoReplacementOfAVoter`). If the disks of all replicas lose the index, only a whole archive brings it back.
 
-**Test.** `TestMoveWaitsWhileOnlyOneVoterHasTheKeyIndex`, `TestDemotedVoterKeepsItsUnverifiedIndex`, and `TestRangeThatMovesFasterThanItsKeyIndexKeepsItsFormerVotersAcrossRestarts`, which replaces an expected failure that deleted the index on all nodes in place of a move.
+**Test.** `TestMoveWaitsWhileOnlyOneVoterHasTheKeyIndex`, `TestDemotedVoterKeepsItsUnverifiedIndex`, and `TestRangeThatMovesFasterThanItsKeyIndexKeepsItsFormerVotersAcrossRestarts`. The expected failure `TestKnownBugRangeWithoutAnyKeyIndexNeedsTheWholeArchive` shows the loss on all disks.
