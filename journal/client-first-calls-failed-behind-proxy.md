@@ -18,5 +18,5 @@ With real nginx and a paused gateway, the previous release's client failed trans
 
 **Cost.** Up to five short streams a second for each stream that is silent, slow to open, or unready with calls in flight. With a round trip above 100 ms, a busy client still waits for its timeout at a hung gateway.
 
-**Tests.** `TestFirstCallLeavesAHungStreamBesideOtherCalls` and `TestCallInFlightLeavesAnIsolatedGatewayBehindAProxy`.
+**Tests.** `TestFirstCallLeavesAHungStreamWithinTheTimeout`, `TestFirstCallLeavesAHungStreamBesideOtherCalls` and `TestCallInFlightLeavesAnIsolatedGatewayBehindAProxy`.
 The mock of two earlier tests, whose bytes stand for a large result, now also delays a new stream behind those bytes. Their assertions are unchanged.

@@ -77,19 +77,27 @@ func requireCommittedResults(t *testing.T, results []*kaldenv1.TransferResult) {
 
 func TestUnsentTransfersLeaveASlowGateway(t *testing.T) {
 	t.Parallel()
-	for _, otherRank := range []uint32{0, 1} {
-		t.Run(fmt.Sprint("rank=", otherRank), func(t *testing.T) {
+	// A gateway of a higher rank gets each backlog only after longSilenceTimeout.
+	for _, test := range []struct {
+		otherRank  uint32
+		batchCount int
+		timeout    time.Duration
+	}{{0, 100, 5 * time.Second}, {1, 2, 30 * time.Second}} {
+		t.Run(fmt.Sprint("rank=", test.otherRank), func(t *testing.T) {
 			t.Parallel()
 			runWithSilenceTimeout(t, longSilenceTimeout, func(t *testing.T, open openFunc) {
 				t.Parallel()
 				slowGateway := new(linkGateway)
 				slowGateway.receivedBytesOverride.Store(new(uint64(1))) // The window stays full.
 				cluster := slowGateway.startServer(t)
-				cluster.Gateways = append(cluster.Gateways, (&linkGateway{rank: otherRank}).startServer(t).Gateways...)
+				cluster.Gateways = append(cluster.Gateways, (&linkGateway{rank: test.otherRank}).startServer(t).Gateways...)
 				ledger := kaldenv1.NewLedgerClient(open(cluster))
-				for batchIndex := 0; slowGateway.itemCount.Load() == 0 || batchIndex < 2; batchIndex++ {
+				// This call goes to another stream. It keeps the first handshake of a new process out of test.timeout.
+				expectOutcome(t, kaldenv1.Outcome_COMMITTED)(postWithTimeout(t, ledger, recoveryTimeout))
+				slowGateway.itemCount.Store(0)
+				for batchIndex := 0; slowGateway.itemCount.Load() == 0 || batchIndex < test.batchCount; batchIndex++ {
 					require.Less(t, batchIndex, 1000, "the slow gateway has received no transfer")
-					requireCommittedResults(t, startLargeBatch(t, ledger, fmt.Sprint(batchIndex, "-"), 30*time.Second)())
+					requireCommittedResults(t, startLargeBatch(t, ledger, fmt.Sprint(batchIndex, "-"), test.timeout)())
 				}
 			})
 		})
