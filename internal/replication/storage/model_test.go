@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -260,8 +261,11 @@ func (m *modelTest) replaceSpan(startKey, endKey []byte, source rowModel, commit
 func (m *modelTest) advanceSnapshot(source *Range) {
 	if m.snapshot == nil {
 		m.snapshot, m.snapshotRows = source.NewSnapshot(), maps.Clone(m.visible)
-		_, err := readCountedChunks(source)
+		counted := CountedSnapshot{Snapshot: source.NewSnapshot()}
+		_, isLast, err := counted.AppendChunk(nil, math.MaxInt32) // Further chunks would never end if a scan were out of order.
+		counted.Close()
 		require.NoError(m.t, err)
+		require.True(m.t, isLast)
 		return
 	}
 	ingestion := stageSnapshot(m.t, m.snapshot, m.engine, m.random.IntN(4000))
