@@ -10,13 +10,13 @@ The backup kept the update undecided, so the restore had to omit the acknowledge
 **Fix.** The backup also reads the cell, open, final or archived, without waiting for a lock.
 
 **That was not enough.** The tester's script still failed: a cell keeps only its latest version, and the capture replaced it before the backup's first inspection. A change of a hold now also commits the evidence lock of the version that it has read,
-unless that is the first, whose record it has read, or is over a minute old. It does not wait for that write, which precedes its own record and is repeated like any commit of a secondary.
+unless that is the first, whose record it has read. A second independent test found that the expiry did not, and that versions over a minute old were skipped; for those it now reads the lock first. It does not wait for that write, which precedes its own record and is repeated like any commit of a secondary.
 
 | Rejected | Reason |
 |---|---|
 | A substitute timestamp | It would contradict what the client was told, and a range recovery would copy it from the backup. |
 | Commit the cell only after the evidence | The hold would stay locked for as long as the request range is down. |
 
-**Cost.** Up to three reads per undecided attempt with a cell, in each round while sealing is stalled. One lazy write per change of a hold that follows another within a minute.
+**Cost.** Up to three reads per undecided attempt with a cell, in each round while sealing is stalled. One lazy write per change of a hold that follows another within a minute, and else one read.
 
-**Tests.** `TestUndecidedAttemptIsDecidedByItsCell`, `TestNextChangeOfAHoldKeepsTheCommitThatItReplaces`.
+**Tests.** `TestUndecidedAttemptIsDecidedByItsCell`, `TestNextChangeOfAHoldKeepsTheCommitThatItReplaces`, `TestReplacedVersionOfAHoldGetsItsEvidence`.

@@ -256,6 +256,9 @@ func (e *expirer) startExpiry(row *txn.CellRow, now uint64) {
 		e.Logger.Error("cannot expire a hold", "error", err)
 		return
 	}
+	if sealedTimestamp, _, _ := e.GetSealedState(); hold.commitTimestamp > sealedTimestamp {
+		e.ledger.transactions.ForwardCommit(hold.version, hold.commitTimestamp)
+	}
 	record := hold.newRelease(evidence.TypeExpiry)
 	write := newRecordWrite("", evidence.ComputeExpiryDigest(hold.id.RecordID), computeFingerprint(record), draft{record: record})
 	write.transaction.StartFloor, write.transaction.FailsIfRepeated = now, true

@@ -51,7 +51,7 @@ func (c *Client) findTraceCommit(scans [][]byte, startTimestamp uint64, deadline
 	})
 }
 
-// maxForwardedCommitAge, before scaling, far exceeds the time after which a backup reads the cell of an undecided attempt.
+// After maxForwardedCommitAge, before scaling, a lock is read before it is committed, so that a final evidence range gets no write.
 const maxForwardedCommitAge = time.Minute
 
 // ForwardCommit commits the evidence lock of the attempt that has written a version of a cell, if that lock still exists. It must precede
@@ -72,5 +72,11 @@ func (c *Client) ForwardCommit(startTimestamp, commitTimestamp uint64) {
 		})
 	case commitTimestamp+uint64(c.options.Timing.Apply(maxForwardedCommitAge)) > knownTimestamp:
 		sendCommit()
+	default:
+		c.InspectLocks([]LockID{{StartTimestamp: startTimestamp}}, c.getCleanupDeadline(), func(locks []InspectedLock, _ error) {
+			if locks[0].IsPresent {
+				sendCommit()
+			}
+		})
 	}
 }

@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
+)
+
+// An update of a hold has committed only in its cell, and no resolver can read its primary.
+func TestReplacedVersionOfAHoldGetsItsEvidence(t *testing.T) {
+	for name, timeoutSeconds := range map[string]uint32{"expiry": 3, "late void": 3600} {
+		t.Run(name, func(t *testing.T) {
+			c := startIdleLossTest(t, ClusterOptions{NodeCount: 9}, 1)
+			c.separateRanges(keyspace.TableRequest.GetStartKey())
+			hold := callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.CreateHoldRequest{
+				RequestKey: "hold", DebitAccountId: "payee", CreditAccountId: "payer", Amount: 7, Currency: "EUR", TimeoutSeconds: timeoutSeconds,
+			})
+			digest, route := mvcc.Digest{1, 2, 3, 4, 5, 6, 7, 8}, c.World.Route
+			c.World.Route = func(from, to string, frame []byte) []time.Duration {
+				isReplica := slices.ContainsFunc(append([]*Node{c.survivor}, c.victims...), func(n *Node) bool { return n.Process.GetName() == from })
+				if strings.Contains(from, "node") && !isReplica && bytes.Contains(frame, digest[:]) && frame[0] == protocol.FrameRequest {
+					return nil
+				}
+				return route(from, to, frame)
+			}
+			c.World.RunFor(100 * time.Millisecond)
+			change := evidence.HoldChange{
+				HoldID: hold.TransferId, ExpireTimestamp: hold.TransferId + uint64(timeoutSeconds)*uint64(time.Second), PreviousID: hold.TransferId, Remaining: 7, UpdatedAmount: 7,
+			}
+			staged := c.stageAttempt(evidence.Record{
+				Header: evidence.Header{RequestDigest: digest}, Type: evidence.TypeHoldUpdate, HoldUpdate: &evidence.HoldUpdate{HoldChange: change, DebitAccountID: "payee"},
+			}, true)
+			c.sendWrites(staged.encodeCommit())
+			if c.commitFirstSecondary(staged); timeoutSeconds > 3 {
+				c.World.RunFor(70 * time.Second)
+				callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.VoidHoldRequest{RequestKey: "void", HoldId: hold.TransferId})
+			}
+			c.World.RunFor(10 * time.Second)
+			require.Zero(t, c.readPayee().Held)
+			require.Greater(t, c.Gateways[0].Sealer.GetLastHead().Timestamp, staged.commit, "the evidence lock of the update still stops the sealer")
+		})
+	}
+}
