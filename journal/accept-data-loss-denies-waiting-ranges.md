@@ -11,3 +11,6 @@
 **Cost.** During an election of such a range, either command must be repeated.
 
 **Test.** `TestPlanDeniesNoWaitThatIsStillToBeReported`.
+
+**A needless refusal,** which CI found in `TestSixVoterRangesRecoverWithSearches`: after an interrupted lossless recovery, two voters that had missed a split were still waiting for their snapshots, and the repeated command was refused
+just before that range elected a leader. The plan now waits up to 5 s for a leader or a reported wait. The test and its seed are unchanged.

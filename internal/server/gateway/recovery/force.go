@@ -34,7 +34,7 @@ type survivorForcer struct {
 }
 
 func (r *recoveryRequest) planRecovery(lostNames []string) (*kaldenv1.RecoverRangesResponse, error) {
-	p, err := (&survivorForcer{recoveryRequest: r, lostNames: lostNames, omitsSources: len(r.sources.Gateways)+len(r.sources.SilentGateways) == 0}).planForces()
+	p, err := (&survivorForcer{recoveryRequest: r, lostNames: lostNames, omitsSources: len(r.sources.Gateways)+len(r.sources.SilentGateways) == 0}).planAfterElections()
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +63,15 @@ func (r *recoveryRequest) startRecovery(lostNames []string) (*kaldenv1.RecoverRa
 	others := slices.DeleteFunc(r.client.ranges.convertRanges(), func(other *kaldenv1.RecoveredRange) bool { return containsRange(forced, other) })
 	supplyTimestamp, err := r.findSupplyTimestamp()
 	return &kaldenv1.RecoverRangesResponse{Ranges: append(forced, others...), GatewayUrls: r.surveyor.gateways.urls, SupplyTimestamp: supplyTimestamp}, err
+}
+
+// planAfterElections is planForces. Before the first force, it gives a range without a leader the time to elect one, or to report its wait.
+func (f *survivorForcer) planAfterElections() (*planner, error) {
+	for endTime := f.client.getDeadline(operationTimeout); ; f.client.sleepScaled(retryInterval) {
+		if p, err := f.planForces(); !errors.Is(err, errLacksLeader) || f.hasForced || f.client.gateway.Loop.Now() >= endTime {
+			return p, err
+		}
+	}
 }
 
 // planForces finds the commands for all lost ranges, and their lost stores. It changes nothing.
@@ -169,7 +178,7 @@ func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descript
 // forceSurvivors continues until no range is lost: one can apply a split from its log, whose right side is lost too.
 func (f *survivorForcer) forceSurvivors() (forced []*kaldenv1.RecoveredRange, _ error) {
 	for endTime := f.client.getDeadline(2 * retryTimeout); ; f.client.sleepScaled(retryInterval) {
-		p, err := f.planForces()
+		p, err := f.planAfterElections()
 		if errors.Is(err, errIncompleteSurvey) && f.client.gateway.Loop.Now() < endTime {
 			continue
 		}

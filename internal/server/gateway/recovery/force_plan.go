@@ -275,6 +275,7 @@ func (p *planner) requireSurveyedRanges(firstStores map[string]protocol.StoreID,
 
 var (
 	errNotLost          = fmt.Errorf("%w: no range has lost its majority with the named nodes", ErrRefused)
+	errLacksLeader      = fmt.Errorf("%w so far", errNotLost)
 	errIncompleteSurvey = errors.New("a survey lacks answers")
 )
 
@@ -292,8 +293,8 @@ func (p *planner) describeWait(descriptor *protocol.Descriptor) error {
 func (p *planner) requireLeaders(leaderless []*protocol.Descriptor) error {
 	for _, descriptor := range leaderless {
 		if index := slices.IndexFunc(descriptor.Replicas, func(member protocol.Replica) bool { return !p.isRemaining(member) }); index >= 0 && p.isCurrent(descriptor) {
-			return fmt.Errorf("%w so far, but range %d has no leader yet, and may wait for %s; repeat the command in a few seconds",
-				errNotLost, descriptor.ID, p.getName(descriptor.Replicas[index].Address))
+			return fmt.Errorf("%w, but range %d has no leader yet, and may wait for %s; repeat the command in a few seconds",
+				errLacksLeader, descriptor.ID, p.getName(descriptor.Replicas[index].Address))
 		}
 	}
 	return nil
