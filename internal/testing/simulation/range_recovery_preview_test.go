@@ -151,3 +151,17 @@ func TestPossibleLossIsRefusedBeforeTheExclusion(t *testing.T) {
 	require.NotErrorIs(t, err, recovery.ErrBeforeExclusion)
 	require.True(t, slices.Contains(c.survivor.GetStore().ListAbandonedStores(), c.lostStores[0]))
 }
+
+// The restarted gateway cannot read the journal, whose three survivors are lossless.
+func TestRestartedGatewayTakesNoNewClusterForFormat1(t *testing.T) {
+	t.Parallel()
+	c, _ := startArchivedHalfLossTest(t, 0, frequentPasses)
+	require.True(t, c.World.RunUntil(stageTimeout, func() bool { return c.countPurges() > 0 }))
+	c.runLoad(3*time.Second, callInterval)
+	c.chooseAllReplicas(keyspace.GetArchiveStartKey())
+	c.World.RunFor(3 * time.Second)
+	c.killVictims()
+	c.restartGateways()
+	_, err := c.runCommandOnce(c.newCommand())
+	require.NoError(t, err)
+}

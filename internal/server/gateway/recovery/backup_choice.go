@@ -35,18 +35,24 @@ func (p *planner) listLossyRanges() []*protocol.Descriptor {
 // decodeSurvivingJournal returns nil unless p forces the sealed log and the attachment with a possible loss, and their survivor has described them.
 func (p *planner) decodeSurvivingJournal() (*sealer.JournalState, error) {
 	for _, command := range p.commands {
-		survivor, _ := p.findSurvivor(command.Newest)
-		if own := survivor.Descriptor; !isLossyCommand(command) || !own.ContainsKey(sealer.GetJournalKey()) || !own.ContainsKey(sealer.GetAttachmentKey()) || len(survivor.State) == 0 {
-			continue
+		if survivor, _ := p.findSurvivor(command.Newest); isLossyCommand(command) && survivor.Descriptor.ContainsKey(sealer.GetJournalKey()) {
+			return p.decodeJournal(survivor)
 		}
-		heads, err := mvcc.DecodeJournalHeads(survivor.State)
-		state, stateErr := sealer.DecodeJournalState(heads)
-		if err = cmp.Or(err, stateErr); err != nil {
-			return nil, fmt.Errorf("decode the journal of %s: %w", p.getName(survivor.Address), err)
-		}
-		return &state, nil
 	}
 	return nil, nil
+}
+
+// decodeJournal returns nil unless replica, which has the sealed log, also has the attachment and has described both.
+func (c *clusterSurvey) decodeJournal(replica *surveyedReplica) (*sealer.JournalState, error) {
+	if !replica.Descriptor.ContainsKey(sealer.GetAttachmentKey()) || len(replica.State) == 0 {
+		return nil, nil
+	}
+	heads, err := mvcc.DecodeJournalHeads(replica.State)
+	state, stateErr := sealer.DecodeJournalState(heads)
+	if err = cmp.Or(err, stateErr); err != nil {
+		return nil, fmt.Errorf("decode the journal of %s: %w", c.getName(replica.Address), err)
+	}
+	return &state, nil
 }
 
 // checkBackup fails for a backup whose signer the journal's survivor knows to be revoked, and otherwise sets p.backupChoiceErr.

@@ -35,7 +35,7 @@ func (r *recoveryRequest) previewReplay(p *planner, response *kaldenv1.RecoverRa
 	if p.backupChoiceErr != nil || !p.excludesStoreThatMayReturn() {
 		return nil
 	}
-	stored, err := p.decodeSurvivingJournal()
+	stored, err := r.surveyJournal(p)
 	if err != nil {
 		return err
 	}
@@ -43,6 +43,23 @@ func (r *recoveryRequest) previewReplay(p *planner, response *kaldenv1.RecoverRa
 	v.journal = r.client.newJournalView(*cmp.Or(stored, new(r.client.gateway.Sealer.GetJournalState())), r.sources)
 	v.backup, v.gaps = v.journal.computeBackupCoverage(r.sources.Backup), r.sources.listKnownGaps(r.surveyor.gateways)
 	return runPhases(v.predictRanges, v.checkColdSurvivors, v.checkFormat1Outcomes, v.checkCoverage)
+}
+
+// surveyJournal returns the journal of its newest replica, which a restarted gateway may be unable to read, or nil if that does not describe it.
+func (r *recoveryRequest) surveyJournal(p *planner) (*sealer.JournalState, error) {
+	if stored, err := p.decodeSurvivingJournal(); stored != nil || err != nil {
+		return stored, err
+	}
+	key := sealer.GetJournalKey()
+	survey := r.surveyor.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{Spans: []*protocol.Descriptor{{StartKey: key, EndKey: getNextKey(key)}}}})
+	replica := survey.findNewestReplica(key)
+	if replica == nil {
+		return nil, nil
+	}
+	if err := r.surveyor.fetchStates(survey, []*surveyedReplica{replica}); err != nil {
+		return nil, err
+	}
+	return survey.decodeJournal(replica)
 }
 
 func (p *planner) excludesStoreThatMayReturn() bool {
