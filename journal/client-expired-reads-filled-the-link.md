@@ -12,6 +12,8 @@ Results of items that were sent within that second do not count, so timeouts bel
 | The gateway drops expired results | The buffers of a load balancer can hold several rounds. |
 | A window for results | It grows on small reads, and then admits as many large ones. |
 
-**Cost.** Every second round was still lost to the buffers, where a caller with 50 reads in flight takes 27 s. Java and TypeScript repeat their unary calls with the stream.
+**Cost.** Every second round was still lost to the buffers, where a caller with 50 reads in flight takes 27 s.
+
+**A regression.** At first Java and TypeScript cancelled their unary calls with the stream, so a long download might never have finished, as the independent test of the links, a model, read in the code. Those calls now continue.
 
 **Tests.** `TestReadDoesNotWaitBehindTheResultsOfExpiredOnes`, for all three clients, and `TestOnlyAQueueOfExpiredResultsCountsAsLate`.

@@ -246,7 +246,9 @@ func TestReadDoesNotWaitBehindTheResultsOfExpiredOnes(t *testing.T) {
 	runWithSilenceTimeout(t, time.Minute, func(t *testing.T, open openFunc) {
 		t.Parallel()
 		gateway := new(linkGateway)
-		ledger := kaldenv1.NewLedgerClient(open(gateway.startServer(t)))
+		connection := open(gateway.startServer(t))
+		ledger := kaldenv1.NewLedgerClient(connection)
+		startReceiptCalls(t, connection, gateway, 1, 1)
 		readHold := func(timeout time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
@@ -260,5 +262,7 @@ func TestReadDoesNotWaitBehindTheResultsOfExpiredOnes(t *testing.T) {
 		}
 		reads.Wait()
 		require.NoError(t, readHold(25*time.Second))
+		time.Sleep(time.Second) // A retry would follow its backoff.
+		require.EqualValues(t, 1, gateway.receiptCallCount.Load(), "the unary call must outlast the stream")
 	})
 }

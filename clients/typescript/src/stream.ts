@@ -85,6 +85,8 @@ export class Stream {
   /** The results since #lateStartTime have all been of expired items with IDs below #lateEndItemId, which is 0 if the latest one was not. */
   #lateStartTime = 0;
   #lateEndItemId = 0;
+  /** It is set from an end for late results until the next heartbeat, which waits behind the rest of them. */
+  #keepsUnaryCalls = false;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   #silenceMs = 0;
   /** When the first and the newest message arrived, on the clock of performance.now. */
@@ -167,18 +169,20 @@ export class Stream {
     const rpc = this.#rpc;
     const isDrained = hasAllResults && DRAINED_CODES.includes(code);
     const isRejected = REJECTED_CODES.includes(code);
+    // A closed client ends with CANCELLED, and must start none of the waiting calls.
+    const endsUnaryCalls = code === status.CANCELLED || (!isRejected && !this.#keepsUnaryCalls);
     const failure = { code: isRejected ? code : status.UNAVAILABLE, message: `gateway ${this.gateway.url}: ${details}`, isAmbiguous: false };
     this.#rpc = this.lastResponse = undefined;
     this.#silenceMs = this.#stuckMs = this.#backlogMs = this.#lateEndItemId = 0;
     this.#stallTimeoutMs = Infinity;
     this.failure = failure;
     for (const [itemId, call] of this.callsByItemId) {
-      if (!isRejected || !call.request.unaryMethod) {
+      if (endsUnaryCalls || !call.request.unaryMethod) {
         this.#endAttempt(itemId, { ...failure, isAmbiguous: this.protocol.isWriting && !isDrained && !this.#unsentItems.has(itemId) });
       }
     }
     rpc?.cancel();
-    if (!isRejected) {
+    if (endsUnaryCalls) {
       this.#unaryCalls.forEach((unaryCall) => unaryCall.cancel());
     }
   }
@@ -224,7 +228,8 @@ export class Stream {
       this.#endAttempt(itemId, this.protocol.classifyResult(result, this.callsByItemId.get(itemId)?.isAmbiguous ?? false));
     }
     // A small read can have a large result, so the window does not limit those. Only the end of the stream makes the gateway drop them.
-    if (!this.protocol.isWriting && response.results.length > 0 && this.#responseTime - this.#lateStartTime > MAX_LATE_RESULT_MS) {
+    this.#keepsUnaryCalls = !this.protocol.isWriting && response.results.length > 0 && this.#responseTime - this.#lateStartTime > MAX_LATE_RESULT_MS;
+    if (this.#keepsUnaryCalls) {
       this.end(status.UNAVAILABLE, "its link carries only the results of expired reads");
     }
     this.#sendItems();
@@ -298,7 +303,7 @@ export class Stream {
       const unaryCall = this.gateway.callUnary(queue.path, call.request.body, queue.decode, getAttemptTimeoutMs(call, performance.now()), (error, response) => {
         queue.inFlightCount--;
         this.#unaryCalls.delete(unaryCall);
-        if (error?.code === status.DEADLINE_EXCEEDED) {
+        if (error?.code === status.DEADLINE_EXCEEDED && this.#rpc) {
           this.#uploadProbe.recordExpiredCall();
         }
         this.#endAttempt(itemId, error ? { code: isStreamReset(error) ? status.UNAVAILABLE : error.code, message: error.details, isAmbiguous: false } : { response });

@@ -88,6 +88,8 @@ final class Stream<RequestT extends Message, ResponseT> {
   private long lateStartNanos;
   private long lateEndItemId;
   private boolean hasOnlyLateResults;
+  /** It is set from an end for late results until the next heartbeat, which waits behind the rest of them. */
+  private boolean keepsUnaryCalls;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   private long silenceMs = REOPEN_DELAY_MS;
   /** While it is set, the transport's thread may hold back responses, so a tick is no silence. */
@@ -206,7 +208,8 @@ final class Stream<RequestT extends Message, ResponseT> {
     hasOnlyLateResults = false;
     protocol.deliverResults(response, this);
     // A small read can have a large result, so the window does not limit those. Only the end of the stream makes the gateway drop them.
-    if (hasOnlyLateResults && !protocol.isWriting()) {
+    keepsUnaryCalls = hasOnlyLateResults && !protocol.isWriting();
+    if (keepsUnaryCalls) {
       end(Status.UNAVAILABLE.withDescription("its link carries only the results of expired reads"));
     }
     sendItems();
@@ -247,14 +250,15 @@ final class Stream<RequestT extends Message, ResponseT> {
     stallTimeoutMs = NO_TIMEOUT;
     // With these codes a gateway rejects only the stream. It still answers the unary calls, which may need other roles.
     boolean isRejected = status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
-    if (!isRejected) {
+    boolean endsUnaryCalls = !isRejected && !keepsUnaryCalls;
+    if (endsUnaryCalls) {
       unaryCalls.forEach(unaryCall -> unaryCall.cancel("the stream has ended", null));
     }
     String cause = status.getCause() == null ? "" : ": " + status.getCause();
     failure = (isRejected ? status : Status.UNAVAILABLE).withDescription("gateway " + gateway.url() + ": " + status.getDescription() + cause);
     // A gateway ends a stream with these codes only after it has answered every item that it started.
     boolean isDrained = isRejected || status.getCode() == Status.Code.ABORTED;
-    for (long itemId : listItemIds(call -> !isRejected || call.unaryMethod == null)) {
+    for (long itemId : listItemIds(call -> endsUnaryCalls || call.unaryMethod == null)) {
       boolean isSent = !unsentItemIds.contains(itemId);
       endAttempt(itemId, call -> Attempt.createFailure(failure, protocol.isWriting() && isSent && !isDrained));
     }
