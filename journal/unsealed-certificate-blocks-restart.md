@@ -15,6 +15,9 @@ That also covers a gateway that had read the request row before the loss.
 
 A file on the gateway was rejected, because it would outlast a restore. A scan of the tails would miss a certificate whose record is still locked.
 
+The extra lookup also shifted the phases of an idle gateway's polls, which then shared fewer heartbeats: `TestIdleGatewaysSendFewFramesWithoutTheIndexer` counted 108 frames a second instead of 94.
+The sealer's three polls now start at the same multiples of their interval, which gives 68.
+
 **Cost.** One lookup and one write for each new key, and a row of about 50 bytes that stays. In that outage the start takes three timeouts of 4 s instead of one.
 
 **Tests.** `TestGatewayWithUnsealedCertificatesBecomesReady`, `TestExclusionSuspendsSigningOnlyWithAnUnsealedCertificate` and `TestGatewayWithARevokedKeyStaysUnreadyInAnOutage`. The script `readyz-passes-while-gateway-cannot-sign` no longer waits for a receipt, and fails without the fix.

@@ -93,7 +93,7 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 			s.options.Logger.Warn("cannot check for a revocation", "key_id", keyID, "error", err)
 		}
 		wasActive = isActive
-		task.Sleep(s.options.Timing.Apply(revocationPollInterval))
+		s.sleepUntilNextPoll(task, revocationPollInterval)
 	}
 }
 

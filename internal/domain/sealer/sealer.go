@@ -164,6 +164,12 @@ func (s *Sealer) getDeadline() time.Duration {
 	return s.options.Loop.Now() + s.options.Timing.Apply(operationTimeout)
 }
 
+// sleepUntilNextPoll returns at the next multiple of the scaled interval. Polls that start together share their frames and heartbeats.
+func (s *Sealer) sleepUntilNextPoll(task *eventloop.Task, interval time.Duration) {
+	interval = s.options.Timing.Apply(interval)
+	task.Sleep(interval - s.options.Loop.Now()%interval)
+}
+
 func (s *Sealer) getInterval() time.Duration {
 	if s.head.IsIdle {
 		return s.options.Timing.Apply(idleInterval)
@@ -188,6 +194,9 @@ func (s *Sealer) runSealing(task *eventloop.Task) {
 		startTime := s.options.Loop.Now()
 		isBehind, err := s.runStep(task, jitter)
 		s.logRoundFailure(err)
+		if s.head.IsIdle {
+			startTime = startTime.Truncate(s.getStepInterval()) // The step then coincides with those of sleepUntilNextPoll.
+		}
 		if !isBehind {
 			task.Sleep(max(0, startTime+s.getStepInterval()-s.options.Loop.Now()))
 		}

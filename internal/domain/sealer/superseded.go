@@ -67,7 +67,7 @@ func (s *Sealer) startSupersededPolls(task *eventloop.Task) {
 	s.refreshSuperseded(task)
 	eventloop.Spawn(s.options.Loop, func(task *eventloop.Task) {
 		for {
-			task.Sleep(s.options.Timing.Apply(supersededPollInterval))
+			s.sleepUntilNextPoll(task, supersededPollInterval)
 			s.refreshSuperseded(task)
 		}
 	})
