@@ -16,10 +16,11 @@ The copy has a new frame type, but needs no cluster version: release b2df62df dr
 | Refuse an action whose record cannot commit, unless it can end an outage | Nearly every method can. |
 | Save a copy in a range that still has a quorum | `trust-disks` and a range recovery run when none may have one. |
 | Refuse the call if the nodes that answer save no copy | An outage during an upgrade, or one of full disks, could then not be ended. Such a call still has only its gateway's copy, until a node can take one. |
+| A ping of all known nodes once a minute, so that a node which no gateway uses can offer | Written first. It kept waking every node of an idle cluster. Such a node now asks the oracle's hosts to send it a gateway. |
 | Unsigned copies | A node could make a gateway sign any action. |
 
 **Cost.** During an outage a call takes one more round trip and sync, and the first one 0.25 s more if fewer than three nodes answer. Beside nodes of b2df62df each takes 0.75 s more.
-After an outage the committer reads all earlier actions, 256 at a time. Each gateway pings its known nodes once a minute, so that an idle holder can offer.
+After an outage the committer reads all earlier actions, 256 at a time.
 If a range recovery has left a gap in the numbers, two simultaneous committers could choose different numbers. Both records would have the same gateway and request time.
 
 **Tests.** `TestPendingActionOutlastsTheGatewayDisk` and the others in its file, and the script `action-outlasts-gateway-disk`. The former expected failure stopped all nodes, and then required a record of an action that no process

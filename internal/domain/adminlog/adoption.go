@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -15,20 +14,8 @@ import (
 // UnverifiedSuffix follows the credential's name in the record of an action that no gateway may have accepted. No name has a space.
 const UnverifiedSuffix = " (unverified)"
 
-const (
-	// adoptionDelay lets a running author commit its actions first, and so in their order, once the cluster serves again.
-	adoptionDelay = 3 * retryDelay
-	// announcementInterval is the longest time for which a known node with copies gets no frame of the gateway, and so offers none.
-	announcementInterval = time.Minute
-)
-
-func (r *Recorder) startAnnouncements() {
-	eventloop.Repeat(r.options.Loop, announcementInterval, func() {
-		eventloop.Spawn(r.options.Loop, func(task *eventloop.Task) {
-			r.options.Nodes.PingNodes(task, r.options.Nodes.ListKnownNodes(), false, r.options.Loop.Now()+operationTimeout)
-		})
-	})
-}
+// adoptionDelay lets a running author commit its actions first, and so in their order, once the cluster serves again.
+const adoptionDelay = 3 * retryDelay
 
 // handleOffer commits the copies of a node, unless it is busy with an earlier offer. Nodes repeat them.
 func (r *Recorder) handleOffer(address string, copies [][]byte) {

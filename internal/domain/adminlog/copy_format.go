@@ -23,6 +23,8 @@ type copyMessage struct {
 	SavedIDs []string `json:"saved_ids,omitempty"`
 	// ReleasedIDs are the copies that a node may delete.
 	ReleasedIDs []string `json:"released_ids,omitempty"`
+	// IdleHolders are nodes that have copies, and that no gateway uses. The oracle's hosts pass them on to a gateway, which contacts them.
+	IdleHolders []string `json:"idle_holders,omitempty"`
 }
 
 func (m copyMessage) encodeFrame() []byte {

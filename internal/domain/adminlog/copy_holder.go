@@ -33,6 +33,9 @@ type HolderOptions struct {
 	Network       transport.Network
 	FS            vfs.FS
 	DataDirectory string
+	// Address is the node's own. ListOracleHosts returns those of the nodes that include one which every gateway uses.
+	Address         string
+	ListOracleHosts func() []string
 }
 
 // CopyHolder keeps, on a node, the copies of pending actions, and offers them to gateways until one releases them.
@@ -44,6 +47,8 @@ type CopyHolder struct {
 	ids map[string]bool
 	// gateways has the peers that have sent a frame since the last offer.
 	gateways map[string]bool
+	// idleHolders has the copyMessage.IdleHolders since the last offer.
+	idleHolders map[string]bool
 	// A task runs jobs[0] whenever that list is not empty.
 	jobs             []func(*eventloop.Task)
 	isOfferScheduled bool
@@ -52,6 +57,7 @@ type CopyHolder struct {
 // OpenCopyHolder lists the copies of earlier processes. Call it on the loop, or before the loop runs.
 func OpenCopyHolder(options HolderOptions) *CopyHolder {
 	h := &CopyHolder{options: options, directory: options.FS.PathJoin(options.DataDirectory, copyDirectoryName), ids: map[string]bool{}, gateways: map[string]bool{}}
+	h.idleHolders = map[string]bool{}
 	names, err := options.FS.List(h.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		options.Logger.Error("cannot list the copies of administrative actions; the next start tries again", "error", err)
@@ -67,16 +73,23 @@ func OpenCopyHolder(options HolderOptions) *CopyHolder {
 
 // ObserveGateway takes the sender of each frame of a gateway. A node cannot connect to one.
 func (h *CopyHolder) ObserveGateway(peer string) {
-	if len(h.ids) > 0 {
+	if h.isOfferScheduled {
 		h.gateways[peer] = true
 	}
 }
 
-// HandleFrame takes a protocol.FrameActionCopies of a gateway.
+// HandleFrame takes a protocol.FrameActionCopies.
 func (h *CopyHolder) HandleFrame(peer string, frame []byte) {
 	message, err := decodeCopyFrame(frame)
 	if err != nil {
 		h.options.Logger.Warn("dropped frame", "peer", peer, "frame_type", frame[0], "error", err)
+		return
+	}
+	if transport.IsNode(peer) {
+		for _, address := range message.IdleHolders {
+			h.idleHolders[address] = true
+		}
+		h.scheduleOffer()
 		return
 	}
 	h.enqueueJob(func(task *eventloop.Task) {
@@ -116,7 +129,7 @@ func (h *CopyHolder) enqueueJob(job func(*eventloop.Task)) {
 }
 
 func (h *CopyHolder) scheduleOffer() {
-	if h.isOfferScheduled || len(h.ids) == 0 {
+	if h.isOfferScheduled || len(h.ids)+len(h.idleHolders) == 0 {
 		return
 	}
 	h.isOfferScheduled = true
@@ -130,11 +143,17 @@ func (h *CopyHolder) scheduleOffer() {
 // offerCopies draws the gateway and the copies, so that neither a gateway of an earlier release nor an unreadable file blocks the rest.
 func (h *CopyHolder) offerCopies(task *eventloop.Task) {
 	gateways, ids, random := slices.Sorted(maps.Keys(h.gateways)), slices.Sorted(maps.Keys(h.ids)), h.options.Loop.GetRandom()
+	offer := copyMessage{IdleHolders: slices.Sorted(maps.Keys(h.idleHolders))}
+	clear(h.idleHolders)
 	if clear(h.gateways); len(gateways) == 0 {
+		if len(ids) > 0 {
+			for _, address := range h.options.ListOracleHosts() {
+				h.options.Network.Send(address, copyMessage{IdleHolders: []string{h.options.Address}}.encodeFrame())
+			}
+		}
 		return
 	}
 	random.Shuffle(len(ids), func(left, right int) { ids[left], ids[right] = ids[right], ids[left] })
-	var offer copyMessage
 	for _, id := range ids[:min(len(ids), maxMessageCopyCount)] {
 		var encoded []byte
 		var err error
@@ -148,7 +167,7 @@ func (h *CopyHolder) offerCopies(task *eventloop.Task) {
 			offer.Copies = append(offer.Copies, encoded)
 		}
 	}
-	if len(offer.Copies) > 0 {
+	if len(offer.Copies)+len(offer.IdleHolders) > 0 {
 		h.options.Network.Send(gateways[random.IntN(len(gateways))], offer.encodeFrame())
 	}
 }

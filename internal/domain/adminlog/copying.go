@@ -144,6 +144,9 @@ func (r *Recorder) HandleFrame(address string, frame []byte) {
 			r.copiesByID[id].holders[address] = true
 		}
 	}
+	for _, holder := range message.IdleHolders {
+		r.options.Network.Send(holder, copyMessage{}.encodeFrame())
+	}
 	if len(message.Copies) > 0 {
 		r.handleOffer(address, message.Copies)
 	}

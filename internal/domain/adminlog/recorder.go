@@ -115,7 +115,6 @@ func NewRecorder(options Options) *Recorder {
 		r.enqueueAction(queued)
 		r.startCopying()
 	}
-	r.startAnnouncements()
 	return r
 }
 

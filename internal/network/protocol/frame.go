@@ -26,7 +26,7 @@ const (
 	FrameHealth byte = 10
 	// FrameKeyIndex copies a key index between nodes. Package keyindex defines its contents.
 	FrameKeyIndex byte = 12
-	// FrameActionCopies carries pending administrative actions between gateways and nodes. Package adminlog defines its contents.
+	// FrameActionCopies carries pending administrative actions between gateways and nodes, and the addresses of their holders. Package adminlog defines its contents.
 	// Release b2df62df drops it.
 	FrameActionCopies byte = 13
 )

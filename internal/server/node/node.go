@@ -164,6 +164,7 @@ func Open(options Options) (*Node, error) {
 	n.Store, n.accounts = store, accounts
 	n.actionCopies = adminlog.OpenCopyHolder(adminlog.HolderOptions{
 		Loop: options.Loop, Logger: options.Logger, Network: direct, FS: options.FS, DataDirectory: options.DataDirectory,
+		Address: options.Address, ListOracleHosts: n.listOracleHosts,
 	})
 	n.KeyIndex = n.openKeyIndex(options)
 	accounts.SetKeyIndex(n.KeyIndex)
@@ -206,6 +207,16 @@ func (n *Node) findRoute(key []byte) (protocol.Route, bool) {
 	return cached, isCached
 }
 
+// listOracleHosts returns no address until the route is known.
+func (n *Node) listOracleHosts() (addresses []string) {
+	if route, isFound := n.findRoute(keyspace.TableOracle.GetStartKey()); isFound {
+		for _, host := range route.Descriptor.Replicas {
+			addresses = append(addresses, host.Address)
+		}
+	}
+	return addresses
+}
+
 // HandleFrame implements transport.Handler.
 func (n *Node) HandleFrame(peer string, frame []byte) {
 	if !transport.IsNode(peer) || !n.network.HandleFrame(peer, frame) {
@@ -232,7 +243,7 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 		n.Clock.HandleFrame(peer, frame)
 	case frame[0] == protocol.FrameKeyIndex && transport.IsNode(peer):
 		n.KeyIndex.HandleFrame(peer, frame)
-	case frame[0] == protocol.FrameActionCopies && !transport.IsNode(peer):
+	case frame[0] == protocol.FrameActionCopies:
 		n.actionCopies.HandleFrame(peer, frame)
 	case frame[0] == protocol.FrameHealth:
 		n.Health.HandleFrame(peer, frame)

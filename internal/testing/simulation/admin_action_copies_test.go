@@ -86,6 +86,29 @@ func TestPendingActionOutlastsTheGatewayDisk(t *testing.T) {
 	f.requireParameters("first", "second")
 }
 
+func TestCopyOnANodeThatNoGatewayUsesIsRecorded(t *testing.T) {
+	f := newActionFixture(t)
+	g, ledgerNodes := f.Gateways[0], f.Nodes
+	f.isLayoutPinned = true
+	idle := f.addNode()
+	f.startNode(idle)
+	f.World.RunFor(time.Second)
+	// The answer makes the node known to this process.
+	require.NoError(t, f.runTask(g, func(task *eventloop.Task, _ time.Duration) error {
+		g.Recovery.CollectAnswers(task, []string{idle.Address}, protocol.RecoveryQuery{}, time.Second)
+		return nil
+	}))
+	for _, n := range ledgerNodes {
+		require.NoError(t, n.killProcess(false))
+	}
+	require.NoError(t, f.admitCall(g, "accepted"))
+	f.loseGatewayDisk(g)
+	require.NoError(t, idle.killProcess(false))
+	f.startStoppedNodes()
+	f.waitUntilCopiesAreReleased()
+	f.requireParameters("accepted")
+}
+
 func TestCallDoesNotStartWhileNoNodeAnswers(t *testing.T) {
 	f := newActionFixture(t)
 	g := f.Gateways[0]
