@@ -38,8 +38,11 @@ func listComparedPostings(transfer *kaldenv1.ImportedTransfer) []*kaldenv1.Posti
 	return postings
 }
 
+// A transfer with more than maxPairedAccountCount of both net payers and net payees is a batch, whose pairs would be quadratic.
+const maxPairedAccountCount = 8
+
 // listAccountPairs returns the postings of transfer, followed by one without an amount for each other pair of a net payer and a net payee.
-// Another export may omit the clearing account between those. A transfer with several of both is a batch, whose pairs would be quadratic.
+// Another export may omit the clearing account between those.
 func listAccountPairs(transfer *kaldenv1.ImportedTransfer) []*kaldenv1.Posting {
 	pairs := slices.Clip(transfer.Postings)
 	if len(pairs) == 1 {
@@ -58,7 +61,7 @@ func listAccountPairs(transfer *kaldenv1.ImportedTransfer) []*kaldenv1.Posting {
 			payeeIDs = append(payeeIDs, entry.AccountID)
 		}
 	}
-	if min(len(payerIDs), len(payeeIDs)) > 1 {
+	if min(len(payerIDs), len(payeeIDs)) > maxPairedAccountCount {
 		return pairs
 	}
 	for _, payerID := range payerIDs {

@@ -14,20 +14,21 @@ func TestNetAmountRevealsACopyInTheFile(t *testing.T) {
 	const header, sameExternalID = transferHeader + ",external_id\n", "line 2 has a posting with the same accounts and external_id"
 	// A key has ID:DEBIT:CREDIT:AMOUNT:DAY:EXTERNAL_ID for each row, and | where another export starts.
 	for rows, expectedFault := range map[string]string{
-		"a:x:y:1:1:E a:x:y:2:1:E | b:x:y:3:2:E":             sameExternalID,
-		"b:x:y:3:1:E | a:x:y:1:2:E a:x:y:2:2:E":             sameExternalID,
-		"a:x:y:5:1:E a:y:x:2:1:E :x:y:3:2:E":                sameExternalID,
-		"a:x:y:1:1:E a:x:y:2:1:E a:x:z:9:1:E | b:x:y:3:2:E": sameExternalID,
-		"a:x:y:7:1:E a:x:z:2:1:E | b:x:z:3:2:E b:x:y:6:2:E": sameExternalID,
-		"a:x:z:3:1:E a:z:y:3:1:E | b:x:y:3:2:E":             sameExternalID,
-		"a:x:y:1:1: a:x:y:2:1: | b:x:y:3:1:":                "line 5: it also occurs in the transfer at line 2",
-		"a:x:y:7:1: a:x:z:2:1: | b:x:z:3:1: b:x:y:6:1:":     "line 5: its net amount for an account also occurs in the transfer at line 2",
-		"a:x:y:1:1:E a:x:y:2:1:E b:x:y:3:1:E":               "",
-		"a:x:y:1:1:E a:x:y:2:1:E | b:y:x:3:1:E":             "",
-		"a:x:y:1:1:E a:x:z:2:1:E | b:x:y:3:1:E":             sameExternalID,
-		"a:x:y:1:1:E a:y:z:1:1:E | b:x:y:2:1:E b:y:z:2:1:E": sameExternalID,
-		"a:x:y:1:1: a:x:z:2:1: | b:x:y:3:1:":                "",
-		"a:x:y:1:1: a:y:z:1:1: | b:x:y:2:1: b:y:z:2:1:":     "",
+		"a:x:y:1:1:E a:x:y:2:1:E | b:x:y:3:2:E":                                     sameExternalID,
+		"b:x:y:3:1:E | a:x:y:1:2:E a:x:y:2:2:E":                                     sameExternalID,
+		"a:x:y:5:1:E a:y:x:2:1:E :x:y:3:2:E":                                        sameExternalID,
+		"a:x:y:1:1:E a:x:y:2:1:E a:x:z:9:1:E | b:x:y:3:2:E":                         sameExternalID,
+		"a:x:y:7:1:E a:x:z:2:1:E | b:x:z:3:2:E b:x:y:6:2:E":                         sameExternalID,
+		"a:x:z:3:1:E a:z:y:3:1:E a:u:w:4:1:E a:w:v:4:1:E | b:x:y:3:2:E b:u:v:4:2:E": sameExternalID,
+		"a:x:z:3:1:E a:z:y:3:1:E | b:x:y:3:2:E":                                     sameExternalID,
+		"a:x:y:1:1: a:x:y:2:1: | b:x:y:3:1:":                                        "line 5: it also occurs in the transfer at line 2",
+		"a:x:y:7:1: a:x:z:2:1: | b:x:z:3:1: b:x:y:6:1:":                             "line 5: its net amount for an account also occurs in the transfer at line 2",
+		"a:x:y:1:1:E a:x:y:2:1:E b:x:y:3:1:E":                                       "",
+		"a:x:y:1:1:E a:x:y:2:1:E | b:y:x:3:1:E":                                     "",
+		"a:x:y:1:1:E a:x:z:2:1:E | b:x:y:3:1:E":                                     sameExternalID,
+		"a:x:y:1:1:E a:y:z:1:1:E | b:x:y:2:1:E b:y:z:2:1:E":                         sameExternalID,
+		"a:x:y:1:1: a:x:z:2:1: | b:x:y:3:1:":                                        "",
+		"a:x:y:1:1: a:y:z:1:1: | b:x:y:2:1: b:y:z:2:1:":                             "",
 	} {
 		content := header
 		for row := range strings.FieldsSeq(rows) {
