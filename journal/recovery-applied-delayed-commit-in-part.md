@@ -15,8 +15,10 @@ One account then had its entry and the other had none, or the log had a record w
 | Raise the epoch of the complete ranges | A resolver that resumes sends its commit with a new route. |
 
 **Remains.** A commit that arrives between the two checks, which are milliseconds apart, is detected but not undone: the command asks for a restore. No lock can be closed to commits without being removed.
-If no source has the attempt's record, its accounts are unknown, so only the audit finds such a commit. That needs an accepted loss.
+
+**The first fix was incomplete.** If no source had the attempt's record, its accounts were unknown, and the next independent test created money that way on real processes. The replay now lists the locks of all account ranges,
+rolls back those of such attempts once the decisions are stored, and checks the log again, which costs one more scan. A node of an earlier release lists no locks, so during an upgrade only the audit finds such a commit.
 
 **Cost.** About ten reads and writes per rolled-back attempt.
 
-**Test.** `TestDelayedCommitOfSecondaryAppliesNoPartOfATransfer`.
+**Tests.** `TestDelayedCommitOfSecondaryAppliesNoPartOfATransfer`, `TestDelayedCommitWithoutRecordAppliesNoPartOfATransfer`.

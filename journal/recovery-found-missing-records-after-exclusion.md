@@ -21,6 +21,8 @@ commits that the survivor lacks. The command then asks each gateway and the back
 **A bug of this fix,** which the next independent test found: a restarted gateway that could not read the journal made a new cluster look like one of format 1, so the loss of its archive was refused needlessly.
 The preview now takes the journal from its newest replica (`TestRestartedGatewayTakesNoNewClusterForFormat1`).
 
+It also trusted the rows of a lagging request survivor, and so asked for a restore where the replay offers a loss. Such a commit now counts only if an account has it (`TestPreviewListsNoRecordThatTheReplayCanGiveUp`).
+
 **Remains.** The replay's other checks, and a possible loss that only single attempts show: `TestKnownBugFailedCheckShowsOnlyAfterTheExclusion`. `--dry-run` prints the refusal but exits 0, because runbooks wait for its plan.
 
 **Cost.** A second plan, if a gateway has restarted or evicted an outcome. For an uncovered time, one scan of the request table, and of the hot accounts if a record is missing. Each gateway copies its 40 MiB of outcomes once or twice more.

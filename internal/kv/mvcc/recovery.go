@@ -60,6 +60,8 @@ type Survey struct {
 	// PrimaryLocks has the oldest locks of a request range, and EvidenceLock that of the surveyed evidence key, or nil.
 	PrimaryLocks []Attempt
 	EvidenceLock *SurveyedLock
+	// AccountLocks has the locks of the accounts and cells, in the result of AppendLockSurvey. An earlier release omits them.
+	AccountLocks []KeyLock `json:",omitempty"`
 	// The archive must have the period PurgedID of a hot range, and FrozenID below Cursor.
 	PurgedID, FrozenID, PurgedBound uint64
 	Cursor                          []byte
@@ -79,6 +81,20 @@ type SurveyedLock struct {
 	Value []byte
 }
 
+// KeyLock is a lock with its key.
+type KeyLock struct {
+	Attempt
+	Key []byte
+}
+
+// lockSurveySource is the TraceSource of AppendLockSurvey.
+const lockSurveySource = 1
+
+// AppendLockSurvey is AppendSurvey with Survey.AccountLocks.
+func AppendLockSurvey(buffer, key []byte) []byte {
+	return append(beginOperation(buffer, codeSurvey, key), lockSurveySource)
+}
+
 // AppendSurvey encodes a read of the Survey of the range that contains key. It yields StatusOK with JSON.
 // endKey applies only to a cold range or an account range.
 func AppendSurvey(buffer, key, endKey []byte) []byte {
@@ -95,7 +111,8 @@ func (m *Machine) ReadForSurvey(operation []byte) []byte {
 
 func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	reader := codec.NewReader(arguments)
-	if source := TraceSource(reader.ReadUint8()); source >= TracesInPeriods {
+	source := TraceSource(reader.ReadUint8())
+	if source >= TracesInPeriods {
 		return m.scanTraces(key, source, &reader, result)
 	}
 	endKey := reader.ReadRest()
@@ -120,6 +137,11 @@ func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	}
 	for held := m.locks.oldest; held != nil && held.kind == lockPrimary && len(survey.PrimaryLocks) < MaxScannedRowCount; held = held.links[scopeRange].newer {
 		survey.PrimaryLocks = append(survey.PrimaryLocks, held.Attempt)
+	}
+	for held := m.locks.oldest; held != nil && source == lockSurveySource && m.tableID == keyspace.TableAccount; held = held.links[scopeRange].newer {
+		if held.kind != lockReservation && held.kind != lockSpill {
+			survey.AccountLocks = append(survey.AccountLocks, KeyLock{held.Attempt, held.key})
+		}
 	}
 	if held := m.findSecondaryLock(key, GetEvidenceTimestamp(key)); held != nil && m.tableID == keyspace.TableEvidence {
 		survey.EvidenceLock = &SurveyedLock{held.Attempt, held.appendValue(nil)}

@@ -57,3 +57,22 @@ func TestDelayedCommitOfSecondaryAppliesNoPartOfATransfer(t *testing.T) {
 		})
 	}
 }
+
+// The survivors of the tail and of the request range have missed the attempt, so no source names its accounts.
+func TestDelayedCommitWithoutRecordAppliesNoPartOfATransfer(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+	c.separateRanges(keyspace.TableRequest.GetStartKey(), keyspace.TableEvidence.GetStartKey())
+	c.killNode(c.survivor, true)
+	staged := c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 100), true)
+	c.sendWrites(staged.encodeCommit())
+	c.loseDisks()
+	c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) bool {
+		if step == kaldenv1.RecoverRangesRequest_RELEASE {
+			c.commitFirstSecondary(staged)
+		}
+		return false
+	}
+	c.requireRecovery(false)
+	require.Zero(t, c.readPayee().Balance)
+	require.Zero(t, callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: "payer"}).Balance)
+}

@@ -88,13 +88,15 @@ func TestMissingRecordOfArchivedRequestIsListedBeforeTheExclusion(t *testing.T) 
 	require.Equal(t, paid.TransferId, c.requirePreviewRefusal("at least 1 committed transfers").MissingRecords[0].TransferId)
 }
 
-// The survivor of the tail lags, and that of the request range does not. No process has a timestamp or a route.
+// The survivor of the tail lags, and those of the hot ranges do not. No process has a timestamp or a route.
 func TestMissingRecordIsListedFromSurvivorsWithoutTheOracle(t *testing.T) {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 4}, 1)
 	c.victims, c.survivor = c.Nodes[:2], c.Nodes[2]
 	c.moveTo(keyspace.TableOracle.GetStartKey(), c.Nodes[:3])
 	c.moveTo(keyspace.TableEvidence.GetStartKey(), c.Nodes[:3])
-	c.moveTo(keyspace.TableRequest.GetStartKey(), []*Node{c.Nodes[0], c.Nodes[1], c.Nodes[3]})
+	for _, table := range []keyspace.Table{keyspace.TableRequest, keyspace.TableAccount} {
+		c.moveTo(table.GetStartKey(), []*Node{c.Nodes[0], c.Nodes[1], c.Nodes[3]})
+	}
 	c.killNode(c.survivor, true)
 	paid := c.postTransfer("lost", 7)
 	c.World.RunFor(time.Second)
@@ -139,7 +141,7 @@ func TestPossibleLossIsRefusedBeforeTheExclusion(t *testing.T) {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
 	c.separateRanges(keyspace.TableEvidence.GetStartKey(), keyspace.TableRequest.GetStartKey())
 	c.killNode(c.survivor, true)
-	c.postTransfer("lost", 7)
+	callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.CancelRequestRequest{RequestKey: "lost"})
 	c.loseDisks()
 	c.restartGateways()
 	require.Nil(t, c.requirePreviewRefusal("an evidence range and a request range are both lost, and gateway "+c.Gateways[0].name+" has restarted"))
@@ -164,4 +166,21 @@ func TestRestartedGatewayTakesNoNewClusterForFormat1(t *testing.T) {
 	c.restartGateways()
 	_, err := c.runCommandOnce(c.newCommand())
 	require.NoError(t, err)
+}
+
+// Only the survivor of the request range has the commit, and the replay can give that up.
+func TestPreviewListsNoRecordThatTheReplayCanGiveUp(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 4}, 1)
+	c.victims, c.survivor = c.Nodes[:2], c.Nodes[2]
+	for _, key := range [][]byte{keyspace.TableAccount.GetStartKey(), keyspace.TableEvidence.GetStartKey(), keyspace.AppendJournalKey(nil, 0)} {
+		c.moveTo(key, c.Nodes[:3])
+	}
+	c.moveTo(keyspace.TableRequest.GetStartKey(), []*Node{c.Nodes[0], c.Nodes[1], c.Nodes[3]})
+	c.killNode(c.survivor, true)
+	c.postTransfer("lost", 7)
+	c.World.RunFor(200 * time.Millisecond)
+	c.loseDisks()
+	c.restartGateways()
+	require.Nil(t, c.requirePreviewRefusal("only the lost disks may have some acknowledged outcomes"))
+	c.requireRecovery(true)
 }

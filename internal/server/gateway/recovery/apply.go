@@ -27,6 +27,7 @@ type planApplier struct {
 func (a *planApplier) applyPlan() error {
 	return runPhases(
 		a.discardStateRows, a.restartArchiveRepair, a.storeDecisions, a.verifyRollbacks, func() error { return a.verifyRanges(a.ranges.listRanges(keyspace.TableRequest)) },
+		a.removeUnrecordedLocks,
 		// From here on no source can add an outcome: the accounts could not take one before those that they have.
 		func() error { return a.markReplayed(a.ranges.listDecidingRanges()) },
 		a.replayCommits, a.restoreJournal, func() error { return a.markReplayed(a.ranges) },

@@ -2,14 +2,18 @@ package recovery
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
 // An attempt that the replay has rolled back can have committed on the lost replicas. The commit of one of its secondary locks can then still
@@ -96,4 +100,52 @@ func (c *rangeClient) hasSecondaryOutcome(startTimestamp uint64, record *evidenc
 	}
 	commit, _, err := c.inspectSecondaries(record, startTimestamp+1, now)
 	return commit != 0, err
+}
+
+// removeUnrecordedLocks is removeRolledBackLocks for the attempts whose record no source has, so that only their locks name their accounts.
+// No report depends on those locks. It must follow storeDecisions, and fails if such an attempt has committed on an account since the check of the log.
+func (a *planApplier) removeUnrecordedLocks() error {
+	if len(a.scope.windows) == 0 || !a.scope.mayLackRequests() {
+		return nil
+	}
+	hasRecord := map[uint64]bool{}
+	for _, verdict := range a.plan.Verdicts {
+		hasRecord[verdict.StartTimestamp] = len(verdict.Stored) > 0
+	}
+	for key := keyspace.TableAccount.GetStartKey(); keyspace.GetTable(key) == keyspace.TableAccount; {
+		var survey mvcc.Survey
+		payload, err := a.executeOperation(protocol.KindRead, mvcc.AppendLockSurvey(nil, key))
+		if err == nil {
+			err = json.Unmarshal(payload, &survey)
+		}
+		if err != nil {
+			return err
+		}
+		locks := slices.DeleteFunc(survey.AccountLocks, func(held mvcc.KeyLock) bool {
+			return held.StartTimestamp > a.scope.bound || hasRecord[held.StartTimestamp] || !a.lacksEvidence(held.StartTimestamp) ||
+				!a.ranges.mayLackRows(keyspace.AppendRequestKey(nil, held.Primary))
+		})
+		if err := inspectConcurrently(a.rangeClient, locks, (*rangeClient).rollBackUnlessCommitted); err != nil {
+			return err
+		}
+		key = survey.EndKey
+	}
+	stored := &planChecker{a.rangeClient, a.scope, &decision.Plan{UnverifiedTimestamp: a.plan.UnverifiedTimestamp}, func(uint64) bool { return false }}
+	missing, err := stored.checkLog()
+	if len(missing) > 0 {
+		return fmt.Errorf("%w: %d delayed commits without a record have arrived during the replay; repeat the command to list them", ErrRefused, len(missing))
+	}
+	return err
+}
+
+// rollBackUnlessCommitted does what a resolver would after the release.
+func (c *rangeClient) rollBackUnlessCommitted(held mvcc.KeyLock) error {
+	if hasEvidenceRow, err := c.hasSecondaryOutcome(held.StartTimestamp, nil, 0); err != nil || hasEvidenceRow {
+		return err
+	}
+	row, err := c.checkAttempt(held.Primary, held.StartTimestamp)
+	if err == nil && (row.State != mvcc.RequestCommitted || row.StartTimestamp != held.StartTimestamp) {
+		_, err = c.executeOperation(protocol.KindWrite, mvcc.AppendResolveLock(nil, held.Key, held.StartTimestamp, 0))
+	}
+	return err
 }

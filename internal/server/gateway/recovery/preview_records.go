@@ -15,35 +15,45 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// findUnrecordedCommits lists the commits after minTimestamp that the request ranges have, and whose record the survivor of
+// findUnrecordedCommits lists the commits after minTimestamp that the request and account ranges confirm, and whose record the survivor of
 // their evidence range lacks. An error means that the list may be incomplete, which a MissingRecordCount above its length does too.
 func (v *replayPreview) findUnrecordedCommits(minTimestamp uint64) error {
 	all, err := v.surveyor.surveyAllReplicas(v.plan.clusterSurvey)
 	if err != nil {
 		return err
 	}
-	found, gapEnd := missingRecords{}, findGapEnd(v.gaps)
+	found, isCounted, gapEnd := missingRecords{}, map[uint64]bool{}, findGapEnd(v.gaps)
 	var lookupErr error
-	scanErr := v.visitTable(all, keyspace.TableRequest, minTimestamp, func(row mvcc.Trace) {
-		if row.IsUncommitted || row.Timestamp <= v.backup.RecoveryPoint || row.Timestamp > gapEnd || found[row.StartTimestamp] != nil {
+	addCommit := func(row mvcc.Trace) {
+		if row.StartTimestamp == 0 || row.Timestamp <= v.backup.RecoveryPoint || row.Timestamp > gapEnd || isCounted[row.StartTimestamp] {
 			return
 		}
 		if isLacking, err := v.lacksRecord(row.StartTimestamp); err != nil {
 			lookupErr = err
 		} else if isLacking {
-			if v.response.MissingRecordCount++; len(found) < maxListedCount {
-				found[row.StartTimestamp] = &kaldenv1.UnestablishedTransfer{TransferId: row.StartTimestamp, CommitTimestamp: row.Timestamp, RequestDigest: row.Key[1:], AccountAmounts: map[string]int64{}}
+			if isCounted[row.StartTimestamp] = true; len(found) < maxListedCount {
+				found[row.StartTimestamp] = &kaldenv1.UnestablishedTransfer{TransferId: row.StartTimestamp, CommitTimestamp: row.Timestamp, AccountAmounts: map[string]int64{}}
+			}
+		}
+	}
+	scanErr := v.visitTable(all, keyspace.TableRequest, minTimestamp, func(row mvcc.Trace) {
+		// Above its watermark, a survivor's row confirms nothing in the replay, which can give that commit up.
+		if target := v.ranges.findRange(row.Key); !row.IsUncommitted && (target == nil || row.StartTimestamp <= target.Recovery.GetWatermark()) {
+			if addCommit(row); found[row.StartTimestamp] != nil {
+				found[row.StartTimestamp].RequestDigest = row.Key[1:]
 			}
 		}
 	})
-	if len(found) > 0 {
-		// The amounts only describe the commits, so those of an unavailable range may be absent.
+	if len(found) > 0 || scanErr != nil {
+		// Either the request ranges have shown every commit, or scanErr reports that the list may be incomplete.
 		_ = v.visitTable(all, keyspace.TableAccount, minTimestamp, func(row mvcc.Trace) {
-			if accountKey, _, _ := keyspace.CutAccountKey(row.Key); row.IsEntry && found[row.StartTimestamp] != nil {
+			if addCommit(row); row.IsEntry && found[row.StartTimestamp] != nil {
+				accountKey, _, _ := keyspace.CutAccountKey(row.Key)
 				found[row.StartTimestamp].AccountAmounts[keyspace.GetAccountID(accountKey)] = row.Amount
 			}
 		})
 	}
+	v.response.MissingRecordCount = uint64(len(isCounted))
 	byteCount := 0
 	for _, transferID := range slices.Sorted(maps.Keys(found)) {
 		if byteCount <= maxListBytes {
