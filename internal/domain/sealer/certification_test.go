@@ -1,6 +1,7 @@
 package sealer_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -9,15 +10,21 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // senderWithStoppedSealing also fails the scans of the evidence tails, as a lock does that only the unavailable request range can decide.
-type senderWithStoppedSealing struct{ senderWithoutRequestRanges }
+type senderWithStoppedSealing struct {
+	senderWithoutRequestRanges
+	// hasLostTails also fails the reads of single records.
+	hasLostTails bool
+}
 
 func (s senderWithStoppedSealing) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
-	if keyspace.GetTable(operation.GetKey()) == keyspace.TableEvidence {
+	isRecordRead := bytes.Equal(operation.AppendTo(nil), mvcc.AppendReadEvidence(nil, operation.GetKey()))
+	if keyspace.GetTable(operation.GetKey()) == keyspace.TableEvidence && (s.hasLostTails || !isRecordRead) {
 		s.process.After(deadline-s.process.Now(), func() { operation.Complete(nil, protocol.ErrDeadlineExceeded) })
 	} else {
 		s.senderWithoutRequestRanges.Send(kind, deadline, operation)
@@ -30,9 +37,10 @@ func TestGatewayWithUnsealedCertificatesBecomesReady(t *testing.T) {
 	newOptions := func(name string) sealer.Options {
 		return sealer.Options{RecordSigner: h.newSigner(name, evidence.PurposeRecords), CheckpointSigner: h.newSigner(name+" checkpoints", evidence.PurposeCheckpoints)}
 	}
+	hasLostTails := false
 	isReadyInOutage := func(options sealer.Options) bool {
 		options.Transactions = txn.NewClient(txn.Options{
-			Loop: gateway.Process, Sender: senderWithStoppedSealing{senderWithoutRequestRanges{gateway.Router, gateway.Process}},
+			Loop: gateway.Process, Sender: senderWithStoppedSealing{senderWithoutRequestRanges{gateway.Router, gateway.Process}, hasLostTails},
 			Oracle: gateway.Oracle, SignRecords: options.RecordSigner.SignRecords,
 		})
 		return h.World.RunUntil(30*time.Second, h.startExtraSealer(gateway, options).IsReady)
@@ -51,6 +59,9 @@ func TestGatewayWithUnsealedCertificatesBecomesReady(t *testing.T) {
 	recoveredOptions.CountExclusions = func() int { return 2 }
 	require.False(t, isReadyInOutage(recoveredOptions), "a range recovery may lose the certificates")
 	require.False(t, isReadyInOutage(newOptions("new")), "the keys have no certificate")
+	hasLostTails = true
+	require.False(t, isReadyInOutage(unsealedOptions), "the records of the certificates may be lost")
+	require.True(t, isReadyInOutage(sealedOptions), "a gateway with sealed certificates needs no tail")
 }
 
 // The derived row of the certificate outlasts the revocation, and the oracle reports no announcement of that.
