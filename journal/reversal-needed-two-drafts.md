@@ -9,6 +9,9 @@
 **Fix.** A reversal that is 50 ms old and has found four earlier ones claims the transfer during its first draft. On a slow link its search has then seen no absent cell yet, so its result is still current at the prewrite.
 A claim by every slow draft was rejected: in an overload each capture would then add one to the leader's table.
 
-**Cost.** One more read for such a reversal, and another for the release.
+The first version kept that claim until the deadline. The independent test of slow links, a model, showed that a draft which could never end then failed nearer reversals with a shorter deadline.
+A call now gives up its claim once the reads that it must still make cannot fit its deadline.
 
-**Test.** `TestContendedReversalNeedsTimeForOnlyOneDraft`.
+**Cost.** One more read for such a reversal, and another for the release. The other reversals of that transfer wait for the whole slow draft, or for up to about half the deadline of one that cannot end.
+
+**Tests.** `TestContendedReversalNeedsTimeForOnlyOneDraft` and `TestReversalThatCannotEndInTimeGivesUpItsClaim`.

@@ -20,6 +20,9 @@ const claimDelay = 50 * time.Millisecond
 // claimRenewalInterval leaves most of a claim's lifetime of 1 s for the prewrite that follows a draft.
 const claimRenewalInterval = 250 * time.Millisecond
 
+// commitRoundTripCount is the fewest round trips of a transaction.
+const commitRoundTripCount = 2
+
 // draft is what a call has decided to write.
 type draft struct {
 	// record has no header. It is nil if refusal applies to every attempt.
@@ -76,7 +79,8 @@ type recordCall struct {
 	isRepeatable bool
 	startTime    time.Duration
 	// claimLongDraft is for a drafter that has many more sequential reads to make. The deadline may not allow a second such draft.
-	claimLongDraft func()
+	// If it does not even allow this one, the call gives up its claim.
+	claimLongDraft searchObserver
 }
 
 // newRecordCall takes a record with the fields that the request determines.
@@ -137,11 +141,18 @@ func (c *recordCall) startDraft(ledger *Ledger, deadline time.Duration, done fun
 	}
 	mayClaim := func() bool { return ledger.transactions.GetLoop().Now()-c.startTime >= claimDelay }
 	acquires := c.conflictCount > 0 && mayClaim()
-	c.claimLongDraft = func() {
-		if !acquires && mayClaim() {
+	loop, isTooSlow := ledger.transactions.GetLoop(), false
+	draftTime, needsClaim := loop.Now(), func() bool { return pendingCount > 0 && !isTooSlow }
+	c.claimLongDraft = func(readCount, minRemainingCount int) {
+		switch readTime := (loop.Now() - draftTime) / time.Duration(readCount); {
+		case isTooSlow:
+		case loop.Now()+time.Duration(minRemainingCount+commitRoundTripCount)*readTime > deadline:
+			isTooSlow = true
+			ledger.transactions.ReleaseCellClaim(&c.claim)
+		case !acquires && mayClaim():
 			acquires = true
 			ledger.transactions.CheckCellClaim(&c.claim, true, deadline, func(bool) {})
-			c.renewClaim(ledger, deadline, func() bool { return pendingCount > 0 })
+			c.renewClaim(ledger, deadline, needsClaim)
 		}
 	}
 	if c.claim.RecordID != 0 && (c.isRepeatable || c.conflictCount > 0) {
@@ -151,7 +162,7 @@ func (c *recordCall) startDraft(ledger *Ledger, deadline time.Duration, done fun
 			finishStep()
 		})
 		if acquires {
-			c.renewClaim(ledger, deadline, func() bool { return pendingCount > 0 })
+			c.renewClaim(ledger, deadline, needsClaim)
 		}
 	}
 	c.draftRecord(ledger.transactions, deadline, func(result draft, err error) {

@@ -29,7 +29,7 @@ func (t *storedTransfer) isReversible() bool {
 }
 
 // readTransfer passes onLongSearch to readReversals.
-func readTransfer(client *txn.Client, transferID uint64, deadline time.Duration, onLongSearch func(), done func(storedTransfer, error)) {
+func readTransfer(client *txn.Client, transferID uint64, deadline time.Duration, onLongSearch searchObserver, done func(storedTransfer, error)) {
 	readRecord(client, transferID, deadline, func(record *evidence.Record, commitTimestamp uint64, err error) {
 		stored := storedTransfer{record: record, commitTimestamp: commitTimestamp}
 		if err != nil || !stored.isReversible() {
@@ -150,7 +150,7 @@ func NewGetTransferCall(request *kaldenv1.GetTransferRequest) Call[*kaldenv1.Tra
 	transferID := request.GetTransferId()
 	return &queryCall[storedTransfer, *kaldenv1.Transfer]{
 		query: func(client *txn.Client, deadline time.Duration, done func(storedTransfer, error)) {
-			readTransfer(client, transferID, deadline, func() {}, done)
+			readTransfer(client, transferID, deadline, nil, done)
 		},
 		convert: func(stored storedTransfer, err error) (*kaldenv1.Transfer, error) {
 			switch {

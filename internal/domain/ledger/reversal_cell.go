@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -20,6 +21,9 @@ import (
 
 // longSearchCount reversals take a search of six reads. Few transfers have that many.
 const longSearchCount = 4
+
+// searchObserver takes the number of sequential reads so far, that of the record included, and a lower bound of those to come.
+type searchObserver func(readCount, minRemainingCount int)
 
 // getReversalCellID puts index in place of a hold's deadline.
 func getReversalCellID(transferID, index uint64) keyspace.CellID {
@@ -60,18 +64,18 @@ func (s *reversalState) applyCell(row *txn.CellRow) error {
 }
 
 // readReversals finds the newest cell by an exponential and then a binary search. It ends with a present and an absent cell
-// of consecutive indexes, so the result was current at some time between those two reads. onLongSearch precedes each read
+// of consecutive indexes, so the result was current at some time between those two reads. onLongSearch, if set, precedes each read
 // once longSearchCount cells are known.
-func readReversals(client *txn.Client, original *evidence.Record, deadline time.Duration, onLongSearch func(), done func(reversalState, error)) {
+func readReversals(client *txn.Client, original *evidence.Record, deadline time.Duration, onLongSearch searchObserver, done func(reversalState, error)) {
 	state := reversalState{remaining: make(evidence.Amounts, len(original.Transfer.Postings))}
 	for index, posting := range original.Transfer.Postings {
 		state.remaining[index] = posting.Amount
 	}
-	absentIndex := uint64(math.MaxUint64)
+	absentIndex, readCount := uint64(math.MaxUint64), 0
 	var readNextCell func()
 	readNextCell = func() {
-		if state.count >= longSearchCount {
-			onLongSearch()
+		if readCount++; state.count >= longSearchCount && onLongSearch != nil {
+			onLongSearch(readCount, bits.Len64(min(state.count, (absentIndex-state.count)/2)))
 		}
 		index := state.count + min(max(state.count, 1)-1, (absentIndex-state.count)/2)
 		client.ReadCell(getReversalCellID(original.TransferID, index), deadline, func(row txn.CellRow, err error) {
