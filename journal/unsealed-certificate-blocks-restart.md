@@ -11,7 +11,7 @@ It counts only until the head passes its timestamp, so it says nothing about a r
 
 The first version trusted the row for the life of the process. The independent test of the evidence, a model, lost the certificate in a range recovery, after which the gateway signed records that no verifier accepts.
 A recovery first excludes stores, and the nodes tell each gateway of that. A gateway with an unsealed certificate now stops signing as soon as it learns of an exclusion, until it has read or committed the certificate again.
-That also covers a gateway that had read the request row before the loss.
+That also covers a gateway that had read the request row before the loss, and the certificate of the checkpoint key. It does not cover a [sealed one](lost-sealed-certificate.md).
 
 A second reader, a model, then lost one of two tails. The gateway trusted the row, and signed on the other tail before any exclusion, so the recovery was refused for the missing certificate.
 The row now only names the record, which the gateway must read from its tail. While that tail is down the gateway stays unready, as it should: the expected failure had also failed those reads, and its test now requires both results.

@@ -17,10 +17,11 @@ import (
 // while that is unavailable. Package proofs uses lower kinds, and the search index 0xff.
 const certificationRowKind = 0xf0
 
-// certification is what the gateway knows of the certificate of its signing key.
+// certification is what the gateway knows of its certificates. It is the zero value once both are sealed.
 type certification struct {
-	// commitTimestamp is zero once the certificate is sealed.
+	// commitTimestamp is that of the signing key's certificate, or zero if that was sealed.
 	commitTimestamp uint64
+	hasUnsealed     bool
 	exclusionCount  int
 }
 
@@ -32,7 +33,7 @@ func (s *Sealer) countExclusions() int {
 }
 
 func (s *Sealer) mayHaveLostCertificate() bool {
-	return s.certification.commitTimestamp != 0 && s.certification.exclusionCount != s.countExclusions()
+	return s.certification.hasUnsealed && s.certification.exclusionCount != s.countExclusions()
 }
 
 // certifyKeys returns once the log has both certificates of the gateway.
@@ -43,6 +44,7 @@ func (s *Sealer) certifyKeys(task *eventloop.Task) {
 			next.commitTimestamp, err = s.certifyKey(task, signer)
 			return err
 		})
+		next.hasUnsealed = next.hasUnsealed || next.commitTimestamp != 0
 	}
 	s.certification = next
 }

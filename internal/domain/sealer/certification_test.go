@@ -79,15 +79,18 @@ func TestGatewayWithARevokedKeyStaysUnreadyInAnOutage(t *testing.T) {
 func TestExclusionSuspendsSigningOnlyWithAnUnsealedCertificate(t *testing.T) {
 	h := newHarness(t, 9, 1)
 	gateway, exclusionCount := h.Gateways[0], 0
-	service := h.startExtraSealer(gateway, sealer.Options{
-		RecordSigner: h.newSigner("new", evidence.PurposeRecords), CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
-		CountExclusions: func() int { return exclusionCount },
-	})
-	require.True(t, h.World.RunUntil(5*time.Second, service.IsReady))
-	exclusionCount++
-	require.False(t, service.IsReady())
-	require.True(t, h.World.RunUntil(2*time.Second, service.IsReady))
-	h.World.RunFor(10 * time.Second)
-	exclusionCount++
-	require.True(t, service.IsReady())
+	// The first process has a new signing key, and the second only a new checkpoint key.
+	for _, checkpointName := range []string{"checkpoints", "new checkpoints"} {
+		service := h.startExtraSealer(gateway, sealer.Options{
+			RecordSigner: h.newSigner("new", evidence.PurposeRecords), CheckpointSigner: h.newSigner(checkpointName, evidence.PurposeCheckpoints),
+			CountExclusions: func() int { return exclusionCount },
+		})
+		require.True(t, h.World.RunUntil(5*time.Second, service.IsReady))
+		exclusionCount++
+		require.False(t, service.IsReady(), "checkpoint_name=%q", checkpointName)
+		require.True(t, h.World.RunUntil(2*time.Second, service.IsReady))
+		h.World.RunFor(10 * time.Second)
+		exclusionCount++
+		require.True(t, service.IsReady())
+	}
 }

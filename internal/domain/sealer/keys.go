@@ -66,7 +66,7 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 		if s.HasRevokedCheckpointKey() {
 			logCheckpointRevocation()
 		}
-		if s.head.hasActiveKey(s.options.RecordSigner) {
+		if s.head.hasActiveKey(s.options.RecordSigner) && (s.head.hasActiveKey(s.options.CheckpointSigner) || s.HasRevokedCheckpointKey()) {
 			s.certification = certification{}
 		} else if s.mayHaveLostCertificate() {
 			s.certifyKeys(task)
