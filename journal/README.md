@@ -592,6 +592,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Nodes with one data directory path shared a volatile anchor](containers-share-a-volatile-anchor.md)
 - [A copied store is never synced](copied-store-is-never-synced.md)
 - [The history check never ended between sites](history-check-times-out-between-sites.md)
+- [A history range resumed without the history that had been attached](history-waits-ended-without-attached-history.md)
 - [History waited for a voter that could not join](history-waits-for-voter-that-cannot-join.md)
 - [A lost server that returned first kept its replacement out](lost-server-returned-first.md)
 - [An image of a machine is trusted](machine-image-is-trusted.md)

@@ -133,6 +133,8 @@ func (c historyChecker) checkVoter(voter protocol.Replica, generation uint64, pe
 			return err
 		case survey.Generation < generation:
 			return fmt.Errorf("it has generation=%d, expected at least generation=%d", survey.Generation, generation)
+		case survey.Missing.Bound != 0:
+			return fmt.Errorf("it lacks the history up to timestamp=%d, which the lost voter may have attached", survey.Missing.Bound)
 		case survey.CoveredID < period.periodID:
 			return fmt.Errorf("from key=%x it has period_id=%d, expected at least period_id=%d", period.startKey, survey.CoveredID, period.periodID)
 		}

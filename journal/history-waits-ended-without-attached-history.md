@@ -1,0 +1,15 @@
+# A history range resumed without the history that had been attached
+
+**Found by** the independent test of the last fixes, a model.
+
+**How it showed.** One archive replica was down during `restore-history`. After a power cut, a second returned on an image from before it, and the third returned late. The range resumed without any history, and its only full replica was deleted. Old reads were unavailable until the history was attached again.
+
+**Cause.** The check for a complete survivor compared descriptors and periods. Attached history raises neither.
+
+**Fix.** A survivor that lacks any history is not complete.
+
+**Cost.** Until the history is attached, such a range waits for its dead server or for `node trust-disks` (`TestKnownBugHistoryRangeWaitsUntilItsHistoryIsAttached`). Comparing the survivor with the progress in the journal would end that; placement does not read it yet.
+
+One of two runs of the finder's control, whose second survivor was intact, waited for the third server too. The guess is that the power failed before that survivor had applied the last page.
+
+**Test.** `TestVoterThatMayLackAttachedHistoryIsIncomplete`.
