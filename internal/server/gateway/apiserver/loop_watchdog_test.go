@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
@@ -24,6 +25,8 @@ type recordingStream struct {
 }
 
 func (s recordingStream) Context() context.Context { return s.ctx }
+
+func (s recordingStream) SetTrailer(metadata.MD) {}
 
 func (s recordingStream) SendMsg(message any) error {
 	s.messages <- message
