@@ -271,6 +271,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Incremental audits](incremental-audit.md)
 - [A log cursor beyond a restored log was no mismatch](log-cursor-beyond-the-end.md)
 - [One verifying reader of the log](log-reader.md)
+- [A returning gateway signs with a sealed certificate that a recovery has lost](lost-sealed-certificate.md)
 - [The receipt of a partial reversal showed the amounts of denied postings](partial-reversal-reveals-postings.md)
 - [One evidence row for 16 records](record-groups.md)
 - [A revoked signing key made valid records for 25 hours](revoked-key-signs-valid-records.md)
