@@ -56,3 +56,14 @@ The Go client also estimates each upload's duration. The same method, on `0306ff
 | p99 at 100,000/s, ms | 169.9, 27.2, 23.2 | 27.2, 54.9, 24.4 |
 | CPU per transfer at 100,000/s, µs | 195, 196, 200 | 199, 196, 196 |
 | Disk bytes per transfer at 25,000/s | 3,340, 3,327, 4,025 | 3,253, 3,335, 3,715 |
+
+## The fixes after b2df62df
+
+`kalden bench --duration 10s --accounts 200000` ran on 32 idle vCPUs, three times alternately with b2df62df. Every run verified, and no call failed.
+Only the gateways' CPU time for `cards` differs by more than the variation: a new hold [reads its credit account again](hold-after-credit-account-closed.md). No run included a state root, whose work has doubled.
+
+| Workload, per second | p99 of `b2df62df`, ms | p99 of `e4ee6132` | Gateway CPU of `b2df62df`, µs | `e4ee6132` | Node CPU of `b2df62df`, µs | `e4ee6132` |
+|---|---|---|---|---|---|---|
+| `cards`, 25,000 | 79, 31, 36 | 27, 36, 30 | 89, 88, 82 | 99, 101, 86 | 287, 228, 219 | 249, 249, 226 |
+| `mixed`, 70,000 | 113, 29, 25 | 54, 54, 30 | 79, 81, 77 | 78, 79, 77 | 104, 106, 103 | 103, 109, 105 |
+| `app`, 40,000 | 76, 29, 30 | 31, 26, 36 | 122, 128, 122 | 124, 120, 129 | 208, 218, 202 | 208, 206, 233 |
