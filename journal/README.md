@@ -55,7 +55,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A refusal stored a reason of lower precedence](refusal-precedence.md)
 - [Refused voids kept a hold from expiring](refusals-block-expiry.md)
 - [A repeated opening showed a frozen account as open](repeated-opening-of-changed-account.md)
-- [A contended reversal needed time for two drafts](reversal-needed-two-drafts.md)
+- [A contended reversal needs time for two drafts](reversal-needed-two-drafts.md)
 - [One primary per transfer, or one for several](shared-primary.md)
 - [A spilled account blocked reads from before its lock in doubt](spilled-account-blocks-earlier-reads.md)
 - [Transactions: escrow, numbering and the account cache](transactions.md)

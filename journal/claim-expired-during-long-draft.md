@@ -8,6 +8,6 @@
 
 **Fix.** A call renews its claim every 250 ms while it drafts. It does not while it commits, so a call that waits for an account delays the others by 1 s at most.
 
-**Cost.** The other changes of that record wait for the whole slow draft.
+**Cost.** The other changes of that record wait for the whole slow draft. A call claims only after a conflict, so its deadline must allow two drafts.
 
-**Tests.** `TestReversalKeepsItsClaimDuringALongDraft`. A [long first draft](reversal-needed-two-drafts.md) claims too.
+**Tests.** `TestReversalKeepsItsClaimDuringALongDraft`. `TestKnownBugContendedReversalNeedsTimeForTwoDrafts` is an expected failure; a claim during a long first draft was not tried.

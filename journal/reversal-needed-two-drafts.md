@@ -1,4 +1,4 @@
-# A contended reversal needed time for two drafts
+# A contended reversal needs time for two drafts
 
 **Found by** the developer of the [renewal of claims](claim-expired-during-long-draft.md), a model.
 
@@ -6,12 +6,13 @@
 
 **Cause.** A call claimed its record only after a conflict, so its first draft was always wasted.
 
-**Fix.** A reversal that is 50 ms old and has found four earlier ones claims the transfer during its first draft. On a slow link its search has then seen no absent cell yet, so its result is still current at the prewrite.
+**Not fixed.** Two attempts were withdrawn, because each let one distant caller fail the calls of healthy gateways.
+
+| Attempt | Result |
+|---|---|
+| A reversal that is 50 ms old and has found four earlier ones claims the transfer during its first draft. | The slow call committed. The independent test of slow links, a model, showed that a draft which could never end failed 3 of 26 nearer reversals with a deadline of 2 s. |
+| It also gives up the claim once its remaining reads cannot fit its deadline. | The independent test of the last fixes, a model, showed the same with a slow draft that does fit. |
+
 A claim by every slow draft was rejected: in an overload each capture would then add one to the leader's table.
 
-The first version kept that claim until the deadline. The independent test of slow links, a model, showed that a draft which could never end then failed nearer reversals with a shorter deadline.
-A call now gives up its claim once the reads that it must still make cannot fit its deadline.
-
-**Cost.** One more read for such a reversal, and another for the release. The other reversals of that transfer wait for the whole slow draft, or for up to about half the deadline of one that cannot end.
-
-**Tests.** `TestContendedReversalNeedsTimeForOnlyOneDraft` and `TestReversalThatCannotEndInTimeGivesUpItsClaim`.
+**Test.** `TestKnownBugContendedReversalNeedsTimeForTwoDrafts` is an expected failure.

@@ -14,14 +14,11 @@ import (
 // maxConflictDelay bounds the random pause after a conflict, which keeps two calls from rejecting each other again.
 const maxConflictDelay = 16 * time.Millisecond
 
-// claimDelay is the age from which a call that has had a conflict, or has a long draft, makes younger calls yield to it.
+// claimDelay is the age from which a call that has had a conflict makes younger calls yield to it.
 const claimDelay = 50 * time.Millisecond
 
 // claimRenewalInterval leaves most of a claim's lifetime of 1 s for the prewrite that follows a draft.
 const claimRenewalInterval = 250 * time.Millisecond
-
-// commitRoundTripCount is the fewest round trips of a transaction.
-const commitRoundTripCount = 2
 
 // draft is what a call has decided to write.
 type draft struct {
@@ -78,13 +75,10 @@ type recordCall struct {
 	// isRepeatable means that any number of such calls can commit on that record. Only those can starve another call.
 	isRepeatable bool
 	startTime    time.Duration
-	// claimLongDraft is for a drafter that has many more sequential reads to make. The deadline may not allow a second such draft.
-	// If it does not even allow this one, the call gives up its claim.
-	claimLongDraft searchObserver
 }
 
 // newRecordCall takes a record with the fields that the request determines.
-func newRecordCall(caller, requestKey string, requested *evidence.Record, draftRecord drafter) *recordCall {
+func newRecordCall(caller, requestKey string, requested *evidence.Record, draftRecord drafter) Call[*kaldenv1.TransferResult] {
 	call := &recordCall{
 		caller: caller, requestKey: requestKey, digest: evidence.ComputeRequestDigest(caller, requestKey),
 		fingerprint: computeFingerprint(requested), draftRecord: draftRecord, needsExtensions: tagged.HasBlock(requested.AppendBody(make([]byte, 0, inputBufferSize))),
@@ -139,30 +133,15 @@ func (c *recordCall) startDraft(ledger *Ledger, deadline time.Duration, done fun
 			c.commitDraft(ledger, drafted, deadline, done)
 		}
 	}
-	mayClaim := func() bool { return ledger.transactions.GetLoop().Now()-c.startTime >= claimDelay }
-	acquires := c.conflictCount > 0 && mayClaim()
-	loop, isTooSlow := ledger.transactions.GetLoop(), false
-	draftTime, needsClaim := loop.Now(), func() bool { return pendingCount > 0 && !isTooSlow }
-	c.claimLongDraft = func(readCount, minRemainingCount int) {
-		switch readTime := (loop.Now() - draftTime) / time.Duration(readCount); {
-		case isTooSlow:
-		case loop.Now()+time.Duration(minRemainingCount+commitRoundTripCount)*readTime > deadline:
-			isTooSlow = true
-			ledger.transactions.ReleaseCellClaim(&c.claim)
-		case !acquires && mayClaim():
-			acquires = true
-			ledger.transactions.CheckCellClaim(&c.claim, true, deadline, func(bool) {})
-			c.renewClaim(ledger, deadline, needsClaim)
-		}
-	}
 	if c.claim.RecordID != 0 && (c.isRepeatable || c.conflictCount > 0) {
 		pendingCount++
+		acquires := c.conflictCount > 0 && ledger.transactions.GetLoop().Now()-c.startTime >= claimDelay
 		ledger.transactions.CheckCellClaim(&c.claim, acquires, deadline, func(hasOlderClaim bool) {
 			mustYield = hasOlderClaim
 			finishStep()
 		})
 		if acquires {
-			c.renewClaim(ledger, deadline, needsClaim)
+			c.renewClaim(ledger, deadline, func() bool { return pendingCount > 0 })
 		}
 	}
 	c.draftRecord(ledger.transactions, deadline, func(result draft, err error) {

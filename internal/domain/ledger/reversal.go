@@ -28,15 +28,14 @@ func (t *storedTransfer) isReversible() bool {
 	return t.record != nil && t.record.Type == evidence.TypeTransfer && t.record.Transfer.Reverses == 0
 }
 
-// readTransfer passes onLongSearch to readReversals.
-func readTransfer(client *txn.Client, transferID uint64, deadline time.Duration, onLongSearch searchObserver, done func(storedTransfer, error)) {
+func readTransfer(client *txn.Client, transferID uint64, deadline time.Duration, done func(storedTransfer, error)) {
 	readRecord(client, transferID, deadline, func(record *evidence.Record, commitTimestamp uint64, err error) {
 		stored := storedTransfer{record: record, commitTimestamp: commitTimestamp}
 		if err != nil || !stored.isReversible() {
 			done(stored, err)
 			return
 		}
-		readReversals(client, record, deadline, onLongSearch, func(reversals reversalState, err error) {
+		readReversals(client, record, deadline, func(reversals reversalState, err error) {
 			stored.reversals = reversals
 			done(stored, err)
 		})
@@ -65,9 +64,8 @@ func NewReverseTransferCall(caller string, request *kaldenv1.ReverseTransferRequ
 		Reverses: request.TransferId, Force: request.Force, Reference: request.Reference, ValueDate: request.ValueDate,
 	}}
 	setReversal(&requested.Transfer, evidence.Reversal{Amounts: slices.Clone(request.Amounts), HasValueDate: request.ValueDate != ""})
-	var call *recordCall
-	call = newRecordCall(caller, request.RequestKey, &requested, func(client *txn.Client, deadline time.Duration, done func(draft, error)) {
-		readTransfer(client, requested.Transfer.Reverses, deadline, call.claimLongDraft, func(original storedTransfer, err error) {
+	return newRecordCall(caller, request.RequestKey, &requested, func(client *txn.Client, deadline time.Duration, done func(draft, error)) {
+		readTransfer(client, requested.Transfer.Reverses, deadline, func(original storedTransfer, err error) {
 			if err != nil {
 				done(draft{}, err)
 				return
@@ -75,7 +73,6 @@ func NewReverseTransferCall(caller string, request *kaldenv1.ReverseTransferRequ
 			done(draftReversal(requested, &original))
 		})
 	})
-	return call
 }
 
 func validateReversalAmounts(amounts evidence.Amounts, isAllRemaining bool) error {
@@ -150,7 +147,7 @@ func NewGetTransferCall(request *kaldenv1.GetTransferRequest) Call[*kaldenv1.Tra
 	transferID := request.GetTransferId()
 	return &queryCall[storedTransfer, *kaldenv1.Transfer]{
 		query: func(client *txn.Client, deadline time.Duration, done func(storedTransfer, error)) {
-			readTransfer(client, transferID, deadline, nil, done)
+			readTransfer(client, transferID, deadline, done)
 		},
 		convert: func(stored storedTransfer, err error) (*kaldenv1.Transfer, error) {
 			switch {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"math"
-	"math/bits"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
@@ -18,12 +17,6 @@ import (
 //  2. At most one reversal commits per index, because its prewrite requires the cell to be absent. Each one therefore
 //     subtracts from what all earlier ones have left.
 //  3. No cell follows one with an empty value.
-
-// longSearchCount reversals take a search of six reads. Few transfers have that many.
-const longSearchCount = 4
-
-// searchObserver takes the number of sequential reads so far, that of the record included, and a lower bound of those to come.
-type searchObserver func(readCount, minRemainingCount int)
 
 // getReversalCellID puts index in place of a hold's deadline.
 func getReversalCellID(transferID, index uint64) keyspace.CellID {
@@ -64,19 +57,15 @@ func (s *reversalState) applyCell(row *txn.CellRow) error {
 }
 
 // readReversals finds the newest cell by an exponential and then a binary search. It ends with a present and an absent cell
-// of consecutive indexes, so the result was current at some time between those two reads. onLongSearch, if set, precedes each read
-// once longSearchCount cells are known.
-func readReversals(client *txn.Client, original *evidence.Record, deadline time.Duration, onLongSearch searchObserver, done func(reversalState, error)) {
+// of consecutive indexes, so the result was current at some time between those two reads.
+func readReversals(client *txn.Client, original *evidence.Record, deadline time.Duration, done func(reversalState, error)) {
 	state := reversalState{remaining: make(evidence.Amounts, len(original.Transfer.Postings))}
 	for index, posting := range original.Transfer.Postings {
 		state.remaining[index] = posting.Amount
 	}
-	absentIndex, readCount := uint64(math.MaxUint64), 0
+	absentIndex := uint64(math.MaxUint64)
 	var readNextCell func()
 	readNextCell = func() {
-		if readCount++; state.count >= longSearchCount && onLongSearch != nil {
-			onLongSearch(readCount, bits.Len64(min(state.count, (absentIndex-state.count)/2)))
-		}
 		index := state.count + min(max(state.count, 1)-1, (absentIndex-state.count)/2)
 		client.ReadCell(getReversalCellID(original.TransferID, index), deadline, func(row txn.CellRow, err error) {
 			if err == nil && row.IsFinal {

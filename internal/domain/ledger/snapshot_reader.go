@@ -86,7 +86,7 @@ func (r SnapshotReader) ReadTransfers(transferIDs []uint64) ([]*kaldenv1.Transfe
 	var err error
 	r.Task.Wait(func(done func()) {
 		for index, transferID := range transferIDs {
-			readTransfer(r.Transactions, transferID, r.Deadline, nil, func(result storedTransfer, readErr error) {
+			readTransfer(r.Transactions, transferID, r.Deadline, func(result storedTransfer, readErr error) {
 				stored[index], err = result, cmp.Or(err, readErr)
 				if pendingCount--; pendingCount == 0 {
 					done()

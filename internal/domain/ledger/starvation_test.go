@@ -80,13 +80,6 @@ func TestPartialReversalsStarveNoOtherReversal(t *testing.T) {
 
 // runDelayedReversal competes with fast reversals of a transfer that has 300. Its draft has about 20 sequential reads, each delayed by requestDelay.
 func (f *fixture) runDelayedReversal(requestDelay time.Duration) (result *kaldenv1.TransferResult, fastCallCount *int) {
-	future, callCount := f.startDelayedReversal(requestDelay)
-	result, err := future.WaitForResult()
-	require.NoError(f.t, err)
-	return result, callCount
-}
-
-func (f *fixture) startDelayedReversal(requestDelay time.Duration) (_ *testcluster.Future[*kaldenv1.TransferResult], fastCallCount *int) {
 	transferID := f.commitTransfer("bank", "alice", 1e6).TransferId
 	newReversal := func(requestKey string) operationCall {
 		return ledger.NewReverseTransferCall(caller, &kaldenv1.ReverseTransferRequest{RequestKey: requestKey, TransferId: transferID, Amounts: []int64{1}})
@@ -100,7 +93,9 @@ func (f *fixture) startDelayedReversal(requestDelay time.Duration) (_ *testclust
 		}
 		return route(from, to, frame)
 	}
-	return testcluster.StartCall(slow, newReversal("slow")), callCount
+	result, err := testcluster.RunCall(slow, newReversal("slow"))
+	require.NoError(f.t, err)
+	return result, callCount
 }
 
 func TestReversalKeepsItsClaimDuringALongDraft(t *testing.T) {
@@ -110,20 +105,4 @@ func TestReversalKeepsItsClaimDuringALongDraft(t *testing.T) {
 
 	finalCount := *callCount
 	require.True(t, f.World.RunUntil(500*time.Millisecond, func() bool { return *callCount > finalCount+10 }), "the claim has outlasted its call")
-}
-
-func TestContendedReversalNeedsTimeForOnlyOneDraft(t *testing.T) {
-	for _, requestDelay := range []time.Duration{130 * time.Millisecond, 180 * time.Millisecond} {
-		result, _ := newFixture(t).runDelayedReversal(requestDelay)
-		require.Equal(t, kaldenv1.Outcome_COMMITTED, result.Outcome, "request_delay=%s: %v", requestDelay, result)
-	}
-}
-
-func TestReversalThatCannotEndInTimeGivesUpItsClaim(t *testing.T) {
-	f := newFixture(t)
-	_, callCount := f.startDelayedReversal(300 * time.Millisecond)
-	for endTime := f.World.Now() + 6*time.Second; f.World.Now() < endTime; {
-		previousCount := *callCount
-		require.True(t, f.World.RunUntil(1700*time.Millisecond, func() bool { return *callCount > previousCount }), "the claim stops the fast reversals")
-	}
 }
