@@ -60,7 +60,8 @@ The Go client also estimates each upload's duration. The same method, on `0306ff
 ## The fixes after b2df62df
 
 `kalden bench --duration 10s --accounts 200000` ran on 32 idle vCPUs, three times alternately with b2df62df. Every run verified, and no call failed.
-Only the gateways' CPU time for `cards` differs by more than the variation: a new hold [reads its credit account again](hold-after-credit-account-closed.md). No run included a state root, whose work has doubled.
+All ranges overlap. The median is higher for the p99 of `mixed`, whose cause was not examined, and for the CPU time of `cards`, in which a new hold [reads its credit account again](hold-after-credit-account-closed.md).
+No run included a state root, whose work has doubled.
 
 | Workload, per second | p99 of `b2df62df`, ms | p99 of `e4ee6132` | Gateway CPU of `b2df62df`, µs | `e4ee6132` | Node CPU of `b2df62df`, µs | `e4ee6132` |
 |---|---|---|---|---|---|---|
