@@ -279,6 +279,8 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A sealer that kept falling behind was never replaced](slow-sealer.md)
 - [Changing the number of evidence tails](tail-count.md)
 - [An increase of the tails added an unavailable one](unavailable-tail-was-added.md)
+- [Transfers under a lost unsealed certificate block a range recovery](lost-unsealed-certificate-blocks-recovery.md)
+- [A restarted gateway needs the tail of its unsealed certificate](restarted-gateway-needs-certificate-tail.md)
 - [A gateway with unsealed certificates stayed unready after a restart](unsealed-certificate-blocks-restart.md)
 - [`backup verify` did not read the hash tiles on S3](verify-accepts-lost-hash-tile.md)
 - [An empty flag disabled a verification](verify-empty-flag.md)
