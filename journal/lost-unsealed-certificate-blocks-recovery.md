@@ -9,4 +9,4 @@
 
 **Fix.** None has been tried. The derived row or the gateway's disk could keep the whole record and its commit timestamp as a source.
 
-**Test.** None. Only the tester's run has shown it.
+**Test.** `TestKnownBugSignedTransfersBlockRecoveryOfALostCertificate`.
