@@ -272,15 +272,15 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A log cursor beyond a restored log was no mismatch](log-cursor-beyond-the-end.md)
 - [One verifying reader of the log](log-reader.md)
 - [A returning gateway signs with a sealed certificate that a recovery has lost](lost-sealed-certificate.md)
+- [Transfers under a lost unsealed certificate block a range recovery](lost-unsealed-certificate-blocks-recovery.md)
 - [The receipt of a partial reversal showed the amounts of denied postings](partial-reversal-reveals-postings.md)
 - [One evidence row for 16 records](record-groups.md)
+- [A restarted gateway needs the tail of its unsealed certificate](restarted-gateway-needs-certificate-tail.md)
 - [A revoked signing key made valid records for 25 hours](revoked-key-signs-valid-records.md)
 - [Sealing a million records a second](sealer-speed.md)
 - [A sealer that kept falling behind was never replaced](slow-sealer.md)
 - [Changing the number of evidence tails](tail-count.md)
 - [An increase of the tails added an unavailable one](unavailable-tail-was-added.md)
-- [Transfers under a lost unsealed certificate block a range recovery](lost-unsealed-certificate-blocks-recovery.md)
-- [A restarted gateway needs the tail of its unsealed certificate](restarted-gateway-needs-certificate-tail.md)
 - [A gateway with unsealed certificates stayed unready after a restart](unsealed-certificate-blocks-restart.md)
 - [`backup verify` did not read the hash tiles on S3](verify-accepts-lost-hash-tile.md)
 - [An empty flag disabled a verification](verify-empty-flag.md)
