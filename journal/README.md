@@ -106,6 +106,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A distrusted key index of a new store proved keys new](archive-repair-trusts-new-store.md)
 - [A replica that missed the archive repair made keys pay again](archive-replica-missed-the-repair.md)
 - [Archiving history to cold ranges](archive.md)
+- [The guarantees promised calls without a cold majority unconditionally](cold-majority-promise.md)
 - [The size, spread and repair of cold ranges](cold-ranges.md)
 - [The index check missed a node that returned later, and a review stopped a range that had moved](index-check-missed-returning-node.md)
 - [A recent import could not resume without the history](key-index-shared-fence.md)
