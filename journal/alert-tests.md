@@ -22,3 +22,6 @@ What the causes showed:
 - A gateway that restarts then is not ready if a request row of its keys is in that range.
 - On two busy cores the healthy cluster fired `KaldenTransferLatencyHigh`. The test now requires its silence only for a
   recording in which the client measured no transfer above 50 ms.
+
+When six voters became the default, every cause kept three. The independent review of the tests, a model, noted that. Three causes now have six:
+a healthy cluster, the loss of a rack, and the loss of three nodes. The rules needed no change.

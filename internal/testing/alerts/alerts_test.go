@@ -20,7 +20,9 @@ import (
 type cause struct {
 	name string
 	// nodeCount is 3 by default.
-	nodeCount      int
+	nodeCount int
+	// hotVoterCount is 3 by default.
+	hotVoterCount  int
 	isInstrumented bool
 	start          func(*fixture)
 	// expected lists every alert that fires, as its name and then any labels. All others must stay silent.
@@ -54,6 +56,25 @@ var causes = []cause{
 	}, expected: []string{
 		"KaldenOracleDown", "KaldenPlacementDown", "KaldenTransfersFailing", "KaldenSealingLagHigh", "KaldenIndexLagHigh",
 		`KaldenProcessDown instance="node-1"`, `KaldenProcessDown instance="node-2"`,
+		`KaldenProcessNotReady instance="gateway-1"`, `KaldenProcessNotReady instance="gateway-2"`,
+	}},
+	{name: "six_voters", nodeCount: 6, hotVoterCount: 6, start: func(f *fixture) {
+		f.waitForSixVoters()
+		f.startTransfers()
+	}},
+	{name: "six_voters_killed_rack", nodeCount: 6, hotVoterCount: 6, start: func(f *fixture) {
+		f.waitForSixVoters()
+		devcluster.KillProcesses([]*devcluster.Process{f.Nodes[0], f.Nodes[3]})
+	}, expected: []string{
+		`KaldenProcessDown instance="node-1"`, `KaldenProcessDown instance="node-4"`, "KaldenNodesDown", "KaldenRangesUnderReplicated",
+	}},
+	{name: "six_voters_killed_half", nodeCount: 6, hotVoterCount: 6, start: func(f *fixture) {
+		f.waitForSixVoters()
+		devcluster.KillProcesses(f.Nodes[:3])
+		f.startTransfers()
+	}, expected: []string{
+		"KaldenOracleDown", "KaldenPlacementDown", "KaldenTransfersFailing", "KaldenSealingLagHigh", "KaldenIndexLagHigh",
+		`KaldenProcessDown instance="node-1"`, `KaldenProcessDown instance="node-2"`, `KaldenProcessDown instance="node-3"`,
 		`KaldenProcessNotReady instance="gateway-1"`, `KaldenProcessNotReady instance="gateway-2"`,
 	}},
 	{name: "orphan_locks", nodeCount: 9, start: (*fixture).killRequestRange, ignored: "KaldenProcessDown", expected: []string{

@@ -135,6 +135,20 @@ func (f *fixture) delayPurges() {
 	f.waitUntilAbove("kalden_cluster_archive_pass_age_seconds", 0)
 }
 
+// waitForSixVoters waits until every range has six replicas and none moves.
+func (f *fixture) waitForSixVoters() {
+	admin := devclustertest.OpenClient(f.t, f.Cluster).Admin
+	require.NoError(f.t, wait.PollUntilSuccess(f.t.Context(), 100*time.Millisecond, testTimeout, func() error {
+		page, err := admin.ListRanges(f.t.Context(), &kaldenv1.ListRangesRequest{})
+		for _, info := range page.GetRanges() {
+			if len(info.Replicas) != 6 {
+				return fmt.Errorf("a range of table=%s has replicas=%v, expected six", info.Table, info.Replicas)
+			}
+		}
+		return err
+	}))
+}
+
 // killRequestRange kills two voters of a request range and then restarts the gateways, which leaves
 // locks whose primary is unreachable. The evidence tail and the journal keep their majorities.
 func (f *fixture) killRequestRange() {

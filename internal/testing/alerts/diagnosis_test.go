@@ -21,6 +21,8 @@ var diagnosesByCause = map[string]string{
 	"killed_gateway":               "^MOVING.*gateways_down[^;]*gateway-1",
 	"killed_node":                  "^MOVING.*nodes_down[^;]*node-1.*under_replicated",
 	"killed_majority":              "^STOPPED.*oracle_down.*placement_down.*nodes_down[^;]*node-1 and node-2",
+	"six_voters_killed_rack":       "^MOVING.*rack_down[^;]*node-1 and node-4.*under_replicated",
+	"six_voters_killed_half":       "^STOPPED.*oracle_down.*placement_down.*nodes_down[^;]*node-1, node-2 and node-3",
 	"orphan_locks":                 "^PARTLY_MOVING.*ranges_unavailable.*lock_stuck",
 	"clock_steps":                  "^MOVING.*clock_skew[^;]*node-2",
 	"clocks_disagree_after_outage": "^STOPPED.*clock_not_set",

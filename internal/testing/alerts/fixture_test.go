@@ -3,6 +3,7 @@
 package alerts
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -50,7 +51,7 @@ type fixture struct {
 func newFixture(t *testing.T, c cause) *fixture {
 	f := &fixture{t: t, layout: provision.Layout(t.TempDir())}
 	f.Cluster = devclustertest.Start(t, devcluster.Options{
-		Directory: string(f.layout), NodeCount: c.nodeCount, IsInstrumented: c.isInstrumented, Placement: config.Placement{HotVoterCount: 3},
+		Directory: string(f.layout), NodeCount: c.nodeCount, IsInstrumented: c.isInstrumented, Placement: config.Placement{HotVoterCount: cmp.Or(c.hotVoterCount, 3)},
 		Resources: devcluster.Resources{MemoryMiB: 16, NodeCPUCount: 2, GatewayCPUCount: 2, TimeoutScale: 1},
 	})
 	options, err := client.LoadOptions(f.GetClusterFile())
