@@ -20,8 +20,7 @@ When a range recovery took such a former member as its survivor, 780 and 970 of 
 | Statements | No entry was lost. |
 | `check_evidence` | It reads the leader, because a former member can have a row that the present ones lack. It waits for the purge of a period that was copied before the repair, whose hot rows hid the loss of their copies. |
 
-Not covered: a resolver still trusts the archive during the repair, for a lock that is older than the purged bound. In a simulation it rolled back the other locks of a committed transfer,
-so one account kept its entry alone (`TestKnownBugResolverRollsBackACommitThatTheArchiveHasLost`). If it waited instead, the lock of each rolled-back attempt would stop sealing until the repair ends.
+A resolver [still trusted the archive](resolver-rolled-back-lost-commit.md) during the repair.
 
 | Rejected | Why |
 |---|---|

@@ -26,6 +26,9 @@ func (r *repairer) checkEvidence(next *head) error {
 	if err != nil {
 		return err
 	}
+	if err := r.decideLockedAttempts(page.Items, next.Timestamp); err != nil {
+		return err
+	}
 	var outcomes []mvcc.UncommittedRequest
 	if r.task.RunBlocking(func() { outcomes, err = listOutcomes(page.Items) }); err != nil {
 		return err

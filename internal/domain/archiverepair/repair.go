@@ -268,21 +268,12 @@ func runsEarlierRelease(process placement.ProcessStatus) bool {
 }
 
 func (r *repairer) chooseState(current head) txn.ArchiveState {
-	switch {
-	case current.IsComplete:
-		return txn.ArchiveComplete
-	case current.IsTrustedReview():
-		return txn.ArchiveUnderTrustedReview
-	case current.IsPrecautionary && current.AreIndexesVerified:
-		return txn.ArchiveUnderVerifiedReview
-	case current.IsPrecautionary:
-		return txn.ArchiveUnderReview
+	state := current.GetArchiveState()
 	// An index lacks a key only if two cold replicas have lacked its row, so the stages are a slower proof that needs no upgraded node.
-	case current.AreIndexesVerified || r.TrustsKeyIndex || current.IsProvisional && current.IsIndexChecked && !current.MayIndexesLackKeys:
+	if state == txn.ArchiveUnchecked && (r.TrustsKeyIndex || current.IsProvisional && current.IsIndexChecked && !current.MayIndexesLackKeys) {
 		return txn.ArchiveUnderRepair
-	default:
-		return txn.ArchiveUnchecked
 	}
+	return state
 }
 
 func (r *repairer) setState(state txn.ArchiveState) {

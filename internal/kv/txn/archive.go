@@ -67,8 +67,7 @@ func findArchivedRequest(sender protocol.Sender, deadline time.Duration, digest 
 func (r reply) isProvisional() bool { return len(r.payload) > 0 && r.status != mvcc.StatusFinal }
 
 // completeFromArchive passes on an answer about the request row of digest, unless it is provisional and the
-// archive has that row or fails. StatusArchived becomes StatusRolledBack. state does not apply to that status,
-// because the lock of an attempt that was rolled back would then stop sealing for as long as the repair takes.
+// archive has that row or fails. StatusArchived becomes StatusRolledBack.
 func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest Digest, answer reply, state ArchiveState, requiredCoverage uint64, done func(reply)) {
 	if !answer.isProvisional() {
 		done(answer)
@@ -83,19 +82,38 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 		done(reply{status: answer.status, checkedID: purgedID})
 		return
 	}
+	lookupState := state
 	if answer.status == mvcc.StatusArchived {
-		state = ArchiveComplete
+		lookupState = ArchiveComplete // confirmRollback applies state.
 	}
-	lookUpArchivedRequest(sender, deadline, digest, purgedID, state, requiredCoverage, func(archived reply) {
+	lookUpArchivedRequest(sender, deadline, digest, purgedID, lookupState, requiredCoverage, func(archived reply) {
 		switch {
 		case archived.status != mvcc.StatusNotFound:
 			done(archived)
 		case answer.status == mvcc.StatusArchived:
-			done(reply{status: mvcc.StatusRolledBack})
+			confirmRollback(sender, deadline, digest, state, requiredCoverage, done)
 		default:
 			done(reply{status: answer.status, checkedID: purgedID})
 		}
 	})
+}
+
+// confirmRollback yields StatusRolledBack for an ended attempt of digest whose row one cold replica lacks, if state lets that or a
+// lookup prove that the key has no outcome. Only a lookup consults the key index of a leader of an earlier release.
+func confirmRollback(sender protocol.Sender, deadline time.Duration, digest Digest, state ArchiveState, requiredCoverage uint64, done func(reply)) {
+	if state == ArchiveComplete {
+		done(reply{status: mvcc.StatusRolledBack})
+		return
+	}
+	key := keyspace.AppendRequestKey(nil, digest)
+	sender.Send(protocol.KindRead, deadline, &protocol.EncodedOperation{Key: key, Payload: mvcc.AppendReadRequest(nil, key, false), Done: func(result []byte, err error) {
+		completeFromArchive(sender, deadline, digest, decodeReply(result, err), state, requiredCoverage, func(answer reply) {
+			if answer.err == nil && answer.status != mvcc.StatusFinal {
+				answer = reply{status: mvcc.StatusRolledBack}
+			}
+			done(answer)
+		})
+	}})
 }
 
 // sendRequestOperation is sendOperation for the request row of digest, whether it is hot or archived.

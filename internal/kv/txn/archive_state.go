@@ -50,6 +50,24 @@ func (s *ArchiveRepairStatus) IsTrustedReview() bool {
 	return s.IsTrusted && s.IsPrecautionary && !s.MayIndexesLackKeys
 }
 
+// GetArchiveState returns the state of a repair that has begun.
+func (s *ArchiveRepairStatus) GetArchiveState() ArchiveState {
+	switch {
+	case s.IsComplete:
+		return ArchiveComplete
+	case s.IsTrustedReview():
+		return ArchiveUnderTrustedReview
+	case s.IsPrecautionary && s.AreIndexesVerified:
+		return ArchiveUnderVerifiedReview
+	case s.IsPrecautionary:
+		return ArchiveUnderReview
+	case s.AreIndexesVerified:
+		return ArchiveUnderRepair
+	default:
+		return ArchiveUnchecked
+	}
+}
+
 // PrecedesPeriod reports whether the period with periodID was archived after the last node of b2df62df had gone.
 func (s *ArchiveRepairStatus) PrecedesPeriod(periodID uint64) bool {
 	return s.Timestamp != 0 && !s.IsProvisional && s.Timestamp < periodID

@@ -332,7 +332,7 @@ func (a *attempt) handleCommit(answer reply) {
 // checkUnansweredCommit outlasts an outage, because a range recovery needs the outcome of each record that the client has.
 func (a *attempt) checkUnansweredCommit(remainingCount int) {
 	options, isAnswered := a.getOptions(), false
-	checkPrimary(options.Sender, a.getCleanupDeadline(), &a.identity, func(request *mvcc.Request) {
+	a.transaction.client.checkPrimary(a.getCleanupDeadline(), &a.identity, func(request *mvcc.Request) {
 		isAnswered = true
 		if a.resolveByRow(request); a.commitTimestamp == 0 {
 			a.rememberRecord(recentRollback)
@@ -404,6 +404,6 @@ func (a *attempt) finishAbort() {
 // the removal waits for it like any other.
 func (a *attempt) releasePrimary() {
 	if a.primaryStatus != mvcc.StatusRolledBack {
-		checkPrimary(a.getOptions().Sender, a.getCleanupDeadline(), &a.identity, func(*mvcc.Request) {})
+		a.transaction.client.checkPrimary(a.getCleanupDeadline(), &a.identity, func(*mvcc.Request) {})
 	}
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -20,27 +21,36 @@ type CellVersion struct {
 // and never fails. 0 proves nothing: the version may have been replaced, or its range may not have answered.
 func (c *Client) FindCellCommits(versions []CellVersion, deadline time.Duration, done func([]uint64, error)) {
 	gatherResults(len(versions), func(index int, done func(uint64, error)) {
-		key, start := keyspace.AppendCellKey(nil, versions[index].ID), versions[index].StartTimestamp
-		encodeScan := func(key []byte, source mvcc.TraceSource) []byte {
-			return mvcc.AppendScanTraces(nil, key, append(slices.Clip(key), 0), source, start)
-		}
-		// A cell moves in this order.
-		scans := [][]byte{encodeScan(key, mvcc.TracesRetained), encodeScan(key, mvcc.TracesInPeriods), encodeScan(keyspace.AppendArchiveKey(nil, key), mvcc.TracesInPeriods)}
-		c.findTraceCommit(scans, start, deadline, done)
+		c.FindCellCommit(versions[index], deadline, func(commitTimestamp uint64, _ error) { done(commitTimestamp, nil) })
 	}, done)
+}
+
+// FindCellCommit is FindCellCommits for one version. It fails if a range has not answered.
+func (c *Client) FindCellCommit(version CellVersion, deadline time.Duration, done func(uint64, error)) {
+	key, start := keyspace.AppendCellKey(nil, version.ID), version.StartTimestamp
+	encodeScan := func(key []byte, source mvcc.TraceSource) []byte {
+		return mvcc.AppendScanTraces(nil, key, append(slices.Clip(key), 0), source, start)
+	}
+	// A cell moves in this order.
+	scans := [][]byte{encodeScan(key, mvcc.TracesRetained), encodeScan(key, mvcc.TracesInPeriods), encodeScan(keyspace.AppendArchiveKey(nil, key), mvcc.TracesInPeriods)}
+	c.findTraceCommit(scans, start, deadline, done)
 }
 
 // findTraceCommit executes scans until one has a row, and yields its timestamp if the attempt with startTimestamp has written it.
 func (c *Client) findTraceCommit(scans [][]byte, startTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
-	if len(scans) == 0 || c.options.Sender.IsUnavailable(mvcc.GetOperationKey(scans[0])) {
+	if len(scans) == 0 {
 		done(0, nil)
+		return
+	}
+	if c.options.Sender.IsUnavailable(mvcc.GetOperationKey(scans[0])) {
+		done(0, ErrUnavailable)
 		return
 	}
 	c.sendOperation(protocol.KindRead, deadline, mvcc.GetOperationKey(scans[0]), scans[0], func(answer reply) {
 		var page mvcc.TracePage
 		switch {
 		case answer.status != mvcc.StatusOK || json.Unmarshal(answer.payload, &page) != nil:
-			done(0, nil)
+			done(0, cmp.Or(answer.err, errMalformedOperation))
 		case len(page.Traces) == 0:
 			c.findTraceCommit(scans[1:], startTimestamp, deadline, done)
 		case page.Traces[0].StartTimestamp == startTimestamp:

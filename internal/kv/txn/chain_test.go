@@ -182,7 +182,7 @@ func TestChainDoesNotFollowAnotherBody(t *testing.T) {
 	waiting := g.startChainTransfers(1, 3)
 	c.world.RunFor(100 * time.Millisecond)
 	isRolledBack := false
-	checkPrimary(g.testSender, g.getDeadline(), &waiting[0].link.locked.identity, func(*mvcc.Request) { isRolledBack = true })
+	checkPrimary(g.testSender, g.getDeadline(), &waiting[0].link.locked.identity, ArchiveComplete, 0, func(*mvcc.Request) { isRolledBack = true })
 	c.waitUntil(func() bool { return isRolledBack })
 	other := c.newGateway().startChain(0, newChainTransfer(0), newTransfer("chain 001", "mint", "b", 100))
 	c.requireOutcome(OutcomeCommitted, other[1])

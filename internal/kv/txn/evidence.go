@@ -108,7 +108,7 @@ func (c *Client) resolveEvidenceByReply(key []byte, holder *mvcc.Attempt, answer
 	if err == nil || answer.isUnsent {
 		c.resolveEvidence(key, holder, &request)
 	} else {
-		checkPrimary(c.options.Sender, c.getCleanupDeadline(), holder, func(checked *mvcc.Request) { c.resolveEvidence(key, holder, checked) })
+		c.checkPrimary(c.getCleanupDeadline(), holder, func(checked *mvcc.Request) { c.resolveEvidence(key, holder, checked) })
 	}
 	return request, err
 }

@@ -44,11 +44,13 @@ type Resolver struct {
 	orphanCount            int
 	// scheduleTick is called only while there are locks.
 	scheduleTick func()
+	// repairStatus decides whether an absent archived request row proves a rollback.
+	repairStatus ArchiveRepairStatus
 }
 
 // StartResolver starts resolving locks whose owner is down or that have passed the age limit.
 func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, timing protocol.Timing) *Resolver {
-	resolver := &Resolver{loop: loop, sender: sender, store: store, policy: mvcc.OrphanPolicy{
+	resolver := &Resolver{loop: loop, sender: sender, store: store, repairStatus: ArchiveRepairStatus{IsComplete: true}, policy: mvcc.OrphanPolicy{
 		IsOwnerAlive:        store.IsOwnerAlive,
 		ElectionGrace:       timing.Apply(electionGrace),
 		AgeLimit:            timing.Apply(lockAgeLimit),
@@ -64,6 +66,9 @@ func StartResolver(loop eventloop.Loop, sender protocol.Sender, store Store, tim
 
 // GetLockStatus describes the locks of the ranges that the store leads, as of the previous tick.
 func (r *Resolver) GetLockStatus() mvcc.LockStatus { return r.previousStatus }
+
+// SetArchiveRepairStatus replaces the initial status, which is that of a complete repair.
+func (r *Resolver) SetArchiveRepairStatus(status ArchiveRepairStatus) { r.repairStatus = status }
 
 func (r *Resolver) handleTick() {
 	r.previousStatus, r.status, r.orphanCount = r.status, mvcc.LockStatus{}, 0
@@ -95,26 +100,48 @@ func (r *Resolver) resolveOrphans(stateMachine multiraft.StateMachine) {
 			dropReservation(r.sender, now+r.policy.RetryInterval, orphan.Key, orphan.StartTimestamp)
 			continue
 		}
-		getPrimary := checkPrimary
-		if orphan.MayCommit {
-			getPrimary = readFinalPrimary
-		}
-		getPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, func(request *mvcc.Request) {
+		resolveLock := func(request *mvcc.Request) {
 			if orphan.Key != nil {
 				r.sender.Send(protocol.KindWrite, r.loop.Now()+r.policy.RetryInterval, newResolution(orphan.Key, &orphan.Attempt, request))
 			}
-		})
+		}
+		if orphan.MayCommit {
+			readFinalPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, resolveLock)
+			continue
+		}
+		state, requiredCoverage := r.getArchiveState(orphan.StartTimestamp)
+		checkPrimary(r.sender, now+r.policy.RetryInterval, &orphan.Attempt, state, requiredCoverage, resolveLock)
 	}
+}
+
+// getArchiveState returns the arguments of checkPrimary for the attempt with startTimestamp.
+func (r *Resolver) getArchiveState(startTimestamp uint64) (state ArchiveState, requiredCoverage uint64) {
+	switch status := &r.repairStatus; {
+	case status.IsComplete:
+		return ArchiveComplete, status.RequiredCoverage
+	case status.PrecedesPeriod(startTimestamp):
+		return ArchiveComplete, 0
+	case status.Timestamp == 0:
+		// No repair is known to have begun. Waiting for the index check could stop sealing until a gateway is upgraded.
+		return ArchiveUnderReview, 0
+	default:
+		return status.GetArchiveState(), 0
+	}
+}
+
+// checkPrimary calls the function of that name in the archive state of c.
+func (c *Client) checkPrimary(deadline time.Duration, checked *mvcc.Attempt, done func(*mvcc.Request)) {
+	checkPrimary(c.options.Sender, deadline, checked, c.getArchiveState(), c.getRequiredCoverage(), done)
 }
 
 // checkPrimary rolls an attempt back unless its request has a final outcome. It yields the request row,
 // which the attempt can no longer change. After an error it does not call done.
-func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.Attempt, done func(*mvcc.Request)) {
+func checkPrimary(sender protocol.Sender, deadline time.Duration, checked *mvcc.Attempt, state ArchiveState, requiredCoverage uint64, done func(*mvcc.Request)) {
 	key := keyspace.AppendRequestKey(nil, checked.Primary)
 	sender.Send(protocol.KindWrite, deadline, &protocol.EncodedOperation{
 		Key: key, Payload: mvcc.AppendCheckRequest(newOperationBuffer(key), key, checked.StartTimestamp),
 		Done: func(result []byte, err error) {
-			completeFromArchive(sender, deadline, Digest(key[1:]), decodeReply(result, err), ArchiveComplete, 0, func(answer reply) {
+			completeFromArchive(sender, deadline, Digest(key[1:]), decodeReply(result, err), state, requiredCoverage, func(answer reply) {
 				// A row in the missing history is that of another attempt, which rolls this one back too.
 				if bound := answer.getMissingBound(); bound != 0 && bound < checked.StartTimestamp {
 					answer = reply{status: mvcc.StatusRolledBack}

@@ -21,7 +21,7 @@ const verifiedMarkerName = "keys-verified"
 
 var errArchiveUnderRepair = fmt.Errorf("%w until a gateway has confirmed that it has all request rows", keyindex.ErrArchiveIncomplete)
 
-// watchArchiveRepair applies the results of the index check to the key index. Any store can have copied an index that lacks keys, so
+// watchArchiveRepair applies the status of the repair to the key index and the resolver. Any store can have copied an index that lacks keys, so
 // until the indexes are verified, it uses its own only while a current status does not distrust it.
 func (n *Node) watchArchiveRepair(options Options) {
 	markerPath := options.FS.PathJoin(n.Store.GetDirectory(), verifiedMarkerName)
@@ -29,6 +29,7 @@ func (n *Node) watchArchiveRepair(options Options) {
 	isVerified := markerErr == nil
 	n.KeyIndex.SetVerified(isVerified)
 	n.KeyIndex.SuspendLookups(!isVerified)
+	n.resolver.SetArchiveRepairStatus(txn.ArchiveRepairStatus{IsComplete: isVerified})
 	lifetime := options.Timing.Apply(txn.ArchiveRepairStatusLifetime)
 	options.Loop.Post(func() {
 		eventloop.Spawn(options.Loop, func(task *eventloop.Task) {
@@ -36,6 +37,7 @@ func (n *Node) watchArchiveRepair(options Options) {
 				readTime := options.Loop.Now()
 				status, err := n.readRepairStatus(task, options)
 				if err == nil {
+					n.resolver.SetArchiveRepairStatus(status)
 					if status.DistrustsStore(n.Store.GetID()) {
 						n.KeyIndex.RequireRebuild()
 					}

@@ -45,6 +45,11 @@ func startDamagedArchiveTest(t *testing.T) (c *rangeLossTest, coldKey []byte) {
 // repairWithoutSurvivor replaces the survivor's cold replica by one on added, and lets the first gateway repair the archive.
 func (c *rangeLossTest) repairWithoutSurvivor(coldKey []byte, added *Node) {
 	c.moveTo(coldKey, append([]*Node{added}, c.victims...))
+	c.repairArchive()
+}
+
+// repairArchive returns once the first gateway has completed the repair.
+func (c *rangeLossTest) repairArchive() {
 	g, savedState := c.Gateways[0], txn.ArchiveUnknown
 	g.Recovery.CheckArchiveRepair = archiverepair.Start(archiverepair.Options{
 		Loop: g.Process, Logger: slog.New(slog.DiscardHandler), Router: g.Router, Transactions: g.Transactions, RandomReads: g.RandomReads,

@@ -4,7 +4,6 @@ package simulation
 
 import (
 	"bytes"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -13,15 +12,10 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/codec"
-	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/domain/archiverepair"
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/kv/placement"
-	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
@@ -105,28 +99,4 @@ func (h operationReplacer) HandleFrame(peer string, frame []byte) {
 		frame = bytes.ReplaceAll(frame, codec.AppendBytes(nil, h.original), codec.AppendBytes(nil, h.replacement))
 	}
 	h.Handler.HandleFrame(peer, frame)
-}
-
-// The purge precedes the resolution of the other locks, as if their ranges had been unavailable for a whole pass.
-func TestKnownBugResolverRollsBackACommitThatTheArchiveHasLost(t *testing.T) {
-	knownbug.ExpectFailure(t, "a resolver takes an absent archived row for a rollback before the archive repair has restored it", partialTransferMessage, func(t *testing.T) {
-		c := startIdleLossTest(t, ClusterOptions{NodeCount: 3}, 1)
-		staged := c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 100), true)
-		c.sendWrites(staged.encodeCommit())
-		c.commitFirstSecondary(staged)
-		require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error { return g.PurgeRequestsWithoutRows(admin) }))
-		g := c.Gateways[0]
-		archiverepair.Start(archiverepair.Options{
-			Loop: g.Process, Logger: slog.New(slog.DiscardHandler), Router: g.Router, Transactions: g.Transactions, RandomReads: g.RandomReads,
-			ReadUncommittedFrom: func(*eventloop.Task, time.Duration) (uint64, error) { return 1, nil },
-			LoadState:           func() txn.ArchiveState { return txn.ArchiveUnknown },
-			SaveState:           func(txn.ArchiveState) {},
-			ListProcesses: func(placement.Client) (placement.ProcessList, error) {
-				exposed := placement.Process{Version: versions.Extensions, Attributes: map[string]string{placement.ClipsMasksAttribute: placement.AttributeIsSet}}
-				return placement.ProcessList{Processes: []placement.ProcessStatus{{Process: exposed}}}, nil
-			},
-		})
-		c.World.RunFor(recoveryDuration)
-		c.requireZeroBalanceSum()
-	})
 }
