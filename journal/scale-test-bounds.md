@@ -28,3 +28,22 @@ A model compared four tests with their versions in the previous release.
 | `TestIdleClusterDoesNotScanForExpiriesEverySecond` | The limit had risen from 95 to 105 frames/s. Ten seeds have 92.4 to 95.9. | One of ten seeds must stay below 95, as the single seed had to, and their mean below 96. |
 | `TestHotNodeThatStaysDegradedIsReplaced` | It ran only with six voters. | It runs with three voters too, and counts the nodes before the fault. |
 | `TestEncodingKeepsEveryChangedOrMissingByte` | It accepted the loss of any operation that the product's own parser called unknown. | Only a changed code, or a changed byte of the tagged block, may make an operation unknown. |
+
+## The test measured the start of the load
+
+**Found by** CI. With six voters, 75 or 600 nodes had 7.47 gateway frames per transfer against a limit of 7.39. Unrelated commits moved that figure between 5.6 and 7.5.
+
+**Cause.** The test measured from 0.2 to 0.8 s after the start of the load, which has two random effects. Neither depends on the cluster's size.
+
+- A gateway's first cohort delays are about 1 ms, which is also the interval of the load generator. Their second half then often adds no call, and two such delays suspend the cohorts for 500 ms.
+  A gateway without cohorts sends over twice the frames, so the figure counted how many of the four were suspended.
+- In one of 16 runs, followers of a hot copyset led three request ranges, which added a quarter to the Raft frames. Placement returns those leaders after 8 s, but the test waited only 6 s.
+
+| Gateway frames per transfer, six voters | 0.2 to 0.4 s | 0.4 to 0.6 s | 0.6 to 0.8 s | 2.2 to 2.4 s |
+|---|---|---|---|---|
+| 30 nodes, nine seeds | 7.3 to 10.2 | 5.9 to 7.7 | 4.2 to 5.9 | 3.4 to 3.6, and 3.8 with those leaders |
+| 75 nodes, three seeds | 7.2 to 8.6 | 6.0 to 6.8 | 4.4 to 4.7 | 3.5 |
+| 600 nodes, one seed | 9.7 | 7.5 | 4.4 | 3.6 |
+
+**Change.** The cluster is idle for 16 s, and the measurement begins after 2.2 s of load. The seed, the load and all ratios are the same, so the limit for 75 and 600 nodes has fallen from about 7.4 to 4.0 frames.
+Seeds 0, 4, 6 and 7 pass, and the flag `-seed` selects one. The product is unchanged, because a suspension costs only CPU time, for 500 ms. `TestKnownBugThirdCopysetAddsOverHalfOfTheFrames` still measures the start.

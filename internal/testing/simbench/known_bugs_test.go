@@ -23,8 +23,10 @@ func TestKnownBugSenderThatIsLateByLessThanARoundTripKeepsItsLeaders(t *testing.
 // Nine nodes have two hot copysets, and fifteen have three.
 func TestKnownBugThirdCopysetAddsOverHalfOfTheFrames(t *testing.T) {
 	knownbug.ExpectFailure(t, "a third hot copyset adds more than half of the frames per transfer of two", `grow faster than the copysets`, func(t *testing.T) {
-		settings := placement.Settings{HotVoterCount: 3}
-		smallest, base := measurePeakLoad(t, Options{NodeCount: 9, Placement: settings}), measurePeakLoad(t, Options{NodeCount: 15, Placement: settings})
+		measureCluster := func(nodeCount int) *Report {
+			return measurePeakLoad(t, Options{NodeCount: nodeCount, Placement: placement.Settings{HotVoterCount: 3}}, 6*time.Second, 200*time.Millisecond)
+		}
+		smallest, base := measureCluster(9), measureCluster(15)
 		ratio := max(base.GatewayFrames/smallest.GatewayFrames, base.RaftFrames/smallest.RaftFrames, base.Entries/smallest.Entries)
 		require.LessOrEqual(t, ratio, 1.5, "the frames or entries per transfer grow faster than the copysets")
 	})

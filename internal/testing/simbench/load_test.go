@@ -21,7 +21,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	flag.Uint64Var(&loadOptions.Seed, "seed", 0, "seed of TestLoad")
+	flag.Uint64Var(&loadOptions.Seed, "seed", 0, "seed of TestLoad and of measurePeakLoad")
 	flag.IntVar(&loadOptions.GatewayCount, "gateways", 4, "number of gateways")
 	flag.IntVar(&loadOptions.MachineCount, "machines", 75, "most machines that the nodes share, a multiple of 3")
 	flag.IntVar(&loadOptions.Bootstrap.RangesPerTable, "ranges", 0, "initial account ranges, and request ranges (0: the default)")
@@ -42,12 +42,13 @@ func TestMain(m *testing.M) {
 }
 
 // measurePeakLoad offers the bank's peak rate to a cluster on 75 machines. Only the report outlives its subtest.
-func measurePeakLoad(t *testing.T, options Options) (report *Report) {
-	options.Hardware, options.MachineCount, options.GatewayCount = VirtualMachines, 75, 4
+// The cluster is idle for idleDuration, and then has that load for warmup before the measurement.
+func measurePeakLoad(t *testing.T, options Options, idleDuration, warmup time.Duration) (report *Report) {
+	options.Hardware, options.MachineCount, options.GatewayCount, options.Seed = VirtualMachines, 75, 4, loadOptions.Seed
 	require.True(t, t.Run(strconv.Itoa(options.NodeCount), func(t *testing.T) {
 		bench := startBench(t, options)
-		bench.World.RunFor(6 * time.Second) // The scheduler moves nothing before the nodes are stable.
-		report = runLoad(t, bench, workload.Load{Rate: 25_000, Warmup: 200 * time.Millisecond, Duration: 600 * time.Millisecond})
+		bench.World.RunFor(idleDuration)
+		report = runLoad(t, bench, workload.Load{Rate: 25_000, Warmup: warmup, Duration: 600 * time.Millisecond})
 	}))
 	return report
 }

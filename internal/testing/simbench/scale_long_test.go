@@ -31,9 +31,13 @@ func TestFramesAndSyncsPerTransferStayLevel(t *testing.T) {
 }
 
 func testFramesAndSyncs(t *testing.T, voterCount int) {
-	// TestKnownBugThirdCopysetAddsOverHalfOfTheFrames has the indexer too.
+	// The scheduler returns the leaders of a hot follower 8 s after the nodes have become stable. At the start of the load,
+	// a random subset of the gateways suspends its cohorts for 500 ms, which doubles their frames.
+	const idleDuration, warmup = 16 * time.Second, 2200 * time.Millisecond
+	// TestKnownBugThirdCopysetAddsOverHalfOfTheFrames measures that start, and has the indexer too.
 	measureCluster := func(nodeCount int, omitsCohorts bool) *Report {
-		return measurePeakLoad(t, Options{NodeCount: nodeCount, OmitsCohorts: omitsCohorts, OmitsIndexer: true, Placement: placement.Settings{HotVoterCount: voterCount}})
+		options := Options{NodeCount: nodeCount, OmitsCohorts: omitsCohorts, OmitsIndexer: true, Placement: placement.Settings{HotVoterCount: voterCount}}
+		return measurePeakLoad(t, options, idleDuration, warmup)
 	}
 	// The smallest cluster has two hot copysets. The next has a third, and larger ones have no more.
 	smallest, base := measureCluster(3*voterCount, true), measureCluster(5*voterCount, true)
