@@ -10,7 +10,6 @@
 
 **Cost.** None. No release has written the former rows.
 
-**Not covered.** A request range that a recovery starts empty keeps the backup's substitutes hot until its first pass. Applying them in a hot range would add a read to every prewrite.
-In a simulation such a key paid after a recovery without an error (`TestKnownBugEmptyRequestRangeIgnoresCancelledLostKeys`).
+A [range recovery](empty-request-range-ignored-substitutes.md) had the same bug.
 
 **Test.** `TestKeysThatTheArchiveRepairHasCancelledStayCancelledAfterARestore`, with the tag `cluster`.

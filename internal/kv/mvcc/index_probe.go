@@ -7,6 +7,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/keyindex"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -120,4 +121,23 @@ func (t *archiveTable) findLostRequest(key []byte) (row []byte, found bool) {
 		row, _ = t.rows.Get(storage.ColumnData, lostKey)
 	}
 	return row, bytes.Equal(row, lost.Value)
+}
+
+// referToLostRequest makes the result of a prewrite or a lookup of key, which starts at offset, provisional if the range has the row
+// of NewLostRequestRow for its prefix and has purged no period. Only a range that a recovery has started empty gets that row, and
+// the archive has it too. It changes neither the status nor a row, so replicas of earlier releases apply the write identically.
+func (t *requestTable) referToLostRequest(key []byte, offset int, result []byte) []byte {
+	if t.periods.PurgedCount > 0 || len(result) != offset+1 || t.host.GetDescriptor().Generation < protocol.ForcedCounterGap {
+		return result
+	}
+	if status := Status(result[offset]); status != StatusOK && status != StatusNotFound && status != StatusLocked {
+		return result
+	}
+	if lost := NewLostRequestRow(keyindex.GetPrefix(key)); t.span.ContainsKey(lost.Key) {
+		if row, _ := t.getPeriodRow(lost.Key); bytes.Equal(row, lost.Value) {
+			const lowestPeriodID = 1
+			return appendPurgedID(result, lowestPeriodID)
+		}
+	}
+	return result
 }

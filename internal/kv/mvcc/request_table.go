@@ -28,7 +28,7 @@ func (t *requestTable) applyWrite(w *write, result []byte) []byte {
 	case len(w.key) != requestKeySize:
 		return appendStatus(result, StatusMalformed)
 	case w.code == codePrewriteRequest:
-		return t.prewriteRequest(w, result)
+		return t.referToLostRequest(w.key, len(result), t.prewriteRequest(w, result))
 	case w.code == codeCommitRequest:
 		return t.finishRequest(w, RequestCommitted, w.arguments, result)
 	case w.code == codeCommitInChain:
@@ -48,7 +48,7 @@ func (t *requestTable) executeQuery(operationCode code, key, arguments, result [
 	reader := codec.NewReader(arguments)
 	switch {
 	case operationCode == codeReadRequest && len(key) == requestKeySize:
-		return t.readRequest(key, &reader, result, wait)
+		return t.referToLostRequest(key, len(result), t.readRequest(key, &reader, result, wait))
 	case operationCode == codeProbeKeyIndex:
 		return t.probeKeyIndex(key, &reader, result)
 	case operationCode == codeReadKeyIndex && len(arguments) == 0:
