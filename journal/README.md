@@ -520,6 +520,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Many unanswered commits blocked a range recovery](recovery-many-unanswered-commits.md)
 - [A range recovery lost records after a missed decrease of the tails](recovery-missed-decrease-of-tails.md)
 - [A range recovery applied half of a transfer behind a duplicate lock](recovery-missed-entry-behind-duplicate-lock.md)
+- [A range recovery missed the locks on a node of an earlier release](recovery-missed-locks-of-earlier-release.md)
 - [A range recovery missed a gateway that was removed during an upgrade](recovery-missed-removal-during-upgrade.md)
 - [Two ranges served one key after a range recovery](recovery-missed-split.md)
 - [A range recovery needed no erased disks for a gateway that only its key showed](recovery-missed-unregistered-gateway.md)
@@ -549,6 +550,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A recovery never ended beside a drained node](recovery-waited-beside-drained-node.md)
 - [A range recovery misjudged what its survivor lacked](recovery-watermark.md)
 - [A range without a replica of its own needed a restore](recovery-without-own-survivor.md)
+- [A repeated range recovery kept a part of a transfer](repeated-recovery-kept-part-of-a-transfer.md)
 - [A second range recovery damaged the sealed log](second-recovery-repeats-journal-versions.md)
 
 ## Replication and networking

@@ -14,12 +14,14 @@ One account then had its entry and the other had none, or the log had a record w
 | Remove the locks in the replay | A command that is interrupted there would never list the attempts. |
 | Raise the epoch of the complete ranges | A resolver that resumes sends its commit with a new route. |
 
-**Remains.** A commit that arrives between the two checks, which are milliseconds apart, is detected but not undone: the command asks for a restore. No lock can be closed to commits without being removed.
-A repetition of the command then succeeds, because nothing records the detection, and the balances stay wrong (`TestKnownBugCommitDuringItsRollbackAppliesAPartOfATransfer`).
+**Remains.** A commit that arrives between the two checks, which are milliseconds apart, is detected but not undone: the command asks for a restore, as does
+[each repetition](repeated-recovery-kept-part-of-a-transfer.md) (`TestKnownBugCommitDuringItsRollbackAppliesAPartOfATransfer`). No lock can be closed to commits without being removed.
+
+A delayed copy of a prewrite can also create a removed lock again, which a delayed commit then applies (`TestKnownBugDelayedPrewriteAndCommitApplyAPartOfATransfer`).
+An account range has no bound below which it rejects prewrites. Such a bound is replicated state, so it needs a new cluster version.
 
 **The first fix was incomplete.** If no source had the attempt's record, its accounts were unknown, and the next independent test created money that way on real processes. The replay now lists the locks of all account ranges,
-rolls back those of such attempts once the decisions are stored, and checks the log again, which costs one more scan. A node of an earlier release lists no locks, so during an upgrade only the audit finds such a commit
-(`TestKnownBugRecoveryBesideAnEarlierReleaseAppliesAPartOfATransfer`, whose nodes answer the survey as that release does).
+rolls back those of such attempts once the decisions are stored, and checks the log again, which costs one more scan. [A node of an earlier release](recovery-missed-locks-of-earlier-release.md) lists no locks.
 
 **Cost.** About ten reads and writes per rolled-back attempt.
 

@@ -60,8 +60,9 @@ type Survey struct {
 	// PrimaryLocks has the oldest locks of a request range, and EvidenceLock that of the surveyed evidence key, or nil.
 	PrimaryLocks []Attempt
 	EvidenceLock *SurveyedLock
-	// AccountLocks has the locks of the accounts and cells, in the result of AppendLockSurvey. An earlier release omits them.
-	AccountLocks []KeyLock `json:",omitempty"`
+	// AccountLocks has the locks of the accounts and cells, in the result of AppendLockSurvey. An earlier release omits them, and ListsAccountLocks.
+	AccountLocks      []KeyLock `json:",omitempty"`
+	ListsAccountLocks bool      `json:",omitempty"`
 	// The archive must have the period PurgedID of a hot range, and FrozenID below Cursor.
 	PurgedID, FrozenID, PurgedBound uint64
 	Cursor                          []byte
@@ -119,6 +120,7 @@ func (m *Machine) surveyRange(key, arguments, result []byte) []byte {
 	survey := Survey{
 		EndKey: m.span.EndKey, ClosedBound: m.closedBound, PurgedID: m.periods.GetPurgedID(), PurgedBound: m.periods.PurgedBound,
 		Generation: m.host.GetDescriptor().Generation, StartKey: m.span.StartKey, Missing: m.missing, PurgedCount: m.periods.PurgedCount,
+		ListsAccountLocks: source == lockSurveySource,
 	}
 	if m.periods.HasFrozen() {
 		survey.FrozenID, survey.Cursor = m.periods.GetFreezeTimestamp(), m.periods.Cursor

@@ -26,6 +26,7 @@ type planApplier struct {
 
 func (a *planApplier) applyPlan() error {
 	return runPhases(
+		a.checkPendingRollbacks,
 		a.discardStateRows, a.restartArchiveRepair, a.storeDecisions, a.verifyRollbacks, func() error { return a.verifyRanges(a.ranges.listRanges(keyspace.TableRequest)) },
 		a.removeUnrecordedLocks,
 		// From here on no source can add an outcome: the accounts could not take one before those that they have.

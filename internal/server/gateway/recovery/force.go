@@ -169,7 +169,11 @@ func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descript
 	if p.awaitsDirectory = lacksDirectory; len(p.creations)+len(p.commands) == 0 {
 		return nil
 	}
-	if err := cmp.Or(p.requireNoConflict(), f.checkBackup(p)); err != nil || f.omitsSources {
+	err := cmp.Or(p.requireNoConflict(), f.checkBackup(p))
+	if err == nil && !f.hasForced {
+		err = f.checkUnlistedLocks(p)
+	}
+	if err != nil || f.omitsSources {
 		return err
 	}
 	return cmp.Or(f.checkEvidenceSources(p.creations), f.checkSilentGateways(p))

@@ -1,29 +1,77 @@
 package recovery
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
 // An attempt that the replay has rolled back can have committed on the lost replicas. The commit of one of its secondary locks can then still
 // be on its way, from a gateway that has crashed or from a paused resolver. It would apply a part of the transfer for as long as that lock exists.
 
-// removeRolledBackLocks removes the locks of sources.RolledBackIDs, and fails if one has committed.
+// removeRolledBackLocks removes the locks of the pending rollbacks and of sources.RolledBackIDs, and fails if one has committed.
 func (r *recoveryRequest) removeRolledBackLocks() error {
-	if len(r.sources.RolledBackIDs) == 0 || len(r.client.ranges) == 0 {
+	if len(r.client.ranges) == 0 {
 		return nil
 	}
+	pendingIDs, err := r.client.listPendingRollbacks()
+	if err == nil && len(pendingIDs) > 0 {
+		err = r.completeRollbacks(pendingIDs)
+	}
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(r.sources.RolledBackIDs, rollbackBatchSize) {
+		if err := runPhases(
+			func() error { return r.visitRollbacks(batch, (*attemptRollback).requireNoOutcome) },
+			func() error { return r.client.setRollbacksPending(batch, true) },
+			func() error { return r.completeRollbacks(batch) },
+		); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// completeRollbacks removes the locks of pendingIDs. They stay pending unless none has committed.
+func (r *recoveryRequest) completeRollbacks(pendingIDs []uint64) error {
+	if err := r.visitRollbacks(pendingIDs, (*attemptRollback).removeLocks); err != nil {
+		return err
+	}
+	return r.client.setRollbacksPending(pendingIDs, false)
+}
+
+// checkPendingRollbacks keeps a replay from storing the commit of an attempt that may have lost a lock.
+func (a *planApplier) checkPendingRollbacks() error {
+	pendingIDs, err := a.listPendingRollbacks()
+	for _, verdict := range a.plan.Verdicts {
+		if verdict.Outcome.State == mvcc.RequestCommitted && slices.Contains(pendingIDs, verdict.StartTimestamp) {
+			return newPartialCommitError(verdict.StartTimestamp)
+		}
+	}
+	return err
+}
+
+func newPartialCommitError(transferID uint64) error {
+	return fmt.Errorf("%w: a delayed commit of transfer_id=%d has arrived during its rollback, so a part of it may be applied; restore a backup", ErrRefused, transferID)
+}
+
+// attemptRollback is the rollback of one attempt.
+type attemptRollback struct {
+	*rangeClient
+	startTimestamp, now uint64
+	// record is nil if neither the evidence lock nor a gateway has it.
+	record *evidence.Record
+}
+
+// visitRollbacks calls visit concurrently for each of startTimestamps.
+func (r *recoveryRequest) visitRollbacks(startTimestamps []uint64, visit func(*attemptRollback) error) error {
 	now, err := awaitCall(r.client, r.client.transactions.GetTimestamp)
 	if err != nil {
 		return err
@@ -34,50 +82,57 @@ func (r *recoveryRequest) removeRolledBackLocks() error {
 			sentRecords[row.StartTimestamp] = row.Value
 		}
 	}
-	return inspectConcurrently(r.client, r.sources.RolledBackIDs, func(worker *rangeClient, startTimestamp uint64) error {
+	return inspectConcurrently(r.client, startTimestamps, func(worker *rangeClient, startTimestamp uint64) error {
 		if startTimestamp > now {
 			return fmt.Errorf("%w: sources has transfer_id=%d, but the cluster is at timestamp=%d", ErrRefused, startTimestamp, now)
 		}
-		return worker.removeLocks(startTimestamp, sentRecords[startTimestamp], now)
+		rollback, stored := &attemptRollback{rangeClient: worker, startTimestamp: startTimestamp, now: now}, sentRecords[startTimestamp]
+		survey, err := worker.surveyRange(worker.transactions.GetEvidenceKey(startTimestamp), nil)
+		if err != nil {
+			return err
+		} else if survey.EvidenceLock != nil {
+			stored = survey.EvidenceLock.Value
+		}
+		if len(stored) > 0 {
+			rollback.record = new(evidence.Record)
+			if _, *rollback.record, err = evidence.ParseStored(stored); err != nil {
+				return err
+			}
+		}
+		return visit(rollback)
 	})
 }
 
-// removeLocks takes the attempt's record from its evidence lock, or else from stored, which may be nil.
-func (c *rangeClient) removeLocks(startTimestamp uint64, stored []byte, now uint64) error {
-	evidenceKey := c.transactions.GetEvidenceKey(startTimestamp)
-	survey, err := c.surveyRange(evidenceKey, nil)
-	if err != nil {
-		return err
-	} else if survey.EvidenceLock != nil {
-		stored = survey.EvidenceLock.Value
-	}
-	var record *evidence.Record
-	var keys [][]byte
-	if len(stored) > 0 {
-		record = new(evidence.Record)
-		if _, *record, err = evidence.ParseStored(stored); err != nil {
-			return err
-		}
-		writes, _ := ledger.PlanRecord(record) // A key change has none.
-		writes.VisitPrewrites(&mvcc.Attempt{StartTimestamp: startTimestamp}, func(key, _ []byte) { keys = append(keys, bytes.Clone(key)) })
-	}
-	if hasOutcome, err := c.hasSecondaryOutcome(startTimestamp, record, now); err != nil {
-		return err
-	} else if hasOutcome {
-		return fmt.Errorf("%w: a delayed outcome of transfer_id=%d has arrived since the replay; repeat the command", ErrRefused, startTimestamp)
-	}
-	var rollbacks [][]byte
-	for _, key := range append(keys, evidenceKey) {
-		rollbacks = append(rollbacks, mvcc.AppendResolveLock(nil, key, startTimestamp, 0))
-	}
-	if _, err := c.executeOperations(protocol.KindWrite, rollbacks); err != nil {
-		return err
-	}
-	hasOutcome, err := c.hasSecondaryOutcome(startTimestamp, record, now)
+// requireNoOutcome applies while the attempt has all its locks.
+func (a *attemptRollback) requireNoOutcome() error {
+	hasOutcome, err := a.hasSecondaryOutcome(a.startTimestamp, a.record, a.now)
 	if hasOutcome {
-		return fmt.Errorf("%w: a delayed commit of transfer_id=%d has arrived during its rollback, so a part of it may be applied; restore a backup", ErrRefused, startTimestamp)
+		return fmt.Errorf("%w: a delayed outcome of transfer_id=%d has arrived since the replay; repeat the command", ErrRefused, a.startTimestamp)
 	}
 	return err
+}
+
+// removeLocks removes the evidence lock last, because a repeated step finds the other keys through its record.
+func (a *attemptRollback) removeLocks() error {
+	var accountRollbacks [][]byte
+	if a.record != nil {
+		writes, _ := ledger.PlanRecord(a.record) // A key change has none.
+		writes.VisitPrewrites(&mvcc.Attempt{StartTimestamp: a.startTimestamp}, func(key, _ []byte) {
+			accountRollbacks = append(accountRollbacks, mvcc.AppendResolveLock(nil, key, a.startTimestamp, 0))
+		})
+	}
+	evidenceRollback := mvcc.AppendResolveLock(nil, a.transactions.GetEvidenceKey(a.startTimestamp), a.startTimestamp, 0)
+	for _, rollbacks := range [][][]byte{accountRollbacks, {evidenceRollback}} {
+		if _, err := a.executeOperations(protocol.KindWrite, rollbacks); err != nil {
+			return err
+		}
+		if hasOutcome, err := a.hasSecondaryOutcome(a.startTimestamp, a.record, a.now); err != nil {
+			return err
+		} else if hasOutcome {
+			return newPartialCommitError(a.startTimestamp)
+		}
+	}
+	return nil
 }
 
 // hasSecondaryOutcome reports whether the evidence table has a row of the attempt, or an account or a cell its commit. record may be nil.
@@ -100,52 +155,4 @@ func (c *rangeClient) hasSecondaryOutcome(startTimestamp uint64, record *evidenc
 	}
 	commit, _, err := c.inspectSecondaries(record, startTimestamp+1, now)
 	return commit != 0, err
-}
-
-// removeUnrecordedLocks is removeRolledBackLocks for the attempts whose record no source has, so that only their locks name their accounts.
-// No report depends on those locks. It must follow storeDecisions, and fails if such an attempt has committed on an account since the check of the log.
-func (a *planApplier) removeUnrecordedLocks() error {
-	if len(a.scope.windows) == 0 || !a.scope.mayLackRequests() {
-		return nil
-	}
-	hasRecord := map[uint64]bool{}
-	for _, verdict := range a.plan.Verdicts {
-		hasRecord[verdict.StartTimestamp] = len(verdict.Stored) > 0
-	}
-	for key := keyspace.TableAccount.GetStartKey(); keyspace.GetTable(key) == keyspace.TableAccount; {
-		var survey mvcc.Survey
-		payload, err := a.executeOperation(protocol.KindRead, mvcc.AppendLockSurvey(nil, key))
-		if err == nil {
-			err = json.Unmarshal(payload, &survey)
-		}
-		if err != nil {
-			return err
-		}
-		locks := slices.DeleteFunc(survey.AccountLocks, func(held mvcc.KeyLock) bool {
-			return held.StartTimestamp > a.scope.bound || hasRecord[held.StartTimestamp] || !a.lacksEvidence(held.StartTimestamp) ||
-				!a.ranges.mayLackRows(keyspace.AppendRequestKey(nil, held.Primary))
-		})
-		if err := inspectConcurrently(a.rangeClient, locks, (*rangeClient).rollBackUnlessCommitted); err != nil {
-			return err
-		}
-		key = survey.EndKey
-	}
-	stored := &planChecker{a.rangeClient, a.scope, &decision.Plan{UnverifiedTimestamp: a.plan.UnverifiedTimestamp}, func(uint64) bool { return false }}
-	missing, err := stored.checkLog()
-	if len(missing) > 0 {
-		return fmt.Errorf("%w: %d delayed commits without a record have arrived during the replay; repeat the command to list them", ErrRefused, len(missing))
-	}
-	return err
-}
-
-// rollBackUnlessCommitted does what a resolver would after the release.
-func (c *rangeClient) rollBackUnlessCommitted(held mvcc.KeyLock) error {
-	if hasEvidenceRow, err := c.hasSecondaryOutcome(held.StartTimestamp, nil, 0); err != nil || hasEvidenceRow {
-		return err
-	}
-	row, err := c.checkAttempt(held.Primary, held.StartTimestamp)
-	if err == nil && (row.State != mvcc.RequestCommitted || row.StartTimestamp != held.StartTimestamp) {
-		_, err = c.executeOperation(protocol.KindWrite, mvcc.AppendResolveLock(nil, held.Key, held.StartTimestamp, 0))
-	}
-	return err
 }
