@@ -614,6 +614,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A power cut at a membership change kept a history range waiting](power-cut-at-membership-change.md)
 - [A rack on old images needs all four other voters](rack-on-images-needs-four-voters.md)
 - [Too few hosts hold a fence (open)](reboot-beside-earlier-death-is-not-fenced.md)
+- [A reboot beside a fenced voter waits for a dead learner (open)](reboot-waits-for-dead-learner.md)
 - [A reboot beside a fenced voter waits for a deleted learner](reboot-waits-for-deleted-learner.md)
 - [Two rebooted stores blocked each other's repair](rebooted-stores-block-each-others-repair.md)
 - [A restart beside waiting history stopped transfers](restart-beside-waiting-history.md)

@@ -14,6 +14,16 @@
 At 10 ms the second had no failure. Three runs on real processes had none either, but in the two that were analysed, updates had the highest p99: 1.1 s and 1.9 s.
 One account with 50 transfers/s sustained 3.3 updates/s at 20 ms. At 5 and 10 a second only about 2.8 and 2.1 committed, so an overload also wastes work.
 
-**Not fixed.** Updates would have to share a drain, or commit without the exclusive lock. Neither was tried. Lowering the rate of `chaos` would only hide the limit.
+**Failed attempts.** Two changes of the gateway alone were measured with the test's load, 300 updates and 1,500 transfers in 30 s at 20 ms:
+
+| Change | Failed updates | Failed transfers |
+|---|---|---|
+| None | 236 | 0 |
+| Each gateway runs one update at a time | 248 | 0 |
+| An update does not yield to the transfers that an earlier one has rejected | 154 | 0 |
+| Both | 48 | 830 |
+
+The updates thus gain only what the transfers lose. They would have to share a drain, or commit without the exclusive lock. That changes how replicas apply a prewrite, and so needs a cluster version.
+Lowering the rate of `chaos` would only hide the limit.
 
 **Test.** `TestKnownBugFrequentUpdatesOfABusyAccountTimeOut` is an expected failure.

@@ -21,3 +21,19 @@ All random seeds passed. These scripted tests failed, and none had a wrong answe
 | `TestRisingLoadSpreadsOverAllNodes` | It counted the index ranges as archive ranges. | It counts only what it counted before. |
 
 **Failed attempt.** Adding the index range to the lost ranges balanced the layout of two tests, but only by another accident.
+
+## The indexer keeps stores active
+
+A store is active from 40 requests of gateways a second. The indexer repeats a whole step, with three reads of the journal, every 100 ms.
+
+**Failed attempt.** After a step without work, the next nine polls read only the sealer's head, and the backup's release if that head was newer than the index.
+`TestKnownBugIndexerKeepsStoresActive` then passed, but the stores stayed idle only with few gateways:
+
+| Gateways | Seeds with active stores, of three | The same without any indexer |
+|---|---|---|
+| 1, 2 or 3 | 0 | 0 |
+| 4 | 1 | 1 |
+| 6 | 3 | 0 |
+
+The new timing also failed `TestLostPartsOfOneHistoryFormOneEmptyReplica`, whose range recovery found no idle replica of one range and asked for a repetition.
+The change was not kept, because the bug costs only heartbeats. A complete fix would mark all polls, so that a store does not count them.

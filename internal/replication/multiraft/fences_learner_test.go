@@ -60,3 +60,32 @@ func TestWaitForDeletedLearnerEndsWhenTheFencedVoterReturns(t *testing.T) {
 	f.crashNodes(learner)
 	f.requireWaitUntilReturn(key, f.rebooted, f.dead)
 }
+
+// rebootBesideDeadLearner adds a learner to replace the fenced node dead, kills it, and lets rebooted lose power after delay.
+func rebootBesideDeadLearner(t *testing.T, delay time.Duration) (f *fenceTest, key []byte) {
+	f = startFenceTest(t, 1, 5)
+	learner := f.nodes[8]
+	change, learnerID := newReplicaChange(f.rebooted, f.survivor, learner), learner.store.GetID()
+	f.crashNodes(f.dead)
+	key = f.writeDataKey()
+	f.world.RunFor(fenceDelay)
+	f.pollAdmin(change, f.client.Now()+time.Second, func(protocol.AdminResponse, error) {})
+	require.True(t, f.world.RunUntil(time.Second, func() bool {
+		_, isMember := f.rebooted.getStatus().Descriptor.FindStore(learnerID)
+		return isMember
+	}))
+	f.crashNodes(learner)
+	f.world.RunFor(delay)
+	f.rebootNodes(f.rebooted)
+	return f, key
+}
+
+func TestRebootBesideFencedLearnerNeedsNoOperator(t *testing.T) {
+	f, key := rebootBesideDeadLearner(t, fenceDelay)
+	f.requireKeys([][]byte{key})
+}
+
+func TestWaitForUnfencedLearnerEndsWhenItReturns(t *testing.T) {
+	f, key := rebootBesideDeadLearner(t, 50*time.Millisecond)
+	f.requireWaitUntilReturn(key, f.rebooted, f.nodes[8])
+}

@@ -82,6 +82,13 @@ func TestKnownBugRebootBesideDeadNodeNeedsNoOperator(t *testing.T) {
 	})
 }
 
+func TestKnownBugRebootBesideDeadLearnerNeedsNoOperator(t *testing.T) {
+	knownbug.ExpectFailure(t, "beside a fenced voter, a rebooted store waits for a dead learner that it has not fenced", `range did not answer before the deadline`, func(t *testing.T) {
+		f, key := rebootBesideDeadLearner(t, 50*time.Millisecond)
+		f.requireKeys([][]byte{key})
+	})
+}
+
 func TestKnownBugMemorySnapshotFormsNoMajorityWithLaggingVoter(t *testing.T) {
 	knownbug.ExpectFailure(t, "a restored snapshot of a machine's memory and disks equals a pause, and can lose acknowledged writes", `acknowledged key=.* is missing`, func(t *testing.T) {
 		c := startCluster(t, 1, 3)
