@@ -13,4 +13,9 @@
 **What remains.** The review posts before it has checked the indexes. Waiting for the check would stop every direct upgrade for 20 minutes per day of history, and
 [stop an upgraded gateway](recovery-lost-archive-repair-head.md) until the last node is upgraded, because earlier releases cannot be checked. The earlier release pays such a key again too.
 
+| Failed attempt | Result |
+|---|---|
+| Treat a review before its check as an unchecked repair | No gateway of a direct upgrade is ready until the check has ended (`TestOnlyATrustedOrUnexposedIndexServesBeforeItsCheck` fails). |
+| Suspend each unverified index, so that a new key must also be absent from every cold replica | After a rolling upgrade from 9867983 with the check held back, batches posted 8,700 instead of 15,400 transfers/s (medians of three, on four shared vCPUs). New keys then need their cold range, and a key that all its replicas have lost would still pay. |
+
 **Test.** `TestReviewRefusesALostKeyWhileNoReplicaHasAnIndex`, `TestReviewRefusesALostKeyWhosePrefixAnotherRowHas`, `TestTrustedReviewPostsWithoutAnIndexAndChecksTheNewOnesOnceItFindsDamage`, `TestOnlyAReviewTrustsTheArchive`, and the expected failure `TestKnownBugReviewTrustsAKeyIndexBeforeItsCheck`.
