@@ -221,6 +221,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Directory commands skipped their checks if the cluster did not answer](checks-skipped-without-an-answer.md)
 - [A change of the credentials could miss its record](credential-change-hidden-by-stale-file.md)
 - [A change of credentials had no record](credential-changes-without-record.md)
+- [A credential worked before its record was durable](credential-used-before-its-record.md)
 - [Commands were denied to their documented roles](documented-roles-denied.md)
 - [An empty or repeated flag widened a command](empty-or-repeated-flag.md)
 - [A failed `init add` could not be repeated](failed-init-add-not-repeatable.md)

@@ -10,7 +10,7 @@ A change that was loaded after SIGTERM, while the API still admitted calls, had 
 **Fix.** Once it is ready, a gateway reads its own records from the log and records each name that differs from them. It repeats that every 30 s: the independent test of the evidence, a model,
 showed that a node's copy of an earlier removal can commit after the first comparison. It repeats a failed write of the file every second. It records until the drain has ended, and then once more.
 
-A change still takes effect before its record is saved, so that a revocation never waits. A crash in that moment, with the change undone before the next start, leaves no record.
+A change still took effect before its record was saved, which is [another bug](credential-used-before-its-record.md).
 
 **Cost.** Each start reads all administrative actions in the background, and each later comparison takes about 100 lookups. A restored or replaced gateway records the credentials that differ from the last records under its name. A hung disk delays a stop by up to 5 s.
 

@@ -55,6 +55,8 @@ type Credential struct {
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// IssuerSHA256 is the digest of the certificate's CA, which a rotation must not drop yet.
 	IssuerSHA256 string `json:"issuer_sha256,omitempty"`
+	// Admission may be nil. Only the observer of Credentials.ObserveVersions sets it, during its call.
+	Admission *Admission `json:"-"`
 }
 
 // HasRole reports whether the credential has role.
@@ -168,11 +170,20 @@ func NewCertificateKey(certificate *x509.Certificate) CredentialKey {
 	return CredentialKey{isCertificate: true, digest: sha256.Sum256(certificate.Raw)}
 }
 
-// FindCredential returns the credential of key, or nil.
+// FindCredential returns the credential of key, or nil. It waits for the Admission of that credential, and can fail with ErrNotAdmitted.
 func (c *Credentials) FindCredential(key CredentialKey) (*Credential, error) {
-	index, err := c.index.getValue()
-	if err != nil {
-		return nil, err
+	for {
+		index, err := c.index.getValue()
+		if err != nil {
+			return nil, err
+		}
+		credential := (*index)[key]
+		if credential == nil || credential.Admission.IsGranted() {
+			return credential, nil
+		}
+		// The credential can be revoked during the wait, so the lookup is repeated.
+		if err := credential.Admission.waitForGrant(); err != nil {
+			return nil, err
+		}
 	}
-	return (*index)[key], nil
 }

@@ -59,7 +59,14 @@ type recordedAccess struct {
 	Digests map[string]string `json:"digests"`
 }
 
-// credentialLog records each change of the clients that a gateway accepts. It never delays a call, so a revocation works during an outage.
+// credentialVersion is one loaded list. The entries that it adds or changes share admission, which is nil if a list is queued again.
+type credentialVersion struct {
+	credentials []*config.Credential
+	admission   *config.Admission
+}
+
+// credentialLog records each change of the clients that a gateway accepts. A new or changed entry is admitted once its record is
+// durable, which needs no quorum. A revocation takes effect before its record.
 type credentialLog struct {
 	path, gatewayName string
 	authorities       []accessChange
@@ -70,10 +77,13 @@ type credentialLog struct {
 	// attemptCount counts the finished attempts to record changes, and lastVersion is the list that was recorded last.
 	attemptCount atomic.Uint64
 	lastVersion  []*config.Credential
-	// mutex guards versions, which has each loaded list that is not recorded yet.
+	// mutex guards versions, which has each loaded list that is not recorded yet, and admissions.
 	mutex    sync.Mutex
-	versions [][]*config.Credential
-	loaded   chan struct{}
+	versions []credentialVersion
+	// admissions has the entries of the latest list by their digests, and before the first list the recorded ones. It is nil
+	// before the first list of a gateway's first start.
+	admissions map[string]*config.Admission
+	loaded     chan struct{}
 }
 
 func newCredentialLog(settings *config.Gateway) (*credentialLog, error) {
@@ -94,14 +104,44 @@ func newCredentialLog(settings *config.Gateway) (*credentialLog, error) {
 		slog.Warn("recording all credentials again", "error", err)
 		l.recordedDigests = map[string]string{}
 	}
+	if l.recordedDigests != nil {
+		l.admissions = l.listRecordedEntries()
+	}
 	return l, nil
 }
 
-// addVersion does not block.
+// listRecordedEntries returns the first value of admissions. After the change of an authority, every entry waits for that record.
+func (l *credentialLog) listRecordedEntries() map[string]*config.Admission {
+	admissions := map[string]*config.Admission{}
+	if slices.ContainsFunc(l.authorities, func(authority accessChange) bool { return l.recordedDigests[authority.Name] != authority.SHA256 }) {
+		return admissions
+	}
+	for _, digests := range l.recordedDigests {
+		for digest := range slices.Chunk([]byte(digests), hex.EncodedLen(sha256.Size)) {
+			admissions[string(digest)] = nil
+		}
+	}
+	return admissions
+}
+
+func computeEntryDigest(credential *config.Credential) string {
+	return config.GetDigest(protocol.EncodeJSON(credential))
+}
+
+// addVersion sets the Admission of each of credentials. It does not block.
 func (l *credentialLog) addVersion(credentials []*config.Credential) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.versions = append(l.versions, credentials)
+	version, admissions := credentialVersion{credentials, config.NewAdmission()}, map[string]*config.Admission{}
+	for _, credential := range credentials {
+		digest := computeEntryDigest(credential)
+		admission, isUnchanged := l.admissions[digest]
+		if !isUnchanged && l.admissions != nil {
+			admission = version.admission
+		}
+		credential.Admission, admissions[digest] = admission, admission
+	}
+	l.versions, l.admissions = append(l.versions, version), admissions
 	select {
 	case l.loaded <- struct{}{}:
 	default:
@@ -172,7 +212,7 @@ func (l *credentialLog) compareWithLog(logged logReading) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.versions) == 0 {
-		l.versions = append(l.versions, l.lastVersion)
+		l.versions = append(l.versions, credentialVersion{credentials: l.lastVersion})
 	}
 }
 
@@ -183,12 +223,15 @@ func (l *credentialLog) recordQueuedVersions(recordAction func(adminlog.PendingA
 	if !l.isSaved {
 		l.saveDigests()
 	}
-	for _, credentials := range versions {
-		if err := l.recordChanges(credentials, recordAction); err != nil {
+	for _, version := range versions {
+		if err := l.recordChanges(version.credentials, recordAction); err != nil {
 			return err
 		}
+		if version.admission != nil {
+			version.admission.Grant()
+		}
 		l.mutex.Lock()
-		l.versions, l.lastVersion = l.versions[1:], credentials
+		l.versions, l.lastVersion = l.versions[1:], version.credentials
 		l.mutex.Unlock()
 	}
 	return nil
@@ -203,7 +246,7 @@ func (l *credentialLog) recordChanges(credentials []*config.Credential, recordAc
 	}
 	for _, credential := range credentials {
 		entries[credential.Name] = append(entries[credential.Name], accessChange{
-			Name: credential.Name, Identity: credential.Identity, Roles: credential.Roles, SHA256: config.GetDigest(protocol.EncodeJSON(credential)),
+			Name: credential.Name, Identity: credential.Identity, Roles: credential.Roles, SHA256: computeEntryDigest(credential),
 			PrefixCounts: []*int{countPrefixes(credential.DebitPrefixes), countPrefixes(credential.CreditPrefixes), countPrefixes(credential.ReadPrefixes)},
 		})
 	}

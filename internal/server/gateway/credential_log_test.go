@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -170,4 +171,55 @@ func TestFollowerStartsAgainAfterALostAction(t *testing.T) {
 		require.False(t, follower.applyPage(recovered))
 		require.Equal(t, logFollower{digests: loggedDigests{}}, follower)
 	}
+}
+
+func TestEntryIsAdmittedOnlyAfterItsRecord(t *testing.T) {
+	f := newCredentialFixture(t)
+	// loadList gives the name with the suffix "+" another role, and returns a function that lists the admitted names.
+	loadList := func(changes *credentialLog, names ...string) (listAdmitted func() []string) {
+		var credentials []*config.Credential
+		for _, name := range names {
+			credentials = append(credentials, &config.Credential{Name: strings.TrimSuffix(name, "+"), Roles: make([]config.Role, strings.Count(name, "+"))})
+		}
+		changes.addVersion(credentials)
+		return func() (admitted []string) {
+			for _, credential := range credentials {
+				if credential.Admission.IsGranted() {
+					admitted = append(admitted, credential.Name)
+				}
+			}
+			return admitted
+		}
+	}
+	openLog := func() *credentialLog {
+		changes, err := newCredentialLog(f.settings)
+		require.NoError(t, err)
+		return changes
+	}
+	failRecord := func(adminlog.PendingAction) error { return adminlog.ErrNotRecorded }
+	changes := openLog()
+	require.Equal(t, []string{"admin", "cards", "fees"}, loadList(changes, "admin", "cards", "fees")(), "the first start records nothing")
+	require.Equal(t, []string{"admin"}, loadList(changes, "admin", "cards+", "added")())
+	listAdmitted := loadList(changes, "admin", "cards+", "added", "fees")
+	require.Error(t, changes.recordQueuedVersions(failRecord))
+	require.Equal(t, []string{"admin"}, listAdmitted())
+	var admittedAtRecords [][]string
+	require.NoError(t, changes.recordQueuedVersions(func(adminlog.PendingAction) error {
+		admittedAtRecords = append(admittedAtRecords, listAdmitted())
+		return nil
+	}))
+	require.Equal(t, [][]string{{"admin"}, {"admin", "cards", "added"}}, admittedAtRecords, "an entry that returns waits for its own record")
+	require.Len(t, listAdmitted(), 4)
+
+	changes = openLog()
+	require.Equal(t, []string{"admin", "cards"}, loadList(changes, "admin", "cards+", "fees+")())
+	require.Error(t, changes.recordQueuedVersions(failRecord))
+	require.Equal(t, []string{"admin"}, loadList(openLog(), "admin", "fees")(), "the log may have either state of fees")
+
+	require.NoError(t, os.WriteFile(f.settings.APITLS.CAFile, []byte("another authority"), 0o600))
+	changes = openLog()
+	listAdmitted = loadList(changes, "admin")
+	require.Empty(t, listAdmitted())
+	require.NoError(t, changes.recordQueuedVersions(f.recordAction))
+	require.Equal(t, []string{"admin"}, listAdmitted())
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -109,6 +110,8 @@ func (c *Caller) FindCredential() (*config.Credential, error) {
 	}
 	credential, err := c.credentials.FindCredential(c.key)
 	switch {
+	case errors.Is(err, config.ErrNotAdmitted):
+		return nil, status.Error(codes.Unavailable, err.Error())
 	case err != nil:
 		return nil, ErrCredentialsUnavailable
 	case credential != nil:

@@ -1,0 +1,23 @@
+# A credential worked before its record was durable
+
+**Found by** the review of the documents, a model. The manual stated the gap as a limit.
+
+**How it showed.** A gateway with a slow disk accepted a new credential, and crashed. The credential was revoked before the restart, and the signed log never showed it.
+
+**Cause.** A loaded list took effect as a whole, and a goroutine recorded it afterwards, so that a revocation never waited.
+
+**Fix.** The list still replaces the previous one at once, but each entry that it adds or changes waits until the record is committed or saved as a pending action. That needs no quorum, so an operator can still issue a credential
+during an outage. An entry that is removed and put back waits again. At a start, the entries that `recorded-credentials.json` lacks wait, and all do if a CA certificate has changed.
+
+| Other option | Why not |
+|---|---|
+| Keep the previous list until the record is durable | A revocation, or the removal of a role, would wait for a disk. |
+| Refuse the entry at once | A change applies to calls that arrive 0.1 s later, and an HTTP client may not retry. |
+| A timeout for each call | gRPC authenticates in the connection's reader, so the timeouts would add up. All calls share the 2 s of one change. |
+
+A revocation can still miss its record, if the gateway crashes first and the credential is put back before the next start. That admits nobody whom the log does not show.
+
+**Cost.** The first calls of a changed credential wait for about four synced writes and a commit, or 0.5 s in an outage. Other calls on the same gRPC connection wait with them.
+A gateway whose disk hangs, or that can neither save nor commit, refuses that credential with `UNAVAILABLE`, even if the change has only removed a role.
+
+**Tests.** `TestEntryIsAdmittedOnlyAfterItsRecord`, `TestLookupWaitsForTheAdmission` and the script `credential-is-used-before-its-record`.
