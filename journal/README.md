@@ -228,6 +228,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Revocation, expiry and leaked connections](failing-closed.md)
 - [A rewritten pending action was signed as genuine](forged-pending-action.md)
 - [`credential grant` gave the role `post` to an identity that nobody had named](grant-gives-post-to-unnamed-identity.md)
+- [A gateway that reached no node stalled a range recovery](isolated-gateway-stalls-recovery.md)
 - [The key of a gateway that had never started could not be revoked](key-of-unstarted-gateway.md)
 - [A killed `kalden transfer` had not printed its request key](killed-command-hides-request-key.md)
 - [An omitted prefix list allowed every account](omitted-prefixes-allow-every-account.md)

@@ -16,11 +16,16 @@ const (
 	// The timeout of a call's copies starts at minCopyTimeout, before scaling, and doubles up to maxCopyTimeout.
 	minCopyTimeout = 250 * time.Millisecond
 	maxCopyTimeout = time.Second
+	// maxNodeWait, before scaling, is how long a call waits for the first answer of any node.
+	maxNodeWait = 5 * time.Second
 	// holderPollInterval is the time between two counts of the holders of a waiting call.
 	holderPollInterval = 2 * time.Millisecond
 	// resendInterval is the time between two attempts to bring the copies to the nodes that lack them.
 	resendInterval = 5 * time.Second
 )
+
+// ErrNoNodeAnswers means that a call must not start on this gateway. It wraps protocol.ErrDeadlineExceeded.
+var ErrNoNodeAnswers = fmt.Errorf("no node has answered, so the call has not started: %w", protocol.ErrDeadlineExceeded)
 
 // Nodes reaches the nodes without any Raft group. *core.RecoveryClient implements it.
 type Nodes interface {
@@ -37,13 +42,19 @@ type actionCopy struct {
 }
 
 // AdmitCall is RecordAction for a call that has yet to take effect. After a nil result its record outlasts the gateway's disk, unless
-// only nodes answer that save no copy. If no node answers it fails with protocol.ErrDeadlineExceeded, and the action stays pending.
+// only nodes answer that save no copy. If no node answers it fails with ErrNoNodeAnswers, in time for an attempt on another gateway.
+// The action of the first such call stays pending. Later calls are not accepted until a node answers, so that retries do not fill the log.
 func (r *Recorder) AdmitCall(task *eventloop.Task, action PendingAction, deadline time.Duration) error {
+	loop := r.options.Loop
+	nodeDeadline := loop.Now() + min(r.options.Timing.Apply(maxNodeWait), (deadline-loop.Now())/2)
+	if err := r.waitUntilReconnected(task, nodeDeadline); err != nil {
+		return err
+	}
 	queued, err := r.acceptAction(task, action, deadline)
 	if err != nil || queued.isCommitted {
 		return err
 	}
-	loop, copied := r.options.Loop, r.prepareCopy(queued)
+	copied := r.prepareCopy(queued)
 	maxTimeout := max(min(r.options.Timing.Apply(maxCopyTimeout), (deadline-loop.Now())/8), holderPollInterval)
 	hasReachedNode := false
 	for timeout := min(r.options.Timing.Apply(minCopyTimeout), maxTimeout); loop.Now()+timeout < deadline; timeout = min(2*timeout, maxTimeout) {
@@ -68,8 +79,29 @@ func (r *Recorder) AdmitCall(task *eventloop.Task, action PendingAction, deadlin
 			r.options.Logger.Warn("no node has saved a copy of the administrative action, so only this gateway's disk has it", "method", action.Method)
 			return nil
 		}
+		if !hasReachedNode && loop.Now() >= nodeDeadline {
+			r.isIsolated = true
+			break
+		}
 	}
-	return fmt.Errorf("the gateway has saved the action for the log, but no node has answered, so the call has not started: %w", protocol.ErrDeadlineExceeded)
+	return fmt.Errorf("the gateway has saved the action for the log, but %w", ErrNoNodeAnswers)
+}
+
+// waitUntilReconnected returns nil once isIsolated is clear.
+func (r *Recorder) waitUntilReconnected(task *eventloop.Task, deadline time.Duration) error {
+	for loop := r.options.Loop; r.isIsolated; task.Sleep(min(minCopyTimeout, deadline-loop.Now())) {
+		if loop.Now() >= deadline {
+			return ErrNoNodeAnswers
+		}
+		// A ping of several addresses returns only once all have answered.
+		for _, address := range r.options.Nodes.ListKnownNodes() {
+			eventloop.Spawn(loop, func(task *eventloop.Task) {
+				hasAnswered, _ := r.options.Nodes.PingNodes(task, []string{address}, false, deadline)
+				r.isIsolated = r.isIsolated && !hasAnswered[address]
+			})
+		}
+	}
+	return nil
 }
 
 func (r *Recorder) broadcastCopy(copied *actionCopy) (addresses []string) {

@@ -80,6 +80,8 @@ type Recorder struct {
 	lastNumber uint64
 	// isStalled is set from a failed or slow attempt until the next commit. No call waits for its record meanwhile.
 	isStalled bool
+	// isIsolated is set from a call that no node has answered until a commit or the answer to a later call.
+	isIsolated bool
 	// sharedActions holds the queued actions with isShared. None has committed with a number below scannedNumber.
 	sharedActions map[actionKey]*queuedAction
 	scannedNumber uint64
@@ -230,6 +232,7 @@ func (r *Recorder) commitQueue(task *eventloop.Task) {
 		if queued.isCommitted || len(r.queue) == 0 {
 			r.isStalled = false
 		}
+		r.isIsolated = r.isIsolated && !queued.isCommitted
 		if queued.endWait != nil {
 			queued.endWait()
 		}

@@ -102,8 +102,11 @@ func (m *GatewayMonitor) GetCause() Cause {
 
 // isIsolated has no hold time, because the whole cluster may have been down.
 func (m *GatewayMonitor) isIsolated() bool {
-	return m.isolatedTickCount >= minSilentTickCount || m.siteIsolation.isCutOff()
+	return m.ReachesNoNode() || m.siteIsolation.isCutOff()
 }
+
+// ReachesNoNode reports whether all active nodes have been silent for minSilentTickCount ticks.
+func (m *GatewayMonitor) ReachesNoNode() bool { return m.isolatedTickCount >= minSilentTickCount }
 
 // CheckHealth returns GetCause as an error, or nil.
 func (m *GatewayMonitor) CheckHealth() error {

@@ -124,6 +124,23 @@ func TestCallDoesNotStartWhileNoNodeAnswers(t *testing.T) {
 	require.Contains(t, parameters, "started")
 }
 
+func TestGatewayWithoutNodesLeavesTimeForAnotherGateway(t *testing.T) {
+	f := newActionFixture(t)
+	g := f.Gateways[0]
+	f.stopNodes()
+	for _, timeout := range []time.Duration{defaultCallTimeout, defaultCallTimeout, 24 * time.Hour} {
+		startTime := f.World.Now()
+		require.ErrorIs(t, f.runTask(g, func(task *eventloop.Task, _ time.Duration) error {
+			return g.ActionRecorder.AdmitCall(task, newTestAction("refused"), g.Process.Now()+timeout)
+		}), adminlog.ErrNoNodeAnswers)
+		require.Less(t, f.World.Now()-startTime, min(timeout*2/3, 7*time.Second))
+	}
+	f.startStoppedNodes()
+	f.waitUntilCopiesAreReleased()
+	require.NoError(t, f.admitCall(g, "started"))
+	f.requireParameters("refused", "started")
+}
+
 func TestCallStartsBesideNodesThatSaveNoCopy(t *testing.T) {
 	f := newActionFixture(t)
 	g, survivor := f.Gateways[0], f.stopMajority()

@@ -133,6 +133,10 @@ func (a *actionInterceptor) recordAction(ctx context.Context, credential *config
 	if errors.Is(err, adminlog.ErrNotRecorded) {
 		return status.Error(codes.Unavailable, err.Error())
 	}
+	// No other gateway can run this step, so a retry would stall the recovery, which can continue without this gateway.
+	if step, _ := request.(*kaldenv1.RecoverRangesRequest); step.GetStep() == kaldenv1.RecoverRangesRequest_SUPPLY_RECENT && errors.Is(err, adminlog.ErrNoNodeAnswers) {
+		return status.Error(codes.Aborted, err.Error())
+	}
 	return err
 }
 

@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +15,12 @@ import (
 	"github.com/kalden/kalden/internal/server/monitoring"
 )
 
-const credentialsSampleInterval = 250 * time.Millisecond
+const (
+	credentialsSampleInterval = 250 * time.Millisecond
+	// isolatedRank is the gateway_rank of a gateway that reaches no node. During an outage all gateways are unready,
+	// and the Go client then sends administrative calls to the lowest rank.
+	isolatedRank = math.MaxInt32
+)
 
 // checkReadiness runs on the loop, and returns why clients should use another gateway.
 func (s *Server) checkReadiness() error {
@@ -71,7 +77,11 @@ func (s *Server) publishReadiness(registry *prometheus.Registry) {
 	var latestCause atomic.Value
 	eventloop.Repeat(s.core.Loop, heartbeatInterval, func() {
 		s.isUnready.Store(s.checkReadiness() != nil)
-		s.gatewayRank.Store(s.admin.GetGatewayRank())
+		rank := s.admin.GetGatewayRank()
+		if s.core.Health.ReachesNoNode() {
+			rank = isolatedRank
+		}
+		s.gatewayRank.Store(rank)
 		latestCause.Store(s.core.Health.GetCause())
 	})
 	for _, cause := range health.GatewayCauses {
