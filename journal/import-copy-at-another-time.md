@@ -23,6 +23,16 @@ The independent test of this fix, a model, found two side effects. Two new rows,
 (`TestFilterKeepsNoTransferThatMatchesOnlyPartsOfDifferentRows`). And a credential with prefixes is refused if it cannot read a transfer that may match. That stays, with a message that names the remedy: an entry shows only the sum of its postings.
 
 **What remains.** A copy whose reference, value date or `external_id` was changed as well looks like the next payment (`TestKnownBugImportRepeatsAnEditedRowWithoutExternalID`).
+That holds even if both files give the row the same `id`. The ledger has only the first row's, hashed into the import's identity: a request digest covers the position, and a fingerprint the stored fields.
+These further options were examined, and none was written:
+
+| Option | Why not |
+|---|---|
+| Put the `id` into the request digest | A resumed import finds its rows by their positions, also in imports of earlier releases, so it would post them again. |
+| Cancel a request key that derives from the `id`, the accounts and the amount, as a marker | It needs no new format, but it is not atomic with the row: a marker that is written first refuses a row that was never posted, and one that is written later is missing after a crash. Markers are scoped by identity, stay forever, and do not exist for earlier imports. |
+| Any stored `id` | Exports that number their rows from 1 give a standing order the same `id` each month. It would be refused, and the flag that accepts it waives the check for the whole file. |
+| Refuse a row with an `id` and no `external_id` | Every such file would fail, also a ledger's only one, and `--join-rows` needs that column. An operator who copies row numbers to `external_id` to pass would make each copy look new. |
+| Refuse such a row only if an earlier import has its accounts and amount | That is each salary of the second file, as in "Ignore the value date and the reference too". |
 
 **Cost.** Files whose standing orders have neither external IDs nor value dates need the flag. A file for accounts with history reads the shorter statement of each row,
 and the transfer of each entry whose three fields may match.
