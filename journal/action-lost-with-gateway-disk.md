@@ -19,6 +19,9 @@ The copy has a new frame type, but needs no cluster version: release b2df62df dr
 | A ping of all known nodes once a minute, so that a node which no gateway uses can offer | Written first. It kept waking every node of an idle cluster. Such a node now asks the oracle's hosts to send it a gateway. |
 | Unsigned copies | A node could make a gateway sign any action. |
 
+**What remains.** Beside nodes that save no copy, the gateway's disk is still the only one (`TestKnownBugActionThatNoNodeCanSaveIsLostWithItsGateway`). A node of an earlier release stores nothing for a gateway outside Raft,
+and gateways have no connections to each other, so no other process can take the copy. A refusal would also stop the commands that upgrade those nodes.
+
 **Cost.** During an outage a call takes one more round trip and sync, and the first one 0.25 s more if fewer than three nodes answer. Beside nodes of b2df62df each takes 0.75 s more.
 After an outage the committer reads all earlier actions, 256 at a time.
 If a range recovery has left a gap in the numbers, two simultaneous committers could choose different numbers. Both records would have the same gateway and request time.

@@ -1,6 +1,6 @@
 # A credential worked before its record was durable
 
-**Found by** the review of the documents, a model. The manual stated the gap as a limit.
+**Found by** a model. The manual stated the gap as a limit.
 
 **How it showed.** A gateway with a slow disk accepted a new credential, and crashed. The credential was revoked before the restart, and the signed log never showed it.
 
@@ -15,7 +15,9 @@ during an outage. An entry that is removed and put back waits again. At a start,
 | Refuse the entry at once | A change applies to calls that arrive 0.1 s later, and an HTTP client may not retry. |
 | A timeout for each call | gRPC authenticates in the connection's reader, so the timeouts would add up. All calls share the 2 s of one change. |
 
-A revocation can still miss its record, if the gateway crashes first and the credential is put back before the next start. That admits nobody whom the log does not show.
+**What remains.** A revocation misses its record if the gateway crashes first, and the credential is put back before the next start. That admits nobody whom the log does not show (`TestKnownBugUndoneRevocationHasNoRecordAfterACrash`).
+At a start the gateway trusts `recorded-credentials.json`, or its absence, because a wait for the log would lock the operator out during an outage
+(`TestKnownBugOldGatewayImageAcceptsACredentialBeforeItsRecord`, `TestKnownBugFirstCredentialsOfAGatewayHaveNoRecord`). A record of the whole list at every start would close both, and was not tried.
 
 **Cost.** The first calls of a changed credential wait for about four synced writes and a commit, or 0.5 s in an outage. Other calls on the same gRPC connection wait with them.
 A gateway whose disk hangs, or that can neither save nor commit, refuses that credential with `UNAVAILABLE`, even if the change has only removed a role.

@@ -1,6 +1,6 @@
 # A gateway that reached no node stalled a range recovery
 
-**Found by** the independent tests of the range recovery, models, as a lead.
+**Found by** a model, as a lead from tests on real processes.
 
 **How it showed.** One of two gateways ran, but had no link to any node. `kalden range recover` then printed nothing for minutes, or said that no range had lost its majority.
 
