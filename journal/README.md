@@ -334,6 +334,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Unary calls stayed at an isolated gateway](client-unary-at-unready-gateway.md)
 - [A burst of unary calls never ended behind nginx](client-unary-burst.md)
 - [Unary calls kept the Go client's reads at an isolated gateway](client-unary-call-kept-reads-at-isolated-gateway.md)
+- [A unary call stayed at a gateway that fell silent after expired reads](client-unary-call-stayed-at-silent-gateway.md)
 - [The TypeScript client took its own upload for silence](client-upload-hid-heartbeats.md)
 - [Waiting receipts failed a client's openings and cancellations](client-waiting-calls-blocked-other-methods.md)
 - [A large backlog made the send window several seconds long](client-window-counted-late-ticks.md)

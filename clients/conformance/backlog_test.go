@@ -241,6 +241,22 @@ func TestExpiredUnaryCallsAreNotBufferedForALinkThatCarriesNothing(t *testing.T)
 	})
 }
 
+func readHoldWithTimeout(t *testing.T, ledger kaldenv1.LedgerClient, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	_, err := ledger.GetHold(ctx, new(kaldenv1.GetHoldRequest))
+	return err
+}
+
+// expireReads returns once 1,000 reads have expired, whose results take 50 s at a linkGateway.
+func expireReads(t *testing.T, ledger kaldenv1.LedgerClient) {
+	var reads sync.WaitGroup
+	for range 1000 {
+		reads.Go(func() { _ = readHoldWithTimeout(t, ledger, 3*time.Second) })
+	}
+	reads.Wait()
+}
+
 func TestReadDoesNotWaitBehindTheResultsOfExpiredOnes(t *testing.T) {
 	t.Parallel()
 	runWithSilenceTimeout(t, time.Minute, func(t *testing.T, open openFunc) {
@@ -249,20 +265,30 @@ func TestReadDoesNotWaitBehindTheResultsOfExpiredOnes(t *testing.T) {
 		connection := open(gateway.startServer(t))
 		ledger := kaldenv1.NewLedgerClient(connection)
 		startReceiptCalls(t, connection, gateway, 1, 1)
-		readHold := func(timeout time.Duration) error {
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			defer cancel()
-			_, err := ledger.GetHold(ctx, new(kaldenv1.GetHoldRequest))
-			return err
-		}
-		require.NoError(t, readHold(recoveryTimeout))
-		var reads sync.WaitGroup
-		for range 1000 { // Their results take 50 s.
-			reads.Go(func() { _ = readHold(3 * time.Second) })
-		}
-		reads.Wait()
-		require.NoError(t, readHold(25*time.Second))
+		require.NoError(t, readHoldWithTimeout(t, ledger, recoveryTimeout))
+		expireReads(t, ledger)
+		require.NoError(t, readHoldWithTimeout(t, ledger, 25*time.Second))
 		time.Sleep(time.Second) // A retry would follow its backoff.
 		require.EqualValues(t, 1, gateway.receiptCallCount.Load(), "the unary call must outlast the stream")
+	})
+}
+
+func TestUnaryCallLeavesAGatewayThatFallsSilentAfterExpiredReads(t *testing.T) {
+	t.Parallel()
+	runWithSilenceTimeout(t, longSilenceTimeout, func(t *testing.T, open openFunc) {
+		t.Parallel()
+		first, second := new(linkGateway), new(linkGateway)
+		second.isReadOpeningPaused.Store(true)
+		cluster := first.startServer(t)
+		cluster.Gateways = append(cluster.Gateways, second.startServer(t).Gateways...)
+		connection := open(cluster)
+		ledger := kaldenv1.NewLedgerClient(connection)
+		require.NoError(t, readHoldWithTimeout(t, ledger, recoveryTimeout))
+		startReceiptCalls(t, connection, first, 1, 1)
+		first.isReadOpeningPaused.Store(true)
+		expireReads(t, ledger)
+		require.Eventually(t, func() bool { return first.endedStreamCount.Load() > 0 }, recoveryTimeout, 10*time.Millisecond, "the stream carries the expired results")
+		second.isReadOpeningPaused.Store(false)
+		require.Eventually(t, func() bool { return second.receiptCallCount.Load() > 0 }, recoveryTimeout, 10*time.Millisecond, "the unary call stays at the silent gateway")
 	})
 }

@@ -55,6 +55,8 @@ type linkGateway struct {
 	streamWindowBytes int32
 	// While isLinkPaused, no connection is read. While isStreamPaused, no stream of transfers is.
 	isLinkPaused, isStreamPaused atomic.Bool
+	// While isReadOpeningPaused, a new stream of reads gets no message.
+	isReadOpeningPaused atomic.Bool
 	// receiptHeaderCount also counts the calls of GetReceipt that are reset before their handler runs.
 	receiptHeaderCount atomic.Int64
 	waitingCallCount   atomic.Int64
@@ -115,6 +117,7 @@ func (g *linkGateway) startServer(t *testing.T) *config.Cluster {
 	t.Cleanup(func() {
 		g.isLinkPaused.Store(false)
 		g.isStreamPaused.Store(false)
+		g.isReadOpeningPaused.Store(false)
 		server.Stop()
 	})
 	cluster := &config.Cluster{CAFile: filepath.Join(t.TempDir(), "ca.crt"), Token: "token", Gateways: []config.ClusterGateway{{URL: "https://" + listener.Addr().String()}}}
@@ -196,6 +199,7 @@ func sendLastResults(stream kaldenv1.Ledger_StreamTransfersServer, results []*ka
 // StreamReads answers one read every 50 ms, in order and whatever its timeout, as a link does that large results fill.
 func (g *linkGateway) StreamReads(stream kaldenv1.Ledger_StreamReadsServer) error {
 	defer g.endedStreamCount.Add(1)
+	waitWhilePaused(&g.isReadOpeningPaused)
 	itemIDs := make(chan uint64, 10*maxPendingCalls)
 	go func() {
 		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {

@@ -85,7 +85,7 @@ export class Stream {
   /** The results since #lateStartTime have all been of expired items with IDs below #lateEndItemId, which is 0 if the latest one was not. */
   #lateStartTime = 0;
   #lateEndItemId = 0;
-  /** It is set from an end for late results until the next heartbeat, which waits behind the rest of them. */
+  /** It is set from an end for late results until the next heartbeat, which waits behind the rest of them, or until an opening times out beside a ready stream. */
   #keepsUnaryCalls = false;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   #silenceMs = 0;
@@ -352,6 +352,7 @@ export class Stream {
       if (isBurst && this.#unaryCalls.size > REDUCED_UNARY_CALL_COUNT) {
         this.#unaryLimit = REDUCED_UNARY_CALL_COUNT;
       }
+      this.#keepsUnaryCalls &&= !hasReadyStream;
       this.end(status.UNAVAILABLE, "no response");
     } else if (hasReadyStream && this.#stuckMs > this.silenceTimeoutMs) {
       this.end(status.UNAVAILABLE, "not ready, and has finished no call");

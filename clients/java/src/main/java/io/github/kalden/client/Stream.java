@@ -88,7 +88,7 @@ final class Stream<RequestT extends Message, ResponseT> {
   private long lateStartNanos;
   private long lateEndItemId;
   private boolean hasOnlyLateResults;
-  /** It is set from an end for late results until the next heartbeat, which waits behind the rest of them. */
+  /** It is set from an end for late results until the next heartbeat, which waits behind the rest of them, or until an opening times out beside a ready stream. */
   private boolean keepsUnaryCalls;
   /** It counts ticks, so that a pause of this process is not taken for silence of the gateway. */
   private long silenceMs = REOPEN_DELAY_MS;
@@ -447,6 +447,7 @@ final class Stream<RequestT extends Message, ResponseT> {
       if (isBurst && unaryCalls.size() > REDUCED_UNARY_CALL_COUNT) {
         unaryLimit = REDUCED_UNARY_CALL_COUNT;
       }
+      keepsUnaryCalls &= !hasReadyStream;
       end(Status.UNAVAILABLE.withDescription("no response"));
     } else if (hasReadyStream && stuckMs > silenceTimeoutMs) {
       end(Status.UNAVAILABLE.withDescription("not ready, and has finished no call"));
