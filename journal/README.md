@@ -492,6 +492,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Gateways kept state that a recovery of the journal had set back](caches-outlive-journal-recovery.md)
 - [A cold range with a majority and a gap needed a restore](cold-range-gap-needs-a-restore.md)
 - [A recovery of the archive renumbered the entries of an account](cold-recovery-renumbers-split-history.md)
+- [A gateway of an earlier release skipped the newer checks of a recovery](earlier-gateway-skipped-recovery-checks.md)
 - [A restarted gateway served the history of excluded stores](gateway-forgot-excluded-stores.md)
 - [An orderly restart of a gateway erased the only copy of records](gateway-restart-erased-records.md)
 - [A gateway that failed during a range recovery needed no erased disks](gateway-that-fails-after-plan-needs-no-erasure.md)
@@ -504,6 +505,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A delayed commit applied half of a transfer that a recovery had rolled back](recovery-applied-delayed-commit-in-part.md)
 - [A range recovery attached the previous cluster's backup](recovery-attaches-restored-backup.md)
 - [Range recovery decides in a pure function](recovery-decision-function.md)
+- [A recovery called records missing that a gateway had](recovery-did-not-ask-gateways-for-records.md)
 - [A range recovery rolled back transfers that span the last checkpoint](recovery-disproves-later-commit.md)
 - [A range recovery asked to accept a loss that an idle backup ruled out](recovery-doubted-idle-backup.md)
 - [A range recovery dropped the opening of a hold's credit account](recovery-dropped-opening-that-a-hold-needs.md)

@@ -12,6 +12,10 @@ The backup kept the update undecided, so the restore had to omit the acknowledge
 **That was not enough.** The tester's script still failed: a cell keeps only its latest version, and the capture replaced it before the backup's first inspection. A change of a hold now also commits the evidence lock of the version that it has read,
 unless that is the first, whose record it has read. A second independent test found that the expiry did not, and that versions over a minute old were skipped; for those it now reads the lock first. It does not wait for that write, which precedes its own record and is repeated like any commit of a secondary.
 
+A later review, by a model, found that a read without an answer counted as an absent lock. The commit is now sent unless the read shows that the lock is gone.
+
+**Remains.** The gateway gives that commit up after 5 s. If the evidence range is unavailable for longer, only the request range has the commit timestamp (`TestKnownBugReplacedVersionOfAHoldMissesAnUnavailableTail`).
+
 | Rejected | Reason |
 |---|---|
 | A substitute timestamp | It would contradict what the client was told, and a range recovery would copy it from the backup. |

@@ -19,6 +19,6 @@ Each release begins by repeating that for the attempts that the head lists, so i
 | Make the complete ranges incomplete during the rollback | An interruption would stop ranges that have lost nothing. A leader of an earlier release ignores that request. |
 
 **Cost.** One read of the journal per replay and release, two writes per 256 attempts, and one more search for a commit per attempt.
-After such a commit the lost ranges never serve, even if it has reached all its locks. A gateway of an earlier release ignores the head.
+After such a commit the lost ranges never serve, even if it has reached all its locks. [A gateway of an earlier release](earlier-gateway-skipped-recovery-checks.md) ignores the head.
 
 **Tests.** `TestNoRepetitionReleasesAPartOfATransfer`, `TestRepetitionCompletesAnInterruptedRollback`.

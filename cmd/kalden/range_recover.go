@@ -22,7 +22,7 @@ import (
 
 const (
 	recoveryStepTimeout = 24 * time.Hour
-	// gatewayStepTimeout bounds a step on a gateway that has just answered another call.
+	// gatewayStepTimeout bounds the supply of a gateway that has just answered another call.
 	gatewayStepTimeout = 5 * time.Minute
 )
 
@@ -161,12 +161,16 @@ func (r rangeRecovery) askGateway(options client.Options, request *kaldenv1.Reco
 		return nil, err
 	}
 	defer gateway.Close()
-	// This call has the default deadline.
-	described, err := gateway.Admin.RecoverRanges(r.command.Context(), &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY})
-	if err != nil || request.Step == kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY {
-		return described, err
+	// A description has the default deadline.
+	if request.Step == kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY {
+		return gateway.Admin.RecoverRanges(r.command.Context(), request)
 	}
-	return r.runStep(gateway, gatewayStepTimeout, request)
+	if _, err := gateway.Admin.RecoverRanges(r.command.Context(), &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY}); err != nil {
+		return nil, err
+	} else if request.Step == kaldenv1.RecoverRangesRequest_SUPPLY_RECENT {
+		return r.runStep(gateway, gatewayStepTimeout, request)
+	}
+	return r.runStep(gateway, recoveryStepTimeout, request)
 }
 
 func printRecoveredRanges(output io.Writer, ranges []*kaldenv1.RecoveredRange) {

@@ -61,7 +61,7 @@ func (c *Client) findTraceCommit(scans [][]byte, startTimestamp uint64, deadline
 	})
 }
 
-// After maxForwardedCommitAge, before scaling, a lock is read before it is committed, so that a final evidence range gets no write.
+// After maxForwardedCommitAge, before scaling, a lock is read before it is committed, so that a final evidence range that answers gets no write.
 const maxForwardedCommitAge = time.Minute
 
 // ForwardCommit commits the evidence lock of the attempt that has written a version of a cell, if that lock still exists. It must precede
@@ -84,7 +84,7 @@ func (c *Client) ForwardCommit(startTimestamp, commitTimestamp uint64) {
 		sendCommit()
 	default:
 		c.InspectLocks([]LockID{{StartTimestamp: startTimestamp}}, c.getCleanupDeadline(), func(locks []InspectedLock, _ error) {
-			if locks[0].IsPresent {
+			if !locks[0].IsAbsent {
 				sendCommit()
 			}
 		})

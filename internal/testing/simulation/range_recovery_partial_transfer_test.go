@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -187,4 +189,38 @@ func TestRecoveryBesideAnEarlierReleaseWithoutLocksIsNotRefused(t *testing.T) {
 	c.answerAsEarlierRelease(true)
 	c.requireRecovery(false)
 	require.EqualValues(t, 100, c.readPayee().Balance)
+}
+
+// recoverBesideEarlierGateway has the first gateway, which gets each step without a URL, act as that of b2df62df: it describes no
+// EvictedTimestamps, and ignores RolledBackIDs. The commit of one account arrives just after the release.
+func (c *rangeLossTest) recoverBesideEarlierGateway() {
+	staged := c.commitOnVictims(keyspace.TableRequest.GetStartKey())
+	deleteField := func(encoded []byte, name string) []byte {
+		var fields map[string]json.RawMessage
+		require.NoError(c.t, json.Unmarshal(encoded, &fields))
+		delete(fields, name)
+		return protocol.EncodeJSON(fields)
+	}
+	command := c.newCommand()
+	sendStep, earlierURL := command.SendStep, command.GatewayURLs[0]
+	command.SendStep = func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
+		if url = cmp.Or(url, earlierURL); url == earlierURL {
+			request.Sources = deleteField(request.Sources, "RolledBackIDs")
+		}
+		response, err := sendStep(url, request)
+		if err == nil && url == earlierURL && request.Step == kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY {
+			response.GatewayState = deleteField(response.GatewayState, "EvictedTimestamps")
+		}
+		return response, err
+	}
+	_, err := c.runCommandOnce(command)
+	require.NoError(c.t, err)
+	c.commitFirstSecondary(staged)
+	c.World.RunFor(recoveryDuration)
+}
+
+func TestRecoveryPrefersAnUpgradedGateway(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 2)
+	c.recoverBesideEarlierGateway()
+	c.requireZeroBalanceSum()
 }

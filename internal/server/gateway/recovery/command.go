@@ -47,6 +47,8 @@ type Command struct {
 	PrintProgress func(message string)
 
 	sources sources
+	// upgradedURL, unless it is empty, replaces anyGateway, because another gateway runs an earlier release.
+	upgradedURL string
 }
 
 // CheckPlan returns the ranges that Run would recover, or the refusal that would precede its first exclusion. It changes nothing.
@@ -213,7 +215,7 @@ func mayLackSettings(recovered *kaldenv1.RecoveredRange) bool {
 
 func (c *Command) sendStep(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
 	request.Sources = protocol.EncodeJSON(c.sources)
-	return c.SendStep(url, request)
+	return c.SendStep(cmp.Or(url, c.upgradedURL), request)
 }
 
 func (c *Command) supplyOutcomes(started *kaldenv1.RecoverRangesResponse) error {
@@ -249,7 +251,7 @@ func (c *Command) askGateways(step kaldenv1.RecoverRangesRequest_Step, urlsByNam
 	}
 	delete(namesByURL, "")
 	var states []*gatewayState
-	var silent []string
+	var silent, urls []string
 	for _, url := range slices.Sorted(maps.Keys(namesByURL)) {
 		state := new(gatewayState)
 		response, err := c.sendStep(url, &kaldenv1.RecoverRangesRequest{Step: step})
@@ -262,11 +264,28 @@ func (c *Command) askGateways(step kaldenv1.RecoverRangesRequest_Step, urlsByNam
 			c.PrintProgress(fmt.Sprintf("The newest records of gateway %s are not available: %v", namesByURL[url], err))
 			silent = append(silent, namesByURL[url])
 		} else {
-			states = append(states, state)
+			states, urls = append(states, state), append(urls, url)
 		}
 	}
 	c.sources.Gateways, c.sources.SilentGateways = states, silent
+	if step == kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY {
+		c.chooseGateway(urls)
+	}
 	return nil
+}
+
+// chooseGateway keeps the steps from a gateway of an earlier release, which ignores the newer fields of sources and omits their checks.
+// urls corresponds to sources.Gateways.
+func (c *Command) chooseGateway(urls []string) {
+	if c.upgradedURL = anyGateway; !slices.ContainsFunc(c.sources.Gateways, (*gatewayState).runsEarlierRelease) {
+		return
+	}
+	if index := slices.IndexFunc(c.sources.Gateways, func(state *gatewayState) bool { return !state.runsEarlierRelease() }); index >= 0 {
+		c.upgradedURL = urls[index]
+		return
+	}
+	c.PrintProgress("WARNING: every gateway that answers runs an earlier release. It finds missing records only after the exclusion, " +
+		"and a delayed commit can apply a part of a transfer that it rolls back. Don't omit the audit.")
 }
 
 func (c *Command) supplyBackup(minTimestamp uint64) error {

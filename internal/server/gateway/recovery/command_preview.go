@@ -50,7 +50,7 @@ func (c *Command) previewReplay() (report *kaldenv1.RecoverRangesResponse, err e
 			return nil, err
 		}
 	}
-	if index := slices.IndexFunc(c.sources.Gateways, func(state *gatewayState) bool { return state.EvictedTimestamps == nil }); index >= 0 && len(report.MissingRecords) > 0 {
+	if index := slices.IndexFunc(c.sources.Gateways, (*gatewayState).runsEarlierRelease); index >= 0 && len(report.MissingRecords) > 0 {
 		reasons = append(reasons, fmt.Sprintf("a survivor lacks records, and gateway %s runs an earlier release, which does not tell whether it has them", c.sources.Gateways[index].Name))
 		report.MissingRecords = nil
 	}

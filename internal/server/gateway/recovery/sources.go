@@ -82,6 +82,9 @@ type gatewayState struct {
 	ExclusionError string
 }
 
+// runsEarlierRelease requires the result of the step DESCRIBE_GATEWAY.
+func (g *gatewayState) runsEarlierRelease() bool { return g.EvictedTimestamps == nil }
+
 // BackupState describes a backup whose checkpoint has been verified.
 type BackupState struct {
 	ID         uint64
