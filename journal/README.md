@@ -256,6 +256,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A rebuild of the search index ended an audit without a report](audit-during-index-rebuild.md)
 - [The audit hung beside waiting history](audit-hangs-beside-waiting-history.md)
 - [The audit printed no report for a missing sealed record](audit-missing-sealed-record.md)
+- [An audit of a ledger with nothing sealed had a cryptic error](audit-of-unsealed-ledger.md)
 - [`kalden audit` passed without having read the search index](audit-passes-without-index.md)
 - [A full audit passed without the totals that an earlier release had dropped](audit-skips-dropped-totals.md)
 - [An audit took an unknown history for none](audit-waives-unknown-history.md)

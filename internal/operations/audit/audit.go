@@ -148,6 +148,9 @@ func newAuditor(options Options) (*auditor, error) {
 	if err != nil {
 		return nil, err
 	}
+	if checkpoint.Timestamp == 0 {
+		return nil, errors.New("the checkpoint has timestamp=0: the ledger has released nothing to audit yet; repeat the audit later, or without --no-wait")
+	}
 	return &auditor{Options: options, checkpoint: checkpoint, limiter: rate.NewLimiter(rate.Limit(options.RowsPerSecond), pacingRowCount)}, nil
 }
 

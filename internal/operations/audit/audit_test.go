@@ -204,3 +204,11 @@ func TestSegmentsAreReadConcurrently(t *testing.T) {
 		require.EqualValues(t, 2, report.AccountCount)
 	})
 }
+
+func TestCheckpointOfANewLedgerIsRefused(t *testing.T) {
+	_, options := newFakeCluster()
+	signer := evidence.CertifyKey(evidence.DeriveKey("root"), evidence.DeriveKey("key"), evidence.PurposeCheckpoints, "key")
+	options.SignedCheckpoint = signer.SignCheckpoint(0, evidence.ComputeRoot(nil), 0)
+	_, err := Run(t.Context(), options)
+	require.ErrorContains(t, err, "timestamp=0: the ledger has released nothing to audit yet")
+}
