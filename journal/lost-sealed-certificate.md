@@ -7,6 +7,14 @@ On its return it acknowledged over 100 transfers, and then reported its key as r
 
 **Cause.** The gateway trusts its copy of the head until its next poll, also after it has learned of an exclusion.
 
-**Not fixed.** It should sign only once it has read, after the exclusion, a head with its key or the certificate itself. That suspends every gateway at every exclusion, and was not tried.
+**Fix.** Whatever shows a certificate now holds only for the number of excluded stores at the start of that read. After a change, the gateway signs only once a stored head has its keys,
+or it has read or committed both certificates again. It reads the head as soon as it learns of the exclusion. The head of the journal's survivor counts too, which the supply step reads: no recovery gives up a record under that head.
+A key that leaves the head across an exclusion is no longer taken for revoked, so the gateway commits its certificate again and serves.
 
-**Test.** `TestKnownBugReturningGatewaySignsWithALostSealedCertificate` is an expected failure. It shows the missing check, and loses no certificate.
+**The same mistake elsewhere.** The cache of certificates also outlasted a recovery, so `revoke-key` could have committed a revocation without its certificate. Its entries now end with an exclusion, except for receipts.
+
+**Cost.** Each exclusion suspends every gateway for one read of the journal, and an attempt waits up to 500 ms for that. If the journal is lost, the suspension lasts about a second.
+If the tail or the request range of a certificate is lost too, it lasts until the supply step, or until the release for a gateway that the command does not reach.
+
+**Tests.** The script `returning-gateway-signs-with-lost-certificate` had 20 transfers without a receipt and an invalid log before the fix. `TestExclusionSuspendsSigningUntilTheCertificatesAreReadAgain`,
+`TestHeadOfASurvivorEndsTheSuspension` and `TestCachedCertificateIsReadAgainAfterAnExclusion`.

@@ -11,17 +11,17 @@ It counts only until the head passes its timestamp, so it says nothing about a r
 
 The first version trusted the row for the life of the process. The independent test of the evidence, a model, lost the certificate in a range recovery, after which the gateway signed records that no verifier accepts.
 A recovery first excludes stores, and the nodes tell each gateway of that. A gateway with an unsealed certificate now stops signing as soon as it learns of an exclusion, until it has read or committed the certificate again.
-That also covers a gateway that had read the request row before the loss, and the certificate of the checkpoint key. It does not cover a [sealed one](lost-sealed-certificate.md).
+That also covers a gateway that had read the request row before the loss, and the certificate of the checkpoint key. It did not cover a [sealed one](lost-sealed-certificate.md).
 
 A second reader, a model, then lost one of two tails. The gateway trusted the row, and signed on the other tail before any exclusion, so the recovery was refused for the missing certificate.
-The row now only names the record, which the gateway must read from its tail. While that tail is down the gateway stays unready, as it should: the expected failure had also failed those reads, and its test now requires both results.
+The next version read the record from its tail, and so [needed that tail](restarted-gateway-needs-certificate-tail.md). The row now holds a copy of the record.
 
 A file on the gateway was rejected, because it would outlast a restore. A scan of the tails would wait for the locks of the unavailable range.
 
 The extra lookup also shifted the phases of an idle gateway's polls, which then shared fewer heartbeats: `TestIdleGatewaysSendFewFramesWithoutTheIndexer` counted 108 frames a second instead of 94.
 The sealer's three polls now start at the same multiples of their interval, which gives 68.
 
-**Cost.** Two reads and one write for each new key, and a row of about 50 bytes that stays. In that outage the start takes three timeouts of 4 s instead of one.
+**Cost.** Two reads and one write for each new key, and a row that stays. In that outage the start takes three timeouts of 4 s instead of one.
 
-**Tests.** `TestGatewayWithUnsealedCertificatesBecomesReady`, `TestExclusionSuspendsSigningOnlyWithAnUnsealedCertificate` and `TestGatewayWithARevokedKeyStaysUnreadyInAnOutage`. The script `readyz-passes-while-gateway-cannot-sign` no longer waits for a receipt, and fails without the fix.
+**Tests.** `TestGatewayWithUnsealedCertificatesBecomesReady`, `TestExclusionSuspendsSigningUntilTheCertificatesAreReadAgain` and `TestGatewayWithARevokedKeyStaysUnreadyInAnOutage`. The script `readyz-passes-while-gateway-cannot-sign` no longer waits for a receipt, and fails without the fix.
 `TestGatewayIsNotReadyWhileItCannotSign` steps the clock again.

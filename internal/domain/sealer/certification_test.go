@@ -2,12 +2,14 @@ package sealer_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -60,7 +62,8 @@ func TestGatewayWithUnsealedCertificatesBecomesReady(t *testing.T) {
 	require.False(t, isReadyInOutage(recoveredOptions), "a range recovery may lose the certificates")
 	require.False(t, isReadyInOutage(newOptions("new")), "the keys have no certificate")
 	hasLostTails = true
-	require.False(t, isReadyInOutage(unsealedOptions), "the records of the certificates may be lost")
+	require.True(t, isReadyInOutage(unsealedOptions), "the copies of the certificates take the place of their records")
+	require.False(t, isReadyInOutage(recoveredOptions), "a range recovery may have given up the records of those copies")
 	require.True(t, isReadyInOutage(sealedOptions), "a gateway with sealed certificates needs no tail")
 }
 
@@ -76,7 +79,7 @@ func TestGatewayWithARevokedKeyStaysUnreadyInAnOutage(t *testing.T) {
 	require.False(t, h.World.RunUntil(30*time.Second, h.startExtraSealer(gateway, options).IsReady))
 }
 
-func TestExclusionSuspendsSigningOnlyWithAnUnsealedCertificate(t *testing.T) {
+func TestExclusionSuspendsSigningUntilTheCertificatesAreReadAgain(t *testing.T) {
 	h := newHarness(t, 9, 1)
 	gateway, exclusionCount := h.Gateways[0], 0
 	// The first process has a new signing key, and the second only a new checkpoint key.
@@ -90,7 +93,71 @@ func TestExclusionSuspendsSigningOnlyWithAnUnsealedCertificate(t *testing.T) {
 		require.False(t, service.IsReady(), "checkpoint_name=%q", checkpointName)
 		require.True(t, h.World.RunUntil(2*time.Second, service.IsReady))
 		h.World.RunFor(10 * time.Second)
+		timestamp, _ := service.GetNewestSample()
+		require.True(t, service.CanSign(timestamp))
 		exclusionCount++
-		require.True(t, service.IsReady())
+		require.False(t, service.CanSign(timestamp), "the gateway signs before it has read anything since the exclusion")
+		service.HandleExclusion()
+		require.True(t, h.World.RunUntil(10*time.Millisecond, service.IsReady), "one read of the head must suffice for sealed certificates")
 	}
+}
+
+// senderWithLostRanges fails the operations on lostTables at their deadline.
+type senderWithLostRanges struct {
+	protocol.QueueingSender
+	loop       eventloop.Loop
+	lostTables []keyspace.Table
+}
+
+func (s *senderWithLostRanges) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	if slices.Contains(s.lostTables, keyspace.GetTable(operation.GetKey())) {
+		s.loop.After(deadline-s.loop.Now(), func() { operation.Complete(nil, protocol.ErrDeadlineExceeded) })
+	} else {
+		s.QueueingSender.Send(kind, deadline, operation)
+	}
+}
+
+// A revocation without its certificate would make the log invalid.
+func TestCachedCertificateIsReadAgainAfterAnExclusion(t *testing.T) {
+	h := newHarness(t, 9, 1)
+	gateway, exclusionCount := h.Gateways[0], 0
+	sender := &senderWithLostRanges{QueueingSender: gateway.Router, loop: gateway.Process}
+	options := sealer.Options{
+		RecordSigner: h.newSigner("new", evidence.PurposeRecords), CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+		CountExclusions: func() int { return exclusionCount },
+		Transactions:    txn.NewClient(txn.Options{Loop: gateway.Process, Sender: sender, Oracle: gateway.Oracle}),
+	}
+	service := h.startExtraSealer(gateway, options)
+	require.True(t, h.World.RunUntil(5*time.Second, service.IsReady))
+	readCertificate := func() error {
+		_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*evidence.KeyChange, error) {
+			return service.ReadCertificate(task, options.RecordSigner.GetKeyID(), deadline)
+		})
+		return err
+	}
+	require.NoError(t, readCertificate())
+	sender.lostTables = []keyspace.Table{keyspace.TableRequest}
+	require.NoError(t, readCertificate())
+	exclusionCount++
+	require.Error(t, readCertificate())
+}
+
+// The head of a survivor ends the suspension while the journal and the request ranges are incomplete.
+func TestHeadOfASurvivorEndsTheSuspension(t *testing.T) {
+	h := newHarness(t, 9, 1)
+	gateway, exclusionCount := h.Gateways[0], 0
+	sender := &senderWithLostRanges{QueueingSender: gateway.Router, loop: gateway.Process}
+	service := h.startExtraSealer(gateway, sealer.Options{
+		RecordSigner: h.newSigner("new", evidence.PurposeRecords), CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+		CountExclusions: func() int { return exclusionCount }, Transactions: txn.NewClient(txn.Options{Loop: gateway.Process, Sender: sender, Oracle: gateway.Oracle}),
+	})
+	h.World.RunFor(10 * time.Second)
+	sender.lostTables = []keyspace.Table{keyspace.TableJournal, keyspace.TableRequest}
+	exclusionCount++
+	require.False(t, h.World.RunUntil(20*time.Second, service.IsReady))
+	_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.JournalState, error) {
+		return service.ReadJournalState(task, gateway.Transactions, deadline)
+	})
+	require.NoError(t, err)
+	require.True(t, service.IsReady())
 }

@@ -61,14 +61,13 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 	logCheckpointRevocation := sync.OnceFunc(func() {
 		s.options.Logger.Error("checkpoint key is revoked: restart the gateway with a new one", "key_id", s.options.CheckpointSigner.GetKeyID())
 	})
-	wasActive := false
+	// sealedExclusionCount is the number of excluded stores at which a head has last had the key, or -1.
+	sealedExclusionCount := -1
 	for {
 		if s.HasRevokedCheckpointKey() {
 			logCheckpointRevocation()
 		}
-		if s.head.hasActiveKey(s.options.RecordSigner) && (s.head.hasActiveKey(s.options.CheckpointSigner) || s.HasRevokedCheckpointKey()) {
-			s.certification = certification{}
-		} else if s.mayHaveLostCertificate() {
+		if s.mayHaveLostCertificate() {
 			s.certifyKeys(task)
 			continue
 		}
@@ -78,8 +77,10 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 			revocation, err = s.lookUpKeyChange(task, evidence.ActionRevoke, keyID, s.getDeadline())
 		}
 		isActive := s.head.hasActiveKey(s.options.RecordSigner)
+		// Across an exclusion, a key can also leave the head because its certificate is lost.
+		hasLeftHead := sealedExclusionCount == s.countExclusions() && !s.isKeySealed(s.options.RecordSigner)
 		switch {
-		case err == nil && revocation.Outcome == txn.OutcomeCommitted, wasActive && !isActive, s.hasAnnouncedKey():
+		case err == nil && revocation.Outcome == txn.OutcomeCommitted, hasLeftHead, s.hasAnnouncedKey():
 			s.checkedTimestamp = 0
 			s.options.Logger.Error("signing key is revoked: restart the gateway with a new one", "key_id", keyID)
 			return
@@ -92,7 +93,9 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 		case err != nil:
 			s.options.Logger.Warn("cannot check for a revocation", "key_id", keyID, "error", err)
 		}
-		wasActive = isActive
+		if s.isKeySealed(s.options.RecordSigner) {
+			sealedExclusionCount = s.countExclusions()
+		}
 		s.sleepUntilNextPoll(task, revocationPollInterval)
 	}
 }
@@ -142,10 +145,17 @@ func (s *Sealer) checkEndorsement(task *eventloop.Task, endorsement *evidence.Ke
 	return err
 }
 
+// cachedCertificate had committed at exclusionCount excluded stores. A later range recovery can lose it.
+type cachedCertificate struct {
+	certificate    *evidence.KeyChange
+	exclusionCount int
+}
+
 // ReadCertificate returns the committed certificate of keyID, or txn.ErrNotFound.
 func (s *Sealer) ReadCertificate(task *eventloop.Task, keyID evidence.KeyID, deadline time.Duration) (*evidence.KeyChange, error) {
-	if certificate := s.certificates[keyID]; certificate != nil {
-		return certificate, nil
+	exclusionCount := s.countExclusions()
+	if cached, isCached := s.certificates[keyID]; isCached && cached.exclusionCount == exclusionCount {
+		return cached.certificate, nil
 	}
 	result, err := s.lookUpKeyChange(task, evidence.ActionCertify, keyID, deadline)
 	if err != nil {
@@ -158,7 +168,7 @@ func (s *Sealer) ReadCertificate(task *eventloop.Task, keyID evidence.KeyID, dea
 	if err != nil {
 		return nil, err
 	}
-	s.certificates[keyID] = record.KeyChange
+	s.certificates[keyID] = cachedCertificate{record.KeyChange, exclusionCount}
 	return record.KeyChange, nil
 }
 

@@ -58,6 +58,9 @@ func (s *Sealer) LookUpRecord(task *eventloop.Task, transferID uint64, needsCosi
 	}
 	var certificate *evidence.KeyChange
 	if record.Type != evidence.TypeKeyChange {
+		certificate = s.certificates[record.KeyID].certificate // No recovery keeps a record without its certificate.
+	}
+	if record.Type != evidence.TypeKeyChange && certificate == nil {
 		if certificate, err = s.ReadCertificate(task, record.KeyID, deadline); err != nil {
 			return CommittedRecord{}, err
 		}

@@ -53,8 +53,11 @@ func (s *Sealer) GetJournalState() JournalState {
 
 // ReadJournalState reads the stored head and attachment through transactions. It creates a head that the survivor has missed.
 func (s *Sealer) ReadJournalState(task *eventloop.Task, transactions *txn.Client, deadline time.Duration) (JournalState, error) {
-	other := s.newRecoverySealer(transactions)
+	other, exclusionCount := s.newRecoverySealer(transactions), s.countExclusions()
 	headErr := other.openLog(task, unknownUncommittedFrom)
+	if headErr == nil {
+		s.confirmHead(other.head, exclusionCount) // The gateway need not wait for the release of the journal.
+	}
 	_, attachmentErr := other.readStoredAttachment(task, deadline)
 	return other.GetJournalState(), cmp.Or(headErr, attachmentErr)
 }

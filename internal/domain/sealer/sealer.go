@@ -123,7 +123,7 @@ type Sealer struct {
 	certification    certification
 	// announcedFrom is zero, or a valid Head.AnnouncedFrom.
 	announcedFrom uint64
-	certificates  map[evidence.KeyID]*evidence.KeyChange
+	certificates  map[evidence.KeyID]cachedCertificate
 	// searchedTimestamps holds, for an absent lock of an undecided attempt, the timestamp up to which it has not committed.
 	searchedTimestamps map[txn.LockID]uint64
 	// lockedSearchTimestamps holds, for a present lock of one, the timestamp of the last search.
@@ -138,7 +138,7 @@ func Start(options Options) *Sealer {
 	options.MaxRoundSize = cmp.Or(options.MaxRoundSize, defaultMaxRoundSize)
 	s := &Sealer{
 		options: options, sealerID: options.Loop.GetRandom().Uint64(), head: &Head{},
-		searchedTimestamps: map[txn.LockID]uint64{}, lockedSearchTimestamps: map[txn.LockID]uint64{}, certificates: map[evidence.KeyID]*evidence.KeyChange{},
+		searchedTimestamps: map[txn.LockID]uint64{}, lockedSearchTimestamps: map[txn.LockID]uint64{}, certificates: map[evidence.KeyID]cachedCertificate{},
 	}
 	s.createPollers()
 	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.runSealing) })
@@ -315,6 +315,7 @@ func (s *Sealer) readHeadToExtend(task *eventloop.Task) (*Head, error) {
 // readStoredHead returns the head that the journal has, which replaces the gateway's if it is newer.
 func (s *Sealer) readStoredHead(task *eventloop.Task, deadline time.Duration) (*Head, error) {
 	s.headReadTime = s.options.Loop.Now()
+	exclusionCount := s.countExclusions()
 	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
 		s.options.Transactions.ReadJournalHead(journalID, deadline, done)
 	})
@@ -325,14 +326,18 @@ func (s *Sealer) readStoredHead(task *eventloop.Task, deadline time.Duration) (*
 	case stored.Version == 0:
 		return &Head{}, nil
 	case stored.Version == s.head.version && bytes.Equal(stored.Value, s.head.encoded):
+		s.confirmHead(s.head, exclusionCount)
 		return s.head, nil
 	}
 	head, err := decodeHead(stored)
-	if err == nil && head.isNewerThan(s.head) {
+	if err != nil {
+		return nil, err
+	}
+	if s.confirmHead(head, exclusionCount); head.isNewerThan(s.head) {
 		s.carriedVersion = 0
 		s.observeHead(head)
 	}
-	return head, err
+	return head, nil
 }
 
 func (s *Sealer) observeHead(head *Head) {
@@ -350,6 +355,7 @@ func (s *Sealer) observeHead(head *Head) {
 
 func (s *Sealer) appendHead(task *eventloop.Task, expectedVersion uint64, head *Head, items [][]byte) error {
 	change := txn.JournalAppend{JournalID: journalID, ExpectedVersion: expectedVersion, HeadValue: protocol.EncodeJSON(head), Items: items}
+	exclusionCount := s.countExclusions()
 	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
 		s.options.Transactions.AppendJournal(change, s.getDeadline(), done)
 	})
@@ -357,6 +363,7 @@ func (s *Sealer) appendHead(task *eventloop.Task, expectedVersion uint64, head *
 		return fmt.Errorf("append checkpoint of size %d: %w", head.Tree.Size, err)
 	}
 	head.version, head.itemCount, head.encoded = stored.Version, stored.ItemCount, change.HeadValue
+	s.confirmHead(head, exclusionCount)
 	s.observeHead(head)
 	return nil
 }

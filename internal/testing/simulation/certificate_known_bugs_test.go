@@ -3,94 +3,22 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/kv/placement"
-	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
-// startUnsealedCertificateTest gives the victims the majority of the first of two tails and of the first of two request ranges, and stops
-// the survivor. The gateway has just committed a certificate to that tail, and to that request range if isRequestRowOnVictims.
-func startUnsealedCertificateTest(t *testing.T, isRequestRowOnVictims bool) (*rangeLossTest, *Gateway) {
-	c := startSeededIdleLossTest(t, 1, ClusterOptions{NodeCount: 6, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2, TailCount: 2}}, 1)
-	c.separateRanges(keyspace.TableRequest.GetStartKey(), keyspace.AppendEvidenceKey(nil, 0, 1<<63))
-	c.moveSystemRangesOffVictims()
-	c.killNode(c.survivor, true)
-	c.World.RunFor(5 * time.Second)
-	g := c.Gateways[0]
-	for index := range 100 {
-		signer := evidence.CertifyKey(c.RootKey, evidence.DeriveKey(fmt.Sprint("rotated-", index)), evidence.PurposeRecords, g.name)
-		digest := signer.GetCertificate().ComputeDigest()
-		if digest[0] < 0x80 != isRequestRowOnVictims {
-			continue
-		}
-		g.Process.Kill(true)
-		g.RecordSigner = signer
-		c.startGateway(g)
-		require.True(t, c.World.RunUntil(stageTimeout, g.Sealer.IsReady))
-		var result txn.Result
-		require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) (err error) {
-			result, err = eventloop.Await(admin.Task, func(done func(txn.Result, error)) { g.Transactions.LookUpRequest(digest, admin.Deadline, done) })
-			return err
-		}))
-		if keyspace.GetTailIndex(result.StartTimestamp, 2) == 0 && g.Sealer.GetLastHead().Timestamp < result.Timestamp {
-			return c, g
-		}
-	}
-	require.FailNow(t, "no unsealed certificate has tail_index=0")
-	return nil, nil
-}
-
-// countCommitsInOutage sends 10 transfers whose request range is not on the victims.
-func (c *rangeLossTest) countCommitsInOutage(g *Gateway) (commitCount int) {
-	for index := range 10 {
-		startFixtureCall(g, newFinalTransfer(findRequestKey(fmt.Sprint("outage-", index), false), "payer", "payee", 1), func(response proto.Message, _ error) {
-			if result, _ := response.(*kaldenv1.TransferResult); result.GetOutcome() == kaldenv1.Outcome_COMMITTED {
-				commitCount++
-			}
-		})
-		c.World.RunFor(time.Second)
-	}
-	return commitCount
-}
-
-func TestKnownBugSignedTransfersBlockRecoveryOfALostCertificate(t *testing.T) {
-	knownbug.ExpectFailure(t, "no source of a range recovery has a lost unsealed certificate that surviving transfers need", "needs the certificate, the opening or the state secret", func(t *testing.T) {
-		c, g := startUnsealedCertificateTest(t, true)
+func TestKnownBugLostCopyOfACertificateBlocksRecovery(t *testing.T) {
+	knownbug.ExpectFailure(t, "no source has an unsealed certificate that is lost together with its copy", "needs the certificate, the opening or the state secret", func(t *testing.T) {
+		c, g := startUnsealedCertificateTest(t, true, keyspace.AppendDerivedKey(nil, []byte{0xf1}))
 		c.loseDisks()
 		require.Positive(t, c.countCommitsInOutage(g))
-		g.Process.Kill(true)
-		c.startGateway(g)
+		c.crashGateway(g)
 		c.World.RunFor(3 * time.Second)
-		report, err := c.runCommand()
-		if err != nil && report.GetLossId() != "" {
-			c.command.AcceptedLossID = report.LossId
-			_, err = c.runCommand()
-		}
-		require.NoError(t, err)
-	})
-}
-
-func TestKnownBugRestartedGatewayNeedsTheTailOfItsCertificate(t *testing.T) {
-	const message = "the restarted gateway is unready although one tail serves"
-	knownbug.ExpectFailure(t, "a gateway reads its unsealed certificate from that record's tail at each start", message, func(t *testing.T) {
-		c, g := startUnsealedCertificateTest(t, false)
-		for _, n := range c.victims {
-			c.killNode(n, true)
-		}
-		require.Positive(t, c.countCommitsInOutage(g))
-		g.Process.Kill(true)
-		c.startGateway(g)
-		require.True(t, c.World.RunUntil(time.Minute, g.Sealer.IsReady), message)
+		require.NoError(t, c.recoverWithAcceptance())
 	})
 }

@@ -32,11 +32,15 @@ func (c *RecoveryClient) RestoreExclusions(saved []protocol.StoreID, save func([
 // ExcludeStores makes the router reject the routes that need stores, and saves those in the background.
 func (c *RecoveryClient) ExcludeStores(stores []protocol.StoreID) {
 	c.router.ExcludeStores(stores)
+	previousCount := len(c.stores)
 	for _, store := range stores {
 		if !slices.Contains(c.stores, store) {
 			c.stores, c.saveErr = append(c.stores, store), nil
 			c.deliverResults() // From now on, the recent outcomes must have every answer of store.
 		}
+	}
+	if len(c.stores) > previousCount {
+		c.handleExclusion()
 	}
 	c.startSaving()
 }

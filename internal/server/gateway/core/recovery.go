@@ -35,6 +35,8 @@ type RecoveryClient struct {
 	surveyedAddresses map[string]bool
 	// deliverResults makes the shards handle the results that the router has accepted.
 	deliverResults func()
+	// handleExclusion follows each increase of the excluded stores.
+	handleExclusion func()
 	exclusions
 	rackMemory
 }

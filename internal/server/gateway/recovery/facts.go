@@ -29,6 +29,8 @@ type factCollector struct {
 	// expectedStarts holds those of the unsealed commits that select a complete evidence range, until that has shown them.
 	expectedStarts   map[uint64]struct{}
 	recentKeyChanges map[evidence.KeyID]*evidence.KeyChange
+	// signingKeyIDs has the keys of the committed records in the scope.
+	signingKeyIDs map[evidence.KeyID]bool
 	// revocationTimestamps has the commit timestamps of the immediate revocations in the scope.
 	revocationTimestamps map[evidence.KeyID]uint64
 }
@@ -37,6 +39,7 @@ type factCollector struct {
 func (c *factCollector) collectFacts() (replayScope, *decision.Facts, error) {
 	c.attempts, c.expectedStarts = map[uint64]*decision.Attempt{}, map[uint64]struct{}{}
 	c.recentKeyChanges, c.revocationTimestamps = map[evidence.KeyID]*evidence.KeyChange{}, map[evidence.KeyID]uint64{}
+	c.signingKeyIDs = map[evidence.KeyID]bool{}
 	facts := &decision.Facts{RevocationTimestamps: c.revocationTimestamps, ChainCommits: map[decision.ChainPrefix]map[int]uint64{}, NearbyCommits: map[uint64][]uint64{}}
 	facts.LacksChainHistory = map[decision.ChainPrefix]bool{}
 	if err := runPhases(
@@ -225,6 +228,9 @@ func (c *factCollector) matchRow(row mvcc.AttemptRow) error {
 		if request.Timestamp > min(max(c.scope.windowLow, c.scope.backup.RecoveryPoint), c.scope.journal.stored.Head.Timestamp) {
 			c.recentKeyChanges[record.KeyID] = record.KeyChange
 		}
+	}
+	if row.Committed != nil {
+		c.signingKeyIDs[record.KeyID] = true
 	}
 	delete(c.attempts, row.StartTimestamp)
 	c.scope.outcomeCount++

@@ -53,6 +53,10 @@ func (v *replayPreview) findUnrecordedCommits(minTimestamp uint64) error {
 			}
 		})
 	}
+	for _, transferID := range v.listCopiedCertificates(found) {
+		delete(found, transferID)
+		delete(isCounted, transferID)
+	}
 	v.response.MissingRecordCount = uint64(len(isCounted))
 	byteCount := 0
 	for _, transferID := range slices.Sorted(maps.Keys(found)) {

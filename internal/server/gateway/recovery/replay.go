@@ -28,9 +28,16 @@ func (r *recoveryRequest) replayOutcomes(request *kaldenv1.RecoverRangesRequest)
 	} else if len(r.client.ranges) == 0 {
 		return &kaldenv1.RecoverRangesResponse{IsCompleted: true}, r.checkUninformedGateways(request.LostNodes, nil)
 	}
-	collector := &factCollector{rangeClient: r.client, sources: r.sources, registry: r.surveyor.gateways, isWithoutBackup: request.WithoutBackup}
-	collector.sources.Gateways = slices.Clone(r.sources.Gateways)
+	collector := r.newFactCollector(request)
 	scope, facts, err := collector.collectFacts()
+	hasSupplied := false
+	if err == nil {
+		hasSupplied, err = collector.supplyCertificateCopies()
+	}
+	if err == nil && hasSupplied {
+		collector = r.newFactCollector(request)
+		scope, facts, err = collector.collectFacts()
+	}
 	if err == nil {
 		err = r.checkUninformedGateways(request.LostNodes, collector)
 	}
@@ -38,6 +45,12 @@ func (r *recoveryRequest) replayOutcomes(request *kaldenv1.RecoverRangesRequest)
 		return nil, err
 	}
 	return (&outcomeReconciler{client: r.client, request: request, backup: r.sources.Backup, scope: scope, facts: facts}).reconcileOutcomes()
+}
+
+func (r *recoveryRequest) newFactCollector(request *kaldenv1.RecoverRangesRequest) *factCollector {
+	collector := &factCollector{rangeClient: r.client, sources: r.sources, registry: r.surveyor.gateways, isWithoutBackup: request.WithoutBackup}
+	collector.sources.Gateways = slices.Clone(r.sources.Gateways)
+	return collector
 }
 
 func (r *outcomeReconciler) reconcileOutcomes() (*kaldenv1.RecoverRangesResponse, error) {
