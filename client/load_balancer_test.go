@@ -17,10 +17,15 @@ import (
 // connectToHungStream mocks a load balancer whose first transfer stream hangs, while the connection receives the bytes of other calls.
 // A later stream waits for queueDelay behind those.
 func connectToHungStream(t *testing.T, queueDelay time.Duration) *Client {
-	var hasHung atomic.Bool
+	return connectToHungStreams(t, 1, queueDelay)
+}
+
+// connectToHungStreams is connectToHungStream for the first hungCount transfer streams.
+func connectToHungStreams(t *testing.T, hungCount int32, queueDelay time.Duration) *Client {
+	var streamCount atomic.Int32
 	gateway := &mockGateway{answerTransfer: commitTransfer}
 	gateway.interceptStream = func(server any, rpc grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		if info.FullMethod != kaldenv1.Ledger_StreamTransfers_FullMethodName || hasHung.Swap(true) {
+		if info.FullMethod != kaldenv1.Ledger_StreamTransfers_FullMethodName || streamCount.Add(1) > hungCount {
 			time.Sleep(queueDelay)
 			return handler(server, rpc)
 		}

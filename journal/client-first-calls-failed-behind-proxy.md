@@ -16,6 +16,9 @@ With real nginx and a paused gateway, the previous release's client failed trans
 | Parsing HTTP/2 frames to attribute the bytes | It duplicates the transport, and gRPC does not tell a stream's ID. |
 | One connection for each stream | On a slow link, one connection's download would silence the others. |
 
+**Remains.** The independent test of the clients, a model, paused a second of three gateways within those 5 s, and calls expired in 7 of 29 trials (`TestKnownBugCallStaysAtASecondHungGatewayBehindAProxy`).
+The client cannot tell that from a repeated download that delays the replacement's heartbeats. Any bound on the replacements leaves such a case, and without a bound the download never ends.
+
 **Cost.** Up to five short streams a second for each stream that is silent, slow to open, or unready with calls in flight. With a round trip above 100 ms, a busy client still waits for its timeout at a hung gateway.
 
 **Tests.** `TestFirstCallLeavesAHungStreamWithinTheTimeout`, `TestFirstCallLeavesAHungStreamBesideOtherCalls` and `TestCallInFlightLeavesAnIsolatedGatewayBehindAProxy`.
