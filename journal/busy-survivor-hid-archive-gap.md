@@ -15,3 +15,15 @@ An earlier release never sends the state, which the node's answer shows.
 **Cost.** A plan waits for an idle moment of those replicas. The force of a survivor has always needed one.
 
 **Tests.** The same test, `TestBusyReplicaHidesNoGapInArchive` and `TestBusyJournalHidesNoAttachment`.
+
+## Busy evidence replicas refused a plan
+
+**Found by** a model, when `TestLostPartsOfOneHistoryFormOneEmptyReplica` failed under an unrelated change of the timing.
+
+**How it showed.** The plan of an empty replica ended with "no replica of range 6 was idle; repeat the command".
+
+**Cause.** The check for attached history used one survey, in which all replicas of a range can be running a job.
+
+**Fix.** It repeats the survey, up to 50 times, until one replica has described its state. For a lost range that must be the survivor. A replica that stays busy still refuses the plan.
+
+**Test.** `TestCreationOfEmptyReplicaWaitsForIdleReplicas`.

@@ -243,3 +243,28 @@ func TestRestoredClusterDerivesLostRangeOnlyFromItsHistory(t *testing.T) {
 		}
 	}
 }
+
+// Each replica omits its state, as one that runs a job does, for busyDuration from the start of each step.
+func TestCreationOfEmptyReplicaWaitsForIdleReplicas(t *testing.T) {
+	for name, busyDuration := range map[string]time.Duration{"briefly_busy": 1500 * time.Millisecond, "always_busy": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+			c.postNumberedTransfers(false)
+			c.isolateOnVictims(keyspace.TableAccount.GetStartKey())
+			c.killVictims()
+			c.World.RunFor(3 * time.Second)
+			var idleTime time.Duration
+			c.stopBefore = func(kaldenv1.RecoverRangesRequest_Step) bool {
+				idleTime = c.World.Now() + busyDuration
+				return false
+			}
+			c.hideStates(func(string) bool { return c.World.Now() < idleTime })
+			if name == "always_busy" {
+				c.requireRefusalWithoutExclusion("has stayed busy")
+				return
+			}
+			c.requireEmptyReplica(keyspace.TableAccount.GetStartKey())
+			c.requireNumberedTransfers()
+		})
+	}
+}

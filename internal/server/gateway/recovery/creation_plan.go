@@ -21,6 +21,7 @@ import (
 // creationPlanner chooses the empty replicas.
 type creationPlanner struct {
 	*planner
+	surveyor *nodeSurveyor
 	// all has every replica of the cluster.
 	all *clusterSurvey
 	// directory has the descriptors of placement, or none while that is unavailable.
@@ -144,13 +145,19 @@ func (p creationPlanner) lacksHistory(current []*protocol.Descriptor, tables ...
 		if index := slices.IndexFunc(p.commands, func(command protocol.ForceCommand) bool { return command.RangeID == descriptor.ID }); index >= 0 {
 			forcedStore = p.commands[index].Store
 		}
-		described := slices.DeleteFunc(slices.Clone(p.all.replicas), func(replica surveyedReplica) bool {
-			return replica.Descriptor.ID != descriptor.ID || len(replica.State) == 0 || replica.Store != cmp.Or(forcedStore, replica.Store)
-		})
-		if len(described) == 0 {
-			return false, fmt.Errorf("%w: no replica of range %d was idle; repeat the command", errIncompleteSurvey, descriptor.ID)
+		var replicas []*surveyedReplica
+		for index := range p.all.replicas {
+			if replica := &p.all.replicas[index]; replica.Descriptor.ID == descriptor.ID && replica.Store == cmp.Or(forcedStore, replica.Store) {
+				replicas = append(replicas, replica)
+			}
 		}
-		if !slices.ContainsFunc(described, func(replica surveyedReplica) bool { return !mvcc.LacksHistory(replica.State) }) {
+		described, err := p.surveyor.fetchAnyState(p.all, replicas)
+		if err != nil {
+			return false, err
+		} else if len(described) == 0 {
+			return false, fmt.Errorf("%w: no replica of range %d has described its state; upgrade their nodes, and repeat the command", errIncompleteSurvey, descriptor.ID)
+		}
+		if !slices.ContainsFunc(described, func(replica *surveyedReplica) bool { return !mvcc.LacksHistory(replica.State) }) {
 			return true, nil
 		}
 	}

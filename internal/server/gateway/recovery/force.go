@@ -154,7 +154,7 @@ func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descript
 	if coldStates := p.listColdSurvivors(); mayLackReplica || !f.hasForced && len(coldStates) > 0 {
 		survey, err := f.surveyor.surveyAllReplicas(p.clusterSurvey)
 		if err == nil && mayLackReplica {
-			err = creationPlanner{p, survey, directory}.planCreations()
+			err = creationPlanner{p, f.surveyor, survey, directory}.planCreations()
 		}
 		if err == nil && !f.hasForced && len(coldStates) > 0 {
 			err = f.surveyor.requireNoGap(p, survey, coldStates)

@@ -142,7 +142,7 @@ func (s *nodeSurveyor) requireNoGap(p *planner, all *clusterSurvey, coldStates [
 	if replica == nil {
 		return err
 	}
-	if lacks, err := (creationPlanner{planner: p, all: all}).lacksHistory(all.listCurrentDescriptors(), keyspace.TableEvidence); err != nil || !lacks {
+	if lacks, err := (creationPlanner{planner: p, surveyor: s, all: all}).lacksHistory(all.listCurrentDescriptors(), keyspace.TableEvidence); err != nil || !lacks {
 		return err
 	}
 	return fmt.Errorf("%w: the survivor of the archive lacks rows of range %d, and cannot derive them without the history that `kalden restore-history` attaches; "+

@@ -25,8 +25,16 @@ func (c *clusterSurvey) runsEarlierRelease(replica *surveyedReplica) bool {
 
 // fetchStates is repeatSurvey for the State.
 func (s *nodeSurveyor) fetchStates(known *clusterSurvey, replicas []*surveyedReplica) error {
-	return s.repeatSurvey(known, replicas, protocol.ReplicaSurvey{}, func(replica *surveyedReplica) bool { return len(replica.State) > 0 })
+	return s.repeatSurvey(known, replicas, protocol.ReplicaSurvey{}, hasState)
 }
+
+// fetchAnyState is fetchStates until one of replicas has a State. It returns those that have one, which is none if all run an earlier release.
+func (s *nodeSurveyor) fetchAnyState(known *clusterSurvey, replicas []*surveyedReplica) ([]*surveyedReplica, error) {
+	err := s.repeatSurvey(known, replicas, protocol.ReplicaSurvey{}, func(*surveyedReplica) bool { return slices.ContainsFunc(replicas, hasState) })
+	return slices.DeleteFunc(slices.Clone(replicas), func(replica *surveyedReplica) bool { return !hasState(replica) }), err
+}
+
+func hasState(replica *surveyedReplica) bool { return len(replica.State) > 0 }
 
 // repeatSurvey updates the State and Extent of each of replicas, which belong to known, until it isDescribed or runs an earlier release.
 // It fails with errIncompleteSurvey after maxStateSurveyCount surveys.
