@@ -510,6 +510,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A range recovery rolled back transfers that span the last checkpoint](recovery-disproves-later-commit.md)
 - [A range recovery asked to accept a loss that an idle backup ruled out](recovery-doubted-idle-backup.md)
 - [A range recovery dropped the opening of a hold's credit account](recovery-dropped-opening-that-a-hold-needs.md)
+- [A range recovery dropped cancellations and refusals after a missed change of the tails](recovery-dropped-outcomes-of-missed-tail.md)
 - [A range recovery during an upgrade erased the gateways' records](recovery-during-upgrade.md)
 - [`range recover --dry-run` denied a loss while no survivor ran](recovery-empty-plan.md)
 - [A range recovery ended a conflict](recovery-ended-conflict.md)

@@ -37,7 +37,7 @@ func (c *factCollector) supplyCertificateCopies() (hasSupplied bool, _ error) {
 			outcomes = append(outcomes, commit)
 		}
 	}
-	_, err := (&outcomeSupplier{c.rangeClient, c.scope.journal}).supplyOutcomes(outcomes)
+	_, err := (&outcomeSupplier{c.rangeClient, c.scope.journal, c.scope.certainTimestamp}).supplyOutcomes(outcomes)
 	return len(outcomes) > 0, err
 }
 

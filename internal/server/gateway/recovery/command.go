@@ -128,35 +128,30 @@ func (c *Command) checkBackupFiles(plan *kaldenv1.RecoverRangesResponse) error {
 	return nil
 }
 
-// sampleBackup returns sources.SampledTransferIDs, evenly from minTimestamp on. It returns none if that is 0, or if another source has the changes of the tails.
-func (c *Command) sampleBackup(minTimestamp uint64) (transferIDs []uint64, _ error) {
-	const maxSampleCount = 1 << 15
+// sampleBackup returns sources.SampledTransferIDs and sources.SampledUncommittedStarts, evenly from minTimestamp on. It returns none if that is 0, or if another source has the changes of the tails.
+func (c *Command) sampleBackup(minTimestamp uint64) (transferIDs, uncommittedStarts []uint64, _ error) {
 	lacksGatewayMemory := len(c.sources.SilentGateways) > 0 || slices.ContainsFunc(c.sources.Gateways, func(state *gatewayState) bool { return state.KnownTimestamp == 0 })
 	if minTimestamp == 0 || c.Backup == nil || c.Backup.IsAttested || !lacksGatewayMemory {
-		return nil, nil
+		return nil, nil, nil
 	}
-	recordCount, stride := 0, 1
-	err := c.VisitBackup(minTimestamp, func(leaves [][]byte, _ []*kaldenv1.UncommittedRequest) error {
+	records, uncommitted := timestampSampler{minTimestamp: minTimestamp}, timestampSampler{minTimestamp: minTimestamp}
+	for _, start := range c.Backup.UndecidedTimestamps {
+		uncommitted.addTimestamp(start)
+	}
+	err := c.VisitBackup(minTimestamp, func(leaves [][]byte, requests []*kaldenv1.UncommittedRequest) error {
 		for _, data := range leaves {
 			leaf, err := evidence.ParseLeaf(data)
 			if err != nil {
 				return err
-			} else if leaf.TransferID < minTimestamp {
-				continue
 			}
-			if recordCount++; recordCount%stride == 0 {
-				transferIDs = append(transferIDs, leaf.TransferID)
-			}
-			if len(transferIDs) == maxSampleCount {
-				for index := range maxSampleCount / 2 {
-					transferIDs[index] = transferIDs[2*index+1]
-				}
-				transferIDs, stride = transferIDs[:maxSampleCount/2], 2*stride
-			}
+			records.addTimestamp(leaf.TransferID)
+		}
+		for _, request := range requests {
+			uncommitted.addTimestamp(getStartTimestamp(request))
 		}
 		return nil
 	})
-	return transferIDs, err
+	return records.samples, uncommitted.samples, err
 }
 
 // Run returns nil once all ranges serve.
@@ -172,11 +167,11 @@ func (c *Command) Run() error {
 			return err
 		}
 	}
-	if c.sources.SampledTransferIDs, err = c.sampleBackup(plan.SupplyTimestamp); err != nil {
+	if c.sources.SampledTransferIDs, c.sources.SampledUncommittedStarts, err = c.sampleBackup(plan.SupplyTimestamp); err != nil {
 		return fmt.Errorf("read the newest records of the backup: %w", err)
 	}
 	started, err := c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_START, LostNodes: c.LostNames})
-	if c.sources.SampledTransferIDs = nil; slices.ContainsFunc(started.GetRanges(), mayLackSettings) {
+	if c.sources.SampledTransferIDs, c.sources.SampledUncommittedStarts = nil, nil; slices.ContainsFunc(started.GetRanges(), mayLackSettings) {
 		c.PrintProgress("WARNING: placement continues from a survivor that may have missed changes. Afterwards check `kalden status` and `kalden node list`, " +
 			"and repeat each drain or decommission that they lack. The gateways restore `kalden rack prefer`, unless none that answers has learned of it.")
 	}

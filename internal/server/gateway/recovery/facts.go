@@ -26,7 +26,7 @@ type factCollector struct {
 	archiveLoss archiveLoss
 	// attempts is indexed by start timestamp.
 	attempts map[uint64]*decision.Attempt
-	// expectedStarts holds those of the unsealed commits that select a complete evidence range, until that has shown them.
+	// expectedStarts holds those of the outcomes that needsTailCheck accepts and that select a complete evidence range, until that has shown them.
 	expectedStarts   map[uint64]struct{}
 	recentKeyChanges map[evidence.KeyID]*evidence.KeyChange
 	// signingKeyIDs has the keys of the committed records in the scope.
@@ -129,8 +129,7 @@ func (c *factCollector) collectAttempts() error {
 					row.Fingerprint, row.Reason = bytes.Clone(row.Fingerprint), bytes.Clone(row.Reason)
 					found := c.getAttempt(row.StartTimestamp)
 					found.Digest, found.Row = row.Digest, row.Request
-				} else if row.State == mvcc.RequestCommitted && row.StartTimestamp >= c.scope.journal.stored.Head.RescanTimestamp && row.StartTimestamp <= c.scope.bound &&
-					!c.lacksEvidence(row.StartTimestamp) && !c.isRowDoubtful(row.Digest, row.StartTimestamp) {
+				} else if c.needsTailCheck(&row.Request) && row.StartTimestamp <= c.scope.bound && !c.lacksEvidence(row.StartTimestamp) && !c.isRowDoubtful(row.Digest, row.StartTimestamp) {
 					c.expectedStarts[row.StartTimestamp] = struct{}{}
 				}
 			}
@@ -201,7 +200,7 @@ func (c *factCollector) matchEvidence() error {
 	}
 	// A wrong inference of the changes of the tails would otherwise hide the record. A checkpoint shows a sealed one.
 	if len(c.expectedStarts) > 0 {
-		return fmt.Errorf("%w: %d commits such as transfer_id=%d have no record in the complete evidence range that the oracle's changes of the tails select; restore a backup",
+		return fmt.Errorf("%w: %d outcomes such as transfer_id=%d have no record in the complete evidence range that the oracle's changes of the tails select; restore a backup",
 			ErrRefused, len(c.expectedStarts), slices.Min(slices.Collect(maps.Keys(c.expectedStarts))))
 	}
 	for start := range c.attempts {

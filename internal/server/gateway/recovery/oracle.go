@@ -66,8 +66,7 @@ func (r *recoveryRequest) checkUninformedGateways(lostNames []string, collector 
 	if r.sources.AreDisksErased || len(r.excludedStores) < minMajorityCount {
 		return nil
 	}
-	descriptor, err := r.client.describeRange(keyspace.TableOracle.GetStartKey())
-	if err != nil || descriptor.Epoch < protocol.ForcedCounterGap {
+	if isForced, err := r.client.isOracleForced(); err != nil || !isForced {
 		return err
 	}
 	uninformed, err := r.listUninformedGateways(collector)
@@ -80,6 +79,12 @@ func (r *recoveryRequest) checkUninformedGateways(lostNames []string, collector 
 	}
 	return fmt.Errorf("%w: the nodes %q may have held the oracle's majority, and if they start again they can serve their old history to the gateways %q, which have missed this recovery; "+
 		"start those gateways, or erase the disks of the lost nodes and add --%s", ErrRefused, names, uninformed, ErasureFlag)
+}
+
+// isOracleForced reports whether this or an earlier recovery has continued the oracle from a survivor.
+func (c *rangeClient) isOracleForced() (bool, error) {
+	descriptor, err := c.describeRange(keyspace.TableOracle.GetStartKey())
+	return err == nil && descriptor.Epoch >= protocol.ForcedCounterGap, err
 }
 
 // listUninformedGateways adds those that have answered without reaching a node that knows of the exclusions.
@@ -156,6 +161,13 @@ func (r *recoveryRequest) buildOracleRecovery(lostStores []protocol.StoreID, sur
 	if backup := r.sources.Backup; backup != nil {
 		highest, changes = max(highest, backup.RecoveryPoint, backup.Release.Timestamp), extendTailChanges(changes, knownTimestamp, backup.TailChanges)
 	}
+	var sampleStarts []uint64
+	if lacksGatewayMemory {
+		// This precedes the scan of the tails, which then shows each of these attempts that a replica has locked.
+		if sampleStarts, err = r.listSampleStarts(knownTimestamp, journal.uncommittedFrom); err != nil {
+			return nil, err
+		}
+	}
 	var laterKeys [][]byte
 	for tailIndex := range keyspace.MaxTailCount {
 		startKey, endKey := keyspace.AppendEvidenceKey(nil, byte(tailIndex), knownTimestamp+1), keyspace.AppendEvidenceKey(nil, byte(tailIndex), math.MaxUint64)
@@ -173,7 +185,11 @@ func (r *recoveryRequest) buildOracleRecovery(lostStores []protocol.StoreID, sur
 		}
 	}
 	schedule := keyspace.TailSchedule{InitialCount: r.client.gateway.Transactions.GetTailSchedule().InitialCount, Changes: changes}
-	samples := r.client.ranges.listSampleHints(r.sources.SampledTransferIDs, knownTimestamp, laterKeys)
+	describedTimestamp := knownTimestamp // A sample of an attempt that was rolled back must not add a change before a described one.
+	if count := len(changes); count > 0 {
+		describedTimestamp = max(knownTimestamp, changes[count-1].MinTimestamp-1)
+	}
+	samples := r.client.ranges.listSampleHints(slices.Concat(r.sources.SampledTransferIDs, sampleStarts), describedTimestamp, laterKeys)
 	if schedule.Changes = inferTailChanges(schedule, knownTimestamp, laterKeys, samples); lacksGatewayMemory {
 		var lastRowTimestamp uint64
 		for _, key := range laterKeys {
@@ -199,6 +215,23 @@ func (r *recoveryRequest) buildOracleRecovery(lostStores []protocol.StoreID, sur
 	}
 	limit := max(highest, knownTimestamp) + uint64(r.client.gateway.Timing.Apply(oracleLead))
 	return oracle.EncodeRecovery(limit, schedule.Changes), nil
+}
+
+// listSampleStarts returns the start timestamps of the backup's uncommitted samples, and of request rows after knownTimestamp.
+// The evidence table has no copy of a refusal or cancellation before uncommittedFrom.
+func (r *recoveryRequest) listSampleStarts(knownTimestamp, uncommittedFrom uint64) ([]uint64, error) {
+	if len(r.client.ranges.listRanges(keyspace.TableEvidence)) == 0 {
+		return nil, nil
+	}
+	starts := slices.DeleteFunc(slices.Clone(r.sources.SampledUncommittedStarts), func(start uint64) bool { return start < uncommittedFrom })
+	err := r.client.visitTraces(keyspace.TableRequest.GetStartKey(), keyspace.TableRequest.GetEndKey(), knownTimestamp+1, func(row mvcc.Trace) {
+		// The replay refuses a commit up to the watermark, or in a complete request range, whose record is not in the selected tail.
+		target := r.client.ranges.findRange(row.Key)
+		if row.IsUncommitted && row.Timestamp >= uncommittedFrom || !row.IsUncommitted && target != nil && row.StartTimestamp > target.Recovery.GetWatermark() {
+			starts = append(starts, row.StartTimestamp)
+		}
+	})
+	return starts, err
 }
 
 // findHighestOutcome returns the highest of minTimestamp and the final timestamps that the hot ranges have or have purged, which a lost tail may lack.

@@ -62,6 +62,9 @@ func (c *rangeClient) addRequestSteps(request *mvcc.UncommittedRequest) {
 func (c *rangeClient) addEvidenceStep(row mvcc.AttemptRow) error {
 	key := c.transactions.GetEvidenceKey(row.StartTimestamp)
 	target := c.ranges.findRange(key)
+	if target == nil {
+		return fmt.Errorf("%w: a source has an outcome with start_timestamp=%d, which a complete evidence range lacks; restore a backup", ErrRefused, row.StartTimestamp)
+	}
 	target.steps = mvcc.AppendEvidenceStep(target.steps, key, row)
 	return c.flushSteps(maxStepBytes, target)
 }

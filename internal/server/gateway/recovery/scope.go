@@ -24,6 +24,8 @@ type replayScope struct {
 	// windowLow is the lowest timestamp below windows, or else the highest possible.
 	windows   []decision.EvidenceWindow
 	windowLow uint64
+	// certainTimestamp is the result of findCertainTimestamp.
+	certainTimestamp uint64
 	// requestWindow has the attempts whose request rows may be lost. It is the zero value if there are none.
 	requestWindow decision.Window
 	// sealedPrefix holds the records that committed by prefixTimestamp. All others started at minTimestamp or later.
@@ -57,7 +59,12 @@ func (s rangeSet) listWindows(bound uint64, countTails func(minTimestamp, maxTim
 
 // lacksEvidence reports whether an attempt is in a window.
 func (c *rangeClient) lacksEvidence(startTimestamp uint64) bool {
-	target := c.ranges.findRange(c.transactions.GetEvidenceKey(startTimestamp))
+	return c.ranges.isInWindow(c.transactions.GetEvidenceKey(startTimestamp)[1], startTimestamp)
+}
+
+// isInWindow reports whether a survivor may lack the evidence row of startTimestamp in tailIndex.
+func (s rangeSet) isInWindow(tailIndex byte, startTimestamp uint64) bool {
+	target := s.findRange(keyspace.AppendEvidenceKey(nil, tailIndex, startTimestamp))
 	return target != nil && startTimestamp > target.Recovery.GetWatermark()
 }
 
@@ -180,6 +187,9 @@ func (c *factCollector) chooseScope() (err error) {
 	}
 	c.scope.backup = c.scope.journal.computeBackupCoverage(c.sources.Backup)
 	if err := runPhases(c.findGaps, c.chooseInterval); err != nil {
+		return err
+	}
+	if c.scope.certainTimestamp, err = c.findCertainTimestamp(c.scope.bound); err != nil {
 		return err
 	}
 	c.scope.checkpoints = c.scope.journal.listCheckpoints(c.sources, c.scope.prefixTimestamp)

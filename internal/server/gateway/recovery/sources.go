@@ -33,6 +33,8 @@ type sources struct {
 	RangeKeys [][]byte
 	// SampledTransferIDs has some of the records after the limit of the oracle's survivor, of a backup that describes no changes of the tails. Only the start gets it.
 	SampledTransferIDs []uint64
+	// SampledUncommittedStarts is the same for the start timestamps of its refusals, cancellations and undecided attempts.
+	SampledUncommittedStarts []uint64
 	// RolledBackIDs has the undecided attempts that the replay has left without an outcome. Only the release gets it.
 	RolledBackIDs []uint64
 	// NeedsPreview adds the result of previewReplay to a plan.

@@ -28,6 +28,8 @@ const (
 type outcomeSupplier struct {
 	*rangeClient
 	journal journalView
+	// certainTimestamp is the result of findCertainTimestamp.
+	certainTimestamp uint64
 }
 
 // prepareSupply also returns a fresh timestamp.
@@ -37,7 +39,11 @@ func (r *recoveryRequest) prepareSupply() (*outcomeSupplier, uint64, error) {
 		return nil, 0, err
 	}
 	now, err := awaitCall(r.client, r.client.transactions.GetTimestamp)
-	return &outcomeSupplier{r.client, journal}, now, err
+	if err != nil {
+		return nil, 0, err
+	}
+	certainTimestamp, err := r.client.findCertainTimestamp(now)
+	return &outcomeSupplier{r.client, journal, certainTimestamp}, now, err
 }
 
 func (r *recoveryRequest) supplyBackup(request *kaldenv1.RecoverRangesRequest) error {
@@ -55,8 +61,10 @@ func (r *recoveryRequest) supplyBackup(request *kaldenv1.RecoverRangesRequest) e
 	if r.client.task.RunBlocking(func() { outcomes, err = decodeOutcomes(request, now) }); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	_, err = supplier.supplyOutcomes(outcomes)
-	return err
+	if _, err := supplier.supplyOutcomes(outcomes); err != nil {
+		return err
+	}
+	return supplier.compareBackupTailChanges(r.sources.Backup, now)
 }
 
 // supplyRecentOutcomes stores the gateway's own outcomes, after it has stopped accepting answers of the excluded stores.
@@ -89,6 +97,9 @@ func (r *recoveryRequest) supplyRecentOutcomes() (*gatewayState, error) {
 	state.FirstTimestamp, state.EvictedTimestamps, state.LockCoverage = recent.FirstTimestamp, recent.EvictedTimestamps[:], &recent.LockCoverage
 	if _, knownTimestamp := gateway.Oracle.GetTailChanges(); state.FirstTimestamp > knownTimestamp {
 		state.FirstTimestamp = knownTimestamp // Only the step's own client has had a timestamp.
+	}
+	if err := supplier.compareInheritedTailChanges(recent.Unanswered); err != nil {
+		return nil, err
 	}
 	if err := supplier.describeUnanswered(state, recent.Unanswered, r.sources.Gateways); err != nil {
 		return nil, err
@@ -147,6 +158,9 @@ func (s *outcomeSupplier) supplyOutcomes(outcomes []outcome) (unrecorded []mvcc.
 		}); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.requireEvidenceRows(outcomes); err != nil {
+		return nil, err
 	}
 	var inspected []*outcome
 	for index := 0; index < len(outcomes) && err == nil; index++ {
@@ -252,9 +266,9 @@ func decodeOutcomes(request *kaldenv1.RecoverRangesRequest, now uint64) (outcome
 		outcomes = append(outcomes, newCommit(mvcc.Evidence{StartTimestamp: leaf.TransferID, CommitTimestamp: leaf.CommitTimestamp, Value: stored}, leaf.RequestDigest))
 	}
 	for index, given := range request.Requests {
-		row := mvcc.Request{State: mvcc.RequestRefused, StartTimestamp: given.StartTimestamp, Timestamp: given.Timestamp, Fingerprint: given.Fingerprint, Reason: given.Reason}
+		row := mvcc.Request{State: mvcc.RequestRefused, StartTimestamp: getStartTimestamp(given), Timestamp: given.Timestamp, Fingerprint: given.Fingerprint, Reason: given.Reason}
 		if given.Cancelled {
-			row.State, row.StartTimestamp = mvcc.RequestCancelled, given.Timestamp
+			row.State = mvcc.RequestCancelled
 		}
 		if len(given.RequestDigest) != keyspace.DigestSize || row.StartTimestamp == 0 || row.Timestamp < row.StartTimestamp || row.Timestamp > now {
 			return nil, fmt.Errorf("requests[%d] has request_digest=%.32x, start_timestamp=%d and timestamp=%d, but the cluster is at timestamp=%d",
@@ -263,4 +277,11 @@ func decodeOutcomes(request *kaldenv1.RecoverRangesRequest, now uint64) (outcome
 		outcomes = append(outcomes, outcome{UncommittedRequest: mvcc.UncommittedRequest{Digest: mvcc.Digest(given.RequestDigest), Request: row}})
 	}
 	return outcomes, nil
+}
+
+func getStartTimestamp(request *kaldenv1.UncommittedRequest) uint64 {
+	if request.Cancelled {
+		return request.Timestamp
+	}
+	return request.StartTimestamp
 }

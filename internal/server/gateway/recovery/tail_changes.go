@@ -75,11 +75,35 @@ func (s rangeSet) planIncreaseToLostTail(schedule keyspace.TailSchedule, knownTi
 	return best
 }
 
+// timestampSampler keeps an even sample of the timestamps from minTimestamp on.
+type timestampSampler struct {
+	minTimestamp uint64
+	samples      []uint64
+	// Of addedCount timestamps, samples has one in 1<<strideShift.
+	addedCount, strideShift int
+}
+
+func (s *timestampSampler) addTimestamp(timestamp uint64) {
+	const maxSampleCount = 1 << 15
+	if timestamp < s.minTimestamp {
+		return
+	}
+	if s.addedCount++; s.addedCount%(1<<s.strideShift) == 0 {
+		s.samples = append(s.samples, timestamp)
+	}
+	if len(s.samples) == maxSampleCount {
+		for index := range maxSampleCount / 2 {
+			s.samples[index] = s.samples[2*index+1]
+		}
+		s.samples, s.strideShift = s.samples[:maxSampleCount/2], s.strideShift+1
+	}
+}
+
 // tailHint is a start timestamp whose tail is known to be one that isValidTail accepts.
 type tailHint struct {
 	timestamp   uint64
 	isValidTail func(tailIndex byte) bool
-	// isSample marks a record that no range has. Others may be near it, of which no hint tells.
+	// isSample marks an outcome that no range has. Others may be near it, of which no hint tells.
 	isSample bool
 }
 
@@ -94,12 +118,8 @@ func (s rangeSet) listSampleHints(transferIDs []uint64, knownTimestamp uint64, k
 		hasRow[mvcc.GetEvidenceTimestamp(keys[index])] = true
 	}
 	for _, transferID := range transferIDs {
-		isLost := func(tailIndex byte) bool {
-			target := s.findRange(keyspace.AppendEvidenceKey(nil, tailIndex, transferID))
-			return target != nil && transferID > target.Recovery.GetWatermark()
-		}
 		if transferID > knownTimestamp && !hasRow[transferID] {
-			hints = append(hints, tailHint{transferID, isLost, true})
+			hints = append(hints, tailHint{transferID, func(tailIndex byte) bool { return s.isInWindow(tailIndex, transferID) }, true})
 		}
 	}
 	return hints
