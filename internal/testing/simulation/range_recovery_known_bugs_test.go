@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
@@ -40,5 +41,11 @@ func TestKnownBugSurvivorWithoutHistoryAndAPeriodIsRefused(t *testing.T) {
 		c.loss.postTransfer("missed", 10)
 		c.loseDisks()
 		c.requireRecovery()
+	})
+}
+
+func TestKnownBugRecoveryWithoutSurvivorNamesLastCommitOfRepeatedKey(t *testing.T) {
+	knownbug.ExpectFailure(t, "a range recovery without a survivor gives a key that has paid twice its last commit, although a restore has kept the first", `the key names another transfer`, func(t *testing.T) {
+		checkRepeatedKeyWithoutSurvivor(t, mvcc.RequestCommitted)
 	})
 }

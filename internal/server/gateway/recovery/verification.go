@@ -89,7 +89,7 @@ func (a *planApplier) verifyRanges(ranges []*incompleteRange) error {
 				ErrRefused, convertRange(target.Descriptor, "").Table, target.ID, differences[target] == 0, isContinuous)
 		}
 	}
-	return nil
+	return a.flushSteps(0, ranges...) // Those of sumSupersededRows.
 }
 
 func followsEntry(newer, older mvcc.Trace) bool {
