@@ -12,3 +12,18 @@ With neither, the operator must state that none is attached.
 **Test.** `TestRecoveryOfJournalKeepsAttachment`.
 
 **Cost.** Checkpoints and receipts can wait for the backup's next round, and cosigned ones for the witnesses' next. The attachment has a new JSON field.
+
+## A detached backup was attached again
+
+**Found by** the independent test of the operator's tools, a model.
+
+**How it showed.** The backup was moved while the journal's survivor was down, and the gateway restarted. A recovery without `--backup` exited 0. Receipts then waited for the first backup, and the second was marked as detached.
+
+**Cause.** Any attachment of the survivor counted as the current one, so only a survivor without one made the command ask.
+
+**Fix.** If a gateway has restarted, the command always needs the attached backup or `--without-backup`, and asks before the exclusion.
+That flag keeps the survivor's attachment, because an operator whose backup is merely unreachable would otherwise release receipts that no backup has.
+
+**Test.** `TestRecoveryAsksForBackupThatMayHaveReplacedTheSurvivorsAttachment`.
+
+**Cost.** Such a recovery needs one of the two flags, also if the attachment has not changed.

@@ -10,6 +10,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -112,4 +113,33 @@ func TestProgressOfHistoryIsSetBackWithTheJournal(t *testing.T) {
 	loss.loseDisks()
 	loss.requireRecovery(false)
 	require.ErrorIs(t, checkHistory(), txn.ErrMissingHistory)
+}
+
+// The journal's survivor has the attachment of a backup that may have been replaced since.
+func TestRecoveryAsksForBackupThatMayHaveReplacedTheSurvivorsAttachment(t *testing.T) {
+	const firstID, secondID = 7, 8
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+	c.separateRanges(keyspace.AppendJournalKey(nil, 0))
+	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
+		_, err := g.Sealer.PrepareBackup(admin.Task, &kaldenv1.PrepareBackupRequest{BackupId: firstID, Attach: true, Epoch: 1}, admin.Deadline)
+		return err
+	}))
+	c.World.RunFor(time.Second)
+	c.killNode(c.survivor, true)
+	c.takeBackup()
+	second := c.command.Backup
+	second.ID, second.IsAttached = secondID, true
+	c.loseDisks()
+	c.restartGateways()
+	c.command.Backup, c.command.IsWithoutBackup = nil, false
+	_, err := c.runCommand()
+	require.ErrorContains(t, err, "repeat the command with --backup and the attached backup")
+	require.Empty(t, c.survivor.GetStore().ListAbandonedStores())
+	c.command.Backup = second
+	c.requireRecovery(false)
+	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
+		attachment, err := g.Sealer.ReadAttachment(admin.Task, admin.Deadline)
+		require.EqualValues(t, secondID, attachment.BackupID)
+		return err
+	}))
 }

@@ -80,7 +80,7 @@ func (r *recoveryRequest) checkBackupChoice(lossyRanges []*protocol.Descriptor, 
 		return nil
 	}
 	attachment := r.client.newJournalView(*stored, r.sources).newest.Attachment
-	if attachment.BackupID != 0 || backup != nil && backup.IsAttached && backup.Release.Timestamp > attachment.Release.Timestamp {
+	if backup != nil && backup.IsAttached && (attachment.BackupID != 0 || backup.Release.Timestamp > attachment.Release.Timestamp) {
 		return nil
 	}
 	states := append(slices.Clip(r.sources.Gateways), describeGateway(r.client.gateway))

@@ -123,7 +123,7 @@ func (r *outcomeReconciler) chooseAttachment() (*sealer.Attachment, error) {
 	case backup != nil && backup.IsAttached && backup.Release.Timestamp > chosen.Release.Timestamp:
 		chosen.BackupID, chosen.Release, chosen.MinReleaseTimestamp = backup.ID, backup.Release, r.scope.bound
 		return &chosen, nil
-	case chosen.BackupID != 0:
+	case chosen.BackupID != 0 && (backup != nil && backup.IsAttached || r.request.WithoutBackup || !isUnfinished(target)):
 		chosen.MinReleaseTimestamp = r.scope.bound
 		return &chosen, nil
 	case !r.request.WithoutBackup && isUnfinished(target):
