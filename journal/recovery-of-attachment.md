@@ -23,7 +23,8 @@ With neither, the operator must state that none is attached.
 
 **Fix.** If a gateway has restarted, the command always needs the attached backup or `--without-backup`, and asks before the exclusion.
 That flag keeps the survivor's attachment, because an operator whose backup is merely unreachable would otherwise release receipts that no backup has.
+The command then warns, and names the remedy. A backup that has another ID and is no newer than the survivor's attachment settles nothing.
 
-**Test.** `TestRecoveryAsksForBackupThatMayHaveReplacedTheSurvivorsAttachment`.
+**Tests.** `TestRecoveryAsksForBackupThatMayHaveReplacedTheSurvivorsAttachment`, `TestRecoveryAsksForBackupIfSurvivorHasAnAttachment`, `TestRecoveryWithoutBackupReportsTheAttachmentThatItKeeps`.
 
 **Cost.** Such a recovery needs one of the two flags, also if the attachment has not changed.

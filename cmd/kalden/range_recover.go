@@ -116,6 +116,9 @@ func (r rangeRecovery) newSteps(cluster *client.Client, lostNames []string) (*re
 			return r.askGateway(options, request)
 		},
 		HandleReport: func(report *kaldenv1.RecoverRangesResponse) error {
+			for _, warning := range report.Warnings {
+				fmt.Fprintln(standardError, "WARNING: "+warning)
+			}
 			return printResult(r.command, report, func(output io.Writer) { printRecoveryReport(output, report) })
 		},
 		PrintProgress: func(message string) { fmt.Fprintln(standardError, message) },

@@ -218,7 +218,7 @@ type RecoverRangesResponse struct {
 	ClusterId string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// PLAN: the names of the nodes by address, as far as the running nodes know them.
 	NodeNames map[string]string `protobuf:"bytes,16,rep,name=node_names,json=nodeNames,proto3" json:"node_names,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Of PLAN: the refusals with which START would ask for a backup, or for the statement that there is none.
+	// Of PLAN: the refusals with which START would ask for a backup, or for the statement that there is none. Of REPLAY: what the operator must check.
 	Warnings []string `protobuf:"bytes,17,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Of DESCRIBE_GATEWAY and SUPPLY_RECENT: what the gateway remembers.
 	GatewayState []byte `protobuf:"bytes,9,opt,name=gateway_state,json=gatewayState,proto3" json:"gateway_state,omitempty"`

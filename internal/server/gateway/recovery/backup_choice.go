@@ -17,9 +17,24 @@ import (
 var (
 	errNeedsOutcomeBackup = fmt.Errorf("%w: an evidence tail and a request range are both lost, so only a backup may have some transfers; "+
 		"repeat the command with --backup, or with --without-backup if there is none", ErrRefused)
-	errNeedsAttachedBackup = fmt.Errorf("%w: the survivor of the journal may have missed the attachment of a backup, and a gateway has restarted or does not answer; "+
+	errNeedsAttachedBackup = fmt.Errorf("%w: the survivor of the journal may have missed the attachment of a backup or its end, and a gateway has restarted or does not answer; "+
 		"repeat the command with --backup and the attached backup, or add --without-backup if none is attached", ErrRefused)
 )
+
+// replacesAttachment reports whether b is attached, and newer than attachment. b may be nil.
+func (b *BackupState) replacesAttachment(attachment sealer.Attachment) bool {
+	return b != nil && b.IsAttached && b.Release.Timestamp > attachment.Release.Timestamp
+}
+
+// settlesAttachment reports whether b shows which backup is attached, if attachment may be outdated. b may be nil.
+func (b *BackupState) settlesAttachment(attachment sealer.Attachment) bool {
+	return b.replacesAttachment(attachment) || b != nil && b.IsAttached && b.ID == attachment.BackupID
+}
+
+func describeUnconfirmedAttachment(backupID uint64) string {
+	return fmt.Sprintf("the backup with backup_id=%d stays attached, but the survivor of the journal may have missed its detachment. Receipts wait for that backup. "+
+		"If it was detached or is lost, run `kalden backup detach --lost`", backupID)
+}
 
 // listLossyRanges returns the ranges that p makes incomplete.
 func (p *planner) listLossyRanges() []*protocol.Descriptor {
@@ -79,8 +94,7 @@ func (r *recoveryRequest) checkBackupChoice(lossyRanges []*protocol.Descriptor, 
 	if stored == nil {
 		return nil
 	}
-	attachment := r.client.newJournalView(*stored, r.sources).newest.Attachment
-	if backup != nil && backup.IsAttached && (attachment.BackupID != 0 || backup.Release.Timestamp > attachment.Release.Timestamp) {
+	if backup.settlesAttachment(r.client.newJournalView(*stored, r.sources).newest.Attachment) {
 		return nil
 	}
 	states := append(slices.Clip(r.sources.Gateways), describeGateway(r.client.gateway))

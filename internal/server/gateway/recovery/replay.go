@@ -20,6 +20,8 @@ type outcomeReconciler struct {
 	backup *BackupState
 	scope  replayScope
 	facts  *decision.Facts
+	// warnings is that of the report.
+	warnings []string
 }
 
 func (r *recoveryRequest) replayOutcomes(request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
@@ -66,6 +68,7 @@ func (r *outcomeReconciler) reconcileOutcomes() (*kaldenv1.RecoverRangesResponse
 	if !report.IsCompleted {
 		return report, nil
 	}
+	report.Warnings = r.warnings
 	return report, (&planApplier{rangeClient: r.client, scope: r.scope, plan: plan, attachment: attachment, hasLoss: report.LossId != ""}).applyPlan()
 }
 
@@ -120,14 +123,17 @@ func (r *outcomeReconciler) chooseAttachment() (*sealer.Attachment, error) {
 	isKnown := !slices.ContainsFunc(r.facts.MemoryGaps, func(gap decision.MemoryGap) bool { return gap.ProcessTimestamp > watermark })
 	switch {
 	case isKnown:
-	case backup != nil && backup.IsAttached && backup.Release.Timestamp > chosen.Release.Timestamp:
+	case backup.replacesAttachment(chosen):
 		chosen.BackupID, chosen.Release, chosen.MinReleaseTimestamp = backup.ID, backup.Release, r.scope.bound
 		return &chosen, nil
-	case chosen.BackupID != 0 && (backup != nil && backup.IsAttached || r.request.WithoutBackup || !isUnfinished(target)):
-		chosen.MinReleaseTimestamp = r.scope.bound
-		return &chosen, nil
-	case !r.request.WithoutBackup && isUnfinished(target):
+	case !backup.settlesAttachment(chosen) && !r.request.WithoutBackup && isUnfinished(target):
 		return nil, errNeedsAttachedBackup
+	case chosen.BackupID != 0:
+		// WithoutBackup ends no attachment: the cluster would release checkpoints that a restore of an unavailable backup lacks.
+		if chosen.MinReleaseTimestamp = r.scope.bound; !backup.settlesAttachment(chosen) {
+			r.warnings = append(r.warnings, describeUnconfirmedAttachment(chosen.BackupID))
+		}
+		return &chosen, nil
 	}
 	if r.scope.journal.newest.AttachmentVersion == r.scope.journal.stored.AttachmentVersion {
 		return nil, nil
