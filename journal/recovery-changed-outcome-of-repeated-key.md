@@ -7,11 +7,15 @@ all 120 such keys had another answer: 71 were `CANCELLED`, so their clients coul
 
 **Cause.** The replay wrote every outcome of the evidence table in start order, and each replaced the row of its key. The verification accepts any outcome of such a key.
 
-**Fix.** A request range's survivor keeps its row if the evidence table has that outcome too. The verification, which finds the repeated keys, then replaces a refusal or cancellation by the key's first commit.
-That also covers an empty replica, the archive, and the rows of an interrupted replay.
+**Fix.** The verification, which finds the repeated keys, stores the outcome that the cluster had, in hot and cold ranges and also after an interrupted replay. `outcomeRule` has the choice:
+the first commit in a ledger that was restored with such keys, and the last outcome in the cluster that has repeated them. A request range that starts empty in a restored ledger takes the archive's row if there is one.
+The replay no longer rewrites the rows that a cold survivor is known to have.
 
-**Cost.** A map of the survivor's request digests. A paid key that had answered `CANCELLED` or `REFUSED` before the recovery can answer `COMMITTED` afterwards.
+**An earlier attempt** kept the rows of a hot survivor, and otherwise preferred a commit. It gave an empty replica the second payment, and changed the answer of a ledger that was never restored.
 
-**Open.** Without a surviving row, a key that has paid twice gets its last commit. The evidence table does not show whether a restore has chosen the first since.
+**Cost.** One read of the archive per repeated key, and none without such keys.
 
-**Tests.** `TestRecoveryKeepsSurvivingCommitOfRepeatedKey`, `TestRecoveryWithoutSurvivorKeepsRepeatedKeyCommitted`, `TestKnownBugRecoveryWithoutSurvivorNamesLastCommitOfRepeatedKey`.
+**Open.** The history of a snapshot is attached in any order, and an archive repair restores any one outcome of a key whose rows were all lost. Only the row records that choice, so it is lost with the row's last replica.
+
+**Tests.** `TestRecoveryKeepsSurvivingCommitOfRepeatedKey`, `TestRecoveryWithoutSurvivorKeepsRepeatedKeyCommitted`, `TestRecoveryWithoutSurvivorKeepsFirstCommitOfRestoredKey`,
+`TestRecoveryKeepsLastOutcomeOfKeyThatItsClusterHasRepeated`, `TestEmptyRequestRangeKeepsArchivedOutcomeOfRestoredKey`, `TestLaggingColdSurvivorKeepsCommitOfRepeatedKey`, `TestKnownBugRecoveryWithoutSurvivorNamesFirstCommitOfRepeatedKey`.

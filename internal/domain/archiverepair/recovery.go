@@ -15,8 +15,18 @@ func GetHeadKey() []byte { return keyspace.AppendJournalKey(nil, txn.ArchiveRepa
 // ReadRequiredCoverage returns the coverage of request keys below which the survivor of a cold range may lack restored rows of any age.
 // It is zero before the last stage of a repair, which RestartRepair then repeats. transactions may reach an incomplete range.
 func ReadRequiredCoverage(task *eventloop.Task, transactions *txn.Client, timing protocol.Timing) (periodID uint64, _ error) {
-	current, err := (&repairer{Options: Options{Loop: transactions.GetLoop(), Timing: timing, Transactions: transactions}, task: task}).readHead()
+	current, err := readStoredHead(task, transactions, timing)
 	return current.RequiredCoverage, err
+}
+
+// HasRepairBegun is false for a cluster that b2df62df or a later release has created or restored. transactions may reach an incomplete range.
+func HasRepairBegun(task *eventloop.Task, transactions *txn.Client, timing protocol.Timing) (bool, error) {
+	current, err := readStoredHead(task, transactions, timing)
+	return current.Timestamp != 0, err
+}
+
+func readStoredHead(task *eventloop.Task, transactions *txn.Client, timing protocol.Timing) (head, error) {
+	return (&repairer{Options: Options{Loop: transactions.GetLoop(), Timing: timing, Transactions: transactions}, task: task}).readHead()
 }
 
 // checkRecoveredHead applies if the stored head may precede one from which this gateway has derived its state. It then stores that the

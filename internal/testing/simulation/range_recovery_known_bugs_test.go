@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
@@ -44,8 +43,8 @@ func TestKnownBugSurvivorWithoutHistoryAndAPeriodIsRefused(t *testing.T) {
 	})
 }
 
-func TestKnownBugRecoveryWithoutSurvivorNamesLastCommitOfRepeatedKey(t *testing.T) {
-	knownbug.ExpectFailure(t, "a range recovery without a survivor gives a key that has paid twice its last commit, although a restore has kept the first", `the key names another transfer`, func(t *testing.T) {
-		checkRepeatedKeyWithoutSurvivor(t, mvcc.RequestCommitted)
+func TestKnownBugRecoveryWithoutSurvivorNamesFirstCommitOfRepeatedKey(t *testing.T) {
+	knownbug.ExpectFailure(t, "a range recovery without a survivor gives a repeated key its first commit, although a restore from a snapshot has kept another outcome", `the key names another transfer`, func(t *testing.T) {
+		checkLaterCommitOfRestoredKey(t, keyspace.GetArchiveStartKey())
 	})
 }

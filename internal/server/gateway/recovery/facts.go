@@ -183,11 +183,11 @@ func (c *factCollector) endAttempts(target *incompleteRange) error {
 
 // matchEvidence copies each outcome in the evidence table to the request and cold ranges, and adds the locked attempts.
 func (c *factCollector) matchEvidence() error {
-	lowest, filter := c.scope.bound, newRepeatedKeyFilter(c.attempts)
+	lowest := c.scope.bound
 	err := c.scanInterval(c.scope.narrowTo(min(c.scope.minTimestamp, c.scope.bound), c.scope.bound), func(rows []mvcc.AttemptRow) (err error) {
 		c.task.RunBlocking(func() {
 			for index := 0; index < len(rows) && err == nil; index++ {
-				err, lowest = c.matchRow(rows[index], filter), min(lowest, rows[index].StartTimestamp)
+				err, lowest = c.matchRow(rows[index]), min(lowest, rows[index].StartTimestamp)
 			}
 		})
 		if err != nil {
@@ -203,12 +203,6 @@ func (c *factCollector) matchEvidence() error {
 		return fmt.Errorf("%w: %d outcomes such as transfer_id=%d have no record in the complete evidence range that the oracle's changes of the tails select; restore a backup",
 			ErrRefused, len(c.expectedStarts), slices.Min(slices.Collect(maps.Keys(c.expectedStarts))))
 	}
-	for _, request := range filter.listReplacingOutcomes(c.attempts) {
-		c.addRequestSteps(request)
-		if err := c.flushSteps(maxStepBytes, c.ranges...); err != nil {
-			return err
-		}
-	}
 	for start := range c.attempts {
 		lowest = min(lowest, start)
 	}
@@ -217,7 +211,7 @@ func (c *factCollector) matchEvidence() error {
 }
 
 // matchRow only adds steps, so it may run outside the loop.
-func (c *factCollector) matchRow(row mvcc.AttemptRow, filter *repeatedKeyFilter) error {
+func (c *factCollector) matchRow(row mvcc.AttemptRow) error {
 	delete(c.expectedStarts, row.StartTimestamp)
 	request, record, err := deriveRequest(row)
 	if err != nil {
@@ -239,9 +233,7 @@ func (c *factCollector) matchRow(row mvcc.AttemptRow, filter *repeatedKeyFilter)
 	}
 	delete(c.attempts, row.StartTimestamp)
 	c.scope.outcomeCount++
-	if !filter.deferOutcome(request) {
-		c.addRequestSteps(request)
-	}
+	c.addRequestSteps(request)
 	return nil
 }
 
@@ -267,7 +259,7 @@ func (c *factCollector) readLock(worker *rangeClient, locked *decision.Attempt) 
 	if locked.IsLocked = false; err != nil || len(pages[0].Items) == 0 {
 		return err
 	}
-	return c.matchRow(pages[0].Items[0], nil)
+	return c.matchRow(pages[0].Items[0])
 }
 
 // inspectAttempt ends the attempt unless it has an outcome, reads its request row, and notes which of its rows may be lost.

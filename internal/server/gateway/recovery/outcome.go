@@ -50,13 +50,25 @@ func deriveRequest(row mvcc.AttemptRow) (request *mvcc.UncommittedRequest, recor
 
 func (c *rangeClient) addRequestSteps(request *mvcc.UncommittedRequest) {
 	key := keyspace.AppendRequestKey(nil, request.Digest)
-	if target := c.ranges.findRange(key); target != nil && request.StartTimestamp > target.Recovery.GetWatermark() {
-		target.steps = mvcc.AppendRequestStep(target.steps, key, &request.Request)
+	for _, target := range []*incompleteRange{c.ranges.findRange(key), c.ranges.findRange(keyspace.AppendArchiveKey(nil, key))} {
+		if target != nil {
+			target.addRequestStep(request)
+		}
 	}
-	key = keyspace.AppendArchiveKey(nil, key)
-	if target := c.ranges.findRange(key); target != nil && len(target.gaps) > 0 && request.State.IsFinal() {
-		target.steps = mvcc.AppendRequestStep(target.steps, key, &request.Request)
+}
+
+// addRequestStep omits a row that precedes what r may lack. Its key can have another outcome there, which no verification would restore.
+func (r *incompleteRange) addRequestStep(request *mvcc.UncommittedRequest) {
+	if r.mayLackRequest(&request.Request) {
+		r.steps = mvcc.AppendRequestStep(r.steps, r.convertHotKey(keyspace.AppendRequestKey(nil, request.Digest)), &request.Request)
 	}
+}
+
+func (r *incompleteRange) mayLackRequest(request *mvcc.Request) bool {
+	if keyspace.IsArchiveKey(r.StartKey) {
+		return len(r.gaps) > 0 && request.State.IsFinal() && request.Timestamp > r.coveredWatermark
+	}
+	return request.StartTimestamp > r.Recovery.GetWatermark()
 }
 
 func (c *rangeClient) addEvidenceStep(row mvcc.AttemptRow) error {

@@ -1,62 +1,60 @@
 package recovery
 
 import (
-	"bytes"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/archiverepair"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
 // The log of a ledger that has lost archived requests can have several outcomes of one key (docs/operations/archive-repair.md).
-// The key has one row, so a verification must not expect the others.
+// The key has one row. The replay leaves an arbitrary outcome in it, so the verification stores the one that the cluster had.
 
-// repeatedKeyFilter keeps a replay from replacing a request row by another outcome of its key, if the evidence table has both.
-type repeatedKeyFilter struct {
-	// storedStarts has the start timestamps of the request rows that the replay has found, and deferred the other outcomes of their keys.
-	storedStarts map[mvcc.Digest]uint64
-	deferred     []*mvcc.UncommittedRequest
+// outcomeRule chooses among the outcomes of a key as the cluster has.
+type outcomeRule struct {
+	// isRestored means that a restore has written the rows of all repeated keys.
+	isRestored bool
 }
 
-func newRepeatedKeyFilter(attempts map[uint64]*decision.Attempt) *repeatedKeyFilter {
-	filter := &repeatedKeyFilter{storedStarts: map[mvcc.Digest]uint64{}}
-	for start, attempt := range attempts {
-		if attempt.HasOwnRow() {
-			filter.storedStarts[attempt.Digest] = max(filter.storedStarts[attempt.Digest], start)
-		}
+// prefersOutcome reports whether the key has candidate rather than other. A restore keeps the first commit, or else the first outcome.
+// In the cluster that has repeated a key, each outcome has replaced the lost row of the previous one.
+func (r outcomeRule) prefersOutcome(candidate, other mvcc.Trace) bool {
+	switch {
+	case !r.isRestored:
+		return candidate.Timestamp > other.Timestamp
+	case candidate.IsUncommitted != other.IsUncommitted:
+		return other.IsUncommitted
+	default:
+		return candidate.Timestamp < other.Timestamp
 	}
-	return filter
 }
 
-// deferOutcome reports whether the key of request has the row of another attempt. A nil filter defers nothing.
-func (f *repeatedKeyFilter) deferOutcome(request *mvcc.UncommittedRequest) bool {
-	if f == nil {
-		return false
+// readOutcomeRule disregards a restore that an archive repair has followed. Its release has refused repeated keys, so they are newer.
+func (a *planApplier) readOutcomeRule() (rule outcomeRule, err error) {
+	if a.scope.journal.stored.Head.IsRestored {
+		err = a.completeCall(func(time.Duration) error {
+			hasRepair, err := archiverepair.HasRepairBegun(a.task, a.transactions, a.gateway.Timing)
+			rule.isRestored = !hasRepair
+			return err
+		})
 	}
-	start, isStored := f.storedStarts[request.Digest]
-	if !isStored || start == request.StartTimestamp {
-		return false
+	return rule, err
+}
+
+// settleRepeatedKeys returns the sum of hashComparedRow over the outcomes whose key has the row of another in target, and adds the steps
+// that replace such a row by the preferred outcome. It considers only those that precede the stored head of the log, so that the recovery cannot have caused one.
+func (a *planApplier) settleRepeatedKeys(target *incompleteRange) (sum uint64, _ error) {
+	rule, err := a.readOutcomeRule()
+	if err != nil {
+		return 0, err
 	}
-	copied := *request
-	copied.Fingerprint, copied.Reason = bytes.Clone(request.Fingerprint), bytes.Clone(request.Reason)
-	f.deferred = append(f.deferred, &copied)
-	return true
-}
-
-// listReplacingOutcomes returns the deferred outcomes whose key has the row of one of unmatched, which have no outcome in the evidence table.
-func (f *repeatedKeyFilter) listReplacingOutcomes(unmatched map[uint64]*decision.Attempt) []*mvcc.UncommittedRequest {
-	return slices.DeleteFunc(f.deferred, func(request *mvcc.UncommittedRequest) bool { return unmatched[f.storedStarts[request.Digest]] == nil })
-}
-
-// sumSupersededRows returns the sum of hashComparedRow over the outcomes whose key has the row of another in target.
-// It adds the steps that give a key its first commit in place of a refusal or cancellation, after which a client could pay again.
-// It considers only those that precede the stored head of the log, so that the recovery cannot have caused one.
-func (a *planApplier) sumSupersededRows(target *incompleteRange) (sum uint64, _ error) {
-	sealedTimestamp, isReplaced := a.scope.journal.stored.Head.Timestamp, map[string]bool{}
-	err := a.scanInterval(a.scope.interval, func(rows []mvcc.AttemptRow) error {
+	var digests []mvcc.Digest
+	sealedTimestamp, preferred := a.scope.journal.stored.Head.Timestamp, map[mvcc.Digest]mvcc.Trace{}
+	err = a.scanInterval(a.scope.interval, func(rows []mvcc.AttemptRow) error {
 		var outcomes []mvcc.Trace
 		rowsByStart := map[uint64]mvcc.AttemptRow{}
 		for _, row := range rows {
@@ -79,18 +77,40 @@ func (a *planApplier) sumSupersededRows(target *incompleteRange) (sum uint64, _ 
 				if len(stored) != 1 || stored[0].StartTimestamp == outcome.StartTimestamp || stored[0].Timestamp > sealedTimestamp {
 					continue
 				}
-				if sum += a.hashComparedRow(target, outcome); stored[0].IsUncommitted && !outcome.IsUncommitted && !isReplaced[string(outcome.Key)] {
-					request, _, err := deriveRequest(rowsByStart[outcome.StartTimestamp])
-					if err != nil {
-						return err
-					}
-					target.steps, isReplaced[string(outcome.Key)] = mvcc.AppendRequestStep(target.steps, target.convertHotKey(outcome.Key), &request.Request), true
+				sum += a.hashComparedRow(target, outcome)
+				request, _, err := deriveRequest(rowsByStart[outcome.StartTimestamp])
+				if err != nil {
+					return err
+				}
+				if _, isKnown := preferred[request.Digest]; !isKnown {
+					preferred[request.Digest], digests = stored[0], append(digests, request.Digest)
+				}
+				if rule.prefersOutcome(outcome, preferred[request.Digest]) {
+					preferred[request.Digest] = outcome
+					target.addRequestStep(request)
 				}
 			}
 		}
 		return nil
 	})
+	if err == nil && rule.isRestored && target.isInTable(keyspace.TableRequest) && target.Recovery.GetWatermark() == 0 {
+		err = a.copyArchivedRequests(target, digests)
+	}
 	return sum, err
+}
+
+// copyArchivedRequests adds the steps that give target the rows of digests that the archive has kept. The history of a snapshot can have left any outcome there.
+func (a *planApplier) copyArchivedRequests(target *incompleteRange, digests []mvcc.Digest) error {
+	for _, digest := range digests {
+		archived, err := a.readArchivedRequest(digest)
+		if err != nil {
+			return err
+		}
+		if cold := a.ranges.findRange(keyspace.AppendRequestKey(keyspace.GetArchiveStartKey(), digest)); archived.State.IsFinal() && (cold == nil || !cold.mayLackRequest(&archived)) {
+			target.addRequestStep(&mvcc.UncommittedRequest{Digest: digest, Request: archived})
+		}
+	}
+	return nil
 }
 
 // convertHotKey returns the key that a row would have in a range of this kind.

@@ -78,7 +78,7 @@ func (a *planApplier) verifyRanges(ranges []*incompleteRange) error {
 		}
 		if err == nil && differences[target] != 0 && !target.isInTable(keyspace.TableAccount) {
 			var supersededSum uint64
-			supersededSum, err = a.sumSupersededRows(target)
+			supersededSum, err = a.settleRepeatedKeys(target)
 			differences[target] -= supersededSum
 		}
 		if err != nil {
@@ -89,7 +89,7 @@ func (a *planApplier) verifyRanges(ranges []*incompleteRange) error {
 				ErrRefused, convertRange(target.Descriptor, "").Table, target.ID, differences[target] == 0, isContinuous)
 		}
 	}
-	return a.flushSteps(0, ranges...) // Those of sumSupersededRows.
+	return a.flushSteps(0, ranges...) // Those of settleRepeatedKeys.
 }
 
 func followsEntry(newer, older mvcc.Trace) bool {
