@@ -119,6 +119,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A read error stops the key index for good](read-error-stops-key-index.md)
 - [The archive repair completed during the recovery of a cold range](repair-completed-during-cold-recovery.md)
 - [A range could lose its last usable key index during a repair](repair-lost-last-key-index.md)
+- [Resolvers refused the proof on which the gateways posted](resolver-refused-proof-of-gateways.md)
 - [A resolver rolled back a commit whose request row the archive had lost](resolver-rolled-back-lost-commit.md)
 - [A review accepted keys that nothing proved new](review-accepted-undecided-keys.md)
 - [A hold did not expire while no index decided its key](review-stopped-expiries.md)

@@ -11,7 +11,7 @@ Waiting would not have been enough: `check_evidence` skipped an attempt whose re
 It needs no proof for an attempt that started after the repair, and accepts an unverified index while it knows of no repair.
 `check_evidence` searches the accounts and the cell of each locked record without a row, and restores the row if one has its commit. A silent range fails that search.
 
-**Cost.** A lock that has outlasted an archive pass blocks its accounts and sealing while the gateways wait for the index check. If an index has its key's prefix, or no replica has an index, it does so until its row is restored or the repair is complete.
+**Cost.** A lock that has outlasted an archive pass blocks its accounts and sealing while the gateways wait for the index check. If an index has its key's prefix and no archived key explains that, or no replica has an index, it does so until its row is restored or the repair is complete.
 
 **What remains.**
 
@@ -19,6 +19,7 @@ It needs no proof for an attempt that started after the repair, and accepts an u
 |---|---|
 | No other lock was resolved | Only the deleted row had the outcome and its timestamp. Keeping the locks would stop sealing forever, so the whole attempt is rolled back after the repair. |
 | The indexes lack the key too | Ignoring them would stop sealing for the whole repair after any rolled-back attempt of that age. |
+| Another archived key has its prefix | No index can prove such a key new, so its locks [stopped sealing](resolver-refused-proof-of-gateways.md). |
 | The key has a second outcome | Its row looks like that of an ordinary retry. |
 | An opening whose record is locked | The account's row names no attempt, so a concurrent attempt would get a second record. |
 

@@ -308,7 +308,7 @@ func TestNodeBuildsNoIndexOnceACompleteRepairIsSetBack(t *testing.T) {
 
 func TestEqualColdReplicasProveNoIndexThatCanBeChecked(t *testing.T) {
 	f := newFixture(t)
-	f.replaceHead(archiverepair.Head{Stage: archiverepair.StageConfirm, IsIndexChecked: true})
+	f.replaceHead(archiverepair.Head{ArchiveRepairStatus: txn.ArchiveRepairStatus{IsIndexChecked: true}, Stage: archiverepair.StageConfirm})
 	f.startRepair(f.gateway, false)
 	f.World.RunFor(time.Second)
 	require.Equal(t, txn.ArchiveUnchecked, f.savedState)

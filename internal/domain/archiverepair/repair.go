@@ -11,6 +11,7 @@
 //     A period that was frozen after the start of the repair has lost no row, so an index may take that from any replica with its coverage.
 //     A replica marks any other verdict as unverified. A leader uses such an index only while its current head does not distrust it.
 //     Gateways accept these two only if Options.TrustsKeyIndex, head.IsPrecautionary or head.IsIndexChecked applies.
+//     The resolvers accept what any gateway does, because they must roll back the locks that it leaves.
 //     The operator can waive both rules for a review, with Options.TrustsArchive.
 //  3. A step only adds rows of final outcomes or freezes a period, and raises no coverage. It may be repeated, also concurrently.
 //  4. A repair completes only if no node of b2df62df has been a member since it began.
@@ -60,7 +61,7 @@ type Options struct {
 	// RandomReads is a paced client that is derived from Transactions.
 	Transactions, RandomReads *txn.Client
 	ListProcesses             func(placement.Client) (placement.ProcessList, error)
-	// TrustsKeyIndex accepts the keys that a key index lacks, before the repair has checked the indexes.
+	// TrustsKeyIndex accepts the keys that a key index lacks, before the repair has checked the indexes. It sets head.IsIndexTrusted.
 	TrustsKeyIndex bool
 	// TrustsArchive sets head.IsTrusted in a review, for all processes.
 	TrustsArchive bool
@@ -99,8 +100,6 @@ type head struct {
 	// NeedsEvidenceRecheck means that a replica was silent in stageUnite. stageEvidence may then have accepted a row that
 	// only this replica has, and loses before stageConfirm.
 	NeedsEvidenceRecheck bool `json:"needs_evidence_recheck,omitempty"`
-	// IsIndexChecked is set after the first pass of stageConfirm, which sees the rows of such a replica. It lets the gateways post while IsProvisional is set.
-	IsIndexChecked bool `json:"is_index_checked,omitempty"`
 	// Cursor is the key at which the stage continues, or nil at its start.
 	Cursor []byte `json:"cursor,omitempty"`
 	// RecheckKey starts the first page of stageConfirm on which a replica was silent or lacked a row, or is nil.
@@ -244,6 +243,9 @@ func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
 	}
 	isNewlyTrusted := r.TrustsArchive && current.IsPrecautionary && !current.IsTrusted
 	current.IsTrusted = current.IsTrusted || isNewlyTrusted
+	if r.TrustsKeyIndex && !current.IsIndexTrusted {
+		current.IsIndexTrusted, isNewlyTrusted = true, true
+	}
 	r.setState(r.chooseState(current))
 	if current.Stage == "" || current.IsProvisional && !hasEarlierRelease {
 		return false, r.beginRepair(current, hasEarlierRelease)
@@ -268,12 +270,7 @@ func runsEarlierRelease(process placement.ProcessStatus) bool {
 }
 
 func (r *repairer) chooseState(current head) txn.ArchiveState {
-	state := current.GetArchiveState()
-	// An index lacks a key only if two cold replicas have lacked its row, so the stages are a slower proof that needs no upgraded node.
-	if state == txn.ArchiveUnchecked && (r.TrustsKeyIndex || current.IsProvisional && current.IsIndexChecked && !current.MayIndexesLackKeys) {
-		return txn.ArchiveUnderRepair
-	}
-	return state
+	return current.GetArchiveState(r.TrustsKeyIndex)
 }
 
 func (r *repairer) setState(state txn.ArchiveState) {
@@ -325,7 +322,7 @@ func (r *repairer) beginRepair(previous head, isProvisional bool) error {
 	if isProvisional && previous.IsPrecautionary {
 		first = stageWait
 	}
-	previous.Timestamp, previous.IsProvisional = timestamp, isProvisional
+	previous.Timestamp, previous.IsProvisional, previous.IsIndexChecked = timestamp, isProvisional, false
 	return r.writeHead(head{ArchiveRepairStatus: previous.ArchiveRepairStatus, Stage: first, RestoredRowCount: previous.RestoredRowCount, version: previous.version})
 }
 

@@ -91,7 +91,7 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 		case archived.status != mvcc.StatusNotFound:
 			done(archived)
 		case answer.status == mvcc.StatusArchived:
-			confirmRollback(sender, deadline, digest, state, requiredCoverage, done)
+			confirmRollback(sender, deadline, digest, purgedID, state, requiredCoverage, done)
 		default:
 			done(reply{status: answer.status, checkedID: purgedID})
 		}
@@ -100,7 +100,8 @@ func completeFromArchive(sender protocol.Sender, deadline time.Duration, digest 
 
 // confirmRollback yields StatusRolledBack for an ended attempt of digest whose row one cold replica lacks, if state lets that or a
 // lookup prove that the key has no outcome. Only a lookup consults the key index of a leader of an earlier release.
-func confirmRollback(sender protocol.Sender, deadline time.Duration, digest Digest, state ArchiveState, requiredCoverage uint64, done func(reply)) {
+// A key whose prefix another archived key has needs no proof: no index has one, so its locks would stop sealing for the whole repair.
+func confirmRollback(sender protocol.Sender, deadline time.Duration, digest Digest, purgedID uint64, state ArchiveState, requiredCoverage uint64, done func(reply)) {
 	if state == ArchiveComplete {
 		done(reply{status: mvcc.StatusRolledBack})
 		return
@@ -108,10 +109,17 @@ func confirmRollback(sender protocol.Sender, deadline time.Duration, digest Dige
 	key := keyspace.AppendRequestKey(nil, digest)
 	sender.Send(protocol.KindRead, deadline, &protocol.EncodedOperation{Key: key, Payload: mvcc.AppendReadRequest(nil, key, false), Done: func(result []byte, err error) {
 		completeFromArchive(sender, deadline, digest, decodeReply(result, err), state, requiredCoverage, func(answer reply) {
-			if answer.err == nil && answer.status != mvcc.StatusFinal {
-				answer = reply{status: mvcc.StatusRolledBack}
+			finishCheck := func(isRolledBack bool) {
+				if isRolledBack {
+					answer = reply{status: mvcc.StatusRolledBack}
+				}
+				done(answer)
 			}
-			done(answer)
+			if state < ArchiveUnchecked && errors.Is(answer.err, ErrArchiveUnderRepair) {
+				findSharedPrefix(sender, deadline, digest, purgedID, finishCheck)
+			} else {
+				finishCheck(answer.err == nil && answer.status != mvcc.StatusFinal)
+			}
 		})
 	}})
 }

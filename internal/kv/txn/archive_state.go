@@ -43,6 +43,10 @@ type ArchiveRepairStatus struct {
 	IsTrusted bool `json:"is_trusted,omitempty"`
 	// MayIndexesLackKeys means that an index has lacked a key, or that two cold replicas may have. Only a check of each index then proves it.
 	MayIndexesLackKeys bool `json:"may_indexes_lack_keys,omitempty"`
+	// IsIndexChecked is set after the first pass that confirms the cold replicas, which also sees the rows of one that was silent before.
+	IsIndexChecked bool `json:"is_index_checked,omitempty"`
+	// IsIndexTrusted means that a gateway with trust_key_index has posted before the index check. Only the resolvers apply it.
+	IsIndexTrusted bool `json:"is_index_trusted,omitempty"`
 }
 
 // IsTrustedReview reports whether the archive counts as whole before IsComplete. The first sign of damage ends that, and restarts the check of the indexes.
@@ -50,8 +54,8 @@ func (s *ArchiveRepairStatus) IsTrustedReview() bool {
 	return s.IsTrusted && s.IsPrecautionary && !s.MayIndexesLackKeys
 }
 
-// GetArchiveState returns the state of a repair that has begun.
-func (s *ArchiveRepairStatus) GetArchiveState() ArchiveState {
+// GetArchiveState returns the state of a repair that has begun. trustsKeyIndex waives the index check.
+func (s *ArchiveRepairStatus) GetArchiveState(trustsKeyIndex bool) ArchiveState {
 	switch {
 	case s.IsComplete:
 		return ArchiveComplete
@@ -61,7 +65,8 @@ func (s *ArchiveRepairStatus) GetArchiveState() ArchiveState {
 		return ArchiveUnderVerifiedReview
 	case s.IsPrecautionary:
 		return ArchiveUnderReview
-	case s.AreIndexesVerified:
+	// An index lacks a key only if two cold replicas have lacked its row, so the stages are a slower proof that needs no upgraded node.
+	case s.AreIndexesVerified || trustsKeyIndex || s.IsProvisional && s.IsIndexChecked && !s.MayIndexesLackKeys:
 		return ArchiveUnderRepair
 	default:
 		return ArchiveUnchecked

@@ -125,7 +125,7 @@ func (r *Resolver) getArchiveState(startTimestamp uint64) (state ArchiveState, r
 		// No repair is known to have begun. Waiting for the index check could stop sealing until a gateway is upgraded.
 		return ArchiveUnderReview, 0
 	default:
-		return status.GetArchiveState(), 0
+		return status.GetArchiveState(status.IsIndexTrusted), 0
 	}
 }
 

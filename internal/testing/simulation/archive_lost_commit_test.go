@@ -15,16 +15,26 @@ import (
 // startLostRowTest stages a transfer of 100, calls sendDecision, and purges the request rows without archiving them. The purge precedes
 // the resolution of the remaining locks, as if their ranges had been unavailable for a whole pass. No repair runs yet.
 func startLostRowTest(t *testing.T, sendDecision func(*rangeLossTest, *stagedAttempt)) *rangeLossTest {
+	c := startArchiveWatchTest(t)
+	c.purgeAfterDecision(sendDecision)
+	return c
+}
+
+// startArchiveWatchTest starts nodes that follow the status of the archive repair.
+func startArchiveWatchTest(t *testing.T) *rangeLossTest {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 3}, 1)
 	for _, n := range c.Nodes {
 		n.WatchesArchiveRepair = true
 		require.NoError(t, c.RestartNode(n, false))
 		c.World.RunFor(3 * time.Second)
 	}
-	sendDecision(c, c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 100), true))
-	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error { return g.PurgeRequestsWithoutRows(admin) }))
-	c.World.RunFor(10 * time.Second)
 	return c
+}
+
+func (c *rangeLossTest) purgeAfterDecision(sendDecision func(*rangeLossTest, *stagedAttempt)) {
+	sendDecision(c, c.stageAttempt(newTransferRecord(mvcc.Digest{1}, 100), true))
+	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error { return g.PurgeRequestsWithoutRows(admin) }))
+	c.World.RunFor(10 * time.Second)
 }
 
 // requireSealedTransfer requires both entries of a transfer of amount, and that the log has passed its attempt.
