@@ -282,6 +282,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Transfers under a lost unsealed certificate block a range recovery](lost-unsealed-certificate-blocks-recovery.md)
 - [The receipt of a partial reversal showed the amounts of denied postings](partial-reversal-reveals-postings.md)
 - [One evidence row for 16 records](record-groups.md)
+- [A range recovery ignored the copy of an unused key's certificate](recovery-ignored-certificate-copy.md)
 - [A restarted gateway needs the tail of its unsealed certificate](restarted-gateway-needs-certificate-tail.md)
 - [A revoked signing key made valid records for 25 hours](revoked-key-signs-valid-records.md)
 - [Sealing a million records a second](sealer-speed.md)

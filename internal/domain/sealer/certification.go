@@ -87,16 +87,20 @@ func (s *Sealer) certifyKey(task *eventloop.Task, signer *evidence.Signer) (comm
 	if errors.Is(err, txn.ErrNotFound) {
 		return 0, err
 	} else if err != nil {
-		copied, readErr := ReadCertificateCopy(task, s.options.Transactions, signer.GetKeyID(), s.getDeadline())
+		copies, readErr := ReadCertificateCopies(task, s.options.Transactions, []txn.Digest{signer.GetCertificate().ComputeDigest()}, s.getDeadline())
+		if readErr != nil || len(copies) == 0 {
+			return 0, err
+		}
+		copied := copies[0]
 		// If the head has passed the copy, it decides: the key may be revoked.
-		if readErr != nil || copied == nil || !copied.hasCertificate(signer.GetCertificate()) || copied.exclusionCount != exclusionCount || copied.CommitTimestamp <= s.head.Timestamp {
+		if !copied.hasCertificate(signer.GetCertificate()) || copied.exclusionCount != exclusionCount || copied.CommitTimestamp <= s.head.Timestamp {
 			return 0, err
 		}
 		return copied.CommitTimestamp, nil
 	}
 	// A sealed record needs no copy, whose write would wait for a lost journal.
 	if record.CommitTimestamp > s.head.Timestamp {
-		if err := s.writeCertificateCopy(task, signer.GetKeyID(), record, exclusionCount); err != nil {
+		if err := s.writeCertificateCopy(task, signer.GetCertificate().ComputeDigest(), record, exclusionCount); err != nil {
 			s.options.Logger.Warn("until its certificate is sealed, a restart of the gateway or a range recovery needs that record's ranges", "key_id", signer.GetKeyID(), "error", err)
 		}
 	}

@@ -128,3 +128,16 @@ func TestRecoveryKeepsTransfersThatRestOnTheCopyOfACertificate(t *testing.T) {
 		})
 	}
 }
+
+// Only its request row names the certificate, because its key has signed nothing.
+func TestRecoveryRestoresTheCertificateOfAnUnusedKey(t *testing.T) {
+	c, g := startUnsealedCertificateTest(t, false)
+	c.loseDisks()
+	g.RecordSigner = evidence.CertifyKey(c.RootKey, evidence.DeriveKey("replacement"), evidence.PurposeRecords, g.name)
+	c.crashGateway(g)
+	c.World.RunFor(3 * time.Second)
+	require.NoError(t, c.recoverWithAcceptance())
+	require.NoError(t, c.WaitUntilReady(stageTimeout))
+	require.Equal(t, kaldenv1.Outcome_COMMITTED, c.postTransfer("recovered", 1).Outcome)
+	c.requireValidLog()
+}

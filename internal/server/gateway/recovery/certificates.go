@@ -1,44 +1,62 @@
 package recovery
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// supplyCertificateCopies stores the unsealed certificates that a lost tail lacks, of the keys of the gateways and of the collected records.
+// supplyCertificateCopies stores the unsealed certificates that a lost tail lacks.
 // It must follow collectFacts, whose result is out of date if hasSupplied is set.
 func (c *factCollector) supplyCertificateCopies() (hasSupplied bool, _ error) {
 	if len(c.scope.windows) == 0 || c.scope.isDecided {
 		return false, nil
 	}
 	var outcomes []outcome
-	for _, keyID := range c.listUnrecordedKeys() {
-		var copied *sealer.CertificateCopy
+	for digests := range slices.Chunk(c.listCandidateDigests(), supplyBatchSize) {
+		var copies []*sealer.CertificateCopy
 		if err := c.completeCall(func(deadline time.Duration) (err error) {
-			copied, err = sealer.ReadCertificateCopy(c.task, c.transactions, keyID, deadline)
+			copies, err = sealer.ReadCertificateCopies(c.task, c.transactions, digests, deadline)
 			return err
 		}); err != nil {
 			return false, err
-		} else if copied == nil {
-			continue
 		}
-		commit := newCommit(copied.Evidence, copied.Certificate.ComputeDigest())
-		if isLost, err := c.isLostCertificate(&commit); err != nil {
-			return false, err
-		} else if isLost {
-			outcomes = append(outcomes, commit)
+		for _, copied := range copies {
+			commit := newCommit(copied.Evidence, copied.Certificate.ComputeDigest())
+			if isLost, err := c.isLostCertificate(&commit); err != nil {
+				return false, err
+			} else if isLost {
+				outcomes = append(outcomes, commit)
+			}
 		}
 	}
 	_, err := (&outcomeSupplier{c.rangeClient, c.scope.journal, c.scope.certainTimestamp}).supplyOutcomes(outcomes)
 	return len(outcomes) > 0, err
+}
+
+// listCandidateDigests returns the digests of the certificates of listUnrecordedKeys, and of the unsealed commits without a record.
+// Only its request row names the certificate of a key that has signed nothing, and that no gateway has any longer.
+func (c *factCollector) listCandidateDigests() (digests []txn.Digest) {
+	for _, keyID := range c.listUnrecordedKeys() {
+		digests = append(digests, evidence.ComputeKeyChangeDigest(evidence.ActionCertify, keyID))
+	}
+	keyCount := len(digests)
+	for _, attempt := range c.listAttempts() {
+		isUnsealedCommit := func(row mvcc.Request) bool {
+			return row.State == mvcc.RequestCommitted && row.StartTimestamp == attempt.StartTimestamp && row.Timestamp > c.scope.journal.sealedTimestamp
+		}
+		if attempt.Record == nil && (isUnsealedCommit(attempt.Row) || isUnsealedCommit(attempt.SeenOutcome)) && !slices.Contains(digests[:keyCount], attempt.Digest) {
+			digests = append(digests, attempt.Digest)
+		}
+	}
+	return digests
 }
 
 // listUnrecordedKeys returns the keys in use that neither a head nor a recent record has.
@@ -78,16 +96,23 @@ func (c *factCollector) isLostCertificate(commit *outcome) (bool, error) {
 	return c.isRowDoubtful(commit.Digest, start), err
 }
 
-// listCopiedCertificates returns those of missing that are unsealed certificates of the gateways, and have a readable copy.
+// listCopiedCertificates returns those of missing that are unsealed certificates, and have a readable copy.
 func (v *replayPreview) listCopiedCertificates(missing missingRecords) (transferIDs []uint64) {
-	for _, keyID := range v.sources.listKeyIDs() {
-		digest := evidence.ComputeKeyChangeDigest(evidence.ActionCertify, keyID)
-		if !slices.ContainsFunc(slices.Collect(maps.Values(missing)), func(record *kaldenv1.UnestablishedTransfer) bool { return bytes.Equal(record.RequestDigest, digest[:]) }) {
-			continue
+	var candidates []txn.Digest
+	for _, transferID := range slices.Sorted(maps.Keys(missing)) {
+		if record := missing[transferID]; len(record.RequestDigest) == keyspace.DigestSize && record.CommitTimestamp > v.journal.sealedTimestamp {
+			candidates = append(candidates, txn.Digest(record.RequestDigest))
 		}
-		copied, err := sealer.ReadCertificateCopy(v.client.task, v.client.gateway.Transactions, keyID, v.client.getDeadline(operationTimeout))
-		if err == nil && copied != nil && copied.CommitTimestamp > v.journal.sealedTimestamp {
-			transferIDs = append(transferIDs, copied.StartTimestamp)
+	}
+	for digests := range slices.Chunk(candidates, supplyBatchSize) {
+		copies, err := sealer.ReadCertificateCopies(v.client.task, v.client.gateway.Transactions, digests, v.client.getDeadline(operationTimeout))
+		if err != nil {
+			break
+		}
+		for _, copied := range copies {
+			if copied.CommitTimestamp > v.journal.sealedTimestamp {
+				transferIDs = append(transferIDs, copied.StartTimestamp)
+			}
 		}
 	}
 	return transferIDs
