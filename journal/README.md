@@ -222,18 +222,22 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Directory commands skipped their checks if the cluster did not answer](checks-skipped-without-an-answer.md)
 - [A change of the credentials could miss its record](credential-change-hidden-by-stale-file.md)
 - [A change of credentials had no record](credential-changes-without-record.md)
+- [The record of a credential that had posted was lost with its gateway's disk](credential-record-lost-with-gateway.md)
 - [A credential worked before its record was durable](credential-used-before-its-record.md)
 - [Commands were denied to their documented roles](documented-roles-denied.md)
 - [An empty or repeated flag widened a command](empty-or-repeated-flag.md)
 - [A failed `init add` could not be repeated](failed-init-add-not-repeatable.md)
 - [Revocation, expiry and leaked connections](failing-closed.md)
 - [A rewritten pending action was signed as genuine](forged-pending-action.md)
+- [A gateway with a full disk stalled a range recovery](full-gateway-disk-stalls-recovery.md)
 - [`credential grant` gave the role `post` to an identity that nobody had named](grant-gives-post-to-unnamed-identity.md)
 - [A gateway that reached no node stalled a range recovery](isolated-gateway-stalls-recovery.md)
 - [The key of a gateway that had never started could not be revoked](key-of-unstarted-gateway.md)
 - [A killed `kalden transfer` had not printed its request key](killed-command-hides-request-key.md)
 - [An omitted prefix list allowed every account](omitted-prefixes-allow-every-account.md)
 - [A copy of the operator directory could not revoke a credential](operator-directory-alone.md)
+- [A gateway that reached no survivor refused a range recovery](partly-cut-gateway-refuses-recovery.md)
+- [A recorded credential was refused after a restart with a full disk](recorded-credential-refused-after-full-disk.md)
 - [The removal of a node that never started left its replicas](removal-of-unstarted-node.md)
 - [A repeated command took existing names for durable ones](repeated-command-not-durable.md)
 - [A repeated credential name outlasted its revocation, and blocked a restore](repeated-credential-name-in-commands.md)
@@ -244,6 +248,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Ranges kept waiting after the replacement of a node that never started](replacement-of-unstarted-node.md)
 - [A rolling restart cancelled a decommissioning](restart-cancelled-decommissioning.md)
 - [A rolling restart stopped the only gateway that served](restart-stopped-only-serving-gateway.md)
+- [After a full disk, a returned credential posted without a record](returned-credential-after-full-disk.md)
 - [`rolling-restart` stopped a second voter, and the only running gateway](rolling-restart-stops-second-voter.md)
 - [`rotate-ca drop` could not be repeated](rotate-ca-drop-not-repeatable.md)
 - [The outage runbook settled a service's key under the operator's identity](runbook-settles-key-under-wrong-identity.md)

@@ -21,6 +21,7 @@ The copy has a new frame type, but needs no cluster version: release b2df62df dr
 
 **What remains.** Beside nodes that save no copy, the gateway's disk is still the only one (`TestKnownBugActionThatNoNodeCanSaveIsLostWithItsGateway`). A node of an earlier release stores nothing for a gateway outside Raft,
 and gateways have no connections to each other, so no other process can take the copy. A refusal would also stop the commands that upgrade those nodes.
+It was tried, and undone: `TestCallStartsBesideNodesThatSaveNoCopy` then fails, because no call can end such an outage.
 
 **Cost.** During an outage a call takes one more round trip and sync, and the first one 0.25 s more if fewer than three nodes answer. Beside nodes of b2df62df each takes 0.75 s more.
 After an outage the committer reads all earlier actions, 256 at a time.

@@ -6,9 +6,10 @@
 
 **Cause.** Each gateway scans for due holds from a floor, which it had raised past holds that it had seen closed.
 
-**Fix.** A gateway resets its floors when it supplies a recovery. One that does not take part must be ended before a loss is accepted.
+**Fix.** A gateway resets its floors when it supplies a recovery. It also resets them when it learns of an excluded disk. The independent test of the credentials, a model, noticed that an isolated gateway
+answers the command's first question, and so counts as taking part, but then cannot supply anything.
 
-**Test.** `TestHoldExpiresAgainAfterLossOfItsExpiry`.
+**Tests.** `TestHoldExpiresAgainAfterLossOfItsExpiry` and `TestHoldExpiresAgainOnAGatewayThatSuppliedNothing`.
 
 **Cost.** After a recovery each gateway scans the closed holds once, as after a restart.
 

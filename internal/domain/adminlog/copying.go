@@ -45,8 +45,7 @@ type actionCopy struct {
 // only nodes answer that save no copy. If no node answers it fails with ErrNoNodeAnswers, in time for an attempt on another gateway.
 // The action of the first such call stays pending. Later calls are not accepted until a node answers, so that retries do not fill the log.
 func (r *Recorder) AdmitCall(task *eventloop.Task, action PendingAction, deadline time.Duration) error {
-	loop := r.options.Loop
-	nodeDeadline := loop.Now() + min(r.options.Timing.Apply(maxNodeWait), (deadline-loop.Now())/2)
+	nodeDeadline := r.computeNodeDeadline(deadline)
 	if err := r.waitUntilReconnected(task, nodeDeadline); err != nil {
 		return err
 	}
@@ -54,7 +53,55 @@ func (r *Recorder) AdmitCall(task *eventloop.Task, action PendingAction, deadlin
 	if err != nil || queued.isCommitted {
 		return err
 	}
-	copied := r.prepareCopy(queued)
+	isAnswered, isIsolated := r.waitForHolders(task, queued, nodeDeadline, deadline)
+	if r.isIsolated = r.isIsolated || isIsolated; !isAnswered {
+		return fmt.Errorf("the gateway has saved the action for the log, but %w", ErrNoNodeAnswers)
+	}
+	return nil
+}
+
+// RecordOnNodes is the fallback after ErrNotRecorded, for an action whose record is harmless if its call does not start.
+// After a nil result the action has committed, or a node has saved it. After ErrNotRecorded it may still get a record.
+func (r *Recorder) RecordOnNodes(task *eventloop.Task, action PendingAction, deadline time.Duration) error {
+	queued, err := r.newQueuedAction(action)
+	if err != nil {
+		return err
+	}
+	r.shareAction(queued)
+	r.enqueueAction(queued)
+	r.startCopying()
+	if r.waitForHolders(task, queued, r.computeNodeDeadline(deadline), deadline); queued.isCommitted || len(queued.copy.holders) > 0 {
+		return nil
+	}
+	queued.isWithdrawn = true
+	return fmt.Errorf("%w: neither its disk nor a node has saved it, and the commit of its record has an unknown outcome", ErrNotRecorded)
+}
+
+// ReplicateActions returns nil once each pending action with method outlasts the gateway's disk, or only nodes answer that save no copy.
+// Otherwise it fails with ErrNoNodeAnswers.
+func (r *Recorder) ReplicateActions(task *eventloop.Task, method string, deadline time.Duration) error {
+	for _, queued := range slices.Clone(r.queue) {
+		if queued.Method != method || !queued.isShared || queued.isWithdrawn || queued.isCommitted || len(r.prepareCopy(queued).holders) > 0 {
+			continue
+		}
+		if isAnswered, _ := r.waitForHolders(task, queued, r.computeNodeDeadline(deadline), deadline); !isAnswered {
+			return ErrNoNodeAnswers
+		} else if len(queued.copy.holders) == 0 && !queued.isCommitted {
+			break // The nodes would save no further copy either.
+		}
+	}
+	return nil
+}
+
+func (r *Recorder) computeNodeDeadline(deadline time.Duration) time.Duration {
+	now := r.options.Loop.Now()
+	return now + min(r.options.Timing.Apply(maxNodeWait), (deadline-now)/2)
+}
+
+// waitForHolders requires that queued is shared. isAnswered is set if it has committed, has a holder, or only nodes answer that save no copy.
+// isIsolated is set if no node has answered by nodeDeadline.
+func (r *Recorder) waitForHolders(task *eventloop.Task, queued *queuedAction, nodeDeadline, deadline time.Duration) (isAnswered, isIsolated bool) {
+	loop, copied := r.options.Loop, r.prepareCopy(queued)
 	maxTimeout := max(min(r.options.Timing.Apply(maxCopyTimeout), (deadline-loop.Now())/8), holderPollInterval)
 	hasReachedNode := false
 	for timeout := min(r.options.Timing.Apply(minCopyTimeout), maxTimeout); loop.Now()+timeout < deadline; timeout = min(2*timeout, maxTimeout) {
@@ -65,26 +112,25 @@ func (r *Recorder) AdmitCall(task *eventloop.Task, action PendingAction, deadlin
 		})
 		for ; loop.Now() < endTime; task.Sleep(holderPollInterval) {
 			if queued.isCommitted || r.hasEnoughHolders(copied, addresses) {
-				return nil
+				return true, false
 			}
 		}
 		for _, address := range addresses {
 			r.silentNodes[address] = !copied.holders[address]
 		}
 		if queued.isCommitted || len(copied.holders) > 0 {
-			return nil
+			return true, false
 		}
 		if isLastAttempt {
 			// The call may be the one that ends the outage.
-			r.options.Logger.Warn("no node has saved a copy of the administrative action, so only this gateway's disk has it", "method", action.Method)
-			return nil
+			r.options.Logger.Warn("no node has saved a copy of the administrative action, so only this gateway's disk has it", "method", queued.Method)
+			return true, false
 		}
 		if !hasReachedNode && loop.Now() >= nodeDeadline {
-			r.isIsolated = true
-			break
+			return false, true
 		}
 	}
-	return fmt.Errorf("the gateway has saved the action for the log, but %w", ErrNoNodeAnswers)
+	return false, false
 }
 
 // waitUntilReconnected returns nil once isIsolated is clear.
@@ -147,7 +193,7 @@ func (r *Recorder) startCopying() {
 func (r *Recorder) sendMissingCopies(address string) {
 	var message copyMessage
 	for index := 0; index < len(r.queue) && len(message.Copies) < maxMessageCopyCount; index++ {
-		if queued := r.queue[index]; queued.isShared && !queued.isCommitted && !r.prepareCopy(queued).holders[address] {
+		if queued := r.queue[index]; queued.isShared && !queued.isCommitted && !queued.isWithdrawn && !r.prepareCopy(queued).holders[address] {
 			message.Copies = append(message.Copies, queued.copy.encoded)
 		}
 	}

@@ -145,15 +145,22 @@ func (r *Recorder) RecordAction(task *eventloop.Task, action PendingAction, dead
 	return err
 }
 
-func (r *Recorder) acceptAction(task *eventloop.Task, action PendingAction, deadline time.Duration) (*queuedAction, error) {
+func (r *Recorder) newQueuedAction(action PendingAction) (*queuedAction, error) {
 	if len(r.queue) >= maxPendingCount {
 		return nil, fmt.Errorf("%w: %d actions are pending", ErrNotRecorded, len(r.queue))
 	}
-	loop := r.options.Loop
-	r.lastRequestTime = max(r.lastRequestTime+1, uint64(max(loop.GetWallTime().UnixNano(), 0)))
+	r.lastRequestTime = max(r.lastRequestTime+1, uint64(max(r.options.Loop.GetWallTime().UnixNano(), 0)))
 	action.Number, action.RequestTime, action.Gateway = 0, r.lastRequestTime, r.options.GatewayName
 	r.options.Logger.Info("administrative action", "identity", action.Identity, "credential", action.Credential, "method", action.Method, "parameters", action.Parameters)
-	queued, timeout := &queuedAction{PendingAction: action}, (deadline-loop.Now())/4
+	return &queuedAction{PendingAction: action}, nil
+}
+
+func (r *Recorder) acceptAction(task *eventloop.Task, action PendingAction, deadline time.Duration) (*queuedAction, error) {
+	queued, err := r.newQueuedAction(action)
+	if err != nil {
+		return nil, err
+	}
+	timeout := (deadline - r.options.Loop.Now()) / 4
 	saveErr := r.saveAction(task, queued, min(timeout, maxSaveWait))
 	if saveErr == nil {
 		r.enqueueAction(queued)

@@ -10,7 +10,7 @@ import (
 const maxAdmissionWait = 2 * time.Second
 
 // ErrNotAdmitted means that a credential is listed, but its Admission has not been granted in time.
-var ErrNotAdmitted = errors.New("the gateway has not recorded the change of this credential yet, so it does not accept it; its log has the cause")
+var ErrNotAdmitted = errors.New("the gateway has not recorded the change of this credential yet, so it accepts it only for the status and the roles admin and monitor; its log has the cause")
 
 // Admission delays the use of credentials until Grant is called. It is safe for concurrent use.
 type Admission struct {
@@ -40,11 +40,9 @@ func (a *Admission) IsGranted() bool {
 	}
 }
 
-func (a *Admission) waitForGrant() error {
+func (a *Admission) waitForGrant() {
 	select {
 	case <-a.granted:
-		return nil
 	case <-time.After(time.Until(a.getDeadline())):
-		return ErrNotAdmitted
 	}
 }

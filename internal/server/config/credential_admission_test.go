@@ -41,3 +41,22 @@ func TestLookupWaitsForTheAdmission(t *testing.T) {
 		require.Equal(t, "third", credential.Name)
 	})
 }
+
+func TestCredentialThatIsRevokedDuringAnExpiredWaitIsNotReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "credentials.json")
+		credential := Credential{Name: "admin", Identity: "admin", Roles: []Role{RoleAdmin}, TokenSHA256: GetDigest([]byte("token"))}
+		require.NoError(t, WriteJSON(path, CredentialsFile{Version: FormatVersion, Credentials: []Credential{credential}}, SecretMode))
+		credentials, err := OpenCredentials(path)
+		require.NoError(t, err)
+		credentials.ObserveVersions(func(list []*Credential) {
+			for _, listed := range list {
+				listed.Admission = NewAdmission()
+			}
+		})
+		time.AfterFunc(time.Second, func() { require.NoError(t, WriteJSON(path, CredentialsFile{Version: FormatVersion}, SecretMode)) })
+		found, err := credentials.FindCredential(NewTokenKey("token"))
+		require.NoError(t, err)
+		require.Nil(t, found)
+	})
+}

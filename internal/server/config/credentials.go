@@ -170,8 +170,9 @@ func NewCertificateKey(certificate *x509.Certificate) CredentialKey {
 	return CredentialKey{isCertificate: true, digest: sha256.Sum256(certificate.Raw)}
 }
 
-// FindCredential returns the credential of key, or nil. It waits for the Admission of that credential, and can fail with ErrNotAdmitted.
+// FindCredential returns the credential of key, or nil. It waits for the Admission of that credential, and after a timeout returns it with ErrNotAdmitted.
 func (c *Credentials) FindCredential(key CredentialKey) (*Credential, error) {
+	var expired *Admission
 	for {
 		index, err := c.index.getValue()
 		if err != nil {
@@ -180,10 +181,11 @@ func (c *Credentials) FindCredential(key CredentialKey) (*Credential, error) {
 		credential := (*index)[key]
 		if credential == nil || credential.Admission.IsGranted() {
 			return credential, nil
+		} else if credential.Admission == expired {
+			return credential, ErrNotAdmitted
 		}
 		// The credential can be revoked during the wait, so the lookup is repeated.
-		if err := credential.Admission.waitForGrant(); err != nil {
-			return nil, err
-		}
+		credential.Admission.waitForGrant()
+		expired = credential.Admission
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/wait"
 	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/config"
@@ -32,6 +33,7 @@ const (
 	// credentialPollInterval is the time between two reads of the credentials file of an idle gateway.
 	credentialPollInterval = time.Second
 	recordTimeout          = 5 * time.Second
+	replicationRetryDelay  = 50 * time.Millisecond
 )
 
 // accessChange describes a credential, or a certificate authority, in a record. It has no digest of a token.
@@ -66,7 +68,7 @@ type credentialVersion struct {
 }
 
 // credentialLog records each change of the clients that a gateway accepts. A new or changed entry is admitted once its record is
-// durable, which needs no quorum. A revocation takes effect before its record.
+// committed or a node has saved it, which needs no quorum. A revocation takes effect before its record.
 type credentialLog struct {
 	path, gatewayName string
 	authorities       []accessChange
@@ -84,11 +86,13 @@ type credentialLog struct {
 	// before the first list of a gateway's first start.
 	admissions map[string]*config.Admission
 	loaded     chan struct{}
+	// grantAdmission takes the admission of each recorded version.
+	grantAdmission func(*config.Admission)
 }
 
 func newCredentialLog(settings *config.Gateway) (*credentialLog, error) {
 	l := &credentialLog{path: filepath.Join(filepath.Dir(settings.StateFile), "recorded-credentials.json"), gatewayName: settings.Name, loaded: make(chan struct{}, 1)}
-	l.isSaved = true
+	l.isSaved, l.grantAdmission = true, (*config.Admission).Grant
 	// No credential's name has a space.
 	for name, path := range map[string]string{"cluster CA": settings.ClusterTLS.CAFile, "API CA": settings.APITLS.CAFile} {
 		content, err := os.ReadFile(path)
@@ -124,6 +128,19 @@ func (l *credentialLog) listRecordedEntries() map[string]*config.Admission {
 	return admissions
 }
 
+// delayPendingEntries makes the entries that savedActions record wait like new ones, because no node may have a copy. Call it before addVersion.
+func (l *credentialLog) delayPendingEntries(savedActions []adminlog.PendingAction) {
+	pending := loggedDigests{}
+	for _, action := range savedActions {
+		pending.applyAction(&action.AdminAction, l.gatewayName)
+	}
+	for _, digests := range pending {
+		for digest := range slices.Chunk([]byte(digests), hex.EncodedLen(sha256.Size)) {
+			delete(l.admissions, string(digest))
+		}
+	}
+}
+
 func computeEntryDigest(credential *config.Credential) string {
 	return config.GetDigest(protocol.EncodeJSON(credential))
 }
@@ -155,10 +172,16 @@ func (l *credentialLog) startRecording(ctx context.Context, credentials *config.
 		callCtx, cancel := context.WithTimeout(ctx, recordTimeout)
 		defer cancel()
 		_, err := core.RunTask(callCtx, logic, func(task *eventloop.Task, deadline time.Duration) (struct{}, error) {
-			return struct{}{}, recorder.RecordAction(task, action, deadline)
+			err := recorder.RecordAction(task, action, deadline)
+			if errors.Is(err, adminlog.ErrNotRecorded) && recorder.RecordOnNodes(task, action, deadline) == nil {
+				err = nil
+			}
+			return struct{}{}, err
 		})
 		return err
 	}
+	// The wait for a node must not delay the record of a later revocation.
+	l.grantAdmission = func(admission *config.Admission) { go grantAfterReplication(ctx, logic, recorder, admission) }
 	history, stopping, stopped := make(chan logReading), make(chan struct{}), make(chan struct{})
 	go l.followLog(ctx, logic, recorder, history)
 	go func() {
@@ -172,6 +195,20 @@ func (l *credentialLog) startRecording(ctx context.Context, credentials *config.
 		case <-stopped:
 		case <-time.After(recordTimeout):
 			slog.Warn("stopping although a change of the credentials may have no record", "timeout", recordTimeout)
+		}
+	}
+}
+
+// grantAfterReplication waits until the pending records outlast the gateway's disk, or until ctx is done.
+func grantAfterReplication(ctx context.Context, logic *core.Core, recorder *adminlog.Recorder, admission *config.Admission) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, replicationRetryDelay) {
+		callCtx, cancel := context.WithTimeout(ctx, recordTimeout)
+		_, err := core.RunTask(callCtx, logic, func(task *eventloop.Task, deadline time.Duration) (struct{}, error) {
+			return struct{}{}, recorder.ReplicateActions(task, loadCredentialsMethod, deadline)
+		})
+		if cancel(); err == nil {
+			admission.Grant()
+			return
 		}
 	}
 }
@@ -228,7 +265,7 @@ func (l *credentialLog) recordQueuedVersions(recordAction func(adminlog.PendingA
 			return err
 		}
 		if version.admission != nil {
-			version.admission.Grant()
+			l.grantAdmission(version.admission)
 		}
 		l.mutex.Lock()
 		l.versions, l.lastVersion = l.versions[1:], version.credentials
@@ -273,7 +310,9 @@ func (l *credentialLog) recordChanges(credentials []*config.Credential, recordAc
 	}
 	if len(changes) > 0 {
 		defer l.attemptCount.Add(1)
-		l.saveDigests()
+		if l.saveDigests(); !l.isSaved {
+			l.invalidateFile()
+		}
 	}
 	for chunk := range slices.Chunk(changes, maxChangesPerRecord) {
 		parameters := protocol.EncodeJSON(map[string][]accessChange{"changes": chunk})
@@ -295,4 +334,16 @@ func (l *credentialLog) saveDigests() {
 		slog.Warn("cannot save the recorded credentials", "error", err)
 	}
 	l.isSaved = err == nil
+}
+
+// invalidateFile empties a file that could not be replaced, which needs no free space. The next process then records all entries, instead of
+// admitting one whose removal has committed since.
+func (l *credentialLog) invalidateFile() {
+	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, config.SecretMode)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	if err != nil {
+		slog.Warn("cannot invalidate the recorded credentials", "error", err)
+	}
 }

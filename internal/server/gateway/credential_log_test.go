@@ -223,3 +223,19 @@ func TestEntryIsAdmittedOnlyAfterItsRecord(t *testing.T) {
 	require.NoError(t, changes.recordQueuedVersions(f.recordAction))
 	require.Equal(t, []string{"admin"}, listAdmitted())
 }
+
+func TestEntryWithAPendingRecordWaitsAfterARestart(t *testing.T) {
+	f := newCredentialFixture(t)
+	f.startProcess(&config.Credential{Name: "admin"})
+	f.startProcess(&config.Credential{Name: "admin"}, &config.Credential{Name: "cards"})
+	changes, err := newCredentialLog(f.settings)
+	require.NoError(t, err)
+	changes.delayPendingEntries(f.actions)
+	admin, cards := &config.Credential{Name: "admin"}, &config.Credential{Name: "cards"}
+	changes.addVersion([]*config.Credential{admin, cards})
+	require.True(t, admin.Admission.IsGranted())
+	require.False(t, cards.Admission.IsGranted())
+	require.NoError(t, changes.recordQueuedVersions(f.recordAction))
+	require.True(t, cards.Admission.IsGranted())
+	require.Len(t, f.actions, 1)
+}

@@ -54,6 +54,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	if err := errors.Join(memberErr, describeErr, clusterIDErr, keyErr, actionsErr, credentialLogErr); err != nil {
 		return err
 	}
+	credentialChanges.delayPendingEntries(savedActions)
 	clientCredentials.ObserveVersions(credentialChanges.addVersion)
 	if err := member.CheckRunningCluster(ctx, clusterTLS); err != nil {
 		return err

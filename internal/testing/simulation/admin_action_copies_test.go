@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -225,4 +226,48 @@ func TestCopyOfARevokedKeyIsMarked(t *testing.T) {
 	}))
 	require.Len(t, page.Leaves, 1)
 	require.Equal(t, adminlog.UnverifiedSuffix, page.Leaves[0].AdminAction.Credential)
+}
+
+func (f actionFixture) replicateActions(g *Gateway) error {
+	return f.runTask(g, func(task *eventloop.Task, deadline time.Duration) error {
+		return g.ActionRecorder.ReplicateActions(task, newTestAction("").Method, deadline)
+	})
+}
+
+func TestReplicatedActionOutlastsTheGatewayDisk(t *testing.T) {
+	f := newActionFixture(t)
+	g := f.Gateways[0]
+	f.stopNodes()
+	require.NoError(t, f.recordAction(g, "first"))
+	require.NoError(t, f.recordAction(g, "second"))
+	require.ErrorIs(t, f.replicateActions(g), adminlog.ErrNoNodeAnswers)
+	f.startNode(f.Nodes[1])
+	require.NoError(t, f.replicateActions(g))
+	f.loseGatewayDisk(g)
+	f.startStoppedNodes()
+	f.waitUntilCopiesAreReleased()
+	parameters, err := f.listParameters()
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{"first", "second"}, parameters)
+}
+
+func TestNodeSavesAnActionThatItsGatewayCannot(t *testing.T) {
+	f := newActionFixture(t)
+	g, survivor := f.Gateways[0], f.stopMajority()
+	g.ActionStore.SaveErr = errors.New("injected failure")
+	recordOnNodes := func(parameters string) error {
+		return f.runTask(g, func(task *eventloop.Task, deadline time.Duration) error {
+			return g.ActionRecorder.RecordOnNodes(task, newTestAction(parameters), deadline)
+		})
+	}
+	handler := survivor.Process.Handler
+	survivor.Process.Handler = copyFilter{handler, func([]byte) []byte { return nil }}
+	require.ErrorIs(t, recordOnNodes("refused"), adminlog.ErrNotRecorded)
+	survivor.Process.Handler = handler
+	require.NoError(t, recordOnNodes("accepted"))
+	f.World.RunFor(time.Minute)
+	f.loseGatewayDisk(g)
+	f.startStoppedNodes()
+	f.waitUntilCopiesAreReleased()
+	f.requireParameters("accepted")
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/archive"
@@ -1029,8 +1030,8 @@ func (c *rangeLossTest) dropFrames(sender string, content []byte) {
 	}
 }
 
-// The remaining gateway has seen the hold closed, by a record that was never sealed.
-func TestHoldExpiresAgainAfterLossOfItsExpiry(t *testing.T) {
+// loseExpiryOfHold leaves one gateway, which has seen the hold closed, by a record that was never sealed.
+func loseExpiryOfHold(t *testing.T) *rangeLossTest {
 	c := startTotalLossTest(t, 2)
 	if c.Gateways[0].Sealer.IsActive() {
 		slices.Reverse(c.Gateways)
@@ -1055,8 +1056,34 @@ func TestHoldExpiresAgainAfterLossOfItsExpiry(t *testing.T) {
 	lost.Process.Kill(true)
 	c.loseDisks()
 	c.World.Route, c.Gateways = route, c.Gateways[:1]
+	return c
+}
+
+func TestHoldExpiresAgainAfterLossOfItsExpiry(t *testing.T) {
+	c := loseExpiryOfHold(t)
 	c.requireRecovery(true)
 	c.World.RunFor(5 * time.Second)
+	require.Zero(t, c.readPayee().Held)
+}
+
+// The gateway describes itself, but cannot run the step SUPPLY_RECENT.
+func TestHoldExpiresAgainOnAGatewayThatSuppliedNothing(t *testing.T) {
+	c := loseExpiryOfHold(t)
+	command := c.newCommand()
+	sendStep := command.SendStep
+	command.ForcesExclusion, command.AreDisksErased = true, true
+	command.SendStep = func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
+		if request.Step == kaldenv1.RecoverRangesRequest_SUPPLY_RECENT {
+			return nil, adminlog.ErrNoNodeAnswers
+		}
+		return sendStep(url, request)
+	}
+	report, err := c.runCommandOnce(command)
+	require.ErrorContains(t, err, "--accept-loss")
+	command.AcceptedLossID = report.LossId
+	_, err = c.runCommandOnce(command)
+	require.NoError(t, err)
+	c.World.RunFor(recoveryDuration + 5*time.Second)
 	require.Zero(t, c.readPayee().Held)
 }
 

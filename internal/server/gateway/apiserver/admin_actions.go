@@ -127,15 +127,22 @@ func (a *actionInterceptor) recordAction(ctx context.Context, credential *config
 		return status.Errorf(codes.InvalidArgument, "encode the request for its record: %v", err)
 	}
 	action := adminlog.PendingAction{Identity: credential.Identity, AdminAction: evidence.AdminAction{Credential: credential.Name, Method: method, Parameters: parameters}}
+	// No other gateway can run this step, and without it the recovery reports a possible loss.
+	step, _ := request.(*kaldenv1.RecoverRangesRequest)
+	isSupply := step.GetStep() == kaldenv1.RecoverRangesRequest_SUPPLY_RECENT
 	_, err = core.RunTask(ctx, a.core, func(task *eventloop.Task, deadline time.Duration) (struct{}, error) {
-		return struct{}{}, a.recorder.AdmitCall(task, action, deadline)
+		err := a.recorder.AdmitCall(task, action, deadline)
+		if isSupply && errors.Is(err, adminlog.ErrNotRecorded) {
+			err = a.recorder.RecordOnNodes(task, action, deadline)
+		}
+		return struct{}{}, err
 	})
-	if errors.Is(err, adminlog.ErrNotRecorded) {
-		return status.Error(codes.Unavailable, err.Error())
-	}
-	// No other gateway can run this step, so a retry would stall the recovery, which can continue without this gateway.
-	if step, _ := request.(*kaldenv1.RecoverRangesRequest); step.GetStep() == kaldenv1.RecoverRangesRequest_SUPPLY_RECENT && errors.Is(err, adminlog.ErrNoNodeAnswers) {
+	isNotRecorded := errors.Is(err, adminlog.ErrNotRecorded)
+	// A retry would stall the recovery, which can continue without this gateway.
+	if isSupply && (isNotRecorded || errors.Is(err, adminlog.ErrNoNodeAnswers)) {
 		return status.Error(codes.Aborted, err.Error())
+	} else if isNotRecorded {
+		return status.Error(codes.Unavailable, err.Error())
 	}
 	return err
 }

@@ -66,7 +66,7 @@ func (s *Server) authorizeMethod(credential *config.Credential, method string) e
 	}
 	// A stream of reads also carries GetRequest, which needs RolePost. Each item is checked again.
 	if method == kaldenv1.Ledger_StreamReads_FullMethodName && credential.HasRole(config.RolePost) {
-		return nil
+		role = config.RolePost
 	}
 	return authentication.CheckRole(credential, role, method)
 }

@@ -103,16 +103,14 @@ func AuthenticateCaller(ctx context.Context, credentials *config.Credentials, au
 	return WithCaller(ctx, presented), nil
 }
 
-// FindCredential returns the current entry of the credentials file for what the client presented.
+// FindCredential returns the current entry of the credentials file for what the client presented. CheckRole limits one that is not admitted.
 func (c *Caller) FindCredential() (*config.Credential, error) {
 	if c.certificate != nil && time.Now().After(c.expiry) {
 		return nil, status.Errorf(codes.Unauthenticated, "the client certificate of %q expired at %s", c.certificate.Subject.CommonName, c.expiry.UTC().Format(time.RFC3339))
 	}
 	credential, err := c.credentials.FindCredential(c.key)
 	switch {
-	case errors.Is(err, config.ErrNotAdmitted):
-		return nil, status.Error(codes.Unavailable, err.Error())
-	case err != nil:
+	case err != nil && !errors.Is(err, config.ErrNotAdmitted):
 		return nil, ErrCredentialsUnavailable
 	case credential != nil:
 		return credential, nil
@@ -123,11 +121,21 @@ func (c *Caller) FindCredential() (*config.Credential, error) {
 	}
 }
 
-// CheckRole returns a PermissionDenied error that names operation unless credential has role.
+// CheckRole returns a PermissionDenied error that names operation unless credential has role. It returns an Unavailable error if
+// credential is not admitted yet, except for the roles that observe and repair an outage. Each change by config.RoleAdmin has its own record.
 func CheckRole(credential *config.Credential, role config.Role, operation string) error {
 	hasRole := func(name string) bool { return credential.HasRole(config.Role(name)) }
 	if role != AnyRole && !slices.ContainsFunc(strings.Split(string(role), roleSeparator), hasRole) {
 		return status.Errorf(codes.PermissionDenied, "%s needs the role %q; credential %q has %q", operation, role, credential.Name, credential.Roles)
+	}
+	if role == AnyRole || credential.Admission.IsGranted() {
+		return nil
+	}
+	hasOperatorRole := func(name string) bool {
+		return (config.Role(name) == config.RoleAdmin || config.Role(name) == config.RoleMonitor) && hasRole(name)
+	}
+	if !slices.ContainsFunc(strings.Split(string(role), roleSeparator), hasOperatorRole) {
+		return status.Error(codes.Unavailable, config.ErrNotAdmitted.Error())
 	}
 	return nil
 }

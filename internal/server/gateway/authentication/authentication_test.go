@@ -55,3 +55,28 @@ func TestUnreadableFileAcceptsNobody(t *testing.T) {
 		require.ErrorIs(t, err, ErrCredentialsUnavailable)
 	})
 }
+
+func TestUnrecordedCredentialOnlyObservesAndRepairs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		credentials, _ := openCredentials(t, config.Credential{TokenSHA256: config.GetDigest([]byte("token"))})
+		admission := config.NewAdmission()
+		credentials.ObserveVersions(func(list []*config.Credential) { list[0].Admission = admission })
+		ctx, err := AuthenticateCaller(t.Context(), credentials, []string{"Bearer token"}, &tls.ConnectionState{})
+		require.NoError(t, err)
+		listPermitted := func(credential *config.Credential) (permitted []config.Role) {
+			for _, role := range append([]config.Role{AnyRole, LogReaderRole, ActionReaderRole}, credential.Roles...) {
+				if err := CheckRole(credential, role, "call"); err == nil {
+					permitted = append(permitted, role)
+				} else {
+					require.Equal(t, codes.Unavailable, status.Code(err))
+				}
+			}
+			return permitted
+		}
+		credential := GetCaller(ctx).Credential
+		require.Equal(t, []config.Role{AnyRole, ActionReaderRole, config.RoleMonitor, config.RoleAdmin}, listPermitted(credential))
+		require.Equal(t, []config.Role{AnyRole}, listPermitted(&config.Credential{Roles: []config.Role{config.RoleAudit}, Admission: admission}))
+		admission.Grant()
+		require.Len(t, listPermitted(credential), 3+len(config.AllRoles))
+	})
+}

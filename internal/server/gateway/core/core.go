@@ -139,7 +139,10 @@ func New(options Options) *Core {
 	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
 	shards := sharding.NewGroup(sharding.Options{Loop: loop, Sender: sender, PeekUnavailable: core.Router.PeekUnavailable, Oracle: core.Oracle, Trace: core.Router.GetTrace()})
 	core.Coordinators = Coordinators{group: shards, transactions: core.Transactions, ledger: core.Ledger, runLength: cmp.Or(options.ShardRunLength, defaultShardRunLength)}
-	core.Recovery.deliverResults, core.Recovery.handleExclusion = shards.RunStep, core.Sealer.HandleExclusion
+	core.Recovery.deliverResults, core.Recovery.handleExclusion = shards.RunStep, func() {
+		core.Sealer.HandleExclusion()
+		core.Ledger.RescanHolds() // The gateway may have missed the steps of the recovery.
+	}
 	core.Ledger.StartExpiry(ledger.ExpiryOptions{Timing: timing, Logger: cmp.Or(options.Logger, slog.Default()), GetSealedState: func() (uint64, uint64, bool) {
 		head := core.Sealer.GetLastHead()
 		return head.Timestamp, head.Tree.Size, core.Sealer.IsActive()
