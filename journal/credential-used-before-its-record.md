@@ -22,6 +22,7 @@ At a start the gateway trusts `recorded-credentials.json`, or its absence, becau
 | Attempt for the three | Result |
 |---|---|
 | Record the whole list at every start, before any entry is admitted | The three tests pass, although the log still does not show the undone revocation. But each start then needs a write, so a gateway with a full disk refuses every service if the running nodes save no copy. A start in an outage also leaves pending actions that nobody has requested, and two existing scripts of administrative records then end without a verdict. Undone. |
+| The same, except at the first start | It closes the case of the old image, and those scripts pass. But every service then waits for a write at each restart, so a hung disk stops the gateway's transfers, and an unchanged list gets records, which `TestCredentialLogOmitsNoChange` forbids. Undone. |
 | Admit no entry until the gateway has compared it with the log | Not written. The numbers of the actions are spread over the request ranges, so one range that is down would stop all transfers of a restarted gateway. It also does nothing for the first start. |
 
 No fix exists for the revocation alone. It must apply while the gateway's disk hangs and no node answers, and after the crash the files are then those of a gateway whose list never changed.
