@@ -37,11 +37,3 @@ func TestKnownBugDelayedPrewriteAndCommitApplyAPartOfATransfer(t *testing.T) {
 		c.requireZeroBalanceSum()
 	})
 }
-
-func TestKnownBugRecoveryByAnEarlierGatewayAppliesAPartOfATransfer(t *testing.T) {
-	knownbug.ExpectFailure(t, "a gateway of an earlier release leaves the locks of a rolled-back attempt to the resolvers", partialTransferMessage, func(t *testing.T) {
-		c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
-		c.recoverBesideEarlierGateway()
-		c.requireZeroBalanceSum()
-	})
-}

@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
+	"github.com/kalden/kalden/internal/server/gateway/recovery"
 )
 
 const (
@@ -191,10 +192,9 @@ func TestRecoveryBesideAnEarlierReleaseWithoutLocksIsNotRefused(t *testing.T) {
 	require.EqualValues(t, 100, c.readPayee().Balance)
 }
 
-// recoverBesideEarlierGateway has the first gateway, which gets each step without a URL, act as that of b2df62df: it describes no
-// EvictedTimestamps, and ignores RolledBackIDs. The commit of one account arrives just after the release.
-func (c *rangeLossTest) recoverBesideEarlierGateway() {
-	staged := c.commitOnVictims(keyspace.TableRequest.GetStartKey())
+// newCommandBesideEarlierGateway has the first gateway, which gets each step without a URL, act as that of b2df62df: it describes no
+// EvictedTimestamps, and ignores RolledBackIDs.
+func (c *rangeLossTest) newCommandBesideEarlierGateway() *recovery.Command {
 	deleteField := func(encoded []byte, name string) []byte {
 		var fields map[string]json.RawMessage
 		require.NoError(c.t, json.Unmarshal(encoded, &fields))
@@ -213,14 +213,32 @@ func (c *rangeLossTest) recoverBesideEarlierGateway() {
 		}
 		return response, err
 	}
+	return command
+}
+
+// checkCommitAfterRelease runs command, just after which the commit of one account of staged arrives.
+func (c *rangeLossTest) checkCommitAfterRelease(command *recovery.Command, staged *stagedAttempt) {
 	_, err := c.runCommandOnce(command)
 	require.NoError(c.t, err)
 	c.commitFirstSecondary(staged)
 	c.World.RunFor(recoveryDuration)
+	c.requireZeroBalanceSum()
 }
 
 func TestRecoveryPrefersAnUpgradedGateway(t *testing.T) {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 2)
-	c.recoverBesideEarlierGateway()
-	c.requireZeroBalanceSum()
+	staged := c.commitOnVictims(keyspace.TableRequest.GetStartKey())
+	c.checkCommitAfterRelease(c.newCommandBesideEarlierGateway(), staged)
+}
+
+func TestRollbackOfARecoveryNeedsAnUpgradedGateway(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+	staged := c.commitOnVictims(keyspace.TableRequest.GetStartKey())
+	for range 2 {
+		_, err := c.runCommandOnce(c.newCommandBesideEarlierGateway())
+		require.ErrorIs(t, err, recovery.ErrRefused)
+		require.ErrorContains(t, err, "every gateway that answers runs an earlier release")
+		c.World.RunFor(recoveryDuration)
+	}
+	c.checkCommitAfterRelease(c.newCommand(), staged)
 }

@@ -49,6 +49,8 @@ type Command struct {
 	sources sources
 	// upgradedURL, unless it is empty, replaces anyGateway, because another gateway runs an earlier release.
 	upgradedURL string
+	// lacksUpgradedGateway is set if every gateway that has answered runs an earlier release, which ignores sources.RolledBackIDs.
+	lacksUpgradedGateway bool
 }
 
 // CheckPlan returns the ranges that Run would recover, or the refusal that would precede its first exclusion. It changes nothing.
@@ -195,6 +197,10 @@ func (c *Command) Run() error {
 			c.sources.RolledBackIDs = append(c.sources.RolledBackIDs, undecided.TransferId)
 		}
 	}
+	if len(c.sources.RolledBackIDs) > 0 && c.lacksUpgradedGateway {
+		return fmt.Errorf("%w: %d undecided attempts must be rolled back, but every gateway that answers runs an earlier release, which leaves their locks to a delayed commit, "+
+			"so the ranges stay incomplete: stop one gateway with SIGTERM, start it with this release, and repeat the command", ErrRefused, len(c.sources.RolledBackIDs))
+	}
 	c.PrintProgress("Each range serves once it has a second replica. Start another node if only one is left.")
 	_, err = c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
 	return err
@@ -272,15 +278,16 @@ func (c *Command) askGateways(step kaldenv1.RecoverRangesRequest_Step, urlsByNam
 // chooseGateway keeps the steps from a gateway of an earlier release, which ignores the newer fields of sources and omits their checks.
 // urls corresponds to sources.Gateways.
 func (c *Command) chooseGateway(urls []string) {
-	if c.upgradedURL = anyGateway; !slices.ContainsFunc(c.sources.Gateways, (*gatewayState).runsEarlierRelease) {
+	if c.upgradedURL, c.lacksUpgradedGateway = anyGateway, false; !slices.ContainsFunc(c.sources.Gateways, (*gatewayState).runsEarlierRelease) {
 		return
 	}
 	if index := slices.IndexFunc(c.sources.Gateways, func(state *gatewayState) bool { return !state.runsEarlierRelease() }); index >= 0 {
 		c.upgradedURL = urls[index]
 		return
 	}
+	c.lacksUpgradedGateway = true
 	c.PrintProgress("WARNING: every gateway that answers runs an earlier release. It finds missing records only after the exclusion, " +
-		"and a delayed commit can apply a part of a transfer that it rolls back. Don't omit the audit.")
+		"and the command stops for the upgrade of one gateway if an attempt must be rolled back.")
 }
 
 func (c *Command) supplyBackup(minTimestamp uint64) error {
