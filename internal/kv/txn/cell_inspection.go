@@ -60,33 +60,3 @@ func (c *Client) findTraceCommit(scans [][]byte, startTimestamp uint64, deadline
 		}
 	})
 }
-
-// After maxForwardedCommitAge, before scaling, a lock is read before it is committed, so that a final evidence range that answers gets no write.
-const maxForwardedCommitAge = time.Minute
-
-// ForwardCommit commits the evidence lock of the attempt that has written a version of a cell, if that lock still exists. It must precede
-// a write that replaces the version, whose row may be the only one with commitTimestamp. It does not wait for the result.
-func (c *Client) ForwardCommit(startTimestamp, commitTimestamp uint64) {
-	sendCommit := func() {
-		key := c.appendEvidenceKey(nil, startTimestamp)
-		c.options.Sender.SendLazily(c.getCleanupDeadline(), &protocol.EncodedOperation{
-			Key: key, Payload: mvcc.AppendResolveLock(nil, key, startTimestamp, commitTimestamp), Done: func([]byte, error) {},
-		})
-	}
-	switch _, knownTimestamp := c.options.Oracle.GetTailChanges(); {
-	case startTimestamp > knownTimestamp:
-		c.GetTimestamp(c.getCleanupDeadline(), func(timestamp uint64, err error) {
-			if err == nil && timestamp >= startTimestamp {
-				sendCommit()
-			}
-		})
-	case commitTimestamp+uint64(c.options.Timing.Apply(maxForwardedCommitAge)) > knownTimestamp:
-		sendCommit()
-	default:
-		c.InspectLocks([]LockID{{StartTimestamp: startTimestamp}}, c.getCleanupDeadline(), func(locks []InspectedLock, _ error) {
-			if !locks[0].IsAbsent {
-				sendCommit()
-			}
-		})
-	}
-}

@@ -73,6 +73,8 @@ type Client struct {
 	background    *Client
 	recentRecords recentRecords
 	recordWindow  recordLimiter
+	// unconfirmedCommits has the commits of ForwardCommit that await a retry.
+	unconfirmedCommits commitRetryQueue
 }
 
 // NewClient returns a Client.

@@ -18,16 +18,24 @@ import (
 
 func TestReplacedVersionOfAHoldGetsItsEvidence(t *testing.T) {
 	for name, timeoutSeconds := range map[string]uint32{"expiry": 3, "late void": 3600} {
-		t.Run(name, func(t *testing.T) { checkReplacedVersion(t, timeoutSeconds, nil) })
+		t.Run(name, func(t *testing.T) { checkReplacedVersion(t, timeoutSeconds, false, nil) })
 	}
 	t.Run("late void with an unanswered read", func(t *testing.T) {
-		checkReplacedVersion(t, 3600, func(key []byte, staged *stagedAttempt) []byte { return mvcc.AppendReadLock(nil, key, staged.start) })
+		checkReplacedVersion(t, 3600, false, func(key []byte, staged *stagedAttempt) []byte { return mvcc.AppendReadLock(nil, key, staged.start) })
 	})
+	t.Run("late void with an unanswered commit", func(t *testing.T) { checkReplacedVersion(t, 3600, false, encodeEvidenceCommit) })
+	t.Run("expiry with an unanswered commit", func(t *testing.T) { checkReplacedVersion(t, 3, false, encodeEvidenceCommit) })
+	t.Run("late void before a crash", func(t *testing.T) { checkReplacedVersion(t, 3600, true, nil) })
+}
+
+func encodeEvidenceCommit(key []byte, staged *stagedAttempt) []byte {
+	return mvcc.AppendResolveLock(nil, key, staged.start, staged.commit)
 }
 
 // checkReplacedVersion replaces an update of a hold that has committed only in its cell, and whose primary no resolver can read.
 // encodeDropped, unless it is nil, returns the operation on the update's evidence key that is lost until 10 s after the replacement.
-func checkReplacedVersion(t *testing.T, timeoutSeconds uint32, encodeDropped func(key []byte, staged *stagedAttempt) []byte) {
+// With hasCrash, the gateway crashes at that time.
+func checkReplacedVersion(t *testing.T, timeoutSeconds uint32, hasCrash bool, encodeDropped func(key []byte, staged *stagedAttempt) []byte) {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 9}, 1)
 	c.separateRanges(keyspace.TableRequest.GetStartKey())
 	hold := callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.CreateHoldRequest{
@@ -64,7 +72,10 @@ func checkReplacedVersion(t *testing.T, timeoutSeconds uint32, encodeDropped fun
 		callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.VoidHoldRequest{RequestKey: "void", HoldId: hold.TransferId})
 	}
 	c.World.RunFor(10 * time.Second)
-	if encodeDropped != nil {
+	if hasCrash {
+		c.crashGateway(c.Gateways[0])
+	}
+	if encodeDropped != nil || hasCrash {
 		c.World.Route = laterRoute
 		c.World.RunFor(10 * time.Second)
 	}
