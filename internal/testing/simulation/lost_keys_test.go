@@ -21,6 +21,14 @@ import (
 )
 
 func TestEmptyRequestRangeKeepsCancelledLostKeys(t *testing.T) {
+	requireLostKeyAfterRecovery(t, true)
+}
+
+func TestEmptyRequestRangeKeepsCancelledLostKeysThatTheBackupLacks(t *testing.T) {
+	requireLostKeyAfterRecovery(t, false)
+}
+
+func requireLostKeyAfterRecovery(t *testing.T, isRowInBackup bool) {
 	t.Parallel()
 	r := newFixtureRun(t, 2)
 	r.options.Placement.HotVoterCount, r.options.Archive = 3, immediateArchiving
@@ -67,9 +75,13 @@ func TestEmptyRequestRangeKeepsCancelledLostKeys(t *testing.T) {
 			}
 		}
 	}))
-	require.True(t, slices.ContainsFunc(olderRequests, func(request *kaldenv1.UncommittedRequest) bool {
+	isLostRow := func(request *kaldenv1.UncommittedRequest) bool {
 		return bytes.Equal(request.RequestDigest, row.Key[1:])
-	}))
+	}
+	require.True(t, slices.ContainsFunc(olderRequests, isLostRow))
+	if !isRowInBackup {
+		olderRequests = slices.DeleteFunc(olderRequests, isLostRow)
+	}
 	visitNewer := c.command.VisitBackup
 	c.command.VisitBackup = func(minTimestamp uint64, visit func([][]byte, []*kaldenv1.UncommittedRequest) error) error {
 		return errors.Join(visit(nil, olderRequests), visitNewer(minTimestamp, visit))
