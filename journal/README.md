@@ -279,6 +279,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The log recorded actions that the gateway had not accepted](false-admin-record.md)
 - [The roles `backup` and `witness` could release a fork's checkpoint](foreign-checkpoint-released.md)
 - [A hung or full disk of a gateway refused its administrative calls](gateway-disk-blocks-admin-calls.md)
+- [A gateway stays suspended until the release of its certificate's ranges](gateway-suspended-until-release.md)
 - [Incremental audits forgot a history that was not checked](incremental-audit-forgets-waived-history.md)
 - [Incremental audits never checked the search index or an unchanged open hold again](incremental-audit-skips-index-and-holds.md)
 - [Incremental audits](incremental-audit.md)

@@ -14,7 +14,7 @@ A key that leaves the head across an exclusion is no longer taken for revoked, s
 **The same mistake elsewhere.** The cache of certificates also outlasted a recovery, so `revoke-key` could have committed a revocation without its certificate. Its entries now end with an exclusion, except for receipts.
 
 **Cost.** Each exclusion suspends every gateway for one read of the journal, and an attempt waits up to 500 ms for that. If the journal is lost, the suspension lasts about a second.
-If the tail or the request range of a certificate is lost too, it lasts until the supply step, or until the release for a gateway that the command does not reach.
+If the tail or the request range of a certificate is lost too, it lasts until the supply step, or [until the release](gateway-suspended-until-release.md) if the survivor's head lacks the key or the command does not reach the gateway.
 
 **Tests.** The script `returning-gateway-signs-with-lost-certificate` had 20 transfers without a receipt and an invalid log before the fix. `TestExclusionSuspendsSigningUntilTheCertificatesAreReadAgain`,
 `TestHeadOfASurvivorEndsTheSuspension` and `TestCachedCertificateIsReadAgainAfterAnExclusion`.

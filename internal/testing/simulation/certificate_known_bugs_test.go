@@ -22,3 +22,18 @@ func TestKnownBugLostCopyOfACertificateBlocksRecovery(t *testing.T) {
 		require.NoError(t, c.recoverWithAcceptance())
 	})
 }
+
+func TestKnownBugGatewayIsSuspendedUntilTheReleaseOfItsCertificate(t *testing.T) {
+	const message = "the gateway commits nothing while the recovery waits"
+	knownbug.ExpectFailure(t, "after an exclusion, a gateway reads its certificate only from a stored head or from complete ranges", message, func(t *testing.T) {
+		c, g := startUnsealedCertificateTest(t, true)
+		c.loseDisks()
+		c.crashGateway(g)
+		require.True(t, c.World.RunUntil(time.Minute, g.Sealer.IsReady))
+		require.Positive(t, c.countCommitsInOutage(g))
+		report, _ := c.runCommand()
+		require.NotEmpty(t, report.GetLossId())
+		c.World.RunFor(10 * time.Second)
+		require.True(t, g.Sealer.IsReady(), message)
+	})
+}
