@@ -33,6 +33,22 @@ func (s senderWithStoppedSealing) Send(kind protocol.Kind, deadline time.Duratio
 	}
 }
 
+// senderWithUnreadableTails fails only the reads of the evidence tails, so a certificate commits and is not sealed.
+type senderWithUnreadableTails struct {
+	protocol.QueueingSender
+	loop              eventloop.Loop
+	allowsRecordReads bool
+}
+
+func (s *senderWithUnreadableTails) Send(kind protocol.Kind, deadline time.Duration, operation protocol.Operation) {
+	isRecordRead := bytes.Equal(operation.AppendTo(nil), mvcc.AppendReadEvidence(nil, operation.GetKey()))
+	if keyspace.GetTable(operation.GetKey()) == keyspace.TableEvidence && kind != protocol.KindWrite && (!s.allowsRecordReads || !isRecordRead) {
+		s.loop.After(deadline-s.loop.Now(), func() { operation.Complete(nil, protocol.ErrDeadlineExceeded) })
+	} else {
+		s.QueueingSender.Send(kind, deadline, operation)
+	}
+}
+
 func TestGatewayWithUnsealedCertificatesBecomesReady(t *testing.T) {
 	h := newHarness(t, 9, 1)
 	gateway, stopped := h.Gateways[0], h.Gateways[1]
@@ -65,6 +81,27 @@ func TestGatewayWithUnsealedCertificatesBecomesReady(t *testing.T) {
 	require.True(t, isReadyInOutage(unsealedOptions), "the copies of the certificates take the place of their records")
 	require.False(t, isReadyInOutage(recoveredOptions), "a range recovery may have given up the records of those copies")
 	require.True(t, isReadyInOutage(sealedOptions), "a gateway with sealed certificates needs no tail")
+
+	// The request ranges serve again. Only the signing key is new, and its certificate commits without a copy.
+	uncopiedOptions := sealedOptions
+	uncopiedOptions.RecordSigner = h.newSigner("uncopied", evidence.PurposeRecords)
+	sender, digest := &senderWithUnreadableTails{QueueingSender: gateway.Router, loop: gateway.Process}, uncopiedOptions.RecordSigner.GetCertificate().ComputeDigest()
+	uncopiedOptions.Transactions = txn.NewClient(txn.Options{Loop: gateway.Process, Sender: sender, Oracle: gateway.Oracle})
+	service := h.startExtraSealer(gateway, uncopiedOptions)
+	require.False(t, h.World.RunUntil(30*time.Second, service.IsReady), "the record of the certificate may be lost, and has no copy")
+	result, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
+		return eventloop.Await(task, func(done func(txn.Result, error)) { gateway.Transactions.LookUpRequest(digest, deadline, done) })
+	})
+	require.NoError(t, err)
+	require.Equal(t, txn.OutcomeCommitted, result.Outcome)
+	copies, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) ([]*sealer.CertificateCopy, error) {
+		return sealer.ReadCertificateCopies(task, gateway.Transactions, []txn.Digest{digest}, deadline)
+	})
+	require.NoError(t, err)
+	require.Empty(t, copies)
+	require.False(t, isReadyInOutage(uncopiedOptions), "neither the request row, the record nor a copy is readable")
+	sender.allowsRecordReads = true
+	require.True(t, h.World.RunUntil(30*time.Second, service.IsReady), "the record of the certificate is readable")
 }
 
 // The derived row of the certificate outlasts the revocation, and the oracle reports no announcement of that.
