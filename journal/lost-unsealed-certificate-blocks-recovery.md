@@ -16,4 +16,4 @@ A file on the gateway would cover that, but would outlast a restore.
 
 **Cost.** A row of a few hundred bytes for each key, which stays. A replay that uses a copy reads the evidence table once more.
 
-**Tests.** `TestRecoveryRestoresTheCertificateOfSignedTransfers`. `TestKnownBugLostCopyOfACertificateBlocksRecovery` is an expected failure.
+**Tests.** `TestRecoveryRestoresTheCertificateOfSignedTransfers`, `TestCopyOfACertificateIsSuppliedOnlyIfNothingContradictsIt`. `TestKnownBugLostCopyOfACertificateBlocksRecovery` is an expected failure.
