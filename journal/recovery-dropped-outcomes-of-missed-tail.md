@@ -21,4 +21,4 @@ If the oracle has ever been recovered, the following holds above the lowest wate
 The refusal follows the exclusion, because a first command without the backup has already stored the changes. With the backup in the first command, it needs a missed interval that has no sample.
 
 **Tests.** `TestRecoveryInfersMissedTailChangesFromUncommittedOutcomes`, `TestRecoveryRefusesOutcomeOfBackupThatCompleteTailLacks`, `TestRecoveryRefusesOutcomeOfGatewayThatCompleteTailLacks`,
-`TestRecoveryRefusesCancellationThatCompleteTailLacks`, `TestRecoveryComparesTailChangesOfBackupWithOracle`.
+`TestRecoveryRefusesCancellationThatCompleteTailLacks`, `TestRecoveryComparesTailChangesOfBackupWithOracle`, `TestRecoveryComparesInheritedTailChangesWithOracle`.

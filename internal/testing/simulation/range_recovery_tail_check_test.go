@@ -137,3 +137,41 @@ func TestRecoveryRefusesCancellationThatCompleteTailLacks(t *testing.T) {
 	require.ErrorContains(t, err, "no record in the complete evidence range")
 	c.requireNoRelease()
 }
+
+// The unanswered commit has used the only tail. The inferred changes select the complete one for it if tailIndex is 1.
+func TestRecoveryComparesInheritedTailChangesWithOracle(t *testing.T) {
+	for tailIndex := range byte(2) {
+		t.Run(fmt.Sprint("inferred_tail_index=", tailIndex), func(t *testing.T) {
+			var recent []byte
+			var unansweredStart uint64
+			c := startMissedDecreaseTest(t, [3]int{0, 1, 2}, func(c *rangeLossTest) {
+				g, route := c.Gateways[0], c.World.Route
+				for index := 0; unansweredStart == 0 || keyspace.GetTailIndex(unansweredStart, 2) != tailIndex; index++ {
+					require.Less(t, index, 30, "no unanswered commit has tail_index=%d", tailIndex)
+					c.sendUnansweredTransfer(g, fmt.Sprint("unanswered-", index), "payee", false)
+					c.World.RunFor(stageTimeout) // The commit is listed after the deadline of its call.
+					unanswered := g.Transactions.ListRecentOutcomes().Unanswered
+					require.Len(t, unanswered, 1)
+					unansweredStart, recent = unanswered[0].StartTimestamp, g.Transactions.AppendRecentOutcomes(nil)
+					c.crashGateway(g)
+					c.World.Route = route
+					require.True(t, c.World.RunUntil(stageTimeout, g.Sealer.IsReady))
+					c.World.RunFor(recoveryDuration)
+				}
+			})
+			c.loseDisks()
+			c.restartGateways()
+			_, err := c.runCommand()
+			require.ErrorIs(t, err, recovery.ErrRefused)
+			c.restartGateways()
+			require.NoError(t, c.Gateways[0].Transactions.InheritOutcomes(recent))
+			_, err = c.recoverRanges()
+			if tailIndex == 0 {
+				require.NoError(t, err)
+				return
+			}
+			require.ErrorContains(t, err, fmt.Sprintf("put the undecided attempt with start_timestamp=%d in the lost tail_index=0", unansweredStart))
+			c.requireNoRelease()
+		})
+	}
+}
