@@ -64,6 +64,22 @@ func testFramesAndSyncs(t *testing.T, voterCount int) {
 	}
 }
 
+// Without cohorts, the start of a load has no random suspensions of them.
+func TestFramesAndSyncsStayLevelAtTheStartOfALoad(t *testing.T) {
+	runWithBothVoterCounts(t, func(t *testing.T, voterCount int) {
+		measureCluster := func(nodeCount int) *Report {
+			options := Options{NodeCount: nodeCount, OmitsCohorts: true, OmitsIndexer: true, Placement: placement.Settings{HotVoterCount: voterCount}}
+			return measurePeakLoad(t, options, 16*time.Second, 200*time.Millisecond)
+		}
+		base, large := measureCluster(5*voterCount), measureCluster(600)
+		require.LessOrEqual(t, large.GatewayFrames, 1.15*base.GatewayFrames)
+		require.LessOrEqual(t, large.RaftFrames, 1.15*base.RaftFrames)
+		require.LessOrEqual(t, large.Entries, 1.15*base.Entries)
+		require.LessOrEqual(t, large.Syncs, 1.15*base.Syncs)
+		require.LessOrEqual(t, large.P50, 1.15*base.P50)
+	})
+}
+
 func TestHotSetConvergesGrowsAndSurvivesARackUnderLoad(t *testing.T) {
 	runWithBothVoterCounts(t, testHotSetGrowth)
 }
