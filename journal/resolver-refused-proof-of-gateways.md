@@ -9,7 +9,7 @@ The same stop followed from any lock whose key shares its prefix with an archive
 
 **Fix.** Both use `ArchiveRepairStatus.GetArchiveState`. A gateway with `trust_key_index` records that in the head, for the resolvers only. While gateways may post, a shared prefix needs no proof for a rollback.
 
-**Cost.** In these cases a commit whose row is lost can again lose its locked postings: if the unverified index lacks its key too, or if another key has its prefix.
+**Cost.** In these cases a commit whose row is lost can again lose its locked postings: if the unverified index lacks its key too, or if another key has its prefix. The keys of one segment of an import share theirs.
 
 **Rejected.** Resolvers that accept every index: while upgraded gateways wait, the check can still find a damaged one. A lock that a gateway of an earlier release leaves in that time waits with them.
 
