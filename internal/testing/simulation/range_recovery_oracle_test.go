@@ -108,6 +108,35 @@ func TestRecoveryChecksLostTailThatOracleHasNotSelected(t *testing.T) {
 	require.Greater(t, started.SupplyTimestamp, unusedTimestamp, "the replay covers a time in which the second tail was unused")
 }
 
+// The newest transfer ID is odd and a multiple of 3, so three tails explain more rows of the first tail than two.
+// With a missed count of 3, only that count puts every record of the backup in the lost range.
+func TestRecoveryContinuesWithFirstLostTail(t *testing.T) {
+	for _, missedCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("missed_count=", missedCount), func(t *testing.T) {
+			c := startFirstTailLossTest(t)
+			c.setTailCount(1)
+			c.moveTo(keyspace.AppendEvidenceKey(nil, 0, 1<<63), c.Nodes[1:])
+			c.moveTo(keyspace.AppendEvidenceKey(nil, 1, 1<<63), c.Nodes[:3])
+			c.killNode(c.survivor, true)
+			c.World.RunFor(3 * time.Second)
+			if missedCount > 1 {
+				c.setTailCount(missedCount)
+			}
+			transferCount := 0
+			for transferID := uint64(0); transferCount < 10 || transferID%6 != 3; transferCount++ {
+				transferID = c.postTransfer(fmt.Sprint(transferCount), 1).TransferId
+			}
+			c.takeBackup()
+			c.command.Backup.IsAttested = true // The command then samples no records.
+			c.loseDisks()
+			c.restartGateways()
+			c.requireRecoveredTransfers(transferCount)
+			now := c.fetchTimestamp()
+			require.Equal(t, 2, c.Gateways[0].Transactions.CountTails(now, now))
+		})
+	}
+}
+
 // takeAttestedBackup returns after a round of a real writer.
 func (c *rangeLossTest) takeAttestedBackup() {
 	c.World.RunFor(time.Second)

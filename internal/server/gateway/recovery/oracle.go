@@ -189,6 +189,7 @@ func (r *recoveryRequest) buildOracleRecovery(lostStores []protocol.StoreID, sur
 	if count := len(changes); count > 0 {
 		describedTimestamp = max(knownTimestamp, changes[count-1].MinTimestamp-1)
 	}
+	var increase *keyspace.TailChange
 	samples := r.client.ranges.listSampleHints(slices.Concat(r.sources.SampledTransferIDs, sampleStarts), describedTimestamp, laterKeys)
 	if schedule.Changes = inferTailChanges(schedule, knownTimestamp, laterKeys, samples); lacksGatewayMemory {
 		var lastRowTimestamp uint64
@@ -197,7 +198,8 @@ func (r *recoveryRequest) buildOracleRecovery(lostStores []protocol.StoreID, sur
 		}
 		change := r.client.ranges.planReturnToFirstTail(schedule, max(knownTimestamp, lastRowTimestamp))
 		if change == nil {
-			change = r.client.ranges.planIncreaseToLostTail(schedule, knownTimestamp, laterKeys)
+			increase = r.client.ranges.planIncreaseToLostTail(schedule, knownTimestamp, laterKeys)
+			change = increase
 		}
 		if change != nil {
 			for _, earlier := range schedule.Changes {
@@ -214,6 +216,10 @@ func (r *recoveryRequest) buildOracleRecovery(lostStores []protocol.StoreID, sur
 		highest = max(highest, schedule.Changes[count-1].MinTimestamp) // The next change must not precede it.
 	}
 	limit := max(highest, knownTimestamp) + uint64(r.client.gateway.Timing.Apply(oracleLead))
+	// The count of increase may fit the rows by chance, and exceed the tails that have a range. It applies only to the lost oracle's timestamps.
+	if tailCount := r.client.ranges.findFirstLostTail() + 1; increase != nil && increase.TailCount > tailCount {
+		schedule.Changes = append(schedule.Changes, keyspace.TailChange{MinTimestamp: limit + 1, TailCount: tailCount, IsAutomatic: true})
+	}
 	return oracle.EncodeRecovery(limit, schedule.Changes), nil
 }
 

@@ -52,14 +52,19 @@ func (s rangeSet) planReturnToFirstTail(schedule keyspace.TailSchedule, explaine
 	return &keyspace.TailChange{MinTimestamp: mvcc.GetEvidenceTimestamp(startKey), TailCount: 1, IsAutomatic: true}
 }
 
+// findFirstLostTail returns the lowest index of a lost tail, or keyspace.MaxTailCount.
+func (s rangeSet) findFirstLostTail() (tailIndex int) {
+	for tailIndex < keyspace.MaxTailCount && s.findTail(tailIndex) == nil {
+		tailIndex++
+	}
+	return tailIndex
+}
+
 // planIncreaseToLostTail returns nil unless the lowest lost tail is one that schedule does not use. The survivor may then have
 // missed an increase that no row of a complete tail shows, and the recovery would look for no record. The change selects that tail
 // from as early as keys, which are in order, allow.
 func (s rangeSet) planIncreaseToLostTail(schedule keyspace.TailSchedule, knownTimestamp uint64, keys [][]byte) (best *keyspace.TailChange) {
-	lostIndex := 0
-	for lostIndex < keyspace.MaxTailCount && s.findTail(lostIndex) == nil {
-		lostIndex++
-	}
+	lostIndex := s.findFirstLostTail()
 	for tailCount := lostIndex + 1; lostIndex >= schedule.GetLatestCount() && tailCount <= keyspace.MaxTailCount; tailCount++ {
 		change := &keyspace.TailChange{MinTimestamp: knownTimestamp + 1, TailCount: tailCount, IsAutomatic: true}
 		for _, key := range slices.Backward(keys) {
