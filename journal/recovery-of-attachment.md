@@ -28,3 +28,19 @@ The command then warns, and names the remedy. A backup that has another ID and i
 **Tests.** `TestRecoveryAsksForBackupThatMayHaveReplacedTheSurvivorsAttachment`, `TestRecoveryAsksForBackupIfSurvivorHasAnAttachment`, `TestRecoveryWithoutBackupReportsTheAttachmentThatItKeeps`.
 
 **Cost.** Such a recovery needs one of the two flags, also if the attachment has not changed.
+
+## Open: `--without-backup` keeps a detached backup
+
+**Found by** the independent test of the tails' recovery, a model.
+
+**How it shows.** A backup is detached while the journal's survivor is down, and the gateway restarts. After a recovery with `--without-backup`, new receipts wait for that backup until `kalden backup detach --lost`.
+The command warns of that. It also happens if `--backup` is that backup, and its manifest says that it is detached.
+
+**Failed attempt.** The recovery ended the attachment if `--backup` had its ID and a manifest without `is_attached`. That manifest is no proof that none is attached:
+
+- A detachment clears the field without a new attestation, and so does a writer that finds itself in a stale clone of the attached backup.
+- The backup may have been attached again since, if this is a copy, or another one may have been. No gateway remembers either.
+
+With an unavailable successor, the attempt left no attachment, so the cluster could release receipts that a restore of that successor lacks. Waiting receipts do less harm.
+
+**Tests.** `TestKnownBugRecoveryKeepsADetachedBackup` passed with the attempt, and `TestRecoveryWithDetachedBackupKeepsAnAttachment` failed.

@@ -13,13 +13,14 @@ import (
 
 const detachedBackupID, attachedBackupID = 7, 9
 
+// replaceAttachment only detaches if backupID is 0.
 func (c *rangeLossTest) replaceAttachment(backupID uint64) {
 	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
 		current, err := g.Sealer.ReadAttachment(admin.Task, admin.Deadline)
 		if err == nil {
 			_, err = g.Sealer.DetachBackup(admin.Task, &kaldenv1.DetachBackupRequest{Epoch: current.Epoch}, admin.Deadline)
 		}
-		if err == nil {
+		if err == nil && backupID != 0 {
 			_, err = g.Sealer.PrepareBackup(admin.Task, &kaldenv1.PrepareBackupRequest{BackupId: backupID, Attach: true, Epoch: current.Epoch + 1}, admin.Deadline)
 		}
 		return err
@@ -78,4 +79,12 @@ func TestRecoveryWithoutBackupReportsTheAttachmentThatItKeeps(t *testing.T) {
 	require.Len(t, warnings, 1)
 	require.Contains(t, warnings[0], "backup_id=7")
 	require.EqualValues(t, detachedBackupID, c.readAttachedBackupID())
+}
+
+// The manifest of the detached backup does not show that another one, which is unavailable, has been attached since.
+func TestRecoveryWithDetachedBackupKeepsAnAttachment(t *testing.T) {
+	c := startMovedBackupTest(t)
+	c.command.Backup.ID, c.command.Backup.IsAttached = detachedBackupID, false
+	c.requireRecovery(false)
+	require.NotZero(t, c.readAttachedBackupID(), "the cluster releases checkpoints that the attached backup lacks")
 }
