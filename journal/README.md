@@ -226,6 +226,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The record of a credential that had posted was lost with its gateway's disk](credential-record-lost-with-gateway.md)
 - [A credential worked before its record was durable](credential-used-before-its-record.md)
 - [Commands were denied to their documented roles](documented-roles-denied.md)
+- [In an outage during an upgrade, a gateway of the earlier release took every command](earlier-gateway-took-every-call.md)
 - [An empty or repeated flag widened a command](empty-or-repeated-flag.md)
 - [A failed `init add` could not be repeated](failed-init-add-not-repeatable.md)
 - [Revocation, expiry and leaked connections](failing-closed.md)

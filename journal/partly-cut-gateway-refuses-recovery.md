@@ -6,8 +6,7 @@
 
 **Cause.** Only a gateway that reached [no node at all](isolated-gateway-stalls-recovery.md) had a higher rank, so the client chose between the two unready gateways at random.
 
-**Fix.** An unready gateway raises its `gateway_rank` for each node that it does not reach.
+**Failed attempt.** An unready gateway raised its `gateway_rank` for each node that it did not reach. That [sent every command to the gateways of earlier releases](earlier-gateway-took-every-call.md), and was undone.
+Their rank says nothing about their links, so no increase compares correctly with it. The bug is open. A refused plan changes nothing, and its error names the silent nodes.
 
-**Cost.** While no gateway is ready, clients prefer the best connected one to one of the preferred rack. A load balancer does not see the rank, so behind one the plan can still be refused. That changes nothing, and the error names the silent nodes.
-
-**Test.** The script `partly-cut-gateway-refuses-range-recovery`.
+**Test.** The script `partly-cut-gateway-refuses-range-recovery`, an expected failure.

@@ -20,8 +20,6 @@ const (
 	// isolatedRank is the gateway_rank of a gateway that reaches no node. During an outage all gateways are unready,
 	// and the Go client then sends administrative calls to the lowest rank.
 	isolatedRank = math.MaxInt32
-	// silentNodeRank is added to the rank of an unready gateway for each node that it does not reach. It exceeds the rank of any rack.
-	silentNodeRank = 1 << 16
 )
 
 // checkReadiness runs on the loop, and returns why clients should use another gateway.
@@ -73,28 +71,17 @@ func (s *Server) probeReadiness(ctx context.Context) error {
 	return s.probeLoop(ctx, s.checkLoopReadiness)
 }
 
-// computeRank runs on the loop.
-func (s *Server) computeRank() uint32 {
-	rank := s.admin.GetGatewayRank()
-	if s.core.Health.ReachesNoNode() {
-		return isolatedRank
-	} else if !s.isUnready.Load() {
-		return rank
-	}
-	live, silent := s.core.Router.ListActiveNodes()
-	if len(live) == 0 && len(silent) > 0 {
-		return isolatedRank
-	}
-	return rank + uint32(len(silent))*silentNodeRank
-}
-
 // publishReadiness samples the readiness for the streams, and the health for the metrics.
 func (s *Server) publishReadiness(registry *prometheus.Registry) {
 	s.core.Loop.Post(s.sampleCredentials)
 	var latestCause atomic.Value
 	eventloop.Repeat(s.core.Loop, heartbeatInterval, func() {
 		s.isUnready.Store(s.checkReadiness() != nil)
-		s.gatewayRank.Store(s.computeRank())
+		rank := s.admin.GetGatewayRank()
+		if s.core.Health.ReachesNoNode() {
+			rank = isolatedRank
+		}
+		s.gatewayRank.Store(rank)
 		latestCause.Store(s.core.Health.GetCause())
 	})
 	for _, cause := range health.GatewayCauses {
