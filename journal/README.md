@@ -216,6 +216,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 - [Credentials that are limited to some accounts](account-prefixes.md)
 - [An action of an outage was lost with its gateway's disk](action-lost-with-gateway-disk.md)
+- [A restart admitted all credentials while only the gateway had the record of a new CA](authority-record-lost-after-restart.md)
 - [`kalden bench` posted to the bank's ledger](bench-posts-to-ledger-of-environment.md)
 - [A busy survivor hid a gap of the archive from the plan](busy-survivor-hid-archive-gap.md)
 - [A rotation of the API's CA stopped all calls behind a load balancer](ca-rotation-omits-load-balancers.md)
@@ -251,9 +252,11 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A rolling restart cancelled a decommissioning](restart-cancelled-decommissioning.md)
 - [A rolling restart stopped the only gateway that served](restart-stopped-only-serving-gateway.md)
 - [After a full disk, a returned credential posted without a record](returned-credential-after-full-disk.md)
+- [After a full disk, a revocation had no record](revocation-without-record-after-full-disk.md)
 - [`rolling-restart` stopped a second voter, and the only running gateway](rolling-restart-stops-second-voter.md)
 - [`rotate-ca drop` could not be repeated](rotate-ca-drop-not-repeatable.md)
 - [The outage runbook settled a service's key under the operator's identity](runbook-settles-key-under-wrong-identity.md)
+- [Slow syncs of a gateway refused a changed credential](slow-sync-refused-credential.md)
 - [`--amounts 1,000` refunded one cent](thousands-separator-refunds-one-cent.md)
 - [A node needs a readable parent directory](unreadable-parent-directory.md)
 

@@ -27,7 +27,7 @@ At a start the gateway trusts `recorded-credentials.json`, or its absence, becau
 
 No fix exists for the revocation alone. It must apply while the gateway's disk hangs and no node answers, and after the crash the files are then those of a gateway whose list never changed.
 
-**Cost.** The first calls of a changed credential wait for about four synced writes and a commit, or 0.5 s in an outage. Other calls on the same gRPC connection wait with them.
-A gateway whose disk hangs, or that can neither save nor commit, refuses that credential with `UNAVAILABLE`, even if the change has only removed a role. [Operators are exempt](recorded-credential-refused-after-full-disk.md).
+**Cost.** The first calls of a changed credential wait for about two synced writes and a commit, or 0.5 s in an outage. Other calls on the same gRPC connection wait with them.
+A gateway that can neither save, commit nor copy the record refuses that credential with `UNAVAILABLE`, even if the change has only removed a role. [Operators are exempt](recorded-credential-refused-after-full-disk.md).
 
 **Tests.** `TestEntryIsAdmittedOnlyAfterItsRecord`, `TestLookupWaitsForTheAdmission` and the script `credential-is-used-before-its-record`.

@@ -6,9 +6,9 @@
 
 **Cause.** The removal committed although `recorded-credentials.json` still had the entry, and the next process trusted that file.
 
-**Fix.** A gateway that cannot replace the file before a record empties it, which needs no free space. It keeps trying to write it. A process that finds it empty records all entries before it admits them.
+**Fix.** A gateway that cannot replace the file before a record [marks it as stale](revocation-without-record-after-full-disk.md), with an empty file. It keeps trying to write it. A process that finds the marker records all entries before it admits them.
 
-**What remains.** A read-only file system keeps the stale file, which then acts like an [old image](credential-used-before-its-record.md).
+**What remains.** A file system that cannot even create the marker keeps the stale file, which then acts like an [old image](credential-used-before-its-record.md).
 
 **Cost.** After such a start, all services wait for that record. If the disk is still full, nothing commits and no node saves a copy, that gateway refuses them.
 

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -55,12 +54,6 @@ func countPrefixes(prefixes config.Prefixes) *int {
 	return new(len(prefixes))
 }
 
-// recordedAccess is the file with the concatenated SHA256 of the entries of each name, as of the last record.
-type recordedAccess struct {
-	Version int               `json:"version"`
-	Digests map[string]string `json:"digests"`
-}
-
 // credentialVersion is one loaded list. The entries that it adds or changes share admission, which is nil if a list is queued again.
 type credentialVersion struct {
 	credentials []*config.Credential
@@ -75,7 +68,12 @@ type credentialLog struct {
 	// recordedDigests is nil until the first start of the gateway has set it.
 	recordedDigests map[string]string
 	// isSaved is false while the file differs from recordedDigests.
-	isSaved bool
+	isSaved, hasSaveFailed bool
+	// isInvalidated is set while the marker of a stale file exists or is being written.
+	isInvalidated bool
+	// runningWrite is nil unless a write has outlasted writeTimeout, which is no limit if it is 0.
+	runningWrite *digestWrite
+	writeTimeout time.Duration
 	// attemptCount counts the finished attempts to record changes, and lastVersion is the list that was recorded last.
 	attemptCount atomic.Uint64
 	lastVersion  []*config.Credential
@@ -101,14 +99,7 @@ func newCredentialLog(settings *config.Gateway) (*credentialLog, error) {
 		}
 		l.authorities = append(l.authorities, accessChange{Name: name, SHA256: config.GetDigest(content)})
 	}
-	var recorded recordedAccess
-	if err := config.ReadJSON(l.path, &recorded); err == nil {
-		l.recordedDigests = recorded.Digests
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("recording all credentials again", "error", err)
-		l.recordedDigests = map[string]string{}
-	}
-	if l.recordedDigests != nil {
+	if l.recordedDigests = loadDigests(l.path); l.recordedDigests != nil {
 		l.admissions = l.listRecordedEntries()
 	}
 	return l, nil
@@ -128,11 +119,15 @@ func (l *credentialLog) listRecordedEntries() map[string]*config.Admission {
 	return admissions
 }
 
-// delayPendingEntries makes the entries that savedActions record wait like new ones, because no node may have a copy. Call it before addVersion.
+// delayPendingEntries makes the entries that savedActions record wait like new ones, because no node may have a copy.
+// If they record an authority, every entry waits. Call it before addVersion.
 func (l *credentialLog) delayPendingEntries(savedActions []adminlog.PendingAction) {
 	pending := loggedDigests{}
 	for _, action := range savedActions {
 		pending.applyAction(&action.AdminAction, l.gatewayName)
+	}
+	if slices.ContainsFunc(l.authorities, func(authority accessChange) bool { return pending[authority.Name] != "" }) {
+		clear(l.admissions)
 	}
 	for _, digests := range pending {
 		for digest := range slices.Chunk([]byte(digests), hex.EncodedLen(sha256.Size)) {
@@ -182,6 +177,7 @@ func (l *credentialLog) startRecording(ctx context.Context, credentials *config.
 	}
 	// The wait for a node must not delay the record of a later revocation.
 	l.grantAdmission = func(admission *config.Admission) { go grantAfterReplication(ctx, logic, recorder, admission) }
+	l.writeTimeout = digestWriteTimeout
 	history, stopping, stopped := make(chan logReading), make(chan struct{}), make(chan struct{})
 	go l.followLog(ctx, logic, recorder, history)
 	go func() {
@@ -220,6 +216,9 @@ func (l *credentialLog) recordVersions(stopping <-chan struct{}, history <-chan 
 			slog.Warn("cannot record a change of the credentials yet", "error", err)
 		}
 		if isStopping {
+			if l.writeTimeout = 0; !l.isSaved {
+				l.saveDigests()
+			}
 			return
 		}
 		select {
@@ -257,9 +256,12 @@ func (l *credentialLog) recordQueuedVersions(recordAction func(adminlog.PendingA
 	l.mutex.Lock()
 	versions := l.versions
 	l.mutex.Unlock()
-	if !l.isSaved {
-		l.saveDigests()
-	}
+	// No admission waits for this write.
+	defer func() {
+		if !l.isSaved {
+			l.saveDigests()
+		}
+	}()
 	for _, version := range versions {
 		if err := l.recordChanges(version.credentials, recordAction); err != nil {
 			return err
@@ -306,7 +308,7 @@ func (l *credentialLog) recordChanges(credentials []*config.Credential, recordAc
 	}
 	// After a crash the log may have either state of these names, so the next process records them whatever they then are.
 	for _, change := range changes {
-		l.recordedDigests[change.Name] = "unknown"
+		l.recordedDigests[change.Name] = unknownDigest
 	}
 	if len(changes) > 0 {
 		defer l.attemptCount.Add(1)
@@ -321,29 +323,7 @@ func (l *credentialLog) recordChanges(credentials []*config.Credential, recordAc
 		}
 	}
 	if l.recordedDigests == nil || len(changes) > 0 {
-		l.recordedDigests = digests
-		l.saveDigests()
+		l.recordedDigests, l.isSaved = digests, false
 	}
 	return nil
-}
-
-// saveDigests logs the first of consecutive failures. Each later attempt to record repeats it.
-func (l *credentialLog) saveDigests() {
-	err := config.WriteJSON(l.path, recordedAccess{config.FormatVersion, l.recordedDigests}, config.SecretMode)
-	if err != nil && l.isSaved {
-		slog.Warn("cannot save the recorded credentials", "error", err)
-	}
-	l.isSaved = err == nil
-}
-
-// invalidateFile empties a file that could not be replaced, which needs no free space. The next process then records all entries, instead of
-// admitting one whose removal has committed since.
-func (l *credentialLog) invalidateFile() {
-	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, config.SecretMode)
-	if err == nil {
-		err = errors.Join(file.Sync(), file.Close())
-	}
-	if err != nil {
-		slog.Warn("cannot invalidate the recorded credentials", "error", err)
-	}
 }

@@ -239,3 +239,18 @@ func TestEntryWithAPendingRecordWaitsAfterARestart(t *testing.T) {
 	require.True(t, cards.Admission.IsGranted())
 	require.Len(t, f.actions, 1)
 }
+
+func TestEveryEntryWaitsForThePendingRecordOfAnAuthority(t *testing.T) {
+	f, admin := newCredentialFixture(t), &config.Credential{Name: "admin"}
+	f.startProcess(admin)
+	require.NoError(t, os.WriteFile(f.settings.APITLS.CAFile, []byte("another authority"), 0o600))
+	f.startProcess(admin)
+	changes, err := newCredentialLog(f.settings)
+	require.NoError(t, err)
+	changes.delayPendingEntries(f.actions)
+	changes.addVersion([]*config.Credential{admin})
+	require.False(t, admin.Admission.IsGranted())
+	require.NoError(t, changes.recordQueuedVersions(f.recordAction))
+	require.True(t, admin.Admission.IsGranted())
+	require.Len(t, f.actions, 1)
+}
