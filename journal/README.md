@@ -743,6 +743,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The simulation omitted the search indexer](simulation-omitted-the-indexer.md)
 - [Build tags for slow tests](test-build-tags.md)
 - [The checker's tests found no history to forge](test-of-checker-found-no-history.md)
+- [Four forgeries of the checker's test depended on the recorded history](test-of-forged-histories-depended-on-its-seed.md)
 - [The alert test of orphan locks failed now and then](test-of-orphan-locks-met-unsealed-certificates.md)
 - [The test of sites forbade a leader that Raft requires](test-of-sites-forbade-a-necessary-leader.md)
 - [The test of an unused tail killed its survivor too early](test-of-unused-tail-preceded-its-closing.md)

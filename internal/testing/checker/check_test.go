@@ -27,14 +27,15 @@ var encodeHistory = sync.OnceValues(func() ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("seed=%d: %w", seed, err)
 		}
-		if result.Counts["record_imported"] >= minImportedCount && slices.ContainsFunc(slices.Collect(result.History.FeedCalls.IterateRows()), isLaterFeedPage) &&
+		feedCalls := slices.Collect(result.History.FeedCalls.IterateRows())
+		if result.Counts["record_imported"] >= minImportedCount && slices.ContainsFunc(feedCalls, isLaterFeedPage) && slices.ContainsFunc(feedCalls, isPartialFeedPage) &&
 			slices.ContainsFunc(slices.Collect(result.History.SearchCalls.IterateRows()), isTrialBalance) {
 			var encoded bytes.Buffer
 			err = result.History.Write(&encoded)
 			return encoded.Bytes(), err
 		}
 	}
-	return nil, fmt.Errorf("none of seedCount=%d histories has minImportedCount=%d imported records, a later feed page and a trial balance", seedCount, minImportedCount)
+	return nil, fmt.Errorf("none of seedCount=%d histories has minImportedCount=%d imported records, a later and a partial feed page, and a trial balance", seedCount, minImportedCount)
 })
 
 // forger alters a copy of the correct history.
@@ -120,6 +121,10 @@ func (f forger) findTrialBalance() *checker.SearchCall {
 
 func isTrialBalance(call *checker.SearchCall) bool {
 	return call.Kind == checker.SearchTrialBalance && call.RowCount > 0
+}
+
+func isPartialFeedPage(call *checker.FeedCall) bool {
+	return call.RecordCount > 0 && call.RemainingCount > 0
 }
 
 func isLaterFeedPage(call *checker.FeedCall) bool { return call.RecordCount > 0 && call.StartIndex > 0 }
@@ -260,7 +265,9 @@ func TestForgedHistoriesFail(t *testing.T) {
 		}},
 
 		{"covered transfer refused", checker.CheckRefusals, "held at no timestamp", func(f forger) {
-			refusal := findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool { return call.Reason == kaldenv1.Reason_INSUFFICIENT_FUNDS })
+			refusal := findLast(f, &f.KeyCalls, func(call *checker.KeyCall) bool {
+				return call.Reason == kaldenv1.Reason_INSUFFICIENT_FUNDS && f.isPlainTransfer(call.Key)
+			})
 			for _, body := range f.Keys.GetRow(refusal.Key).Bodies {
 				for posting := range f.Postings.IterateRange(body.FirstPosting, uint32(body.PostingCount)) {
 					posting.Debit, posting.Credit = 0, refusal.Account
@@ -348,16 +355,19 @@ func TestForgedHistoriesFail(t *testing.T) {
 		{"stale search", checker.CheckSearches, "is older", func(f forger) {
 			f.SearchCalls.Append(checker.SearchCall{Call: checker.Call{Span: getLaterSpan()}, Timestamp: 1})
 		}},
-		{"search of the future", checker.CheckSearches, "was not reached", func(f forger) { f.findTrialBalance().Timestamp += uint64(time.Hour) }},
+		{"search of the future", checker.CheckSearches, "was not reached", func(f forger) {
+			call := f.findTrialBalance()
+			call.RequestedTimestamp, call.Timestamp = 0, call.Timestamp+uint64(time.Hour)
+		}},
 
 		{"feed skips a record", checker.CheckFeed, "differs from the log", func(f forger) { f.findFeedPage().StartIndex-- }},
 		{"feed ahead of the log", checker.CheckFeed, "wrong length", func(f forger) { f.findFeedPage().RemainingCount += uint64(len(f.Log)) }},
 		{"feed complete too early", checker.CheckFeed, "is followed by a record", func(f forger) {
-			call := findLast(f, &f.FeedCalls, func(call *checker.FeedCall) bool { return call.RecordCount > 0 && call.RemainingCount > 0 })
+			call := findLast(f, &f.FeedCalls, isPartialFeedPage)
 			call.CompleteTimestamp = f.Log[call.StartIndex+uint64(call.RecordCount)].CommitTimestamp
 		}},
 		{"feed not complete up to its records", checker.CheckFeed, "below a delivered record", func(f forger) {
-			findLast(f, &f.FeedCalls, func(call *checker.FeedCall) bool { return call.RecordCount > 0 && call.RemainingCount > 0 }).CompleteTimestamp--
+			findLast(f, &f.FeedCalls, isPartialFeedPage).CompleteTimestamp--
 		}},
 		{"complete timestamp went back", checker.CheckFeed, "below an earlier checkpoint", func(f forger) {
 			f.FeedCalls.Append(checker.FeedCall{Call: checker.Call{Span: getLaterSpan()}, IsFromEnd: true})
