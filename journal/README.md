@@ -519,6 +519,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A delayed commit applied half of a transfer that a recovery had rolled back](recovery-applied-delayed-commit-in-part.md)
 - [A range recovery attached the previous cluster's backup](recovery-attaches-restored-backup.md)
 - [A range recovery turned paid keys into cancelled ones](recovery-changed-outcome-of-repeated-key.md)
+- [A cold range of request rows needed the history for its recovery](recovery-cold-request-range-needed-history.md)
 - [Range recovery decides in a pure function](recovery-decision-function.md)
 - [A recovery called records missing that a gateway had](recovery-did-not-ask-gateways-for-records.md)
 - [A range recovery rolled back transfers that span the last checkpoint](recovery-disproves-later-commit.md)

@@ -252,3 +252,19 @@ func TestBusyJournalHidesNoAttachment(t *testing.T) {
 	c.hideStates(func(from string) bool { return from == c.survivor.Process.GetName() })
 	c.requireRefusalWithoutExclusion("has stayed busy")
 }
+
+// The history is not attached, but no request row continues an earlier one.
+func TestColdRangeOfRequestsRegainsPeriodsWithoutHistory(t *testing.T) {
+	c := startRestoredLossTest(t, 6, immediateArchiving)
+	coldKey := keyspace.AppendArchiveKey(nil, keyspace.TableRequest.GetStartKey())
+	c.loss.splitRange(coldKey)
+	c.World.RunFor(3 * time.Second)
+	c.loss.separateRanges(coldKey)
+	c.loss.lostKeys = nil // Placement may move other cold ranges to the victims.
+	c.killNode(c.loss.survivor, true)
+	c.requireOutcome(kaldenv1.Outcome_CANCELLED, &kaldenv1.CancelRequestRequest{RequestKey: "missed"})
+	c.World.RunFor(3 * time.Second)
+	c.loss.loseDisks()
+	c.requireRecovery()
+	require.Equal(t, kaldenv1.Outcome_CANCELLED, callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("missed", "payer", "payee", 1)).Outcome)
+}

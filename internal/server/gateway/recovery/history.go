@@ -17,7 +17,7 @@ import (
 
 // A restore from a snapshot gives every replica the effects of all outcomes up to that snapshot, and attaches their rows
 // later. No survivor can have missed one, so the replay starts at the snapshot, and needs none of those rows.
-// Only a cold range that lacks a period does, because each of its entries continues the previous one. If it has missed
+// Only a cold range of accounts that lacks a period does, because each of its entries continues the previous one. If it has missed
 // `kalden restore-history` too, the replay derives its earlier entries from the evidence table, which must then have its history.
 
 // raiseWatermarksToSnapshot must precede StageMeasured, which stores the watermarks. The restored cluster has started
@@ -97,10 +97,10 @@ func (c *rangeClient) requireEvidenceHistory() error {
 	return nil
 }
 
-// listColdSurvivors returns the states of the cold ranges without history that p forces with a possible loss.
+// listColdSurvivors returns the states of the cold ranges with entries and without history that p forces with a possible loss.
 func (p *planner) listColdSurvivors() (states []mvcc.PeriodState) {
 	for _, survivor := range p.listLossySurvivors(keyspace.IsArchiveKey) {
-		if state := mvcc.DecodePeriodState(survivor.State, survivor.Descriptor); state.LacksHistory {
+		if state := mvcc.DecodePeriodState(survivor.State, survivor.Descriptor); state.LacksHistory && mayHaveEntries(survivor.Descriptor) {
 			states = append(states, state)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/recovery/decision"
 )
 
@@ -102,7 +103,7 @@ func (c *factCollector) checkCoverage(cold *incompleteRange, hot *mvcc.Survey, r
 		required.purgedBound = hot.PurgedBound
 	}
 	if err == nil && survey.CoveredID < required.periodID {
-		if cold.gaps = append(cold.gaps, required); survey.Missing.Bound != 0 && !cold.lacksHistory {
+		if cold.gaps = append(cold.gaps, required); survey.Missing.Bound != 0 && !cold.lacksHistory && mayHaveEntries(cold.Descriptor) {
 			cold.lacksHistory, err = true, c.requireEvidenceHistory()
 		}
 		cold.lacksFirstPeriod = cold.lacksFirstPeriod || survey.CoveredID == 0
@@ -114,6 +115,11 @@ func (c *factCollector) checkCoverage(cold *incompleteRange, hot *mvcc.Survey, r
 		}
 	}
 	return err
+}
+
+// mayHaveEntries is false for a cold range of request rows alone, none of which continues an earlier row.
+func mayHaveEntries(cold *protocol.Descriptor) bool {
+	return bytes.Compare(cold.StartKey, keyspace.AppendArchiveKey(nil, keyspace.TableEvidence.GetStartKey())) < 0
 }
 
 // requireHistory fails for a cold range that may lack the entry which a replayed one continues.
