@@ -51,6 +51,7 @@ func (c *factCollector) collectFacts() (replayScope, *decision.Facts, error) {
 		},
 		c.requireBackupChoice,
 		func() error { return inspectConcurrently(c.rangeClient, c.listAttempts(), c.readLock) },
+		func() error { return c.addDeferredSteps(&c.scope.journal) },
 		func() error { return c.flushSteps(0, c.ranges...) },
 		func() error { return inspectConcurrently(c.rangeClient, c.listAttempts(), c.inspectAttempt) },
 	); err != nil {
@@ -193,7 +194,7 @@ func (c *factCollector) matchEvidence() error {
 		if err != nil {
 			return err
 		}
-		return c.flushSteps(maxStepBytes, c.ranges...)
+		return c.addDeferredSteps(&c.scope.journal)
 	})
 	if err != nil {
 		return err
@@ -233,7 +234,11 @@ func (c *factCollector) matchRow(row mvcc.AttemptRow) error {
 	}
 	delete(c.attempts, row.StartTimestamp)
 	c.scope.outcomeCount++
-	c.addRequestSteps(request)
+	for _, target := range c.ranges.findRequestRanges(request.Digest) {
+		if target != nil && target.mayLackRequest(&request.Request) {
+			target.addOrDeferStep(request, &c.scope.journal)
+		}
+	}
 	return nil
 }
 

@@ -49,19 +49,28 @@ func deriveRequest(row mvcc.AttemptRow) (request *mvcc.UncommittedRequest, recor
 }
 
 func (c *rangeClient) addRequestSteps(request *mvcc.UncommittedRequest) {
-	key := keyspace.AppendRequestKey(nil, request.Digest)
-	for _, target := range []*incompleteRange{c.ranges.findRange(key), c.ranges.findRange(keyspace.AppendArchiveKey(nil, key))} {
+	for _, target := range c.ranges.findRequestRanges(request.Digest) {
 		if target != nil {
 			target.addRequestStep(request)
 		}
 	}
 }
 
+// findRequestRanges returns the hot and the cold range of digest. Each can be nil.
+func (s rangeSet) findRequestRanges(digest mvcc.Digest) [2]*incompleteRange {
+	key := keyspace.AppendRequestKey(nil, digest)
+	return [2]*incompleteRange{s.findRange(key), s.findRange(keyspace.AppendArchiveKey(nil, key))}
+}
+
 // addRequestStep omits a row that precedes what r may lack. Its key can have another outcome there, which no verification would restore.
 func (r *incompleteRange) addRequestStep(request *mvcc.UncommittedRequest) {
 	if r.mayLackRequest(&request.Request) {
-		r.steps = mvcc.AppendRequestStep(r.steps, r.convertHotKey(keyspace.AppendRequestKey(nil, request.Digest)), &request.Request)
+		r.appendRequestStep(request)
 	}
+}
+
+func (r *incompleteRange) appendRequestStep(request *mvcc.UncommittedRequest) {
+	r.steps = mvcc.AppendRequestStep(r.steps, r.convertHotKey(keyspace.AppendRequestKey(nil, request.Digest)), &request.Request)
 }
 
 func (r *incompleteRange) mayLackRequest(request *mvcc.Request) bool {

@@ -8,6 +8,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -16,6 +17,8 @@ type incompleteRange struct {
 	*protocol.Descriptor
 	// steps waits for flushSteps.
 	steps []byte
+	// deferredRequests waits for addDeferredSteps.
+	deferredRequests []*mvcc.UncommittedRequest
 	// gaps lists, for a cold range, the spans that lack a period.
 	gaps []coverageGap
 	// lacksFirstPeriod is set if a gap has no period at all, not even that of a restore.

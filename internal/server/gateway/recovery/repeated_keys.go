@@ -74,7 +74,7 @@ func (a *planApplier) settleRepeatedKeys(target *incompleteRange) (sum uint64, _
 			}
 			for index, outcome := range batch {
 				stored := pages[index].Traces
-				if len(stored) != 1 || stored[0].StartTimestamp == outcome.StartTimestamp || stored[0].Timestamp > sealedTimestamp {
+				if !hasOtherSealedOutcome(stored, outcome, sealedTimestamp) {
 					continue
 				}
 				sum += a.hashComparedRow(target, outcome)
@@ -97,6 +97,47 @@ func (a *planApplier) settleRepeatedKeys(target *incompleteRange) (sum uint64, _
 		err = a.copyArchivedRequests(target, digests)
 	}
 	return sum, err
+}
+
+// hasOtherSealedOutcome reports whether stored, the traces of the key of outcome, is the row of another outcome up to sealedTimestamp.
+func hasOtherSealedOutcome(stored []mvcc.Trace, outcome mvcc.Trace, sealedTimestamp uint64) bool {
+	return len(stored) == 1 && stored[0].StartTimestamp != outcome.StartTimestamp && stored[0].Timestamp <= sealedTimestamp
+}
+
+// addOrDeferStep leaves request to addDeferredSteps if its step could replace a row that settleRepeatedKeys has chosen.
+// The release of an earlier command can complete such a range at any time, also before the next verification.
+func (r *incompleteRange) addOrDeferStep(request *mvcc.UncommittedRequest, journal *journalView) {
+	if !isUnfinished(r) && request.Timestamp <= journal.stored.Head.Timestamp {
+		r.deferredRequests = append(r.deferredRequests, request)
+	} else {
+		r.appendRequestStep(request)
+	}
+}
+
+// addDeferredSteps omits the outcomes whose key has the row of another, so that only settleRepeatedKeys replaces that. It flushes the steps beyond maxStepBytes.
+func (c *rangeClient) addDeferredSteps(journal *journalView) error {
+	for _, target := range c.ranges {
+		for batch := range slices.Chunk(target.deferredRequests, supplyBatchSize) {
+			outcomes := make([]mvcc.Trace, len(batch))
+			for index, request := range batch {
+				outcomes[index] = mvcc.Trace{Key: keyspace.AppendRequestKey(nil, request.Digest), StartTimestamp: request.StartTimestamp}
+			}
+			pages, err := c.readRequestTraces(target, outcomes)
+			if err != nil {
+				return err
+			}
+			for index, request := range batch {
+				if !hasOtherSealedOutcome(pages[index].Traces, outcomes[index], journal.stored.Head.Timestamp) {
+					target.appendRequestStep(request)
+				}
+			}
+			if err := c.flushSteps(maxStepBytes, target); err != nil {
+				return err
+			}
+		}
+		target.deferredRequests = nil
+	}
+	return c.flushSteps(maxStepBytes, c.ranges...)
 }
 
 // copyArchivedRequests adds the steps that give target the rows of digests that the archive has kept. The history of a snapshot can have left any outcome there.

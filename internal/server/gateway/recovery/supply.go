@@ -171,7 +171,7 @@ func (s *outcomeSupplier) supplyOutcomes(outcomes []outcome) (unrecorded []mvcc.
 			key := keyspace.AppendRequestKey(nil, next.Digest)
 			for _, key := range [][]byte{key, keyspace.AppendArchiveKey(nil, key)} {
 				if target := s.ranges.findRange(key); target != nil && err == nil && (keyspace.IsArchiveKey(key) || next.StartTimestamp > target.Recovery.GetWatermark()) {
-					target.steps = mvcc.AppendRequestStep(target.steps, key, &next.Request)
+					target.addOrDeferStep(&next.UncommittedRequest, &s.journal)
 					err = s.flushSteps(maxStepBytes, target)
 				}
 			}
@@ -184,6 +184,9 @@ func (s *outcomeSupplier) supplyOutcomes(outcomes []outcome) (unrecorded []mvcc.
 		default:
 			inspected = append(inspected, next)
 		}
+	}
+	if err == nil {
+		err = s.addDeferredSteps(&s.journal)
 	}
 	if err == nil {
 		err = s.flushSteps(0, s.ranges...)
