@@ -573,6 +573,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A recovery never ended beside a drained node](recovery-waited-beside-drained-node.md)
 - [A range recovery misjudged what its survivor lacked](recovery-watermark.md)
 - [A range without a replica of its own needed a restore](recovery-without-own-survivor.md)
+- [A repeated range recovery advised a restore of an intact ledger](repeated-recovery-advised-restore.md)
 - [A repeated range recovery kept a part of a transfer](repeated-recovery-kept-part-of-a-transfer.md)
 - [A repeated range recovery turned paid keys into cancelled ones](repeated-replay-changed-repeated-key.md)
 - [A second range recovery damaged the sealed log](second-recovery-repeats-journal-versions.md)

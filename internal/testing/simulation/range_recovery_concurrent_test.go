@@ -113,3 +113,31 @@ func TestReleaseDuringRepeatedReplayKeepsCommitOfRepeatedKey(t *testing.T) {
 	t.Run("cancelled", func(t *testing.T) { checkReleaseDuringReplay(t, mvcc.RequestCancelled, false) })
 	t.Run("committed", func(t *testing.T) { checkReleaseDuringReplay(t, mvcc.RequestCommitted, false) })
 }
+
+// The replay waits for 2 s, and then reads and writes for some milliseconds.
+func TestReleaseDuringRepeatedReplayAdvisesNoRestore(t *testing.T) {
+	for duration := 2 * time.Second; duration < 2024*time.Millisecond; duration += 4 * time.Millisecond {
+		t.Run(duration.String(), func(t *testing.T) { checkAdviceAfterRelease(t, duration) })
+	}
+}
+
+func checkAdviceAfterRelease(t *testing.T, replayDuration time.Duration) {
+	loss := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 2)
+	loss.World.RunFor(10 * time.Second)
+	loss.separateRanges(keyspace.TableRequest.GetStartKey())
+	loss.loseDisks()
+	c := interruptBeforeReplay(loss)
+	c.completeOtherReplay()
+	c.startPausedReplay(replayDuration)
+	c.releaseRanges()
+	c.Gateways[0], c.Gateways[1] = c.Gateways[1], c.Gateways[0]
+	c.postTransfer("after-release", 1)
+	c.Gateways[0], c.Gateways[1] = c.Gateways[1], c.Gateways[0]
+	c.Gateways[0].Process.SetPaused(false)
+	require.True(t, c.World.RunUntil(stageTimeout, func() bool { return c.isReplayDone }))
+	if c.replayErr != nil {
+		require.ErrorContains(t, c.replayErr, "repeat the command")
+		require.NotContains(t, c.replayErr.Error(), "restore")
+	}
+	c.requireRecovery(false)
+}

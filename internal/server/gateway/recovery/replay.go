@@ -30,6 +30,29 @@ func (r *recoveryRequest) replayOutcomes(request *kaldenv1.RecoverRangesRequest)
 	} else if len(r.client.ranges) == 0 {
 		return &kaldenv1.RecoverRangesResponse{IsCompleted: true}, r.checkUninformedGateways(request.LostNodes, nil)
 	}
+	report, err := r.replayLoadedRanges(request)
+	if errors.Is(err, ErrRefused) || err == nil && !report.IsCompleted {
+		if changeErr := r.client.requireUnchangedRanges(); changeErr != nil {
+			return nil, changeErr
+		}
+	}
+	return report, err
+}
+
+// requireUnchangedRanges fails if another command has released or forced one of c.ranges. The checks of a replay prove nothing then,
+// because a range that serves has rows after the replay's bound.
+func (c *rangeClient) requireUnchangedRanges() error {
+	for _, target := range c.ranges {
+		if current, err := c.describeRange(target.StartKey); err != nil {
+			return fmt.Errorf("describe range %d after an incomplete replay: %w; repeat the command", target.ID, err)
+		} else if !current.IsIncomplete() || current.Epoch != target.Epoch {
+			return fmt.Errorf("%w: another recovery has changed range %d during the replay; repeat the command", ErrRefused, target.ID)
+		}
+	}
+	return nil
+}
+
+func (r *recoveryRequest) replayLoadedRanges(request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
 	collector := r.newFactCollector(request)
 	scope, facts, err := collector.collectFacts()
 	hasSupplied := false
