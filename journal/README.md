@@ -537,6 +537,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [An accepted loss left purged transfers in the balances](recovery-gave-up-purged-commit.md)
 - [A range recovery rolled back a commit that a block or a hold needed](recovery-ignored-rules-of-terms.md)
 - [A range recovery continued with more tails than had ranges](recovery-invented-tail-count.md)
+- [A range recovery kept an ended attachment without a warning](recovery-kept-attachment-without-warning.md)
 - [A range recovery assumed an overdraft limit that never arrived](recovery-kept-limit-beside-block.md)
 - [A repeated range recovery ignored the backup, but reported its recovery point](recovery-late-backup.md)
 - [A recovery of the journal could lose what the archive repair had found](recovery-lost-archive-repair-head.md)

@@ -88,3 +88,21 @@ func TestRecoveryWithDetachedBackupKeepsAnAttachment(t *testing.T) {
 	c.requireRecovery(false)
 	require.NotZero(t, c.readAttachedBackupID(), "the cluster releases checkpoints that the attached backup lacks")
 }
+
+// `kalden backup detach --lost` leaves the manifest attached.
+func TestRecoveryWithoutBackupReportsAttachmentThatOnlyItsManifestConfirms(t *testing.T) {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
+	c.separateRanges(keyspace.AppendJournalKey(nil, 0))
+	c.takeBackup()
+	c.command.Backup.ID, c.command.Backup.IsAttached, c.command.IsWithoutBackup = detachedBackupID, true, true
+	c.postTransfer("after-backup", 1)
+	c.World.RunFor(5 * time.Second)
+	c.replaceAttachment(detachedBackupID)
+	c.killNode(c.survivor, true)
+	c.replaceAttachment(0)
+	c.loseDisks()
+	c.restartGateways()
+	warnings := c.requireRecovery(false).Warnings
+	require.Len(t, warnings, 1)
+	require.Contains(t, warnings[0], "backup_id=7")
+}

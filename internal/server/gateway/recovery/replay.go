@@ -153,7 +153,8 @@ func (r *outcomeReconciler) chooseAttachment() (*sealer.Attachment, error) {
 		return nil, errNeedsAttachedBackup
 	case chosen.BackupID != 0:
 		// WithoutBackup ends no attachment: the cluster would release checkpoints that a restore of an unavailable backup lacks.
-		if chosen.MinReleaseTimestamp = r.scope.bound; !backup.settlesAttachment(chosen) {
+		// A detachment with --lost leaves the manifest attached, so that does not refute WithoutBackup.
+		if chosen.MinReleaseTimestamp = r.scope.bound; r.request.WithoutBackup || !backup.settlesAttachment(chosen) {
 			r.warnings = append(r.warnings, describeUnconfirmedAttachment(chosen.BackupID))
 		}
 		return &chosen, nil
