@@ -506,6 +506,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Gateways kept state that a recovery of the journal had set back](caches-outlive-journal-recovery.md)
 - [A cold range with a majority and a gap needed a restore](cold-range-gap-needs-a-restore.md)
 - [A recovery of the archive renumbered the entries of an account](cold-recovery-renumbers-split-history.md)
+- [A gateway of an earlier release left the locks of an attempt without a record](earlier-gateway-left-unrecorded-locks.md)
 - [A gateway of an earlier release skipped the newer checks of a recovery](earlier-gateway-skipped-recovery-checks.md)
 - [A restarted gateway served the history of excluded stores](gateway-forgot-excluded-stores.md)
 - [An orderly restart of a gateway erased the only copy of records](gateway-restart-erased-records.md)

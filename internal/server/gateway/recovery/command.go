@@ -42,6 +42,8 @@ type Command struct {
 	ForcesExclusion, ExpectsLoss bool
 	// SendStep executes request on the gateway at url, or on any if that is empty.
 	SendStep func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error)
+	// GetRange makes that call of the admin API on any gateway.
+	GetRange func(*kaldenv1.GetRangeRequest) (*kaldenv1.RangeInfo, error)
 	// HandleReport is called before the release, after which no step could compute the report again.
 	HandleReport  func(*kaldenv1.RecoverRangesResponse) error
 	PrintProgress func(message string)
@@ -188,6 +190,7 @@ func (c *Command) Run() error {
 	if err != nil {
 		return err
 	}
+	incomplete := report.Ranges
 	report.Ranges = started.Ranges
 	if err := cmp.Or(c.HandleReport(report), c.checkReport(report)); err != nil {
 		return err
@@ -197,9 +200,8 @@ func (c *Command) Run() error {
 			c.sources.RolledBackIDs = append(c.sources.RolledBackIDs, undecided.TransferId)
 		}
 	}
-	if len(c.sources.RolledBackIDs) > 0 && c.lacksUpgradedGateway {
-		return fmt.Errorf("%w: %d undecided attempts must be rolled back, but every gateway that answers runs an earlier release, which leaves their locks to a delayed commit, "+
-			"so the ranges stay incomplete: stop one gateway with SIGTERM, start it with this release, and repeat the command", ErrRefused, len(c.sources.RolledBackIDs))
+	if err := c.checkReleasingGateway(incomplete); err != nil {
+		return err
 	}
 	c.PrintProgress("Each range serves once it has a second replica. Start another node if only one is left.")
 	_, err = c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
@@ -287,7 +289,7 @@ func (c *Command) chooseGateway(urls []string) {
 	}
 	c.lacksUpgradedGateway = true
 	c.PrintProgress("WARNING: every gateway that answers runs an earlier release. It finds missing records only after the exclusion, " +
-		"and the command stops for the upgrade of one gateway if an attempt must be rolled back.")
+		"and the command stops for the upgrade of one gateway if an attempt may have to be rolled back.")
 }
 
 func (c *Command) supplyBackup(minTimestamp uint64) error {
