@@ -110,6 +110,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The size, spread and repair of cold ranges](cold-ranges.md)
 - [A request range that a recovery started empty ignored the cancellations of the archive repair](empty-request-range-ignored-substitutes.md)
 - [A request range that started empty lacked the substitutes that its backup preceded](empty-request-range-lacked-later-substitutes.md)
+- [A request range that started empty lacked the repaired rows that its backup had missed](empty-request-range-lacked-repaired-rows.md)
 - [The index check missed a node that returned later, and a review stopped a range that had moved](index-check-missed-returning-node.md)
 - [A recent import could not resume without the history](key-index-shared-fence.md)
 - [Checking that a request key is new](key-index.md)

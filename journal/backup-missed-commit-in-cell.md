@@ -16,7 +16,7 @@ A later review, by a model, found that a read without an answer counted as an ab
 
 The gateway also gave that commit up after 5 s, so after a longer outage of the evidence range only the request range had the commit timestamp. It now retries, up to 1,024 commits a second, until that range has answered.
 
-**Remains.** Those retries are in memory, and at most 262,144. They end if the gateway stops during that outage (`TestKnownBugCrashDropsTheCommitOfAReplacedHoldVersion`).
+**Remains.** Those retries are in memory, and at most 262,144 for the gateway's loop and for each of its up to four shards. They end if the gateway stops during that outage (`TestKnownBugCrashDropsTheCommitOfAReplacedHoldVersion`).
 
 | Rejected | Reason |
 |---|---|
@@ -24,6 +24,6 @@ The gateway also gave that commit up after 5 s, so after a longer outage of the 
 | Commit the cell only after the evidence | The hold would stay locked for as long as the request range is down. |
 | Replace the version only after the evidence range has confirmed its commit | Built, and run in the simulation. It leaves no such gap, but the void during the outage did not take effect, and the funds stayed held. No hold whose latest version belongs to an unavailable tail could be settled, even if that commit had arrived long before. Each further change of a hold would also wait for one more write. |
 
-**Cost.** Up to three reads per undecided attempt with a cell, in each round while sealing is stalled. One lazy write per change of a hold that follows another within a minute, and else one read. Up to about 15 MiB in a gateway during the outage of a tail.
+**Cost.** Up to three reads per undecided attempt with a cell, in each round while sealing is stalled. One lazy write per change of a hold that follows another within a minute, and else one read. Up to about 15 MiB for the loop and for each shard, so 75 MiB in a gateway, during the outage of a tail.
 
 **Tests.** `TestUndecidedAttemptIsDecidedByItsCell`, `TestNextChangeOfAHoldKeepsTheCommitThatItReplaces`, `TestReplacedVersionOfAHoldGetsItsEvidence`.

@@ -21,14 +21,24 @@ import (
 )
 
 func TestEmptyRequestRangeKeepsCancelledLostKeys(t *testing.T) {
-	requireLostKeyAfterRecovery(t, true)
+	requireLostKeyAfterRecovery(t, lostKeyScenario{isRowInBackup: true})
 }
 
 func TestEmptyRequestRangeKeepsCancelledLostKeysThatTheBackupLacks(t *testing.T) {
-	requireLostKeyAfterRecovery(t, false)
+	requireLostKeyAfterRecovery(t, lostKeyScenario{})
 }
 
-func requireLostKeyAfterRecovery(t *testing.T, isRowInBackup bool) {
+func TestEmptyRequestRangeKeepsRepairedOutcomesThatTheBackupLacks(t *testing.T) {
+	requireLostKeyAfterRecovery(t, lostKeyScenario{isOriginalRow: true})
+}
+
+type lostKeyScenario struct {
+	isRowInBackup bool
+	// isOriginalRow gives the key a cancellation of storage format 1 instead of a substitute. The backup then lacks all rows of that format.
+	isOriginalRow bool
+}
+
+func requireLostKeyAfterRecovery(t *testing.T, scenario lostKeyScenario) {
 	t.Parallel()
 	r := newFixtureRun(t, 2)
 	r.options.Placement.HotVoterCount, r.options.Archive = 3, immediateArchiving
@@ -53,8 +63,16 @@ func requireLostKeyAfterRecovery(t *testing.T, isRowInBackup bool) {
 	// The archive repair leaves this row, and its prefix in the key indexes.
 	key := keyspace.AppendRequestKey(nil, evidence.ComputeRequestDigest(callers[0], "cancelled"))
 	row := mvcc.NewLostRequestRow(keyindex.GetPrefix(key))
+	if scenario.isOriginalRow {
+		var timestamp uint64
+		require.NoError(t, runTask(r, stageTimeout, func(g *Gateway, _ placement.Client) error {
+			timestamp = g.Sealer.GetLastHead().UncommittedFrom - 1
+			return nil
+		}))
+		row = mvcc.Row{Key: key, Value: (&mvcc.Request{State: mvcc.RequestCancelled, StartTimestamp: timestamp, Timestamp: timestamp}).EncodeRow()}
+	}
 	coldKey := keyspace.AppendArchiveKey(nil, row.Key)
-	c.sendWrites(mvcc.AppendArchiveRows(nil, coldKey, keyspace.AppendArchiveKey(nil, key), 0, []mvcc.Row{row}))
+	c.sendWrites(mvcc.AppendArchiveRows(nil, coldKey, keyspace.AppendArchiveKey(nil, append(slices.Clone(key), 0)), 0, []mvcc.Row{row}))
 	for _, n := range r.Nodes {
 		n.GetKeyIndex().RequireRebuild()
 	}
@@ -64,22 +82,16 @@ func requireLostKeyAfterRecovery(t *testing.T, isRowInBackup bool) {
 
 	c.takeBackup()
 	// takeBackup omits the rows of storage format 1, which a backup lists by digest.
-	var olderRequests []*kaldenv1.UncommittedRequest
-	require.NoError(t, runTask(r, stageTimeout, func(g *Gateway, admin placement.Client) error {
-		scan := &kaldenv1.ScanUncommittedRequestsRequest{MaxTimestamp: g.Sealer.GetLastHead().UncommittedFrom - 1}
-		for {
-			page, err := g.Sealer.ScanUncommittedRequests(admin.Task, scan, admin.Deadline)
-			olderRequests = append(olderRequests, page.GetRequests()...)
-			if scan.PageToken = page.GetNextPageToken(); err != nil || len(scan.PageToken) == 0 {
-				return err
-			}
-		}
-	}))
+	olderRequests := listFormat1Requests(t, r)
+	expectedRequests := slices.Clone(olderRequests)
 	isLostRow := func(request *kaldenv1.UncommittedRequest) bool {
 		return bytes.Equal(request.RequestDigest, row.Key[1:])
 	}
 	require.True(t, slices.ContainsFunc(olderRequests, isLostRow))
-	if !isRowInBackup {
+	if scenario.isOriginalRow {
+		require.True(t, slices.ContainsFunc(olderRequests, func(request *kaldenv1.UncommittedRequest) bool { return len(request.Fingerprint) > 0 }), "the fixture has no refusal")
+		olderRequests = nil
+	} else if !scenario.isRowInBackup {
 		olderRequests = slices.DeleteFunc(olderRequests, isLostRow)
 	}
 	visitNewer := c.command.VisitBackup
@@ -95,6 +107,9 @@ func requireLostKeyAfterRecovery(t *testing.T, isRowInBackup bool) {
 		cancelled := callGateway[*kaldenv1.TransferResult](t, r, &kaldenv1.CancelRequestRequest{RequestKey: "cancelled"})
 		require.True(t, proto.Equal(expected, cancelled), "the cancellation has result=%v", cancelled)
 		require.Equal(t, kaldenv1.Outcome_COMMITTED, c.postTransfer(newKey, 1).Outcome)
+		actualRequests := listFormat1Requests(t, r)
+		require.True(t, slices.EqualFunc(expectedRequests, actualRequests, func(first, second *kaldenv1.UncommittedRequest) bool { return proto.Equal(first, second) }),
+			"the rows of storage format 1 differ: expected=%v, actual=%v", expectedRequests, actualRequests)
 	}
 	require.False(t, r.isFirstPeriodPurged())
 	requireCancellation("before-pass")
@@ -108,4 +123,18 @@ func requireLostKeyAfterRecovery(t *testing.T, isRowInBackup bool) {
 	}
 	require.True(t, r.World.RunUntil(stageTimeout, r.isFirstPeriodPurged))
 	requireCancellation("after-pass")
+}
+
+func listFormat1Requests(t *testing.T, r *run) (requests []*kaldenv1.UncommittedRequest) {
+	require.NoError(t, runTask(r, stageTimeout, func(g *Gateway, admin placement.Client) error {
+		scan := &kaldenv1.ScanUncommittedRequestsRequest{MaxTimestamp: g.Sealer.GetLastHead().UncommittedFrom - 1}
+		for {
+			page, err := g.Sealer.ScanUncommittedRequests(admin.Task, scan, admin.Deadline)
+			requests = append(requests, page.GetRequests()...)
+			if scan.PageToken = page.GetNextPageToken(); err != nil || len(scan.PageToken) == 0 {
+				return err
+			}
+		}
+	}))
+	return requests
 }
