@@ -68,3 +68,12 @@ No run included a state root, whose work has doubled.
 | `cards`, 25,000 | 79, 31, 36 | 27, 36, 30 | 89, 88, 82 | 99, 101, 86 | 287, 228, 219 | 249, 249, 226 |
 | `mixed`, 70,000 | 113, 29, 25 | 54, 54, 30 | 79, 81, 77 | 78, 79, 77 | 104, 106, 103 | 103, 109, 105 |
 | `app`, 40,000 | 76, 29, 30 | 31, 26, 36 | 122, 128, 122 | 124, 120, 129 | 208, 218, 202 | 208, 206, 233 |
+
+The same method, on `27e921d6`, after which only the range recovery has changed. Every run verified, and no call failed. The higher p99 of `mixed` has not recurred.
+For `app`, the CPU time of the gateways is 3% higher and that of the nodes 9%, and those ranges do not overlap. For `cards`, the medians of the gateways and the nodes are 17% and 13% higher.
+
+| Workload, per second | p99 of `b2df62df`, ms | p99 of `27e921d6` | Gateway CPU of `b2df62df`, µs | `27e921d6` | Node CPU of `b2df62df`, µs | `27e921d6` |
+|---|---|---|---|---|---|---|
+| `cards`, 25,000 | 47, 36, 35 | 33, 33, 31 | 103, 87, 85 | 100, 102, 101 | 314, 226, 221 | 255, 252, 254 |
+| `mixed`, 70,000 | 25, 27, 31 | 28, 29, 27 | 81, 80, 80 | 81, 78, 81 | 105, 104, 107 | 106, 102, 106 |
+| `app`, 40,000 | 47, 32, 97 | 41, 83, 32 | 125, 126, 124 | 129, 128, 130 | 212, 209, 216 | 218, 239, 230 |
