@@ -258,6 +258,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [`rotate-ca drop` could not be repeated](rotate-ca-drop-not-repeatable.md)
 - [The outage runbook settled a service's key under the operator's identity](runbook-settles-key-under-wrong-identity.md)
 - [Slow syncs of a gateway refused a changed credential](slow-sync-refused-credential.md)
+- [After a crash beside the stale marker, a gateway refuses unchanged credentials](stale-marker-refuses-unchanged-credentials.md)
 - [`--amounts 1,000` refunded one cent](thousands-separator-refunds-one-cent.md)
 - [A node needs a readable parent directory](unreadable-parent-directory.md)
 
@@ -542,6 +543,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A range recovery kept an ended attachment without a warning](recovery-kept-attachment-without-warning.md)
 - [A range recovery assumed an overdraft limit that never arrived](recovery-kept-limit-beside-block.md)
 - [A repeated range recovery ignored the backup, but reported its recovery point](recovery-late-backup.md)
+- [A range recovery leaves two tails in one range](recovery-leaves-two-tails-in-one-range.md)
 - [A recovery of the journal could lose what the archive repair had found](recovery-lost-archive-repair-head.md)
 - [Many unanswered commits blocked a range recovery](recovery-many-unanswered-commits.md)
 - [A range recovery lost records after a missed decrease of the tails](recovery-missed-decrease-of-tails.md)

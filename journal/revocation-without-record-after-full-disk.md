@@ -10,4 +10,8 @@
 
 **Cost.** The marker needs a free inode, which emptying the file did not. Without one, the file acts like an [old image](credential-used-before-its-record.md).
 
+**What remains.** That cost is an open regression. The independent test of the credential records, a model, showed it on real processes, with `ENOSPC` for the marker's creation.
+A credential that was revoked and put back committed a transfer while the log showed it as removed, and its return got no record. The build before this fix passes that case.
+Emptying the file when the creation fails has not been tried. `TestKnownBugReturnedCredentialHasNoRecordWithoutTheMarker` is the expected failure.
+
 **Tests.** `TestHungWriteOfTheDigestsDelaysNoRecord` and the script `revocation-has-no-record-after-an-emptied-file`.

@@ -9,6 +9,6 @@
 **Fix.** The admission precedes the second write. The first one counts as failed after 0.3 s, so the gateway [marks the file as stale](revocation-without-record-after-full-disk.md) and continues.
 At most one write runs, and the marker is removed only once a finished write has the current digests. A stop still waits up to 5 s for that.
 
-**Cost.** After a crash beside the marker, the next process records all credentials again. A power loss before the marker's sync leaves the file like an [old image](credential-used-before-its-record.md).
+**Cost.** After a crash beside the marker, the next process records all credentials again, and [refuses them meanwhile](stale-marker-refuses-unchanged-credentials.md). A power loss before the marker's sync leaves the file like an [old image](credential-used-before-its-record.md).
 
 **Tests.** `TestHungWriteOfTheDigestsDelaysNoRecord`, and the script `slow-sync-refuses-recorded-credential`, also with `--hang`.
