@@ -31,11 +31,12 @@ func TestKnownBugManyPurgedUnansweredCommitsBlockRecovery(t *testing.T) {
 		})
 }
 
-// The one survivor has every range.
+// The one survivor has the accounts' cold range and the evidence. The other hot ranges keep their majority and have the period.
 func TestKnownBugSurvivorWithoutHistoryAndAPeriodIsRefused(t *testing.T) {
 	knownbug.ExpectFailure(t, "a recovery is refused if the survivors of the archive and of the evidence have missed restore-history, and the former a later period", `cannot derive them without the history`, func(t *testing.T) {
-		c := startRestoredLossTest(t, 3, immediateArchiving)
-		c.loss.chooseVictims(keyspace.TableRequest.GetStartKey(), false)
+		c := startRestoredLossTest(t, 6, immediateArchiving)
+		c.loss.separateRanges(keyspace.AppendArchiveKey(nil, keyspace.AppendAccountKey(nil, "payee")), keyspace.TableEvidence.GetStartKey())
+		c.loss.lostKeys = nil // Placement may move other cold ranges to the victims.
 		c.killNode(c.loss.survivor, true)
 		c.attachAllHistory(c.original)
 		c.loss.postTransfer("missed", 10)
