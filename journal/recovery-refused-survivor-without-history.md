@@ -8,3 +8,4 @@
 
 **Not fixed.** The first version of the test required one seed to recover, which a later change broke. The second avoided the refusal by archiving less often, and a second reader, a model, rejected it for that.
 The test now runs both workloads, and the refusal is the expected failure `TestKnownBugSurvivorWithoutHistoryAndAPeriodIsRefused`.
+With three nodes, the hot ranges' survivor often missed the period too, which left no gap. That test therefore has six nodes, and loses only the majorities of the accounts' cold range and of the evidence.

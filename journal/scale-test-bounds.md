@@ -46,7 +46,7 @@ A model compared four tests with their versions in the previous release.
 | 600 nodes, one seed | 9.7 | 7.5 | 4.4 | 3.6 |
 
 **Change.** The cluster is idle for 16 s, and the measurement begins after 2.2 s of load. The seed, the load and all ratios are the same, so the limit for 75 and 600 nodes has fallen from about 7.4 to 4.0 frames.
-Seeds 0, 4, 6 and 7 pass, and the flag `-seed` selects one. The product is unchanged, because a suspension costs only CPU time, for 500 ms. `TestKnownBugThirdCopysetAddsOverHalfOfTheFrames` still measures the start.
+Seeds 0, 4, 6 and 7 pass, and the flag `-seed` selects one. The product is unchanged, because a suspension costs only CPU time, for 500 ms. `TestKnownBugThirdCopysetAddsOverHalfOfTheFrames` still measures the start. It tries up to eight seeds, of which three exceeded its ratio.
 
 A second reader, a model, objected that nothing then compared large with small clusters in that first 0.8 s. `TestFramesAndSyncsStayLevelAtTheStartOfALoad` does, with the same ratio
 and without cohorts, which removes the random effect. In seeds 0 to 3, 600 nodes have 0.98 to 1.07 times the gateway frames.

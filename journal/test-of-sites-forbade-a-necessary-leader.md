@@ -13,3 +13,5 @@ A comparison with the shortest remaining log explained neither. That is now the 
 
 **Explained for one seed.** A trace of the votes shows that the first site died while one of its voters was campaigning for a handover. The survivors thus had no leader to forget, and used the random backoff, which ignores the order of the sites.
 Letting a preferred voter answer an early candidate with a campaign of its own changed nothing, and was removed. A backoff by site would make this rarer, but cannot exclude it without delaying every such election.
+
+**Staging.** After later changes, none of the expected failure's 30 seeds showed the bug. It now kills the first site during a handover of its leaders, and then 8 of 8 seeds show it, with 6 to 14 further elections.

@@ -177,6 +177,13 @@ func (b *siteBench) countLongerLogsOfThirdSite(rangeIDs []protocol.RangeID, fail
 }
 
 func checkSiteFailover(t *testing.T, seed uint64, listVictims func(*siteBench) []*simulation.Node, failNode func(*siteBench, *simulation.Node)) {
+	checkScheduledSiteFailover(t, seed, listVictims, failNode, func(_ *siteBench, failVictims func()) { failVictims() })
+}
+
+// checkScheduledSiteFailover calls scheduleFailure under load, which must call failVictims once.
+func checkScheduledSiteFailover(t *testing.T, seed uint64, listVictims func(*siteBench) []*simulation.Node, failNode func(*siteBench, *simulation.Node),
+	scheduleFailure func(b *siteBench, failVictims func()),
+) {
 	b := startSites(t, seed, 6, repeatRoundTrip(10*time.Millisecond))
 	countElections := func() (count uint64) {
 		for _, node := range b.listNodes(thirdSite) {
@@ -188,11 +195,13 @@ func checkSiteFailover(t *testing.T, seed uint64, listVictims func(*siteBench) [
 	b.World.After(b.World.DrawDuration(400*time.Millisecond, 500*time.Millisecond), func() {
 		failedNodes := listVictims(b)
 		rangeIDs := listLedRanges(failedNodes)
-		for _, node := range failedNodes {
-			failNode(b, node)
-		}
-		// The last entries of the failed leaders have arrived after one round trip, and no election has ended.
-		b.World.After(10*time.Millisecond, func() { electionCount += b.countLongerLogsOfThirdSite(rangeIDs, failedNodes) })
+		scheduleFailure(b, func() {
+			for _, node := range failedNodes {
+				failNode(b, node)
+			}
+			// The last entries of the failed leaders have arrived after one round trip, and no election has ended.
+			b.World.After(10*time.Millisecond, func() { electionCount += b.countLongerLogsOfThirdSite(rangeIDs, failedNodes) })
+		})
 	})
 	assert.LessOrEqual(t, b.measureMaxLatency(t, 1500*time.Millisecond), time.Second)
 	assert.Equal(t, electionCount, countElections(), "the least preferred site has won an election without a longer log")
