@@ -23,3 +23,4 @@ go test ./benchmarks/contention -run '^$' -bench Contention/hot_account_empty -b
 Two earlier runs of the unchanged code had 5,388 and 0 failures, so the variants differ less than the runs do. None sustains the rate, and none was kept. A fix needs cheaper retries, or debits that may depend on a locked credit.
 
 **Test.** `TestKnownBugEmptyAccountFailsCallsAtTheHighestRate` is an expected failure.
+With 5 s of load, it often had no failed call. It now gives each process one CPU, and runs both scenarios for 12 s. On 4 CPUs, 3 of 3 runs then showed the bug, and 1 of 2 with 10 s. It still depends on the machine's speed.
