@@ -9,12 +9,12 @@ import (
 )
 
 // ReadAccounts reads accounts, in the order of accountIDs, at timestamp. Zero means a fresh timestamp.
-func (c *Client) ReadAccounts(accountIDs []string, timestamp uint64, deadline time.Duration, done func(Snapshot, error)) {
+func (c *Reader) ReadAccounts(accountIDs []string, timestamp uint64, deadline time.Duration, done func(Snapshot, error)) {
 	c.readSnapshot(accountIDs, timestamp, 0, deadline, done)
 }
 
 // readSnapshot does not wait for the locks of the attempt ignoredStart, which must be aborted.
-func (c *Client) readSnapshot(accountIDs []string, requested, ignoredStart uint64, deadline time.Duration, done func(Snapshot, error)) {
+func (c *Reader) readSnapshot(accountIDs []string, requested, ignoredStart uint64, deadline time.Duration, done func(Snapshot, error)) {
 	count := len(accountIDs)
 	r := &snapshotRead{accountIDs: accountIDs, ignoredStart: ignoredStart, done: done, pendingCount: count}
 	r.snapshot.Accounts = slices.Grow(r.inlineAccounts[:0], count)[:count]
@@ -26,7 +26,7 @@ func (c *Client) readSnapshot(accountIDs []string, requested, ignoredStart uint6
 			r.watches[index] = read.call.startSpeculation()
 		}
 	}
-	r.choice.chooseTimestamp(c, requested, r.watches, deadline, r)
+	r.choice.chooseTimestamp(c.Session, requested, r.watches, deadline, r)
 }
 
 // snapshotRead is one call of readSnapshot. For one account it is the only allocation.
@@ -83,7 +83,7 @@ func (r *accountRead) handleReply(answer reply) {
 		r.finishRead(account.withTerms(&row.Terms), err)
 		return
 	}
-	r.parent.choice.client.readHistoricalBalance(account, r.parent.snapshot.Timestamp, r.call.deadline, r.finishRead)
+	r.call.reader.readHistoricalBalance(account, r.parent.snapshot.Timestamp, r.call.deadline, r.finishRead)
 }
 
 func (r *accountRead) finishRead(account Account, err error) {
@@ -94,7 +94,7 @@ func (r *accountRead) finishRead(account Account, err error) {
 		parent.done(Snapshot{}, err)
 	default:
 		parent.snapshot.Accounts[r.index] = account
-		r.call.client.rememberAccount(r.call.accountKey, parent.snapshot.Timestamp, &account)
+		r.call.reader.outcomes.rememberAccount(r.call.accountKey, parent.snapshot.Timestamp, &account)
 		if parent.pendingCount--; parent.pendingCount == 0 {
 			parent.done(parent.snapshot, nil)
 		}
@@ -111,7 +111,7 @@ func (a Account) withTerms(terms *mvcc.Terms) Account {
 func (a *Account) GetDebitFloor() int64 { return mvcc.ComputeDebitFloor(a.Minimum, a.Blocked) }
 
 // readHistoricalBalance completes account from a version that a split or a purge has moved to another range.
-func (c *Client) readHistoricalBalance(account Account, timestamp uint64, deadline time.Duration, done func(Account, error)) {
+func (c *Reader) readHistoricalBalance(account Account, timestamp uint64, deadline time.Duration, done func(Account, error)) {
 	var terms mvcc.Terms
 	read := &entriesRead{high: timestamp, isDescending: true, terms: &terms, limit: 1, done: func(entries []Entry, err error) {
 		if len(entries) > 0 {

@@ -38,6 +38,7 @@ type accountQuery interface {
 // the one at the timestamp, and otherwise reads again. See docs/internals/reads.md.
 type accountCall struct {
 	call
+	reader     *Reader
 	query      accountQuery
 	accountKey []byte
 	// knownTimestamp was issued before the speculative read was sent, so that read has met the lock or
@@ -54,8 +55,8 @@ type accountCall struct {
 	buffer         [readBufferSize]byte
 }
 
-func (c *accountCall) prepareCall(client *Client, accountID string, deadline time.Duration, query accountQuery) {
-	c.call = call{client: client, kind: protocol.KindRead, deadline: deadline}
+func (c *accountCall) prepareCall(client *Reader, accountID string, deadline time.Duration, query accountQuery) {
+	c.reader, c.call = client, call{client: client.Session, kind: protocol.KindRead, deadline: deadline}
 	c.query, c.accountKey = query, keyspace.AppendAccountKey(c.buffer[:0], accountID)
 }
 
@@ -63,7 +64,7 @@ func (c *accountCall) prepareCall(client *Client, accountID string, deadline tim
 // requested with the result.
 func (c *accountCall) startSpeculation() oracle.Watch {
 	watch := oracle.Watch{Hash: keyspace.GetAccountHash(c.accountKey)}
-	if busy := c.client.busyAccounts.getSlot(watch.Hash); busy.hash == watch.Hash && c.client.options.Loop.Now() < busy.expiryTime {
+	if busy := c.reader.busyAccounts.getSlot(watch.Hash); busy.hash == watch.Hash && c.client.options.Loop.Now() < busy.expiryTime {
 		return watch
 	}
 	key, operation := c.query.buildOperation(c.accountKey, mvcc.LatestTimestamp)
@@ -98,7 +99,7 @@ func (c *accountCall) finishSpeculation(answer reply) {
 	hasAllCommits := c.watch.LatestCommit <= max(c.knownTimestamp, seen.AppliedCommit)
 	if !isAnswered || !hasAllCommits || seen.HighestCommit > c.timestamp {
 		options := &c.client.options
-		*c.client.busyAccounts.getSlot(c.watch.Hash) = busyAccount{c.watch.Hash, options.Loop.Now() + options.Timing.Apply(speculationBackoff)}
+		*c.reader.busyAccounts.getSlot(c.watch.Hash) = busyAccount{c.watch.Hash, options.Loop.Now() + options.Timing.Apply(speculationBackoff)}
 		c.sendRead()
 		return
 	}

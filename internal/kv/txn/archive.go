@@ -125,11 +125,11 @@ func confirmRollback(sender protocol.Sender, deadline time.Duration, digest Dige
 }
 
 // sendRequestOperation is sendOperation for the request row of digest, whether it is hot or archived.
-func (c *Client) sendRequestOperation(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
+func (c *Reader) sendRequestOperation(kind protocol.Kind, deadline time.Duration, key, payload []byte, done func(reply)) {
 	c.sendOperation(kind, deadline, key, payload, func(answer reply) {
 		c.completeRequestReply(deadline, Digest(key[1:]), answer, false, func(answer reply) {
 			if request, err := decodeRequest(answer); err == nil && request.State.IsFinal() {
-				c.rememberLookup(Digest(key[1:]), &request)
+				c.outcomes.rememberLookup(Digest(key[1:]), &request)
 			}
 			done(answer)
 		})
@@ -154,7 +154,7 @@ func decodeRowPage(kind mvcc.ScanKind, answer reply) (page rowPage, purgedID uin
 }
 
 // scanRows executes one page of scan on the hot range, and merges it with the archived rows of its keys.
-func (c *Client) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(rowPage, error)) {
+func (c *Reader) scanRows(scan *mvcc.Scan, deadline time.Duration, done func(rowPage, error)) {
 	c.sendScan(scan, scan.MaxTimestamp, deadline, func(answer reply) {
 		hot, purgedID, err := decodeRowPage(scan.Kind, answer)
 		if err != nil || purgedID == 0 {

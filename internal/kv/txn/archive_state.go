@@ -114,18 +114,18 @@ type archiveKnowledge struct {
 
 // SetRequiredCoverage applies ArchiveRepairStatus.RequiredCoverage of a complete repair as SetArchiveState does. The purged ID of a
 // request range exceeds it, unless that range has lost entries since.
-func (c *Client) SetRequiredCoverage(periodID uint64) {
+func (c *Session) SetRequiredCoverage(periodID uint64) {
 	c.options.archiveState.requiredCoverage.Store(periodID)
 }
 
-func (c *Client) getRequiredCoverage() uint64 { return c.options.archiveState.requiredCoverage.Load() }
+func (c *Session) getRequiredCoverage() uint64 { return c.options.archiveState.requiredCoverage.Load() }
 
 // SetArchiveState applies to c and to the clients that are derived from it. It is safe on any goroutine.
-func (c *Client) SetArchiveState(state ArchiveState) {
+func (c *Session) SetArchiveState(state ArchiveState) {
 	c.options.archiveState.state.Store(uint32(state))
 }
 
-func (c *Client) getArchiveState() ArchiveState {
+func (c *Session) getArchiveState() ArchiveState {
 	return ArchiveState(c.options.archiveState.state.Load())
 }
 
@@ -134,7 +134,7 @@ var errUndecidedInReview = fmt.Errorf("no key index proves the request key new (
 var errIndexUnchecked = fmt.Errorf("a key index may lack request keys (see trust_key_index): %w", ErrArchiveUnderRepair)
 
 // CheckArchiveState returns an error if the state of the archive allows no transaction.
-func (c *Client) CheckArchiveState() error {
+func (c *Session) CheckArchiveState() error {
 	if c.getArchiveState() >= ArchiveUnchecked {
 		return errIndexUnchecked
 	}
@@ -142,14 +142,14 @@ func (c *Client) CheckArchiveState() error {
 }
 
 // IsArchiveUnchecked reports whether the state is ArchiveUnchecked.
-func (c *Client) IsArchiveUnchecked() bool { return c.getArchiveState() == ArchiveUnchecked }
+func (c *Session) IsArchiveUnchecked() bool { return c.getArchiveState() == ArchiveUnchecked }
 
-func (c *Client) shouldAwaitArchiveState(deadline time.Duration) bool {
+func (c *Session) shouldAwaitArchiveState(deadline time.Duration) bool {
 	return c.getArchiveState() == ArchiveUnknown && c.options.Loop.Now()+retryDelay < deadline
 }
 
 // completeRequestReply is completeFromArchive in the state of c.
-func (c *Client) completeRequestReply(deadline time.Duration, digest Digest, answer reply, trustsAbsence bool, done func(reply)) {
+func (c *Session) completeRequestReply(deadline time.Duration, digest Digest, answer reply, trustsAbsence bool, done func(reply)) {
 	if answer.isProvisional() && answer.status != mvcc.StatusArchived && c.shouldAwaitArchiveState(deadline) {
 		delayed := reply{status: answer.status, payload: bytes.Clone(answer.payload)}
 		c.options.Loop.After(retryDelay, func() { c.completeRequestReply(deadline, digest, delayed, trustsAbsence, done) })
@@ -194,7 +194,7 @@ func (s leaderSender) Send(_ protocol.Kind, deadline time.Duration, operation pr
 
 // InspectRequests reads the row of each digest, concurrently. It asks the archive whatever the key index says, and
 // only its leader: a former member can have a row that the present ones lack.
-func (c *Client) InspectRequests(digests []Digest, deadline time.Duration, done func([]RequestInspection, error)) {
+func (c *Session) InspectRequests(digests []Digest, deadline time.Duration, done func([]RequestInspection, error)) {
 	gatherResults(len(digests), func(index int, done func(RequestInspection, error)) {
 		key := keyspace.AppendRequestKey(nil, digests[index])
 		var inspection RequestInspection

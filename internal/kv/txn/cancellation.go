@@ -11,7 +11,7 @@ import (
 // cancellation is one try of CancelRequest. Like an attempt, it locks the evidence key of its timestamp
 // before it writes the request row, which then decides what becomes of that lock.
 type cancellation struct {
-	client      *Client
+	client      *Coordinator
 	identity    mvcc.Attempt
 	evidenceKey []byte
 	// checkedID is that of the lookup. A cancellation takes no primary lock that would keep it valid.
@@ -24,8 +24,8 @@ type cancellation struct {
 //
 // The lookup also shows that the request range is available. A write to an unavailable one would leave
 // the evidence lock undecided, which stops sealing.
-func (c *Client) CancelRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
-	c.readRequest(digest, deadline, func(answer reply) {
+func (c *Coordinator) CancelRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
+	c.reader.readRequest(digest, deadline, func(answer reply) {
 		if result, err := decodeResult(answer); err != nil || result.Outcome <= OutcomeCancelled {
 			done(result, err)
 			return
@@ -64,7 +64,7 @@ func (c *cancellation) lockEvidence(timestamp uint64, err error) {
 			return
 		}
 		key := keyspace.AppendRequestKey(nil, c.identity.Primary)
-		c.client.sendRequestOperation(protocol.KindWrite, c.deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp, c.checkedID), c.handleCancellation)
+		c.client.reader.sendRequestOperation(protocol.KindWrite, c.deadline, key, mvcc.AppendCancelRequest(nil, key, timestamp, c.checkedID), c.handleCancellation)
 	})
 }
 
@@ -81,7 +81,7 @@ func (c *cancellation) finishTry(request *mvcc.Request, err error) {
 		c.done(Result{}, err)
 	case request.State.IsFinal():
 		if request.StartTimestamp == c.identity.StartTimestamp {
-			c.client.rememberRequest(&c.client.recentRecords.stored, c.identity.Primary, request)
+			c.client.outcomes.rememberRequest(&c.client.outcomes.recentRecords.stored, c.identity.Primary, request)
 		}
 		c.done(convertRequest(request), nil)
 	default:

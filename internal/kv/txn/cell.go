@@ -45,12 +45,12 @@ type CellRow struct {
 }
 
 // ReadCell reads the latest version of a cell, after its present lock is resolved.
-func (c *Client) ReadCell(id keyspace.CellID, deadline time.Duration, done func(CellRow, error)) {
+func (c *Reader) ReadCell(id keyspace.CellID, deadline time.Duration, done func(CellRow, error)) {
 	key, row := keyspace.AppendCellKey(make([]byte, 0, keyspace.CellKeySize), id), CellRow{ID: id}
 	finishRead := func(answer reply) {
 		if answer.status == mvcc.StatusOK {
 			row.Cell, answer.err = mvcc.DecodeCell(bytes.Clone(answer.payload))
-			c.rememberRead(key, row.CommitTimestamp)
+			c.outcomes.rememberRead(key, row.CommitTimestamp)
 		}
 		done(row, answer.err)
 	}
@@ -82,7 +82,7 @@ func decodeCellRow(key, row []byte) (decoded CellRow, err error) {
 
 // ScanCells reads a page of all cells. It has each one that was written by scan.Timestamp, in that version
 // or a later one. scan.StartKey and scan.EndKey must be nil at first.
-func (c *Client) ScanCells(scan Scan, deadline time.Duration, done func(Page[CellRow], error)) {
+func (c *Reader) ScanCells(scan Scan, deadline time.Duration, done func(Page[CellRow], error)) {
 	if len(scan.StartKey) < 2 {
 		scan.StartKey = keyspace.AppendCellBound(nil, 0, 0)
 	}
@@ -98,6 +98,6 @@ func (c *Client) ScanCells(scan Scan, deadline time.Duration, done func(Page[Cel
 
 // ScanOpenCells reads a page of the open cells in a span of one shard. It waits for no lock, and yields the
 // zero Cell for each locked one.
-func (c *Client) ScanOpenCells(scan Scan, deadline time.Duration, done func(Page[CellRow], error)) {
+func (c *Reader) ScanOpenCells(scan Scan, deadline time.Duration, done func(Page[CellRow], error)) {
 	scanPage(c, mvcc.ScanOpenCells, scan, deadline, decodeCellRow, done)
 }

@@ -17,7 +17,7 @@ type CellClaim struct {
 }
 
 // CheckCellClaim yields whether an older call has precedence. With acquires, younger calls then yield to this one until ReleaseCellClaim.
-func (c *Client) CheckCellClaim(claim *CellClaim, acquires bool, deadline time.Duration, done func(mustYield bool)) {
+func (c *Coordinator) CheckCellClaim(claim *CellClaim, acquires bool, deadline time.Duration, done func(mustYield bool)) {
 	action := mvcc.ClaimCheck
 	if claim.firstTimestamp = cmp.Or(claim.firstTimestamp, c.highestTimestamp, 1); acquires {
 		action, claim.mayBeAcquired = mvcc.ClaimAcquire, true
@@ -26,13 +26,13 @@ func (c *Client) CheckCellClaim(claim *CellClaim, acquires bool, deadline time.D
 }
 
 // ReleaseCellClaim may fail or be overtaken. The claim then expires.
-func (c *Client) ReleaseCellClaim(claim *CellClaim) {
+func (c *Coordinator) ReleaseCellClaim(claim *CellClaim) {
 	if claim.mayBeAcquired {
 		c.sendCellClaim(claim, mvcc.ClaimRelease, c.getCleanupDeadline(), func(reply) {})
 	}
 }
 
-func (c *Client) sendCellClaim(claim *CellClaim, action mvcc.ClaimAction, deadline time.Duration, done func(reply)) {
+func (c *Coordinator) sendCellClaim(claim *CellClaim, action mvcc.ClaimAction, deadline time.Duration, done func(reply)) {
 	key := keyspace.AppendCellKey(make([]byte, 0, keyspace.CellKeySize), keyspace.CellID{RecordID: claim.RecordID})
 	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendCellClaim(newOperationBuffer(key), key, claim.firstTimestamp, action), done)
 }

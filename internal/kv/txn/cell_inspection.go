@@ -19,14 +19,14 @@ type CellVersion struct {
 
 // FindCellCommits yields, in request order, the commit timestamp of each version that is the latest of its cell. It waits for no lock,
 // and never fails. 0 proves nothing: the version may have been replaced, or its range may not have answered.
-func (c *Client) FindCellCommits(versions []CellVersion, deadline time.Duration, done func([]uint64, error)) {
+func (c *Reader) FindCellCommits(versions []CellVersion, deadline time.Duration, done func([]uint64, error)) {
 	gatherResults(len(versions), func(index int, done func(uint64, error)) {
 		c.FindCellCommit(versions[index], deadline, func(commitTimestamp uint64, _ error) { done(commitTimestamp, nil) })
 	}, done)
 }
 
 // FindCellCommit is FindCellCommits for one version. It fails if a range has not answered.
-func (c *Client) FindCellCommit(version CellVersion, deadline time.Duration, done func(uint64, error)) {
+func (c *Reader) FindCellCommit(version CellVersion, deadline time.Duration, done func(uint64, error)) {
 	key, start := keyspace.AppendCellKey(nil, version.ID), version.StartTimestamp
 	encodeScan := func(key []byte, source mvcc.TraceSource) []byte {
 		return mvcc.AppendScanTraces(nil, key, append(slices.Clip(key), 0), source, start)
@@ -37,7 +37,7 @@ func (c *Client) FindCellCommit(version CellVersion, deadline time.Duration, don
 }
 
 // findTraceCommit executes scans until one has a row, and yields its timestamp if the attempt with startTimestamp has written it.
-func (c *Client) findTraceCommit(scans [][]byte, startTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
+func (c *Reader) findTraceCommit(scans [][]byte, startTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
 	if len(scans) == 0 {
 		done(0, nil)
 		return

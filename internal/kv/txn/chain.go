@@ -58,7 +58,7 @@ type ChainStart struct {
 // ExecuteChain is Execute for transactions that must commit in their order, and after start.Predecessor.
 // It stores no refusal. No Add may depend on the funds of another. The transactions have one deadline, and commit
 // within one Raft round if their request rows are in one range.
-func (c *Client) ExecuteChain(start ChainStart, transactions []*Transaction) {
+func (c *Coordinator) ExecuteChain(start ChainStart, transactions []*Transaction) {
 	links := make([]chainLink, 1+len(transactions))
 	for index, transaction := range transactions {
 		link := &links[index+1]
@@ -75,7 +75,7 @@ func (c *Client) ExecuteChain(start ChainStart, transactions []*Transaction) {
 }
 
 // awaitChainStart reports whether the chain has committed up to start.Index.
-func (c *Client) awaitChainStart(start ChainStart, deadline time.Duration, done func(isCommitted bool)) {
+func (c *Coordinator) awaitChainStart(start ChainStart, deadline time.Duration, done func(isCommitted bool)) {
 	if start.Index == 0 {
 		done(true)
 		return
@@ -84,12 +84,12 @@ func (c *Client) awaitChainStart(start ChainStart, deadline time.Duration, done 
 }
 
 // RequireVersion returns versions.ErrInactive while some node may lack the operations of version.
-func (c *Client) RequireVersion(version versions.Version) error {
+func (c *Coordinator) RequireVersion(version versions.Version) error {
 	return c.options.Version.Require(version)
 }
 
 // executeInBatches lets other calls use the loop in between, and the nodes work on the first transactions meanwhile.
-func (c *Client) executeInBatches(transactions []*Transaction) {
+func (c *Coordinator) executeInBatches(transactions []*Transaction) {
 	count := min(len(transactions), chainBatchSize)
 	for _, transaction := range transactions[:count] {
 		c.Execute(transaction)
@@ -100,9 +100,9 @@ func (c *Client) executeInBatches(transactions []*Transaction) {
 }
 
 // awaitCommit reports whether the request has committed by deadline. It need not have started yet.
-func (c *Client) awaitCommit(digest Digest, deadline time.Duration, done func(isCommitted bool)) {
+func (c *Coordinator) awaitCommit(digest Digest, deadline time.Duration, done func(isCommitted bool)) {
 	key := keyspace.AppendRequestKey(nil, digest)
-	c.sendRequestOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(nil, key, true), func(answer reply) {
+	c.reader.sendRequestOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(nil, key, true), func(answer reply) {
 		if request, err := decodeRequest(answer); err != nil || request.State.IsFinal() {
 			done(err == nil && request.State == mvcc.RequestCommitted)
 			return
@@ -112,8 +112,8 @@ func (c *Client) awaitCommit(digest Digest, deadline time.Duration, done func(is
 }
 
 // LookUpTransaction yields, without writing, the final result that Execute would replay, OutcomePending or OutcomeNotFound.
-func (c *Client) LookUpTransaction(transaction *Transaction) {
-	c.readRequest(transaction.Digest, transaction.Deadline, func(answer reply) {
+func (c *Coordinator) LookUpTransaction(transaction *Transaction) {
+	c.reader.readRequest(transaction.Digest, transaction.Deadline, func(answer reply) {
 		request, err := decodeRequest(answer)
 		result := convertRequest(&request)
 		switch {

@@ -61,7 +61,7 @@ func (l chainLimits) applySnapshot(snapshot Snapshot) {
 }
 
 // executeLimitedChain continues ExecuteChain for linked transactions that have limits.
-func (c *Client) executeLimitedChain(start ChainStart, transactions []*Transaction, limits chainLimits) {
+func (c *Coordinator) executeLimitedChain(start ChainStart, transactions []*Transaction, limits chainLimits) {
 	first, chainID := transactions[0], limits.computeChainID(start)
 	for _, transaction := range transactions {
 		transaction.link.chainID = chainID
@@ -79,7 +79,7 @@ func (c *Client) executeLimitedChain(start ChainStart, transactions []*Transacti
 	}
 	c.awaitChainStart(start, first.Deadline, func(isCommitted bool) {
 		if isCommitted {
-			c.readSnapshot(limits.accountIDs, 0, 0, first.Deadline, handleSnapshot)
+			c.reader.readSnapshot(limits.accountIDs, 0, 0, first.Deadline, handleSnapshot)
 		} else {
 			handleSnapshot(Snapshot{}, ErrPredecessorUncommitted)
 		}
@@ -88,7 +88,7 @@ func (c *Client) executeLimitedChain(start ChainStart, transactions []*Transacti
 
 // setDefaultImportLimit sets the MaxSequenceNumber of an import that has none. Below versions.Extensions,
 // that is a limit which no account reaches, so the import waits for all locks of other chains.
-func (c *Client) setDefaultImportLimit(modifiers *Modifiers) {
+func (c *Coordinator) setDefaultImportLimit(modifiers *Modifiers) {
 	if c.RequireVersion(versions.Extensions) == nil {
 		modifiers.MaxSequenceNumber = mvcc.UnlimitedSequenceNumber
 	} else {

@@ -84,7 +84,7 @@ func TestDefaultImportLimitHasTheEncodingOfTheClusterVersion(t *testing.T) {
 		versions.Extensions: {MaxSequenceNumber: math.MaxInt64},
 	} {
 		var modifiers Modifiers
-		client := &Client{options: Options{Version: versions.NewTracker(version)}}
+		client := &Coordinator{Session: &Session{options: Options{Version: versions.NewTracker(version)}}}
 		client.setDefaultImportLimit(&modifiers)
 		require.Equal(t, expected, modifiers)
 	}

@@ -18,7 +18,7 @@ type DerivedWrite struct {
 }
 
 // ReadDerivedRows reads rows in request order. A missing row is the zero value.
-func (c *Client) ReadDerivedRows(names [][]byte, deadline time.Duration, done func([]DerivedRow, error)) {
+func (c *RowStore) ReadDerivedRows(names [][]byte, deadline time.Duration, done func([]DerivedRow, error)) {
 	gatherResults(len(names), func(index int, done func(DerivedRow, error)) {
 		key := keyspace.AppendDerivedKey(nil, names[index])
 		c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadJournal(newOperationBuffer(key), key), func(answer reply) {
@@ -32,7 +32,7 @@ func (c *Client) ReadDerivedRows(names [][]byte, deadline time.Duration, done fu
 }
 
 // PutDerivedRows stores each row unless it has that version or a higher one. After an error, any of them may be stored.
-func (c *Client) PutDerivedRows(writes []DerivedWrite, deadline time.Duration, done func([]struct{}, error)) {
+func (c *RowStore) PutDerivedRows(writes []DerivedWrite, deadline time.Duration, done func([]struct{}, error)) {
 	gatherResults(len(writes), func(index int, done func(struct{}, error)) {
 		key := keyspace.AppendDerivedKey(nil, writes[index].Name)
 		operation := mvcc.AppendPutDerivedRow(nil, key, writes[index].DerivedRow)
@@ -41,6 +41,6 @@ func (c *Client) PutDerivedRows(writes []DerivedWrite, deadline time.Duration, d
 }
 
 // ReadStatements is ReadStatement for each query, concurrently.
-func (c *Client) ReadStatements(queries []StatementQuery, deadline time.Duration, done func([]StatementPage, error)) {
+func (c *Reader) ReadStatements(queries []StatementQuery, deadline time.Duration, done func([]StatementPage, error)) {
 	gatherResults(len(queries), func(index int, done func(StatementPage, error)) { c.ReadStatement(queries[index], deadline, done) }, done)
 }

@@ -99,7 +99,7 @@ func (e *evaluation) readSnapshot() {
 	for index, row := range rows {
 		accountIDs[index] = row.getAccountMutation().getAccountID()
 	}
-	a.transaction.client.readSnapshot(accountIDs, 0, a.identity.StartTimestamp, a.transaction.Deadline, func(snapshot Snapshot, err error) {
+	a.transaction.client.reader.readSnapshot(accountIDs, 0, a.identity.StartTimestamp, a.transaction.Deadline, func(snapshot Snapshot, err error) {
 		if e.isReading, e.needsSnapshot = false, false; a.state == stateEvaluating && err == nil {
 			for index, row := range rows {
 				row.reason = row.getAccountMutation().findReason(&snapshot.Accounts[index])

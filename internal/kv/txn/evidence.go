@@ -13,7 +13,7 @@ import (
 
 // ReadEvidence reads the evidence row of a committed attempt, waiting for its lock if there is one.
 // It fails with ErrNotFound if the attempt has not committed.
-func (c *Client) ReadEvidence(startTimestamp uint64, deadline time.Duration, done func(Evidence, error)) {
+func (c *Reader) ReadEvidence(startTimestamp uint64, deadline time.Duration, done func(Evidence, error)) {
 	c.findEvidenceKey(startTimestamp, deadline, func(key []byte, err error) {
 		switch {
 		case errors.Is(err, ErrFutureTimestamp):
@@ -30,7 +30,7 @@ func newMissingEvidenceError(startTimestamp uint64) error {
 	return fmt.Errorf("evidence with start timestamp %d: %w", startTimestamp, ErrNotFound)
 }
 
-func (c *Client) readEvidenceRow(key []byte, deadline time.Duration, done func(Evidence, error)) {
+func (c *Reader) readEvidenceRow(key []byte, deadline time.Duration, done func(Evidence, error)) {
 	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadEvidence(newOperationBuffer(key), key), func(answer reply) {
 		switch {
 		case answer.err != nil:
@@ -41,14 +41,14 @@ func (c *Client) readEvidenceRow(key []byte, deadline time.Duration, done func(E
 			})
 		default:
 			row, err := mvcc.DecodeEvidence(key, answer.payload)
-			c.rememberRead(key, row.CommitTimestamp)
+			c.outcomes.rememberRead(key, row.CommitTimestamp)
 			done(row, err)
 		}
 	})
 }
 
 // ReadEvidenceBatch is ReadEvidence for several rows. It yields them in request order.
-func (c *Client) ReadEvidenceBatch(startTimestamps []uint64, deadline time.Duration, done func([]Evidence, error)) {
+func (c *Reader) ReadEvidenceBatch(startTimestamps []uint64, deadline time.Duration, done func([]Evidence, error)) {
 	gatherResults(len(startTimestamps), func(index int, done func(Evidence, error)) {
 		c.ReadEvidence(startTimestamps[index], deadline, done)
 	}, done)
@@ -56,7 +56,7 @@ func (c *Client) ReadEvidenceBatch(startTimestamps []uint64, deadline time.Durat
 
 // ScanEvidence reads a page of leaves, after the locks within the query's bounds are
 // resolved. It fails with ErrFutureTimestamp if the oracle has not reached the timestamps of query.
-func (c *Client) ScanEvidence(query EvidenceQuery, deadline time.Duration, done func(EvidencePage, error)) {
+func (c *Reader) ScanEvidence(query EvidenceQuery, deadline time.Duration, done func(EvidencePage, error)) {
 	if query.MaxTimestamp == 0 || query.MinTimestamp > query.MaxTimestamp {
 		done(EvidencePage{}, nil)
 		return
@@ -70,7 +70,7 @@ func (c *Client) ScanEvidence(query EvidenceQuery, deadline time.Duration, done 
 	})
 }
 
-func (c *Client) scanEvidenceRange(query EvidenceQuery, deadline time.Duration, done func(EvidencePage, error)) {
+func (c *Reader) scanEvidenceRange(query EvidenceQuery, deadline time.Duration, done func(EvidencePage, error)) {
 	scan := mvcc.Scan{
 		Kind:         mvcc.ScanEvidence,
 		StartKey:     keyspace.AppendEvidenceKey(nil, query.TailIndex, query.MinTimestamp),
@@ -97,13 +97,13 @@ func (c *Client) scanEvidenceRange(query EvidenceQuery, deadline time.Duration, 
 
 // resolveEvidence resolves the evidence lock of holder in the background. request is the row of its
 // primary, or the zero value if holder can no longer make that row final.
-func (c *Client) resolveEvidence(key []byte, holder *mvcc.Attempt, request *mvcc.Request) {
-	c.options.Sender.SendLazily(c.getCleanupDeadline(), c.recentRecords.trackResolution(key, holder, request))
+func (c *Coordinator) resolveEvidence(key []byte, holder *mvcc.Attempt, request *mvcc.Request) {
+	c.options.Sender.SendLazily(c.getCleanupDeadline(), c.outcomes.recentRecords.trackResolution(key, holder, request))
 }
 
 // resolveEvidenceByReply decodes the answer to the refusal or cancellation by holder, and resolves its
 // evidence lock. A write that was sent and not answered may still apply, so the primary must then be checked.
-func (c *Client) resolveEvidenceByReply(key []byte, holder *mvcc.Attempt, answer reply) (mvcc.Request, error) {
+func (c *Coordinator) resolveEvidenceByReply(key []byte, holder *mvcc.Attempt, answer reply) (mvcc.Request, error) {
 	request, err := decodeRequest(answer)
 	if err == nil || answer.isUnsent {
 		c.resolveEvidence(key, holder, &request)

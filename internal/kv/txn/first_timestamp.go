@@ -6,6 +6,6 @@ import (
 )
 
 // GetFirstTimestamp returns RecentOutcomes.FirstTimestamp without copying the outcomes.
-func (c *Client) GetFirstTimestamp() uint64 {
-	return cmp.Or(c.recentRecords.firstTimestamp, math.MaxUint64)
+func (c *Session) GetFirstTimestamp() uint64 {
+	return cmp.Or(c.firstTimestamp, math.MaxUint64)
 }

@@ -31,7 +31,7 @@ type commitRetryQueue struct {
 // ForwardCommit commits the evidence lock of the attempt that has written a version of a cell, if that lock still exists. It must precede
 // a write that replaces the version, whose row may be the only one with commitTimestamp. It does not wait for the result, and retries
 // until the evidence range has answered.
-func (c *Client) ForwardCommit(startTimestamp, commitTimestamp uint64) {
+func (c *Coordinator) ForwardCommit(startTimestamp, commitTimestamp uint64) {
 	commit, queue := forwardedCommit{startTimestamp, commitTimestamp}, &c.unconfirmedCommits
 	c.sendForwardedCommit(commit, func(isConfirmed bool, _ error) {
 		if isConfirmed || queue.isQueued[commit] || len(queue.isQueued) >= maxUnconfirmedCommitCount {
@@ -45,7 +45,7 @@ func (c *Client) ForwardCommit(startTimestamp, commitTimestamp uint64) {
 	})
 }
 
-func (c *Client) scheduleCommitRetries() {
+func (c *Coordinator) scheduleCommitRetries() {
 	c.options.Loop.After(c.options.Timing.Apply(commitRetryInterval), func() {
 		queue := &c.unconfirmedCommits
 		batch := slices.Clone(queue.commits[:min(len(queue.commits), maxCommitRetryCount)])
@@ -68,7 +68,7 @@ func (c *Client) scheduleCommitRetries() {
 }
 
 // sendForwardedCommit makes one attempt. It yields whether no retry is needed, and never fails.
-func (c *Client) sendForwardedCommit(commit forwardedCommit, done func(isConfirmed bool, err error)) {
+func (c *Coordinator) sendForwardedCommit(commit forwardedCommit, done func(isConfirmed bool, err error)) {
 	sendCommit := func() {
 		key := c.appendEvidenceKey(nil, commit.startTimestamp)
 		c.options.Sender.SendLazily(c.getCleanupDeadline(), &protocol.EncodedOperation{
@@ -88,7 +88,7 @@ func (c *Client) sendForwardedCommit(commit forwardedCommit, done func(isConfirm
 	case commit.commitTimestamp+uint64(c.options.Timing.Apply(maxForwardedCommitAge)) > knownTimestamp:
 		sendCommit()
 	default:
-		c.InspectLocks([]LockID{{StartTimestamp: commit.startTimestamp}}, c.getCleanupDeadline(), func(locks []InspectedLock, _ error) {
+		c.reader.InspectLocks([]LockID{{StartTimestamp: commit.startTimestamp}}, c.getCleanupDeadline(), func(locks []InspectedLock, _ error) {
 			if locks[0].IsAbsent {
 				done(true, nil)
 			} else {

@@ -24,7 +24,7 @@ type IndexPage struct {
 }
 
 // ScanIndex reads one page from the range that has scan.StartName.
-func (c *Client) ScanIndex(scan IndexScan, deadline time.Duration, done func(IndexPage, error)) {
+func (c *RowStore) ScanIndex(scan IndexScan, deadline time.Duration, done func(IndexPage, error)) {
 	key := keyspace.AppendIndexKey(nil, scan.StartName)
 	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendScanIndex(nil, key, keyspace.AppendIndexKey(nil, scan.EndName), scan.RowLimit), func(answer reply) {
 		if answer.err != nil {
@@ -49,7 +49,7 @@ func decodeIndexPage(payload []byte) (page IndexPage, err error) {
 
 // WriteIndex executes results of mvcc.AppendWriteIndex concurrently. It yields the state of each range afterwards,
 // whether or not that has accepted its write. After an error, any of them may have been applied.
-func (c *Client) WriteIndex(operations [][]byte, deadline time.Duration, done func([]mvcc.IndexRange, error)) {
+func (c *RowStore) WriteIndex(operations [][]byte, deadline time.Duration, done func([]mvcc.IndexRange, error)) {
 	gatherResults(len(operations), func(index int, done func(mvcc.IndexRange, error)) {
 		c.sendOperation(protocol.KindWrite, deadline, mvcc.GetOperationKey(operations[index]), operations[index], func(answer reply) {
 			if answer.err != nil {

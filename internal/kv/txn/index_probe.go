@@ -137,7 +137,7 @@ func ReadKeyIndex(sender protocol.Sender, deadline time.Duration, startKey []byt
 }
 
 // ReadPurgedIDs yields, for each digest, the purged ID of its range if that has no final row of it, and otherwise 0.
-func (c *Client) ReadPurgedIDs(digests []Digest, deadline time.Duration, done func([]uint64, error)) {
+func (c *Reader) ReadPurgedIDs(digests []Digest, deadline time.Duration, done func([]uint64, error)) {
 	gatherResults(len(digests), func(index int, done func(uint64, error)) {
 		key := keyspace.AppendRequestKey(nil, digests[index])
 		c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(nil, key, false), func(hot reply) {

@@ -16,7 +16,7 @@ import (
 const tailChangesIndex = 255
 
 // AppendRecentOutcomes appends the argument of InheritOutcomes.
-func (c *Client) AppendRecentOutcomes(buffer []byte) []byte {
+func (c *OutcomeCache) AppendRecentOutcomes(buffer []byte) []byte {
 	changes := c.GetInheritedTailChanges()
 	if c.highestTimestamp > 0 {
 		changes = c.GetTailSchedule().Changes
@@ -35,7 +35,7 @@ func (c *Client) AppendRecentOutcomes(buffer []byte) []byte {
 }
 
 // InheritOutcomes must precede the client's first call. encoded must have passed a checksum.
-func (c *Client) InheritOutcomes(encoded []byte) error {
+func (c *OutcomeCache) InheritOutcomes(encoded []byte) error {
 	logs := c.recentRecords.listLogs()
 	for reader := codec.NewReader(encoded); reader.Len() > 0; {
 		logIndex, index, chunk := int(reader.ReadUint8()), reader.ReadUvarint(), codec.NewReader(reader.ReadBytes())
@@ -58,9 +58,9 @@ func (c *Client) InheritOutcomes(encoded []byte) error {
 }
 
 // GetInheritedTailChanges returns those that an earlier process knew. The oracle may have lost or replaced them.
-func (c *Client) GetInheritedTailChanges() []keyspace.TailChange {
+func (c *OutcomeCache) GetInheritedTailChanges() []keyspace.TailChange {
 	return c.recentRecords.inheritedTailChanges
 }
 
 // GetInheritedTimestamp returns the highest timestamp of an inherited outcome, or 0.
-func (c *Client) GetInheritedTimestamp() uint64 { return c.recentRecords.inheritedTimestamp }
+func (c *OutcomeCache) GetInheritedTimestamp() uint64 { return c.recentRecords.inheritedTimestamp }

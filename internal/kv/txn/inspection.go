@@ -27,7 +27,7 @@ type InspectedLock struct {
 }
 
 // InspectLocks reads locks in request order. It never fails. Each start timestamp must come from a row that c has read.
-func (c *Client) InspectLocks(ids []LockID, deadline time.Duration, done func([]InspectedLock, error)) {
+func (c *Reader) InspectLocks(ids []LockID, deadline time.Duration, done func([]InspectedLock, error)) {
 	gatherResults(len(ids), func(index int, done func(InspectedLock, error)) {
 		id := ids[index]
 		key := c.appendEvidenceKey(nil, id.StartTimestamp)
@@ -46,7 +46,7 @@ func (c *Client) InspectLocks(ids []LockID, deadline time.Duration, done func([]
 
 // FindEntryCommit yields the commit timestamp of the version that replaced the account lock id, or 0 if there
 // is none in [minTimestamp, maxTimestamp].
-func (c *Client) FindEntryCommit(id LockID, minTimestamp, maxTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
+func (c *Reader) FindEntryCommit(id LockID, minTimestamp, maxTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
 	if minTimestamp == 0 || minTimestamp > maxTimestamp {
 		done(0, nil)
 		return
@@ -71,7 +71,7 @@ func (c *Client) FindEntryCommit(id LockID, minTimestamp, maxTimestamp uint64, d
 // FindOpeningCommit yields the timestamp at which the account was opened exactly as put says, or 0 if that
 // is not in [minTimestamp, maxTimestamp]. An account row does not name its attempt, so that may be a
 // concurrent attempt of the same request.
-func (c *Client) FindOpeningCommit(put Put, minTimestamp, maxTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
+func (c *Reader) FindOpeningCommit(put Put, minTimestamp, maxTimestamp uint64, deadline time.Duration, done func(uint64, error)) {
 	key := keyspace.AppendAccountKey(nil, put.AccountID)
 	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadWithoutWaiting(nil, mvcc.AppendReadAccount(nil, key, maxTimestamp, 0)), func(answer reply) {
 		if answer.status != mvcc.StatusOK {

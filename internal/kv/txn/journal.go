@@ -18,7 +18,7 @@ func decodeJournalHead(answer reply) (JournalHead, error) {
 }
 
 // ReadJournalHead reads the head of a journal, which is the zero value before the first append.
-func (c *Client) ReadJournalHead(journalID byte, deadline time.Duration, done func(JournalHead, error)) {
+func (c *RowStore) ReadJournalHead(journalID byte, deadline time.Duration, done func(JournalHead, error)) {
 	key := keyspace.AppendJournalKey(nil, journalID)
 	c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadJournal(nil, key), func(answer reply) {
 		done(decodeJournalHead(answer))
@@ -26,7 +26,7 @@ func (c *Client) ReadJournalHead(journalID byte, deadline time.Duration, done fu
 }
 
 // ReadJournalItems reads items in request order. It fails with ErrNotFound if one is missing.
-func (c *Client) ReadJournalItems(journalID byte, indexes []uint64, deadline time.Duration, done func([][]byte, error)) {
+func (c *RowStore) ReadJournalItems(journalID byte, indexes []uint64, deadline time.Duration, done func([][]byte, error)) {
 	gatherResults(len(indexes), func(index int, done func([]byte, error)) {
 		key := keyspace.AppendDescending(keyspace.AppendJournalKey(nil, journalID), indexes[index])
 		c.sendOperation(protocol.KindRead, deadline, key, mvcc.AppendReadJournal(newOperationBuffer(key), key), func(answer reply) {
@@ -40,7 +40,7 @@ func (c *Client) ReadJournalItems(journalID byte, indexes []uint64, deadline tim
 
 // AppendJournal applies change atomically and yields the new head. After any error, including
 // ErrJournalConflict, the change may have been applied: read the head again.
-func (c *Client) AppendJournal(change JournalAppend, deadline time.Duration, done func(JournalHead, error)) {
+func (c *RowStore) AppendJournal(change JournalAppend, deadline time.Duration, done func(JournalHead, error)) {
 	key := keyspace.AppendJournalKey(nil, change.JournalID)
 	operation := mvcc.AppendJournalAppend(nil, key, c.options.Loop.GetRandom().Uint64(), change.ExpectedVersion, change.HeadValue, change.Items)
 	c.sendOperation(protocol.KindWrite, deadline, key, operation, func(answer reply) {

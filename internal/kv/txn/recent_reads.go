@@ -54,7 +54,7 @@ type recentReads struct {
 	scanTimestamp uint64
 }
 
-func (c *Client) getRecentReads() *recentReads {
+func (c *OutcomeCache) getRecentReads() *recentReads {
 	if c.recentRecords.reads == nil {
 		c.recentRecords.reads = new(recentReads)
 	}
@@ -62,7 +62,7 @@ func (c *Client) getRecentReads() *recentReads {
 }
 
 // RememberScan must precede the answer to a scan that has seen the commits of any keys up to timestamp.
-func (c *Client) RememberScan(timestamp uint64) {
+func (c *OutcomeCache) RememberScan(timestamp uint64) {
 	reads := c.getRecentReads()
 	reads.scanTimestamp = max(reads.scanTimestamp, timestamp)
 }
@@ -70,7 +70,7 @@ func (c *Client) RememberScan(timestamp uint64) {
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // findReadSlot separates the ranges, so that reads of the others do not count for a lost one. An account key starts with a hash.
-func (c *Client) findReadSlot(key []byte) (slot *readSlot, hash uint32) {
+func (c *OutcomeCache) findReadSlot(key []byte) (slot *readSlot, hash uint32) {
 	slots, hash := &c.getRecentReads().slots, crc32.Checksum(key, castagnoliTable)
 	if keyspace.GetTable(key) == keyspace.TableAccount {
 		return &slots[binary.BigEndian.Uint16(key[1:])>>(16-accountSlotBits)], hash
@@ -79,10 +79,12 @@ func (c *Client) findReadSlot(key []byte) (slot *readSlot, hash uint32) {
 }
 
 // rememberRead must precede the answer to a read that has seen the commits of key up to timestamp.
-func (c *Client) rememberRead(key []byte, timestamp uint64) { c.rememberAccount(key, timestamp, nil) }
+func (c *OutcomeCache) rememberRead(key []byte, timestamp uint64) {
+	c.rememberAccount(key, timestamp, nil)
+}
 
 // rememberAccount is rememberRead for a read that has returned account, unless that is nil.
-func (c *Client) rememberAccount(key []byte, timestamp uint64, account *Account) {
+func (c *OutcomeCache) rememberAccount(key []byte, timestamp uint64, account *Account) {
 	slot, hash := c.findReadSlot(key)
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
@@ -95,7 +97,7 @@ func (c *Client) rememberAccount(key []byte, timestamp uint64, account *Account)
 }
 
 // GetObservation returns that of the account with key.
-func (c *Client) GetObservation(key []byte) Observation {
+func (c *OutcomeCache) GetObservation(key []byte) Observation {
 	if slot, hash := c.findReadSlot(key); slot.hash == hash {
 		return slot.observation
 	}
@@ -103,12 +105,12 @@ func (c *Client) GetObservation(key []byte) Observation {
 }
 
 // MayHaveScanned reports whether a scan may have shown a commit at commitTimestamp.
-func (c *Client) MayHaveScanned(commitTimestamp uint64) bool {
+func (c *OutcomeCache) MayHaveScanned(commitTimestamp uint64) bool {
 	return c.getRecentReads().scanTimestamp >= commitTimestamp
 }
 
 // MayHaveRead reports whether a read of the account, cell or record with key may have shown a commit at commitTimestamp.
-func (c *Client) MayHaveRead(key []byte, commitTimestamp uint64) bool {
+func (c *OutcomeCache) MayHaveRead(key []byte, commitTimestamp uint64) bool {
 	slot, hash := c.findReadSlot(key)
 	return c.MayHaveScanned(commitTimestamp) || slot.otherTimestamp >= commitTimestamp || slot.hash == hash && slot.timestamp >= commitTimestamp
 }
@@ -118,7 +120,7 @@ type rememberedCall accountCall
 
 func (c *rememberedCall) handleReply(answer reply) {
 	if answer.err == nil {
-		c.client.rememberRead(c.accountKey, c.timestamp)
+		c.reader.outcomes.rememberRead(c.accountKey, c.timestamp)
 	}
 	c.query.handleReply(answer)
 }

@@ -44,9 +44,7 @@ type recentRecords struct {
 	siblings []*recentRecords
 	// reads is nil before the first read.
 	reads *recentReads
-	// firstTimestamp is the client's first timestamp, which follows all outcomes of earlier processes.
-	firstTimestamp uint64
-	// inheritedTimestamp is the highest one of those outcomes that the logs have taken over.
+	// inheritedTimestamp is the highest one of the outcomes of earlier processes that the logs have taken over.
 	inheritedTimestamp   uint64
 	inheritedTailChanges []keyspace.TailChange
 }
@@ -139,7 +137,7 @@ func (r *outcomeLog) takeChunk(size int) (content []byte) {
 
 // rememberRecord stores the record of an attempt that has sent its primary commit.
 func (a *attempt) rememberRecord(kind byte) {
-	r, tailIndex, start := &a.transaction.client.recentRecords, a.getEvidenceRow().key[1], a.identity.StartTimestamp
+	r, tailIndex, start := &a.transaction.client.outcomes.recentRecords, a.getEvidenceRow().key[1], a.identity.StartTimestamp
 	r.stored.addOutcome(int(tailIndex), kind, start, a.final.value, a.evidence.record)
 	if a.isCommitUnanswered {
 		r.unresolved.addOutcome(int(tailIndex), kind, start, a.final.value, a.evidence.record)
@@ -149,7 +147,7 @@ func (a *attempt) rememberRecord(kind byte) {
 }
 
 // rememberRequest stores a final request row. It must precede each answer that depends on that row.
-func (c *Client) rememberRequest(log *outcomeLog, digest Digest, request *mvcc.Request) {
+func (c *OutcomeCache) rememberRequest(log *outcomeLog, digest Digest, request *mvcc.Request) {
 	start, tailIndex := request.StartTimestamp, unknownTailIndex
 	if _, knownTimestamp := c.options.Oracle.GetTailChanges(); start <= knownTimestamp {
 		tailIndex = int(keyspace.GetTailIndex(start, c.CountTails(start, start)))
@@ -177,7 +175,7 @@ type RecentOutcomes struct {
 }
 
 // ListRecentOutcomes returns the outcomes that the client remembers. Only Unanswered is free of duplicates.
-func (c *Client) ListRecentOutcomes() *RecentOutcomes {
+func (c *OutcomeCache) ListRecentOutcomes() *RecentOutcomes {
 	r, isAnswered := &c.recentRecords, map[uint64]bool{}
 	outcomes := &RecentOutcomes{
 		FirstTimestamp: c.GetFirstTimestamp(),

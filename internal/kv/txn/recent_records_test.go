@@ -15,7 +15,7 @@ import (
 
 func TestRecentRecordsAreBoundedAndStoppedTailKeepsItsOwn(t *testing.T) {
 	const recordCount = 100_000
-	client, stored := &Client{recentRecords: newRecentRecords()}, make([]byte, 1000)
+	client, stored := &OutcomeCache{Session: new(Session), recentRecords: newRecentRecords()}, make([]byte, 1000)
 	client.recentRecords.stored.addOutcome(1, recentCommit, 1, 2, stored)
 	for timestamp := uint64(2); timestamp <= recordCount; timestamp++ {
 		client.recentRecords.stored.addOutcome(0, recentCommit, timestamp, timestamp+1, stored)
@@ -33,7 +33,7 @@ func TestRecentRecordsAreBoundedAndStoppedTailKeepsItsOwn(t *testing.T) {
 
 func TestRecentRecordsOfAllTailsFitTogether(t *testing.T) {
 	const recordCount = 100 * keyspace.MaxTailCount
-	client, stored := &Client{recentRecords: newRecentRecords()}, make([]byte, 250)
+	client, stored := &OutcomeCache{Session: new(Session), recentRecords: newRecentRecords()}, make([]byte, 250)
 	for index := range recordCount {
 		client.recentRecords.stored.addOutcome(index%keyspace.MaxTailCount, recentCommit, 1, 2, stored)
 	}

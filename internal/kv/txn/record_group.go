@@ -14,7 +14,7 @@ import (
 // recordGroup is the protocol.QueuedOperation that prewrites the evidence rows of up to mvcc.MaxGroupSize attempts.
 // It passes each event to all of them. Their commits share operations too, but a rollback is sent by itself.
 type recordGroup struct {
-	client        *Client
+	client        *Coordinator
 	key, prewrite []byte
 	// unanswered holds the attempts that wait for the result of the prewrite.
 	unanswered []*attempt
@@ -78,7 +78,7 @@ func (g *recordGroup) Complete(result []byte, err error) {
 
 // commitMember commits the evidence lock of member in the background.
 func (g *recordGroup) commitMember(member *attempt) {
-	start, recent := member.identity.StartTimestamp, &g.client.recentRecords
+	start, recent := member.identity.StartTimestamp, &g.client.outcomes.recentRecords
 	index := (start - mvcc.GetEvidenceTimestamp(g.key)) / g.stride
 	recent.stored.addOutcome(int(g.key[1]), recentCommit, start, member.commitTimestamp, member.evidence.record)
 	if g.commitTimestamps[index] = member.commitTimestamp; g.commit != nil {
@@ -132,7 +132,7 @@ func (c *groupCommit) AppendTo(buffer []byte) []byte {
 // Complete implements protocol.Operation.
 func (c *groupCommit) Complete(result []byte, err error) {
 	c.closeMembers()
-	recent := &c.group.client.recentRecords
+	recent := &c.group.client.outcomes.recentRecords
 	if delete(recent.groupCommits, c.firstStart); decodeReply(result, err).status != mvcc.StatusOK {
 		for start, outcome := range c.iterateMembers {
 			recent.keepUnresolved(start, outcome)

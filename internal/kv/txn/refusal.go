@@ -52,7 +52,7 @@ func (a *attempt) storeRefusal(timestamp uint64) {
 	// The reason shows the state of the refusing account, and its precedence that of the others.
 	for index := range a.secondaries {
 		if other := &a.secondaries[index]; other.getAccountMutation() != nil {
-			transaction.client.rememberRead(other.key, timestamp)
+			transaction.client.outcomes.rememberRead(other.key, timestamp)
 		}
 	}
 	if transaction.link != nil {
@@ -61,14 +61,14 @@ func (a *attempt) storeRefusal(timestamp uint64) {
 	}
 	reason := append([]byte{byte(refusal.Reason)}, refusal.AccountID...)
 	operation := mvcc.AppendRefuseRequest(nil, a.primaryKey, start, refusal.Timestamp, reason)
-	transaction.client.sendRequestOperation(protocol.KindWrite, transaction.Deadline, a.primaryKey, operation, func(answer reply) {
+	transaction.client.reader.sendRequestOperation(protocol.KindWrite, transaction.Deadline, a.primaryKey, operation, func(answer reply) {
 		if a.enterState(stateEnded); a.getCellRow() != nil {
 			a.getCellRow().resolveLock()
 		}
 		evidenceKey := a.getEvidenceRow().key
 		if answer.status == mvcc.StatusOK {
 			request := mvcc.Request{State: mvcc.RequestRefused, StartTimestamp: start, Timestamp: refusal.Timestamp, Fingerprint: transaction.Fingerprint, Reason: reason}
-			transaction.client.rememberRequest(&transaction.client.recentRecords.stored, transaction.Digest, &request)
+			transaction.client.outcomes.rememberRequest(&transaction.client.outcomes.recentRecords.stored, transaction.Digest, &request)
 			transaction.client.resolveEvidence(evidenceKey, &a.identity, &request)
 			transaction.finishTransaction(refusal)
 			return

@@ -130,7 +130,7 @@ func (r *Resolver) getArchiveState(startTimestamp uint64) (state ArchiveState, r
 }
 
 // checkPrimary calls the function of that name in the archive state of c.
-func (c *Client) checkPrimary(deadline time.Duration, checked *mvcc.Attempt, done func(*mvcc.Request)) {
+func (c *Session) checkPrimary(deadline time.Duration, checked *mvcc.Attempt, done func(*mvcc.Request)) {
 	checkPrimary(c.options.Sender, deadline, checked, c.getArchiveState(), c.getRequiredCoverage(), done)
 }
 

@@ -37,20 +37,20 @@ func (c *Client) NewRewritingClient(rewrite func(key, operation []byte) []byte) 
 }
 
 // ExecuteOperation yields the status and the payload of one mvcc operation.
-func (c *Client) ExecuteOperation(kind protocol.Kind, key, operation []byte, deadline time.Duration, done func(mvcc.Status, []byte, error)) {
+func (c *Session) ExecuteOperation(kind protocol.Kind, key, operation []byte, deadline time.Duration, done func(mvcc.Status, []byte, error)) {
 	c.sendOperation(kind, deadline, key, operation, func(answer reply) { done(answer.status, answer.payload, answer.err) })
 }
 
 // CheckAttempt rolls an attempt back unless its request has a final outcome, and yields the request row.
-func (c *Client) CheckAttempt(digest Digest, startTimestamp uint64, deadline time.Duration, done func(mvcc.Request, error)) {
+func (c *Coordinator) CheckAttempt(digest Digest, startTimestamp uint64, deadline time.Duration, done func(mvcc.Request, error)) {
 	key := keyspace.AppendRequestKey(nil, digest)
-	c.sendRequestOperation(protocol.KindWrite, deadline, key, mvcc.AppendCheckRequest(nil, key, startTimestamp), func(answer reply) {
+	c.reader.sendRequestOperation(protocol.KindWrite, deadline, key, mvcc.AppendCheckRequest(nil, key, startTimestamp), func(answer reply) {
 		done(decodeRequest(answer))
 	})
 }
 
 // GetEvidenceKey returns the key of an attempt's evidence row. The process must have had a timestamp of at least startTimestamp,
 // and VerifyTailCount must precede a write.
-func (c *Client) GetEvidenceKey(startTimestamp uint64) []byte {
+func (c *Session) GetEvidenceKey(startTimestamp uint64) []byte {
 	return c.appendEvidenceKey(nil, startTimestamp)
 }

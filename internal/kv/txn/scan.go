@@ -11,7 +11,7 @@ import (
 )
 
 // sendScan executes scan. If its kind needs a closed range and the range is not, it first closes it up to closeTimestamp.
-func (c *Client) sendScan(scan *mvcc.Scan, closeTimestamp uint64, deadline time.Duration, done func(reply)) {
+func (c *Reader) sendScan(scan *mvcc.Scan, closeTimestamp uint64, deadline time.Duration, done func(reply)) {
 	c.sendOperation(protocol.KindRead, deadline, scan.StartKey, scan.AppendTo(nil), func(answer reply) {
 		if answer.status != mvcc.StatusRejected {
 			done(answer)
@@ -28,7 +28,7 @@ func (c *Client) sendScan(scan *mvcc.Scan, closeTimestamp uint64, deadline time.
 }
 
 // scanPage reads one page of scan from the table of kind.
-func scanPage[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Duration, decode func(key, row []byte) (T, error), done func(Page[T], error)) {
+func scanPage[T any](c *Reader, kind mvcc.ScanKind, scan Scan, deadline time.Duration, decode func(key, row []byte) (T, error), done func(Page[T], error)) {
 	if scan.Timestamp == 0 {
 		done(Page[T]{}, errors.New("scan requires a nonzero Timestamp"))
 		return
@@ -62,7 +62,7 @@ func scanPage[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Dur
 }
 
 // ScanAccounts reads a page of the accounts that are open in the snapshot, with their balances.
-func (c *Client) ScanAccounts(scan Scan, deadline time.Duration, done func(Page[Account], error)) {
+func (c *Reader) ScanAccounts(scan Scan, deadline time.Duration, done func(Page[Account], error)) {
 	scanPage(c, mvcc.ScanAccounts, scan, deadline, func(key, _ []byte) (string, error) {
 		accountKey, _, ok := keyspace.CutAccountKey(key)
 		if !ok {
@@ -87,7 +87,7 @@ func (c *Client) ScanAccounts(scan Scan, deadline time.Duration, done func(Page[
 }
 
 // ScanEntries reads a page of the entries in the snapshot, grouped by account, newest first.
-func (c *Client) ScanEntries(scan Scan, deadline time.Duration, done func(Page[AccountEntry], error)) {
+func (c *Reader) ScanEntries(scan Scan, deadline time.Duration, done func(Page[AccountEntry], error)) {
 	scanPage(c, mvcc.ScanEntries, scan, deadline, func(key, row []byte) (AccountEntry, error) {
 		accountKey, entry, err := mvcc.DecodeEntry(key, row)
 		if err != nil {
@@ -99,7 +99,7 @@ func (c *Client) ScanEntries(scan Scan, deadline time.Duration, done func(Page[A
 
 // ScanRequests reads a page of the requests with a final outcome. Commits and refusals are complete
 // up to scan.Timestamp. Cancellations are complete once the log is sealed up to it.
-func (c *Client) ScanRequests(scan Scan, deadline time.Duration, done func(Page[RequestRow], error)) {
+func (c *Reader) ScanRequests(scan Scan, deadline time.Duration, done func(Page[RequestRow], error)) {
 	scanPage(c, mvcc.ScanRequests, scan, deadline, func(key, row []byte) (RequestRow, error) {
 		request, err := mvcc.DecodeRequest(row)
 		decoded := RequestRow{Fingerprint: request.Fingerprint, Result: convertRequest(&request)}

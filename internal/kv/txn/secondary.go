@@ -172,6 +172,6 @@ func (s *secondary) Complete(result []byte, err error) {
 	if s.state != secondaryResolving {
 		s.attempt.handleSecondaryPrewrite(s, decodeReply(result, err))
 	} else if a := s.attempt; s == a.getEvidenceRow() {
-		a.transaction.client.recentRecords.finishResolution(a.identity.StartTimestamp, decodeReply(result, err))
+		a.transaction.client.outcomes.recentRecords.finishResolution(a.identity.StartTimestamp, decodeReply(result, err))
 	}
 }

@@ -25,7 +25,7 @@ const (
 
 // signingJob builds and signs the records of some attempts.
 type signingJob struct {
-	client   *Client
+	client   *Coordinator
 	attempts []*attempt
 	// signRecords may be nil.
 	signRecords func(records [][]byte) [][]byte
@@ -37,7 +37,7 @@ type signingJob struct {
 }
 
 // enqueueSigning builds the evidence of an attempt at the end of the loop's batch, and then prewrites it.
-func (c *Client) enqueueSigning(unsigned *attempt) {
+func (c *Coordinator) enqueueSigning(unsigned *attempt) {
 	if unsigned.transaction.IsPresigned {
 		job := &signingJob{client: c, attempts: []*attempt{unsigned}}
 		c.options.Loop.Go(job.buildEvidence, job.prewriteEvidence)
@@ -47,7 +47,7 @@ func (c *Client) enqueueSigning(unsigned *attempt) {
 	c.triggerSigning()
 }
 
-func (c *Client) startSigning() {
+func (c *Coordinator) startSigning() {
 	attempts := c.unsigned
 	c.unsigned = make([]*attempt, 0, len(attempts))
 	if slices.ContainsFunc(attempts, func(a *attempt) bool { return a.getTailIndex() != 0 }) {

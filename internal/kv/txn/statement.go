@@ -21,7 +21,7 @@ const minEntrySize = 12
 
 // ReadStatement reads a page of an account's entries. It fails with ErrNotFound if the account was
 // not open in the snapshot.
-func (c *Client) ReadStatement(query StatementQuery, deadline time.Duration, done func(StatementPage, error)) {
+func (c *Reader) ReadStatement(query StatementQuery, deadline time.Duration, done func(StatementPage, error)) {
 	if query.Limit < 1 || query.Limit > MaxStatementLimit {
 		done(StatementPage{}, fmt.Errorf("statement limit=%d must be from 1 to %d", query.Limit, MaxStatementLimit))
 		return
@@ -37,10 +37,10 @@ func (c *Client) ReadStatement(query StatementQuery, deadline time.Duration, don
 	if query.Timestamp == 0 {
 		r.watches[0] = r.read.call.startSpeculation()
 	}
-	r.choice.chooseTimestamp(c, query.Timestamp, r.watches[:], deadline, r)
+	r.choice.chooseTimestamp(c.Session, query.Timestamp, r.watches[:], deadline, r)
 }
 
-func (c *Client) canReadDetails(query *StatementQuery) bool {
+func (c *Reader) canReadDetails(query *StatementQuery) bool {
 	return query.IncludesDetails && c.options.Version.IsActive(versions.Extensions)
 }
 
@@ -68,7 +68,7 @@ func (r *statementRead) finishPage(entries []Entry, err error) {
 		return
 	}
 	// This read distinguishes an account without matching entries from a missing one.
-	r.choice.client.ReadAccounts([]string{r.query.AccountID}, r.query.Timestamp, r.read.call.deadline, func(snapshot Snapshot, err error) {
+	r.read.call.reader.ReadAccounts([]string{r.query.AccountID}, r.query.Timestamp, r.read.call.deadline, func(snapshot Snapshot, err error) {
 		if err == nil && !snapshot.Accounts[0].Exists {
 			err = fmt.Errorf("account %q at timestamp %d: %w", r.query.AccountID, r.query.Timestamp, ErrNotFound)
 		}

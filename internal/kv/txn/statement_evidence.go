@@ -16,7 +16,7 @@ const (
 )
 
 // ReadStatementWithEvidence is ReadStatement that also reads the evidence row of each entry without Details.
-func (c *Client) ReadStatementWithEvidence(query StatementQuery, deadline time.Duration, done func(StatementPage, error)) {
+func (c *Reader) ReadStatementWithEvidence(query StatementQuery, deadline time.Duration, done func(StatementPage, error)) {
 	if !c.canReadDetails(&query) && c.recordWindow.isFull(query.Identity) {
 		done(StatementPage{}, errRecordWindowFull)
 		return
@@ -37,7 +37,7 @@ func (c *Client) ReadStatementWithEvidence(query StatementQuery, deadline time.D
 }
 
 // readStatementEvidence adds the rows of the entries at entryIndexes to a page whose rows have byteCount bytes.
-func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage, entryIndexes []int, byteCount int, deadline time.Duration, done func(StatementPage, error)) {
+func (c *Reader) readStatementEvidence(query StatementQuery, page StatementPage, entryIndexes []int, byteCount int, deadline time.Duration, done func(StatementPage, error)) {
 	if len(entryIndexes) == 0 {
 		done(page, nil)
 		return
@@ -68,7 +68,7 @@ func (c *Client) readStatementEvidence(query StatementQuery, page StatementPage,
 	})
 }
 
-func (c *Client) readEntryEvidence(identity string, transferIDs []uint64, deadline time.Duration, done func([]Evidence, error)) {
+func (c *Reader) readEntryEvidence(identity string, transferIDs []uint64, deadline time.Duration, done func([]Evidence, error)) {
 	isWaiting := true
 	c.recordWindow.acquire(identity, len(transferIDs), func(release func(), err error) {
 		if !isWaiting {

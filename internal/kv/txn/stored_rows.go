@@ -9,7 +9,7 @@ import (
 )
 
 // ReadStoredRequests reads the row of each digest, concurrently. It yields a zero Request for one without a final outcome.
-func (c *Client) ReadStoredRequests(digests []Digest, deadline time.Duration, done func([]UncommittedRequest, error)) {
+func (c *Reader) ReadStoredRequests(digests []Digest, deadline time.Duration, done func([]UncommittedRequest, error)) {
 	gatherResults(len(digests), func(index int, done func(UncommittedRequest, error)) {
 		c.readRequest(digests[index], deadline, func(answer reply) {
 			row := UncommittedRequest{Digest: digests[index]}
@@ -22,6 +22,6 @@ func (c *Client) ReadStoredRequests(digests []Digest, deadline time.Duration, do
 }
 
 // ReadCells is ReadCell for each ID, concurrently.
-func (c *Client) ReadCells(ids []keyspace.CellID, deadline time.Duration, done func([]CellRow, error)) {
+func (c *Reader) ReadCells(ids []keyspace.CellID, deadline time.Duration, done func([]CellRow, error)) {
 	gatherResults(len(ids), func(index int, done func(CellRow, error)) { c.ReadCell(ids[index], deadline, done) }, done)
 }

@@ -73,7 +73,7 @@ func (a *attempt) finishTermsCheck(row *secondary, add *Add, answer reply) {
 		a.finishAbort()
 		return
 	}
-	a.transaction.client.rememberRead(row.key, a.final.value)
+	a.transaction.client.outcomes.rememberRead(row.key, a.final.value)
 	account := Account{Minimum: stored.Minimum}.withTerms(&stored.Terms)
 	if row.areTermsChecked, row.reason = true, add.findTermsReason(&account); row.reason != 0 {
 		a.enterState(stateRefusable)

@@ -46,7 +46,7 @@ type Transaction struct {
 	priority uint64
 	// startFloor is the timestamp that a prefetched start timestamp must exceed.
 	startFloor uint64
-	client     *Client
+	client     *Coordinator
 	// link is nil outside a chain.
 	link *chainLink
 	// first is the first attempt. The operations of an attempt can outlive it, so a retry allocates.
@@ -55,7 +55,7 @@ type Transaction struct {
 
 // Execute runs transaction until it has a final outcome or until its deadline, and then calls
 // Handler.Finish.
-func (c *Client) Execute(transaction *Transaction) {
+func (c *Coordinator) Execute(transaction *Transaction) {
 	transaction.client, transaction.startFloor = c, transaction.StartFloor
 	transaction.startAttempt(&transaction.first)
 }
@@ -113,7 +113,7 @@ func (t *Transaction) finishUnattempted(cause error) {
 
 // finishWithRow reports the final request row that the attempt with startTimestamp has found.
 func (t *Transaction) finishWithRow(request *mvcc.Request, startTimestamp uint64) {
-	t.client.rememberLookup(t.Digest, request)
+	t.client.outcomes.rememberLookup(t.Digest, request)
 	if request.State != mvcc.RequestCancelled && !bytes.Equal(request.Fingerprint, t.Fingerprint) {
 		original := convertRequest(request)
 		t.finishTransaction(Result{Outcome: OutcomeKeyReused, OriginalOutcome: original.Outcome, StartTimestamp: original.StartTimestamp})
@@ -193,11 +193,11 @@ func decodeResult(answer reply) (Result, error) {
 }
 
 // LookUpRequest yields the final outcome of a request, OutcomePending or OutcomeNotFound.
-func (c *Client) LookUpRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
+func (c *Reader) LookUpRequest(digest Digest, deadline time.Duration, done func(Result, error)) {
 	c.readRequest(digest, deadline, func(answer reply) { done(decodeResult(answer)) })
 }
 
-func (c *Client) readRequest(digest Digest, deadline time.Duration, done func(reply)) {
+func (c *Reader) readRequest(digest Digest, deadline time.Duration, done func(reply)) {
 	key := keyspace.AppendRequestKey(make([]byte, 0, 1+len(digest)), digest)
 	c.sendRequestOperation(protocol.KindRead, deadline, key, mvcc.AppendReadRequest(newOperationBuffer(key), key, false), done)
 }

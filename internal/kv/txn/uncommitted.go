@@ -13,18 +13,18 @@ type UncommittedRequest = mvcc.UncommittedRequest
 // ScanUncommitted reads a page of the refusals and cancellations whose start timestamp is within the
 // bounds of scan, one tail after another. It reads no request range. Once the log is sealed up to
 // scan.Timestamp, the result never changes.
-func (c *Client) ScanUncommitted(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
+func (c *Reader) ScanUncommitted(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
 	scanTails(c, mvcc.ScanUncommitted, scan, deadline, mvcc.DecodeUncommitted, done)
 }
 
 // ScanAttempts is ScanUncommitted for all outcomes, and for the attempts that have none yet. It closes
 // each visited range up to scan.Timestamp, and waits for no lock.
-func (c *Client) ScanAttempts(scan Scan, deadline time.Duration, done func(Page[mvcc.AttemptRow], error)) {
+func (c *Reader) ScanAttempts(scan Scan, deadline time.Duration, done func(Page[mvcc.AttemptRow], error)) {
 	scanTails(c, mvcc.ScanAttempts, scan, deadline, mvcc.DecodeAttemptRow, done)
 }
 
 // ReadAttempts is ScanAttempts for single start timestamps.
-func (c *Client) ReadAttempts(startTimestamps []uint64, deadline time.Duration, done func([]Page[mvcc.AttemptRow], error)) {
+func (c *Reader) ReadAttempts(startTimestamps []uint64, deadline time.Duration, done func([]Page[mvcc.AttemptRow], error)) {
 	gatherResults(len(startTimestamps), func(index int, done func(Page[mvcc.AttemptRow], error)) {
 		c.findEvidenceKey(startTimestamps[index], deadline, func(key []byte, err error) {
 			if err != nil {
@@ -37,7 +37,7 @@ func (c *Client) ReadAttempts(startTimestamps []uint64, deadline time.Duration, 
 }
 
 // scanTails is scanPage for an interval of start timestamps in all evidence tails.
-func scanTails[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Duration, decode func(key, row []byte) (T, error), done func(Page[T], error)) {
+func scanTails[T any](c *Reader, kind mvcc.ScanKind, scan Scan, deadline time.Duration, decode func(key, row []byte) (T, error), done func(Page[T], error)) {
 	if len(scan.StartKey) < 2 {
 		scan.StartKey = keyspace.AppendEvidenceKey(nil, 0, scan.MinTimestamp)
 	}
@@ -59,11 +59,11 @@ func scanTails[T any](c *Client, kind mvcc.ScanKind, scan Scan, deadline time.Du
 
 // ScanUncommittedByDigest reads a page of the refusals and cancellations whose final timestamp is within
 // the bounds of scan. It reads the whole request table, which alone has those that storage format 1 wrote.
-func (c *Client) ScanUncommittedByDigest(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
+func (c *Reader) ScanUncommittedByDigest(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
 	scanPage(c, mvcc.ScanUncommittedByDigest, scan, deadline, mvcc.DecodeUncommitted, done)
 }
 
 // ScanStoredRequests is ScanRequests with the rows as they are stored, so that they compare with their copies.
-func (c *Client) ScanStoredRequests(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
+func (c *Reader) ScanStoredRequests(scan Scan, deadline time.Duration, done func(Page[UncommittedRequest], error)) {
 	scanPage(c, mvcc.ScanRequests, scan, deadline, mvcc.DecodeUncommitted, done)
 }

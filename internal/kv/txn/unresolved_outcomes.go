@@ -45,7 +45,7 @@ func (c *LockCoverage) GetLookupTimestamp(digest Digest) uint64 {
 }
 
 // RestrictLookupCoverage omits from coverage the lookups outside requestRanges, so that it applies only to their digests.
-func (c *Client) RestrictLookupCoverage(coverage *LockCoverage, requestRanges []*protocol.Descriptor) {
+func (c *OutcomeCache) RestrictLookupCoverage(coverage *LockCoverage, requestRanges []*protocol.Descriptor) {
 	timestamps, evicted := c.recentRecords.lookupTimestamps, coverage.EvictedLookupTimestamp
 	if timestamps == nil || evicted == 0 {
 		return
@@ -117,7 +117,7 @@ func getLookupIndex(digest Digest) uint16 {
 }
 
 // rememberLookup must precede each answer that depends on a final request row which the client has only read.
-func (c *Client) rememberLookup(digest Digest, request *mvcc.Request) {
+func (c *OutcomeCache) rememberLookup(digest Digest, request *mvcc.Request) {
 	r := &c.recentRecords
 	c.rememberRequest(&r.observed, digest, request)
 	r.lookupMutex.Lock()
@@ -130,7 +130,7 @@ func (c *Client) rememberLookup(digest Digest, request *mvcc.Request) {
 }
 
 // MayHaveEvictedLookup reports whether the client may have read a row of digest with finalTimestamp, and has dropped it since.
-func (c *Client) MayHaveEvictedLookup(digest Digest, finalTimestamp uint64) bool {
+func (c *OutcomeCache) MayHaveEvictedLookup(digest Digest, finalTimestamp uint64) bool {
 	r := &c.recentRecords
 	return r.lookupTimestamps != nil && min(r.lookupTimestamps[getLookupIndex(digest)], r.observed.getEvictedTimestamp()) >= finalTimestamp
 }
