@@ -45,7 +45,7 @@ func replaceFile(t *testing.T, path string, change func(content string) string) 
 
 func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 	t.Parallel()
-	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 4.0, "wire_version": 5.0, "oldest_wire_version": 4.0, "configuration_version": 1.0})
+	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 5.0, "wire_version": 6.0, "oldest_wire_version": 4.0, "configuration_version": 1.0})
 	local := startAdminCluster(t, 1)
 	node, gateway := local.Nodes[0], local.Gateways[0]
 	runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")
@@ -54,9 +54,9 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 
 	t.Run("wire", func(t *testing.T) {
 		for hello, expectedMessage := range map[string]string{
-			"kalden\x00\x01":                 "peer has wire version=1, which cannot run beside version=5 of this binary",
-			"kalden\x00\x02":                 "peer has wire version=2, which cannot run beside version=5 of this binary",
-			"kalden\x00\x09\x00\x08\x00\x00": "peer supports wire versions 8 to 9 and this binary 4 to 5",
+			"kalden\x00\x01":                 "peer has wire version=1, which cannot run beside version=6 of this binary",
+			"kalden\x00\x02":                 "peer has wire version=2, which cannot run beside version=6 of this binary",
+			"kalden\x00\x09\x00\x08\x00\x00": "peer supports wire versions 8 to 9 and this binary 4 to 6",
 		} {
 			connection := dialProcess(t, local, node)
 			defer connection.Close()
@@ -65,7 +65,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 			received, err := io.ReadAll(connection)
 			require.NoError(t, err)
 			// Versions 1 and 2 read these eight bytes, and ask for their own upgrade.
-			require.Equal(t, "kalden\x00\x05", string(received[:8]))
+			require.Equal(t, "kalden\x00\x06", string(received[:8]))
 			waitUntil(t, "the node has logged the refusal", func() bool { return strings.Contains(node.ReadLogTail(100), expectedMessage) })
 		}
 	})
@@ -73,7 +73,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 	for _, process := range []*devcluster.Process{node, gateway} {
 		waitUntil(t, process.Name+" has saved the cluster version", func() bool {
 			content, _ := os.ReadFile(filepath.Join(filepath.Dir(getConfigFile(process)), "cluster-state.json"))
-			return strings.Contains(string(content), `"cluster_version": 5`)
+			return strings.Contains(string(content), `"cluster_version": 6`)
 		})
 	}
 	node.Stop()
@@ -117,7 +117,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 		}()
 		for _, process := range []*devcluster.Process{node, gateway} {
 			restoreFile := replaceFile(t, filepath.Join(filepath.Dir(getConfigFile(process)), "cluster-state.json"), func(content string) string {
-				return strings.Replace(content, `"cluster_version": 5`, `"cluster_version": 3`, 1)
+				return strings.Replace(content, `"cluster_version": 6`, `"cluster_version": 3`, 1)
 			})
 			requireRefusal(t, "the cluster has version=3: stop all processes", process.Command[1:]...)
 			restoreFile()
@@ -125,18 +125,18 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 	})
 
 	t.Run("storage", func(t *testing.T) {
-		// In format 4, each of these files would retire the store.
+		// In format 5, each of these files would retire the store.
 		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "store", "*", "*"))
 		require.NoError(t, err)
 		for _, path := range paths {
 			if strings.HasSuffix(path, ".log") || strings.HasSuffix(path, ".sst") {
-				defer replaceFile(t, path, func(string) string { return "the layout of format 5" })()
+				defer replaceFile(t, path, func(string) string { return "the layout of format 6" })()
 			}
 		}
-		for _, name := range []string{"format-5", "store/RETIRED"} {
+		for _, name := range []string{"format-6", "store/RETIRED"} {
 			require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, name), nil, 0o600))
 			defer os.Remove(filepath.Join(node.DataDirectory, name))
-			requireRefusal(t, "storage format=5 is newer than format=4 of this binary", node.Command[1:]...)
+			requireRefusal(t, "storage format=6 is newer than format=5 of this binary", node.Command[1:]...)
 		}
 
 		_, stderr, err := captureKalden(t, append(node.Command[1:], "--log-format", "json")...)
@@ -146,7 +146,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 			require.NoError(t, json.Unmarshal([]byte(line), &record), line)
 		}
 		require.Subset(t, record, map[string]any{"level": "ERROR", "process": node.Name})
-		require.Contains(t, record["error"], "storage format=5")
+		require.Contains(t, record["error"], "storage format=6")
 	})
 
 	require.NoError(t, node.Start())

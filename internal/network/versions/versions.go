@@ -19,7 +19,7 @@ type Version uint16
 // exceed Latest of the previous release.
 const (
 	Oldest Version = 4
-	Latest Version = 5
+	Latest Version = 6
 )
 
 // Negotiation is the first version whose processes can connect to those of another.

@@ -26,7 +26,8 @@ const (
 	logName           = "log"
 	backlogName       = "backlog"
 	retiredMarkerName = "RETIRED"
-	// One of these empty files precedes the marker of format 4, unless the release b2df62df has written that.
+	format4Name       = formatPrefix + "4"
+	// One of these empty files precedes the first marker of format 4 or above, unless the release b2df62df has written that.
 	directUpgradeName = "origin-upgraded"
 	newDirectoryName  = "origin-new"
 )
@@ -77,18 +78,25 @@ func (d dataDirectory) createDirectory() error {
 	markerName := formatPrefix + strconv.Itoa(FormatVersion)
 	_, err := d.fs.Stat(d.getPath(markerName))
 	if errors.Is(err, os.ErrNotExist) {
-		originName := newDirectoryName
-		if rowsErr == nil {
-			originName = directUpgradeName
-		}
-		if err = d.writeFile(nil, originName); err == nil {
+		if err = d.writeOrigin(rowsErr == nil); err == nil {
 			err = d.writeFile(nil, markerName)
 		}
 	}
 	return errors.Join(err, d.syncDirectory(d.path), provenance.SyncAncestors(d.fs, d.path))
 }
 
-// ReadOrigin reports whether directory is known to have reached storage format 4 under a release after b2df62df,
+// writeOrigin records that b2df62df has never opened the directory, unless that has the marker of format 4.
+func (d dataDirectory) writeOrigin(hasRows bool) error {
+	if _, err := d.fs.Stat(d.getPath(format4Name)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if hasRows {
+		return d.writeFile(nil, directUpgradeName)
+	}
+	return d.writeFile(nil, newDirectoryName)
+}
+
+// ReadOrigin reports whether directory is known to have reached storage format 4 or above under a release after b2df62df,
 // as a new one or by an upgrade.
 func ReadOrigin(fs vfs.FS, directory string) (isNew, isUpgraded bool) {
 	_, newErr := fs.Stat(fs.PathJoin(directory, newDirectoryName))

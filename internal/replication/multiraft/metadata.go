@@ -10,7 +10,7 @@ import (
 
 // FormatVersion is the storage format of a data directory. It covers the metadata below, the log
 // batches and the entries in them, and also increases with the format of the rows or the log files.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // The first byte of a metadata key gives its type. A range ID follows in all but the first.
 const (

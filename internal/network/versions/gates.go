@@ -1,0 +1,9 @@
+package versions
+
+// This file has one gate for each frame, operation, status or stored field that a binary of version Oldest cannot decode.
+// The code that originates it passes the gate to Tracker.Require or Tracker.IsActive. Declare each gate as
+//
+//	// Name covers ...
+//	const Name Version = 6
+//
+// with the literal number, because Latest rises. Delete a gate and its fallback when Oldest reaches it.
