@@ -37,12 +37,16 @@ func addMemberFlags(command *cobra.Command, topology *provision.Topology) {
 		topology.Nodes = append(topology.Nodes, provision.Member{Name: fields[0], Rack: fields[1], Address: fields[2]})
 		return nil
 	})
-	command.Flags().Func("gateway", "a gateway as `NAME,HOST:PORT` (repeatable)", func(value string) error {
+	command.Flags().Func("gateway", "a gateway as `NAME,HOST:PORT[,NODE]`, where NODE shares its machine (repeatable)", func(value string) error {
 		fields := strings.Split(value, ",")
-		if len(fields) != 2 {
-			return errors.New("expected NAME,HOST:PORT")
+		if len(fields) < 2 || len(fields) > 3 || len(fields) == 3 && fields[2] == "" {
+			return errors.New("expected NAME,HOST:PORT or NAME,HOST:PORT,NODE")
 		}
-		topology.Gateways = append(topology.Gateways, provision.Member{Name: fields[0], Address: fields[1]})
+		gateway := provision.Member{Name: fields[0], Address: fields[1]}
+		if len(fields) == 3 {
+			gateway.Node = fields[2]
+		}
+		topology.Gateways = append(topology.Gateways, gateway)
 		return nil
 	})
 }

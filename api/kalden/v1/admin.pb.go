@@ -2428,6 +2428,8 @@ type GatewayInfo struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty if its configuration names no rack, or it is down.
 	Rack string `protobuf:"bytes,20,opt,name=rack,proto3" json:"rack,omitempty"`
+	// The node that shares its machine. Empty if its configuration names none, or it is down.
+	Node string `protobuf:"bytes,21,opt,name=node,proto3" json:"node,omitempty"`
 	// Results per second over the last second: COMMITTED, and NOT_ATTEMPTED or UNKNOWN.
 	CommittedRate uint32 `protobuf:"varint,10,opt,name=committed_rate,json=committedRate,proto3" json:"committed_rate,omitempty"`
 	RetryRate     uint32 `protobuf:"varint,11,opt,name=retry_rate,json=retryRate,proto3" json:"retry_rate,omitempty"`
@@ -2483,6 +2485,13 @@ func (x *GatewayInfo) GetName() string {
 func (x *GatewayInfo) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *GatewayInfo) GetNode() string {
+	if x != nil {
+		return x.Node
 	}
 	return ""
 }
@@ -3096,10 +3105,11 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\x14ListGatewaysResponse\x122\n" +
 	"\bgateways\x18\x01 \x03(\v2\x16.kalden.v1.GatewayInfoR\bgateways\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x02 \x01(\bR\tisPartial\"\xdf\x01\n" +
+	"is_partial\x18\x02 \x01(\bR\tisPartial\"\xf3\x01\n" +
 	"\vGatewayInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rack\x18\x14 \x01(\tR\x04rack\x12%\n" +
+	"\x04rack\x18\x14 \x01(\tR\x04rack\x12\x12\n" +
+	"\x04node\x18\x15 \x01(\tR\x04node\x12%\n" +
 	"\x0ecommitted_rate\x18\n" +
 	" \x01(\rR\rcommittedRate\x12\x1d\n" +
 	"\n" +

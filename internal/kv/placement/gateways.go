@@ -21,6 +21,8 @@ const (
 type Gateway struct {
 	Name string `json:"name"`
 	Rack string `json:"rack,omitempty"`
+	// Node names the node that shares the gateway's machine, or is empty.
+	Node string `json:"node,omitempty"`
 	// URL and IsDown are set by the leader.
 	URL    string `json:"url,omitempty"`
 	IsDown bool   `json:"is_down,omitempty"`
@@ -68,7 +70,21 @@ type AnnouncementAnswer struct {
 	PeerTransferRate int `json:"peer_transfer_rate,omitempty"`
 	// StoredRacks is what a recovery of placement restores.
 	StoredRacks RackPreference `json:"stored_racks,omitzero"`
+	// Colocations lists the running gateways that share a machine with a registered node, in name order, the
+	// recipient included. It is a hint: a new leader omits some for up to an AnnouncementInterval, and an earlier release all.
+	Colocations []Colocation `json:"colocations,omitempty"`
 }
+
+// Colocation pairs a gateway with the node on its machine.
+type Colocation struct {
+	Gateway string `json:"gateway"`
+	// URL is empty until the gateway has checked in.
+	URL     string `json:"url,omitempty"`
+	IsReady bool   `json:"is_ready,omitempty"`
+	Node    Node   `json:"node"`
+}
+
+func (g *Gateway) isReady() bool { return g.StartTime != 0 && g.Problem == "" }
 
 // AnnounceGateway tells the placement leader that gateway is running.
 func (c Client) AnnounceGateway(gateway Gateway) (AnnouncementAnswer, error) {
@@ -90,13 +106,23 @@ func (l *leader) handleAnnouncement(gateway Gateway) {
 }
 
 func (l *leader) answerAnnouncement(gateway Gateway) AnnouncementAnswer {
-	answer := AnnouncementAnswer{GatewayRank: l.getGatewayRank(gateway.Rack), StoredRacks: l.rackPreference}
+	answer := AnnouncementAnswer{GatewayRank: l.getGatewayRank(gateway.Rack), StoredRacks: l.rackPreference, Colocations: l.listColocations()}
 	for _, peer := range l.announcements.Values() {
 		if peer.Name != gateway.Name && !l.isGatewayDown(peer.Name) {
 			answer.PeerTransferRate = max(answer.PeerTransferRate, peer.Rates.Committed)
 		}
 	}
 	return answer
+}
+
+func (l *leader) listColocations() (colocations []Colocation) {
+	for _, announced := range l.announcements.Values() {
+		if registered, found := l.registry.byName.Get(announced.Node); found && !l.isGatewayDown(announced.Name) {
+			process, _ := l.processes.entries.Get(announced.Name)
+			colocations = append(colocations, Colocation{Gateway: announced.Name, URL: process.URL, IsReady: announced.isReady(), Node: registered.Node})
+		}
+	}
+	return colocations
 }
 
 // isGatewayDown is false while a new leader may not have heard from a running gateway.

@@ -111,7 +111,7 @@ func (l Layout) CreateWithContent(topology Topology, content Content) error {
 func PlanManifests(topology *Topology, splitKeys [][]byte, seed uint64) ([]multiraft.Manifest, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	topology.Version = config.FormatVersion
-	if err := cmp.Or(topology.validateFields(), topology.validatePreferredRacks()); err != nil {
+	if err := cmp.Or(topology.validateFields(), topology.validatePreferredRacks(), topology.validateColocations(topology.Nodes, topology.Gateways)); err != nil {
 		return nil, err
 	}
 	nodes := make([]placement.Node, len(topology.Nodes))

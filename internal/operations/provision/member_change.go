@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -58,7 +59,7 @@ func (t Topology) ApplyChange(change MemberChange) (Topology, error) {
 		}
 	}
 	t.Nodes, t.Gateways = changeMembers(t.Nodes, change.Nodes), changeMembers(t.Gateways, change.Gateways)
-	return t, t.validateFields()
+	return t, cmp.Or(t.validateFields(), t.validateColocations(change.Nodes, change.Gateways))
 }
 
 // AddMembers is ChangeMembers without a removal.

@@ -22,6 +22,8 @@ type Member struct {
 	Rack string `json:"rack,omitempty"`
 	// Machine names the server of a node. Default: the host of Address.
 	Machine string `json:"machine,omitempty"`
+	// Node names the node that shares the machine of a gateway. Default: none.
+	Node string `json:"node,omitempty"`
 	// Address is the host:port at which the process is reached.
 	Address string `json:"address"`
 	// ListenAddress is the host:port that the process binds. Default: Address.
@@ -96,6 +98,25 @@ func (t *Topology) validateFields() error {
 	return cmp.Or(problems...)
 }
 
+// validateColocations checks Member.Node of the added members. The node of an existing gateway may have left.
+func (t *Topology) validateColocations(addedNodes, addedGateways []Member) error {
+	for _, node := range addedNodes {
+		if node.Node != "" {
+			return fmt.Errorf("process %q: node=%q is a field of gateways", node.Name, node.Node)
+		}
+	}
+	for _, gateway := range addedGateways {
+		switch index := slices.IndexFunc(t.Nodes, func(node Member) bool { return node.Name == gateway.Node }); {
+		case gateway.Node == "":
+		case index < 0:
+			return fmt.Errorf("process %q: node=%q is not a node of the cluster", gateway.Name, gateway.Node)
+		case gateway.Rack != "" && gateway.Rack != t.Nodes[index].Rack:
+			return fmt.Errorf("process %q: rack=%q differs from rack=%q of node=%q, which shares its machine", gateway.Name, gateway.Rack, t.Nodes[index].Rack, gateway.Node)
+		}
+	}
+	return nil
+}
+
 // validatePreferredRacks applies only to a new cluster, because the last node of a preferred rack may leave later.
 func (t *Topology) validatePreferredRacks() error {
 	for index, rack := range t.Settings.Placement.PreferredRacks {
@@ -133,6 +154,7 @@ func (t *Topology) newGatewayConfig(member Member) *config.Gateway {
 		EvidenceTailCount: cmp.Or(t.EvidenceTailCount, 1),
 		Address:           member.Address,
 		Rack:              member.Rack,
+		Node:              member.Node,
 		GRPCListenAddress: member.getGRPCListenAddress(),
 		APITLS:            config.TLSFiles{CAFile: apiCAFile, CertificateFile: apiKeyPairFile, KeyFile: apiKeyPairFile},
 		CredentialsFile:   credentialsFile,

@@ -71,6 +71,8 @@ type Gateway struct {
 	Process
 	// Rack, if set, is the rack or site of the gateway. Clients prefer the gateways of the rack that holds the leaders.
 	Rack string `json:"rack,omitempty"`
+	// Node, if set, names the node that shares the gateway's machine. Placement prefers that node as a leader while the gateway is ready.
+	Node string `json:"node,omitempty"`
 	// Address is the host:port at which clients reach the API. Default: ListenAddress.
 	Address string `json:"address,omitempty"`
 	// GRPCListenAddress, if set, is a further host:port that serves only gRPC, with less CPU time per call.
@@ -181,12 +183,15 @@ func (g *Gateway) Validate() error {
 	if g.Address != "" {
 		addressErr = errors.Join(addressErr, ValidateAddress("address", g.Address))
 	}
-	var rackErr error
+	var locationErr error
 	if g.Rack != "" {
-		rackErr = ValidateName("rack", g.Rack)
+		locationErr = ValidateName("rack", g.Rack)
+	}
+	if g.Node != "" {
+		locationErr = errors.Join(locationErr, ValidateName("node", g.Node))
 	}
 	return errors.Join(
-		g.validateFields(), addressErr, rackErr, g.APITLS.validateFields("api_tls"),
+		g.validateFields(), addressErr, locationErr, g.APITLS.validateFields("api_tls"),
 		validateMinimum("evidence_tail_count", g.EvidenceTailCount, 1),
 		validateMinimum("max_tail_rate", g.MaxTailRate, 0),
 		validateMinimum("tail_shrink_after", time.Duration(g.TailShrinkAfter), 0),

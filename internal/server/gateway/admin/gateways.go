@@ -30,7 +30,9 @@ func (s *Service) StartAnnouncements(checkReadiness func() error) {
 		})
 	}
 	// No gateway is ready at its start, which is not a problem to report.
-	loop.Post(func() { announce(placement.Gateway{Name: s.settings.Name, Rack: s.settings.Rack}) })
+	loop.Post(func() {
+		announce(placement.Gateway{Name: s.settings.Name, Rack: s.settings.Rack, Node: s.settings.Node})
+	})
 	eventloop.Repeat(loop, interval, func() { announce(s.describeGateway()) })
 }
 
@@ -41,7 +43,7 @@ func (s *Service) GetPeerTransferRate() int { return s.peerTransferRate }
 func (s *Service) SetTransferRates(rates placement.TransferRates) { s.transferRates = rates }
 
 func (s *Service) describeGateway() placement.Gateway {
-	gateway := placement.Gateway{Name: s.settings.Name, Rack: s.settings.Rack, StartTime: s.startTime, Rates: s.transferRates}
+	gateway := placement.Gateway{Name: s.settings.Name, Rack: s.settings.Rack, Node: s.settings.Node, StartTime: s.startTime, Rates: s.transferRates}
 	if schedule := s.core.Transactions.GetTailSchedule(); len(schedule.Changes) > 0 {
 		gateway.Tails = placement.TailCount{Count: schedule.GetLatestCount(), ChangeCount: len(schedule.Changes)}
 	}
@@ -73,7 +75,7 @@ func (s *Service) ListGateways(ctx context.Context, _ *kaldenv1.ListGatewaysRequ
 func buildGatewayInfos(gateways []placement.Gateway) (infos []*kaldenv1.GatewayInfo) {
 	for _, gateway := range gateways {
 		infos = append(infos, &kaldenv1.GatewayInfo{
-			Name: gateway.Name, Rack: gateway.Rack, Problem: gateway.Problem, Url: gateway.URL, IsLive: !gateway.IsDown, StartTime: gateway.StartTime,
+			Name: gateway.Name, Rack: gateway.Rack, Node: gateway.Node, Problem: gateway.Problem, Url: gateway.URL, IsLive: !gateway.IsDown, StartTime: gateway.StartTime,
 			CommittedRate: uint32(gateway.Rates.Committed), RetryRate: uint32(gateway.Rates.Retry),
 		})
 	}
