@@ -44,6 +44,9 @@ type Settings struct {
 	PreferredRacks []string
 }
 
+// GetMaxRangeBytes returns MaxRangeBytes or its default.
+func (s Settings) GetMaxRangeBytes() uint64 { return s.applyDefaults().MaxRangeBytes }
+
 func (s Settings) applyDefaults() Settings {
 	s.ReplaceAfter = cmp.Or(s.ReplaceAfter, 5*time.Minute)
 	s.ReplaceRackAfter = max(s.ReplaceAfter, cmp.Or(s.ReplaceRackAfter, 30*time.Minute))

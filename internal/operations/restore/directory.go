@@ -74,6 +74,7 @@ func CreateDirectory(ctx context.Context, options Options, layout provision.Layo
 	}()
 	return CreateCluster(ctx, options, Target{
 		RestoreID: restoreID, WorkDirectory: workDirectory, RowsFS: vfs.Default, TailCount: topology.EvidenceTailCount,
+		Placement: topology.Settings.Placement.GetSettings(),
 		WriteCluster: func(content Content) error {
 			return writeCluster(options, provision.Layout(cluster), topology, content)
 		},

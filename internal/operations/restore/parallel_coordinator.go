@@ -142,7 +142,8 @@ func (p *parallelPlan) prepareNodes(ctx context.Context, backup *source, options
 		return err
 	}
 	export := backup.export
-	p.Build, p.PlacementSeed, p.VerifierSeed, p.RangeBytes = getBuildID(), mathrand.Uint64()|1, rand.Text(), cmp.Or(options.RangeBytes, defaultRangeBytes)
+	p.Build, p.PlacementSeed, p.VerifierSeed = getBuildID(), mathrand.Uint64()|1, rand.Text()
+	p.RangeBytes = options.getRangeBytes(p.Topology.Settings.Placement.GetSettings())
 	p.AcceptsRepeatedKeys, p.ChecksTerms = options.AcceptsRepeatedKeys, options.checksTerms(&backup.manifest)
 	p.RootKey, p.SignedCheckpoint, p.ReleasedCheckpoint, p.TreeSize = options.RootKey, export.SignedCheckpoint, options.ReleasedCheckpoint, export.Checkpoint.TreeSize
 	p.Manifest, p.StoredStatus, p.StoredCheckpoint, p.Attested = backup.manifest, backup.storedStatus, backup.storedCheckpoint, backup.attested

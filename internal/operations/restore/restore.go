@@ -18,13 +18,11 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/domain/logapply"
+	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/provision"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
-
-// defaultRangeBytes is half the size at which placement splits a range by default.
-const defaultRangeBytes = 128 << 20
 
 // Options configures CreateCluster.
 type Options struct {
@@ -51,7 +49,7 @@ type Options struct {
 	// EndorsedTimestamps adds an evidence.EndorseRecords for each key to the log.
 	EndorsedTimestamps map[evidence.KeyID]uint64
 	MemoryBytes        int64
-	// RangeBytes is the size of the initial ranges. Zero selects the default.
+	// RangeBytes is the size of the initial ranges. Zero selects half the size at which the new cluster splits a range.
 	RangeBytes int
 	// IsParallel makes CreateDirectory leave the work to RunNode on each node, and wait for it.
 	IsParallel bool
@@ -77,6 +75,8 @@ type Target struct {
 	RowsFS        vfs.FS
 	// TailCount is the number of evidence tails. Zero means 1.
 	TailCount int
+	// Placement has the settings of the new cluster.
+	Placement placement.Settings
 	// WriteCluster stores the cluster durably, such that it cannot start before PublishCluster.
 	WriteCluster   func(Content) error
 	PublishCluster func() error
@@ -177,7 +177,7 @@ func buildCluster(ctx context.Context, backup *source, options Options, target T
 		return err
 	}
 	backup.report.StartTimestamp = options.computeStartTimestamp(backup)
-	rangeBytes := cmp.Or(options.RangeBytes, defaultRangeBytes)
+	rangeBytes := options.getRangeBytes(target.Placement)
 	if err := options.archiveRows(ctx, backup, staged, rangeBytes); err != nil {
 		return err
 	}
@@ -195,6 +195,11 @@ func buildCluster(ctx context.Context, backup *source, options Options, target T
 			return keys.writeIndex(ctx, fs, dataDirectory, manifest)
 		},
 	})
+}
+
+// getRangeBytes returns the size of the initial ranges of a cluster with settings. The default leaves them room to grow before their first split.
+func (o *Options) getRangeBytes(settings placement.Settings) int {
+	return cmp.Or(o.RangeBytes, int(settings.GetMaxRangeBytes()/2))
 }
 
 // archiveRows always archives after a snapshot, so that the hot ranges get a purged bound above its cutoff.
