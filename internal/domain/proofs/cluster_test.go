@@ -261,7 +261,7 @@ func TestRootSurvivesGatewayFailures(t *testing.T) {
 // replaceSender makes the gateway compute roots through sender.
 func (h *harness) replaceSender(sender protocol.QueueingSender) {
 	h.gateway.Proofs = proofs.New(proofs.Options{
-		Loop: h.gateway.Process, Logger: slog.New(slog.DiscardHandler), Sealer: h.gateway.Sealer, Ledger: h.gateway.Ledger, Transactions: h.gateway.Transactions,
+		Loop: h.gateway.Process, Logger: slog.New(slog.DiscardHandler), Sealer: h.gateway.Sealer, History: h.gateway.History, Ledger: h.gateway.Ledger, Transactions: h.gateway.Transactions,
 		PacedTransactions: txn.NewClient(txn.Options{Loop: h.gateway.Process, Sender: sender, Oracle: h.gateway.Oracle}),
 	})
 }

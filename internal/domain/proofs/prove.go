@@ -125,7 +125,7 @@ func (s *Service) selectRoot(rows *store, query *Query) (Root, error) {
 	}
 	cutoff := head.Newest.CutoffTimestamp
 	if query.IsRotated = head.Newest.IsRotated; cutoff == 0 {
-		if err := s.options.Sealer.CheckHistory(rows.task, rows.getDeadline()); err != nil {
+		if err := s.options.History.CheckHistory(rows.task, rows.getDeadline()); err != nil {
 			return Root{}, err
 		}
 		if hasSecret, err := rows.hasSecret(); !hasSecret {

@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/statetree"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/history"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -42,6 +43,7 @@ type Options struct {
 	// PacedTransactions computes the roots.
 	Transactions, PacedTransactions *txn.Client
 	Sealer                          *sealer.Sealer
+	History                         *history.Service
 	Ledger                          *ledger.Ledger
 }
 
@@ -161,7 +163,7 @@ type Request struct {
 // A late release fails only a call with MinCutoffTimestamp: the repetition of another would request a further root.
 func (s *Service) Publish(task *eventloop.Task, request Request, waitDeadline, deadline time.Duration) (Publication, error) {
 	rows := s.newStore(task, deadline)
-	if err := s.options.Sealer.CheckHistory(task, deadline); err != nil {
+	if err := s.options.History.CheckHistory(task, deadline); err != nil {
 		return Publication{}, err
 	}
 	timestamp, err := rows.getTimestamp()
@@ -221,7 +223,7 @@ func (s *Service) measureProgress(rows *store, head Head, request Request, publi
 // advancePublication begins a root if one is due, computes the segments that no other gateway does, and commits the root once all exist.
 func (s *Service) advancePublication(rows *store) error {
 	// The first root of a restored cluster reads all entries.
-	if err := s.options.Sealer.CheckHistory(rows.task, rows.getDeadline()); err != nil {
+	if err := s.options.History.CheckHistory(rows.task, rows.getDeadline()); err != nil {
 		return err
 	}
 	head, err := s.readHead(rows)

@@ -57,9 +57,15 @@ func (a *Attachment) AddsNothingAfter(recoveryPoint uint64) bool {
 	return a.ConfirmedTimestamp == a.Release.Timestamp && a.ChangeTimestamp != 0 && a.ChangeTimestamp <= recoveryPoint
 }
 
+// Detach removes the backup and begins the next epoch.
+func (a *Attachment) Detach() {
+	*a = Attachment{Format: journalFormat, Epoch: a.Epoch + 1, version: a.version}
+}
+
 func (a *Attachment) lacksRelease() bool { return a.BackupID != 0 && a.Release.SignedCheckpoint == nil }
 
-func (s *Sealer) readStoredAttachment(task *eventloop.Task, deadline time.Duration) (Attachment, error) {
+// ReadStoredAttachment is ReadAttachment that writes nothing.
+func (s *Sealer) ReadStoredAttachment(task *eventloop.Task, deadline time.Duration) (Attachment, error) {
 	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
 		s.options.Transactions.ReadJournalHead(attachmentJournalID, deadline, done)
 	})
@@ -90,7 +96,7 @@ func (s *Sealer) writeAttachment(task *eventloop.Task, changed Attachment, deadl
 // gateway that began it may have stopped.
 func (s *Sealer) ReadAttachment(task *eventloop.Task, deadline time.Duration) (Attachment, error) {
 	for {
-		current, err := s.readStoredAttachment(task, deadline)
+		current, err := s.ReadStoredAttachment(task, deadline)
 		if err != nil || !current.lacksRelease() {
 			return current, err
 		}
@@ -105,8 +111,8 @@ func (s *Sealer) ReadAttachment(task *eventloop.Task, deadline time.Duration) (A
 	}
 }
 
-// updateAttachment stores the result of change, unless change returns false.
-func (s *Sealer) updateAttachment(task *eventloop.Task, deadline time.Duration, change func(*Attachment) bool) error {
+// UpdateAttachment stores the result of change, unless change returns false.
+func (s *Sealer) UpdateAttachment(task *eventloop.Task, deadline time.Duration, change func(*Attachment) bool) error {
 	for {
 		current, err := s.ReadAttachment(task, deadline)
 		if err != nil || !change(&current) {

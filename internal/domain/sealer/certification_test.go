@@ -15,6 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/logharness"
 )
 
 // senderWithStoppedSealing also fails the scans of the evidence tails, as a lock does that only the unavailable request range can decide.
@@ -50,10 +51,10 @@ func (s *senderWithUnreadableTails) Send(kind protocol.Kind, deadline time.Durat
 }
 
 func TestGatewayWithUnsealedCertificatesBecomesReady(t *testing.T) {
-	h := newHarness(t, 9, 1)
+	h := logharness.New(t, 9, 1)
 	gateway, stopped := h.Gateways[0], h.Gateways[1]
 	newOptions := func(name string) sealer.Options {
-		return sealer.Options{RecordSigner: h.newSigner(name, evidence.PurposeRecords), CheckpointSigner: h.newSigner(name+" checkpoints", evidence.PurposeCheckpoints)}
+		return sealer.Options{RecordSigner: h.NewSigner(name, evidence.PurposeRecords), CheckpointSigner: h.NewSigner(name+" checkpoints", evidence.PurposeCheckpoints)}
 	}
 	hasLostTails := false
 	isReadyInOutage := func(options sealer.Options) bool {
@@ -61,15 +62,15 @@ func TestGatewayWithUnsealedCertificatesBecomesReady(t *testing.T) {
 			Loop: gateway.Process, Sender: senderWithStoppedSealing{senderWithoutRequestRanges{gateway.Router, gateway.Process}, hasLostTails},
 			Oracle: gateway.Oracle, SignRecords: options.RecordSigner.SignRecords,
 		})
-		return h.World.RunUntil(30*time.Second, h.startExtraSealer(gateway, options).IsReady)
+		return h.World.RunUntil(30*time.Second, h.StartExtraSealer(gateway, options).IsReady)
 	}
 	// After this revocation, only the sealers in the process of stopped can seal.
 	sealedOptions, unsealedOptions := newOptions("sealed"), newOptions("unsealed")
-	previous := h.startExtraSealer(stopped, sealedOptions)
+	previous := h.StartExtraSealer(stopped, sealedOptions)
 	h.World.RunFor(5 * time.Second)
-	require.NoError(t, h.revokeKey(stopped, previous, h.newSigner("checkpoints", evidence.PurposeCheckpoints)))
+	require.NoError(t, h.RevokeKey(stopped, previous, h.NewSigner("checkpoints", evidence.PurposeCheckpoints)))
 	h.World.RunFor(10 * time.Second)
-	require.True(t, h.World.RunUntil(time.Second, h.startExtraSealer(stopped, unsealedOptions).IsReady), "the certificates have not committed")
+	require.True(t, h.World.RunUntil(time.Second, h.StartExtraSealer(stopped, unsealedOptions).IsReady), "the certificates have not committed")
 	stopped.Process.Kill(true)
 	require.True(t, isReadyInOutage(sealedOptions), "a gateway with sealed certificates must become ready")
 	require.True(t, isReadyInOutage(unsealedOptions), "the restarted gateway is unready")
@@ -84,17 +85,17 @@ func TestGatewayWithUnsealedCertificatesBecomesReady(t *testing.T) {
 
 	// The request ranges serve again. Only the signing key is new, and its certificate commits without a copy.
 	uncopiedOptions := sealedOptions
-	uncopiedOptions.RecordSigner = h.newSigner("uncopied", evidence.PurposeRecords)
+	uncopiedOptions.RecordSigner = h.NewSigner("uncopied", evidence.PurposeRecords)
 	sender, digest := &senderWithUnreadableTails{QueueingSender: gateway.Router, loop: gateway.Process}, uncopiedOptions.RecordSigner.GetCertificate().ComputeDigest()
 	uncopiedOptions.Transactions = txn.NewClient(txn.Options{Loop: gateway.Process, Sender: sender, Oracle: gateway.Oracle})
-	service := h.startExtraSealer(gateway, uncopiedOptions)
+	service := h.StartExtraSealer(gateway, uncopiedOptions)
 	require.False(t, h.World.RunUntil(30*time.Second, service.IsReady), "the record of the certificate may be lost, and has no copy")
-	result, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
+	result, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
 		return eventloop.Await(task, func(done func(txn.Result, error)) { gateway.Transactions.LookUpRequest(digest, deadline, done) })
 	})
 	require.NoError(t, err)
 	require.Equal(t, txn.OutcomeCommitted, result.Outcome)
-	copies, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) ([]*sealer.CertificateCopy, error) {
+	copies, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) ([]*sealer.CertificateCopy, error) {
 		return sealer.ReadCertificateCopies(task, gateway.Transactions, []txn.Digest{digest}, deadline)
 	})
 	require.NoError(t, err)
@@ -106,23 +107,23 @@ func TestGatewayWithUnsealedCertificatesBecomesReady(t *testing.T) {
 
 // The derived row of the certificate outlasts the revocation, and the oracle reports no announcement of that.
 func TestGatewayWithARevokedKeyStaysUnreadyInAnOutage(t *testing.T) {
-	h := newHarness(t, 9, 1)
+	h := logharness.New(t, 9, 1)
 	gateway := h.Gateways[0]
-	options := sealer.Options{RecordSigner: h.newSigner("revoked", evidence.PurposeRecords), CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints)}
-	require.True(t, h.World.RunUntil(5*time.Second, h.startExtraSealer(gateway, options).IsReady))
-	h.revokeKeyWithoutAnnouncement(gateway, options.RecordSigner)
+	options := sealer.Options{RecordSigner: h.NewSigner("revoked", evidence.PurposeRecords), CheckpointSigner: h.NewSigner("checkpoints", evidence.PurposeCheckpoints)}
+	require.True(t, h.World.RunUntil(5*time.Second, h.StartExtraSealer(gateway, options).IsReady))
+	revokeKeyWithoutAnnouncement(h, gateway, options.RecordSigner)
 	h.World.RunFor(10 * time.Second)
 	options.Transactions = txn.NewClient(txn.Options{Loop: gateway.Process, Sender: senderWithoutRequestRanges{gateway.Router, gateway.Process}, Oracle: gateway.Oracle})
-	require.False(t, h.World.RunUntil(30*time.Second, h.startExtraSealer(gateway, options).IsReady))
+	require.False(t, h.World.RunUntil(30*time.Second, h.StartExtraSealer(gateway, options).IsReady))
 }
 
 func TestExclusionSuspendsSigningUntilTheCertificatesAreReadAgain(t *testing.T) {
-	h := newHarness(t, 9, 1)
+	h := logharness.New(t, 9, 1)
 	gateway, exclusionCount := h.Gateways[0], 0
 	// The first process has a new signing key, and the second only a new checkpoint key.
 	for _, checkpointName := range []string{"checkpoints", "new checkpoints"} {
-		service := h.startExtraSealer(gateway, sealer.Options{
-			RecordSigner: h.newSigner("new", evidence.PurposeRecords), CheckpointSigner: h.newSigner(checkpointName, evidence.PurposeCheckpoints),
+		service := h.StartExtraSealer(gateway, sealer.Options{
+			RecordSigner: h.NewSigner("new", evidence.PurposeRecords), CheckpointSigner: h.NewSigner(checkpointName, evidence.PurposeCheckpoints),
 			CountExclusions: func() int { return exclusionCount },
 		})
 		require.True(t, h.World.RunUntil(5*time.Second, service.IsReady))
@@ -156,18 +157,18 @@ func (s *senderWithLostRanges) Send(kind protocol.Kind, deadline time.Duration, 
 
 // A revocation without its certificate would make the log invalid.
 func TestCachedCertificateIsReadAgainAfterAnExclusion(t *testing.T) {
-	h := newHarness(t, 9, 1)
+	h := logharness.New(t, 9, 1)
 	gateway, exclusionCount := h.Gateways[0], 0
 	sender := &senderWithLostRanges{QueueingSender: gateway.Router, loop: gateway.Process}
 	options := sealer.Options{
-		RecordSigner: h.newSigner("new", evidence.PurposeRecords), CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+		RecordSigner: h.NewSigner("new", evidence.PurposeRecords), CheckpointSigner: h.NewSigner("checkpoints", evidence.PurposeCheckpoints),
 		CountExclusions: func() int { return exclusionCount },
 		Transactions:    txn.NewClient(txn.Options{Loop: gateway.Process, Sender: sender, Oracle: gateway.Oracle}),
 	}
-	service := h.startExtraSealer(gateway, options)
+	service := h.StartExtraSealer(gateway, options)
 	require.True(t, h.World.RunUntil(5*time.Second, service.IsReady))
 	readCertificate := func() error {
-		_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*evidence.KeyChange, error) {
+		_, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*evidence.KeyChange, error) {
 			return service.ReadCertificate(task, options.RecordSigner.GetKeyID(), deadline)
 		})
 		return err
@@ -181,18 +182,18 @@ func TestCachedCertificateIsReadAgainAfterAnExclusion(t *testing.T) {
 
 // The head of a survivor ends the suspension while the journal and the request ranges are incomplete.
 func TestHeadOfASurvivorEndsTheSuspension(t *testing.T) {
-	h := newHarness(t, 9, 1)
+	h := logharness.New(t, 9, 1)
 	gateway, exclusionCount := h.Gateways[0], 0
 	sender := &senderWithLostRanges{QueueingSender: gateway.Router, loop: gateway.Process}
-	service := h.startExtraSealer(gateway, sealer.Options{
-		RecordSigner: h.newSigner("new", evidence.PurposeRecords), CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+	service := h.StartExtraSealer(gateway, sealer.Options{
+		RecordSigner: h.NewSigner("new", evidence.PurposeRecords), CheckpointSigner: h.NewSigner("checkpoints", evidence.PurposeCheckpoints),
 		CountExclusions: func() int { return exclusionCount }, Transactions: txn.NewClient(txn.Options{Loop: gateway.Process, Sender: sender, Oracle: gateway.Oracle}),
 	})
 	h.World.RunFor(10 * time.Second)
 	sender.lostTables = []keyspace.Table{keyspace.TableJournal, keyspace.TableRequest}
 	exclusionCount++
 	require.False(t, h.World.RunUntil(20*time.Second, service.IsReady))
-	_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.JournalState, error) {
+	_, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.JournalState, error) {
 		return service.ReadJournalState(task, gateway.Transactions, deadline)
 	})
 	require.NoError(t, err)

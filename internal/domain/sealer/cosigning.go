@@ -168,7 +168,7 @@ func (s *Sealer) openCosigned(task *eventloop.Task, signed []byte, head *Head, d
 		err = fmt.Errorf("%w: checkpoint with tree_size=%d timestamp=%d has not been released", ErrInvalidArgument, checkpoint.TreeSize, checkpoint.Timestamp)
 	}
 	if err == nil {
-		err = s.checkOwnCheckpoint(task, checkpoint, deadline)
+		err = s.CheckOwnCheckpoint(task, checkpoint, deadline)
 	}
 	return Release{SignedCheckpoint: signed, TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}, err
 }

@@ -11,20 +11,21 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/logharness"
 )
 
 func TestCursorResumesOnlyItsOwnHistory(t *testing.T) {
-	h := newHarness(t, 1, 1)
-	h.runLoad(4 * time.Second)
+	h := logharness.New(t, 1, 1)
+	h.RunLoad(4 * time.Second)
 	h.World.RunFor(time.Second)
-	head, err := runTask(h, h.Gateways[0], h.Gateways[0].Sealer.WaitForCurrentHead)
+	head, err := logharness.RunTask(h, h.Gateways[0], h.Gateways[0].Sealer.WaitForCurrentHead)
 	require.NoError(t, err)
 	require.Greater(t, head.Tree.Size, uint64(2*evidence.BundleSize))
 	readPage := func(cursor sealer.Cursor, count int) (sealer.ReleasedPage, error) {
 		parsed, err := sealer.ParseCursor(cursor.String())
 		require.NoError(t, err)
 		gateway := h.Gateways[count%len(h.Gateways)]
-		return runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
+		return logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
 			return gateway.Sealer.ReadAfterCursor(task, *parsed, count, deadline)
 		})
 	}
@@ -48,13 +49,13 @@ func TestCursorResumesOnlyItsOwnHistory(t *testing.T) {
 }
 
 func TestEndCursorFailsCleanlyAtEveryDeadline(t *testing.T) {
-	h := newHarness(t, 1, 1)
+	h := logharness.New(t, 1, 1)
 	gateway := h.Gateways[0]
-	head, err := runTask(h, gateway, gateway.Sealer.WaitForCurrentHead)
+	head, err := logharness.RunTask(h, gateway, gateway.Sealer.WaitForCurrentHead)
 	require.NoError(t, err)
 	for timeout := time.Duration(0); ; timeout += 50 * time.Microsecond {
 		require.Less(t, timeout, time.Second)
-		cursor, err := runTask(h, gateway, func(task *eventloop.Task, _ time.Duration) (sealer.Cursor, error) {
+		cursor, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, _ time.Duration) (sealer.Cursor, error) {
 			return gateway.Sealer.ReadEndCursor(task, gateway.Process.Now()+timeout)
 		})
 		if err == nil {
@@ -66,13 +67,13 @@ func TestEndCursorFailsCleanlyAtEveryDeadline(t *testing.T) {
 }
 
 func TestPageHasTheReleaseThatAnotherGatewayReturned(t *testing.T) {
-	h := newHarness(t, 1, 1)
+	h := logharness.New(t, 1, 1)
 	for range 5 {
-		active, standby := h.findActiveGateway()
-		h.waitForOutcome(h.startTransfer(active, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
-		release, err := runTask(h, active, active.Sealer.WaitForCurrentRelease)
+		active, standby := h.FindActiveGateway()
+		h.WaitForOutcome(h.StartTransfer(active, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
+		release, err := logharness.RunTask(h, active, active.Sealer.WaitForCurrentRelease)
 		require.NoError(t, err)
-		page, err := runTask(h, standby, func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
+		page, err := logharness.RunTask(h, standby, func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedPage, error) {
 			return standby.Sealer.ReadReleasedLeaves(task, 0, 1, deadline)
 		})
 		require.NoError(t, err)

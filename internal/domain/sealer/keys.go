@@ -72,7 +72,7 @@ func (s *Sealer) maintainKeys(task *eventloop.Task) {
 			continue
 		}
 		var revocation txn.Result
-		timestamp, err := s.getTimestamp(task, s.getDeadline())
+		timestamp, err := s.GetTimestamp(task, s.getDeadline())
 		if err == nil {
 			revocation, err = s.lookUpKeyChange(task, evidence.ActionRevoke, keyID, s.getDeadline())
 		}
@@ -131,7 +131,7 @@ func (s *Sealer) RevokeKey(task *eventloop.Task, revocation *evidence.KeyChange,
 // checkEndorsement admits only an endorsement of the past, which is valid in the log and lets the key sign nothing new.
 func (s *Sealer) checkEndorsement(task *eventloop.Task, endorsement *evidence.KeyChange, deadline time.Duration) error {
 	keyID := endorsement.GetKeyID()
-	timestamp, err := s.getTimestamp(task, deadline)
+	timestamp, err := s.GetTimestamp(task, deadline)
 	if err != nil {
 		return err
 	}
@@ -212,7 +212,7 @@ func (s *Sealer) announceRevocation(task *eventloop.Task, keyID evidence.KeyID, 
 		if err := s.options.Oracle.AnnounceRevocation(task, uint64(keyID), deadline); err != nil {
 			return nil, err
 		}
-		if _, err := s.getTimestamp(task, deadline); err != nil {
+		if _, err := s.GetTimestamp(task, deadline); err != nil {
 			return nil, err
 		}
 		if announced := s.options.Oracle.GetRevocations(); announced.HasKey(uint64(keyID)) {

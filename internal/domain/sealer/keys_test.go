@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/logharness"
 	"github.com/kalden/kalden/internal/testing/simworld"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
@@ -49,9 +50,9 @@ func (r earlierRevocation) AppendEvidence(buffer []byte, startTimestamp uint64) 
 
 func (r earlierRevocation) Finish(result txn.Result) { r.done(result, result.Err) }
 
-func (h *harness) revokeKeyWithoutAnnouncement(gateway *testcluster.Gateway, signer *evidence.Signer) {
+func revokeKeyWithoutAnnouncement(h *logharness.Harness, gateway *testcluster.Gateway, signer *evidence.Signer) {
 	change := evidence.RevokeKey(h.RootKey, signer.GetCertificate())
-	_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
+	_, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
 		return eventloop.Await(task, func(done func(txn.Result, error)) {
 			gateway.Transactions.Execute(&txn.Transaction{
 				Digest: change.ComputeDigest(), Fingerprint: sealer.ComputeKeyChangeFingerprint(change),
@@ -59,15 +60,15 @@ func (h *harness) revokeKeyWithoutAnnouncement(gateway *testcluster.Gateway, sig
 			})
 		})
 	})
-	require.NoError(h.t, err)
+	require.NoError(h.T, err)
 }
 
 func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
-	h := newHarness(t, 9, 1)
-	gateway, signer := h.Gateways[0], h.newSigner("restarted", evidence.PurposeRecords)
-	options := sealer.Options{RecordSigner: signer, CheckpointSigner: h.newSigner("restarted checkpoints", evidence.PurposeCheckpoints)}
+	h := logharness.New(t, 9, 1)
+	gateway, signer := h.Gateways[0], h.NewSigner("restarted", evidence.PurposeRecords)
+	options := sealer.Options{RecordSigner: signer, CheckpointSigner: h.NewSigner("restarted checkpoints", evidence.PurposeCheckpoints)}
 	startSealer := func(options sealer.Options) *sealer.Sealer {
-		started := h.startExtraSealer(gateway, options)
+		started := h.StartExtraSealer(gateway, options)
 		h.World.RunFor(6 * time.Second)
 		return started
 	}
@@ -84,7 +85,7 @@ func TestSealedLogDecidesOnSigningWhileRequestRangesAreDown(t *testing.T) {
 	restarted.GetLastHead().AnnouncedFrom = 0 // A head of wire version 3 has none.
 	require.False(t, restarted.CanSign(lateTimestamp))
 
-	h.revokeKeyWithoutAnnouncement(gateway, signer)
+	revokeKeyWithoutAnnouncement(h, gateway, signer)
 	h.World.RunFor(10 * time.Second)
 	require.False(t, restarted.IsReady())
 	require.False(t, startSealer(outageOptions).IsReady(), "the key is revoked")
@@ -101,13 +102,13 @@ func (o *oracleWithFloor) GetRevocations() oracle.Revocations {
 }
 
 func TestGatewayIsNotReadyWhileItCannotSign(t *testing.T) {
-	h := newHarness(t, 9, 1)
+	h := logharness.New(t, 9, 1)
 	gateway := h.Gateways[0]
 	h.World.RunFor(4 * time.Second)
 	announcements := &oracleWithFloor{Oracle: gateway.Oracle}
 	// This sealer extends its permission to sign only from the head, after each lookup has timed out.
-	gateway.Sealer = h.startExtraSealer(gateway, sealer.Options{
-		Oracle: announcements, RecordSigner: gateway.RecordSigner, CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+	gateway.Sealer = h.StartExtraSealer(gateway, sealer.Options{
+		Oracle: announcements, RecordSigner: gateway.RecordSigner, CheckpointSigner: h.NewSigner("checkpoints", evidence.PurposeCheckpoints),
 		Transactions: txn.NewClient(txn.Options{Loop: gateway.Process, Sender: senderWithoutRequestRanges{gateway.Router, gateway.Process}, Oracle: gateway.Oracle}),
 	})
 	h.World.RunFor(5 * time.Second)

@@ -10,9 +10,9 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 )
 
-// checkOwnCheckpoint fails with ErrInvalidArgument unless checkpoint has exactly this log's records up to its
+// CheckOwnCheckpoint fails with ErrInvalidArgument unless checkpoint has exactly this log's records up to its
 // timestamp. Its signature does not show that: a cluster that was restored as a fork has the same root key.
-func (s *Sealer) checkOwnCheckpoint(task *eventloop.Task, checkpoint evidence.Checkpoint, deadline time.Duration) error {
+func (s *Sealer) CheckOwnCheckpoint(task *eventloop.Task, checkpoint evidence.Checkpoint, deadline time.Duration) error {
 	reader, err := s.newLogReader(task, checkpoint.TreeSize, deadline)
 	if err != nil {
 		return err

@@ -44,7 +44,7 @@ func newUnsealedError(sealedTimestamp, timestamp uint64) error {
 
 // WaitForCurrentHead returns a head whose tree holds every record that committed before the call.
 func (s *Sealer) WaitForCurrentHead(task *eventloop.Task, deadline time.Duration) (*Head, error) {
-	timestamp, err := s.getTimestamp(task, deadline)
+	timestamp, err := s.GetTimestamp(task, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -60,10 +60,11 @@ type LeafPage struct {
 // ReadLeaves returns at most count consecutive leaves from startIndex on. The page is empty
 // only if startIndex is the size of the newest tree.
 func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, deadline time.Duration) (LeafPage, error) {
-	return s.readLeafPage(task, s.options.Transactions.GetBackgroundClient, startIndex, count, deadline)
+	return s.ReadLeafPage(task, s.options.Transactions.GetBackgroundClient, startIndex, count, deadline)
 }
 
-func (s *Sealer) readLeafPage(task *eventloop.Task, getClient clientGetter, startIndex uint64, count int, deadline time.Duration) (LeafPage, error) {
+// ReadLeafPage is ReadLeaves through the client that getClient returns.
+func (s *Sealer) ReadLeafPage(task *eventloop.Task, getClient func() *txn.Client, startIndex uint64, count int, deadline time.Duration) (LeafPage, error) {
 	reader, err := s.newLogReader(task, startIndex+uint64(count), deadline)
 	if err != nil {
 		return LeafPage{}, err

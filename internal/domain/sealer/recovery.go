@@ -58,7 +58,7 @@ func (s *Sealer) ReadJournalState(task *eventloop.Task, transactions *txn.Client
 	if headErr == nil {
 		s.confirmHead(other.head, exclusionCount) // The gateway need not wait for the release of the journal.
 	}
-	_, attachmentErr := other.readStoredAttachment(task, deadline)
+	_, attachmentErr := other.ReadStoredAttachment(task, deadline)
 	return other.GetJournalState(), cmp.Or(headErr, attachmentErr)
 }
 
@@ -137,7 +137,7 @@ func GetAttachmentKey() []byte { return keyspace.AppendJournalKey(nil, attachmen
 // release, which may be older than one that clients have seen, until the witnesses' next report.
 func (s *Sealer) RestoreReleases(task *eventloop.Task, transactions *txn.Client, restored *Attachment, deadline time.Duration) error {
 	other := s.newRecoverySealer(transactions)
-	stored, err := other.readStoredAttachment(task, deadline)
+	stored, err := other.ReadStoredAttachment(task, deadline)
 	if err == nil && restored != nil {
 		next := *restored
 		next.Format, next.Epoch, next.version = journalFormat, max(next.Epoch, stored.Epoch)+recoveredEpochGap, stored.version

@@ -93,7 +93,7 @@ func (s *Sealer) watchRelease(timestamp uint64, deadline time.Duration, done fun
 
 // WaitForCurrentRelease returns a releasable checkpoint that holds every record that committed before the call.
 func (s *Sealer) WaitForCurrentRelease(task *eventloop.Task, deadline time.Duration) (Release, error) {
-	timestamp, err := s.getTimestamp(task, deadline)
+	timestamp, err := s.GetTimestamp(task, deadline)
 	if err != nil {
 		return Release{}, err
 	}

@@ -9,9 +9,11 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/backupsource"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/logharness"
 )
 
 type countingSender struct {
@@ -24,26 +26,26 @@ func (s *countingSender) Send(kind protocol.Kind, deadline time.Duration, operat
 	s.QueueingSender.Send(kind, deadline, operation)
 }
 
-func (h *harness) startSealerWithStoppedBackup() (*sealer.Sealer, *countingSender) {
+func startSealerWithStoppedBackup(h *logharness.Harness) (*sealer.Sealer, *countingSender) {
 	gateway := h.Gateways[0]
 	sender := &countingSender{QueueingSender: gateway.Router}
-	service := h.startExtraSealer(gateway, sealer.Options{
-		RecordSigner: gateway.RecordSigner, CheckpointSigner: h.newSigner("waiting", evidence.PurposeCheckpoints),
+	service := h.StartExtraSealer(gateway, sealer.Options{
+		RecordSigner: gateway.RecordSigner, CheckpointSigner: h.NewSigner("waiting", evidence.PurposeCheckpoints),
 		Transactions: txn.NewClient(txn.Options{Loop: gateway.Process, Sender: sender, Oracle: gateway.Oracle, SignRecords: gateway.RecordSigner.SignRecords}),
 	})
-	_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (any, error) {
-		return service.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 1, Epoch: 1, Attach: true}, deadline)
+	_, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (any, error) {
+		return backupsource.New(service).PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 1, Epoch: 1, Attach: true}, deadline)
 	})
-	require.NoError(h.t, err)
+	require.NoError(h.T, err)
 	return service, sender
 }
 
 func TestCallersThatWaitForTheBackupShareTheirReads(t *testing.T) {
 	const callerCount = 1000
-	h := newHarness(t, 1, 1)
+	h := logharness.New(t, 1, 1)
 	gateway := h.Gateways[0]
-	service, sender := h.startSealerWithStoppedBackup()
-	transferID := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).TransferId
+	service, sender := startSealerWithStoppedBackup(h)
+	transferID := h.WaitForOutcome(h.StartTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).TransferId
 	var failures []error
 	for range callerCount {
 		gateway.Process.Post(func() {
@@ -66,10 +68,10 @@ func TestCallersThatWaitForTheBackupShareTheirReads(t *testing.T) {
 
 func TestReleaseEndsWaitsGraduallyAndWithoutReads(t *testing.T) {
 	const callerCount = 1000
-	h := newHarness(t, 1, 1)
+	h := logharness.New(t, 1, 1)
 	gateway := h.Gateways[0]
-	service, sender := h.startSealerWithStoppedBackup()
-	timestamp := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).CommitTimestamp
+	service, sender := startSealerWithStoppedBackup(h)
+	timestamp := h.WaitForOutcome(h.StartTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).CommitTimestamp
 	var endTimes []time.Duration
 	for range callerCount {
 		gateway.Process.Post(func() {
@@ -83,8 +85,8 @@ func TestReleaseEndsWaitsGraduallyAndWithoutReads(t *testing.T) {
 	h.World.RunFor(3 * time.Second)
 	require.Empty(t, endTimes)
 	sender.operationCount = 0
-	_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (any, error) {
-		return service.ConfirmBackup(task, &kaldenv1.ConfirmBackupRequest{BackupId: 1, Checkpoint: string(service.GetLastHead().SignedCheckpoint)}, deadline)
+	_, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (any, error) {
+		return backupsource.New(service).ConfirmBackup(task, &kaldenv1.ConfirmBackupRequest{BackupId: 1, Checkpoint: string(service.GetLastHead().SignedCheckpoint)}, deadline)
 	})
 	require.NoError(t, err)
 	h.World.RunFor(200 * time.Millisecond)
@@ -94,15 +96,15 @@ func TestReleaseEndsWaitsGraduallyAndWithoutReads(t *testing.T) {
 }
 
 func TestBundleIsCachedAfterItsFirstProof(t *testing.T) {
-	h := newHarness(t, 1, 1)
+	h := logharness.New(t, 1, 1)
 	gateway := h.Gateways[0]
-	transferID := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).TransferId
-	record, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedRecord, error) {
+	transferID := h.WaitForOutcome(h.StartTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).TransferId
+	record, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.ReleasedRecord, error) {
 		return gateway.Sealer.WaitForRecord(task, transferID, deadline)
 	})
 	require.NoError(t, err)
 	require.False(t, gateway.Sealer.IsBundleCached(record))
-	_, err = runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) ([]byte, error) {
+	_, err = logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) ([]byte, error) {
 		return gateway.Sealer.ProveRecord(task, record, deadline)
 	})
 	require.NoError(t, err)

@@ -8,6 +8,8 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
@@ -36,7 +38,7 @@ func (s *Sealer) ScanRequestCopies(task *eventloop.Task, request *kaldenv1.Audit
 	if err := s.CheckSealed(task, "timestamp", request.Timestamp, deadline); err != nil {
 		return page, err
 	}
-	scan, err := s.newSegmentScan(task, request, request.Timestamp, deadline)
+	scan, err := s.NewSegmentScan(task, request, request.Timestamp, deadline)
 	if err != nil || scan.MinTimestamp > scan.Timestamp {
 		return page, err
 	}
@@ -45,8 +47,8 @@ func (s *Sealer) ScanRequestCopies(task *eventloop.Task, request *kaldenv1.Audit
 	})
 }
 
-// newSegmentScan returns the scan of the request's segment of the start timestamps up to maxTimestamp. It may be empty.
-func (s *Sealer) newSegmentScan(task *eventloop.Task, request *kaldenv1.AuditScanRequest, maxTimestamp uint64, deadline time.Duration) (txn.Scan, error) {
+// NewSegmentScan returns the scan of the request's segment of the start timestamps up to maxTimestamp. It may be empty.
+func (s *Sealer) NewSegmentScan(task *eventloop.Task, request *kaldenv1.AuditScanRequest, maxTimestamp uint64, deadline time.Duration) (txn.Scan, error) {
 	firstTimestamp, err := s.readFirstTransferID(task, deadline)
 	if err != nil {
 		return txn.Scan{}, err
@@ -57,7 +59,7 @@ func (s *Sealer) newSegmentScan(task *eventloop.Task, request *kaldenv1.AuditSca
 	if request.SegmentIndex > 0 {
 		scan.MinTimestamp = scan.Timestamp - length + 1
 	}
-	return scan, validateEvidenceToken(scan)
+	return scan, ValidateEvidenceToken(scan)
 }
 
 // readFirstTransferID returns the highest timestamp for an empty log.
@@ -70,4 +72,12 @@ func (s *Sealer) readFirstTransferID(task *eventloop.Task, deadline time.Duratio
 		return 0, err
 	}
 	return reader.bundles[0].transferIDs[0], nil
+}
+
+// ValidateEvidenceToken fails with ErrInvalidArgument unless the start key of scan, which a client has sent, belongs to it.
+func ValidateEvidenceToken(scan txn.Scan) error {
+	if key := scan.StartKey; len(key) > 0 && (keyspace.GetTable(key) != keyspace.TableEvidence || mvcc.GetEvidenceTimestamp(key) > scan.Timestamp) {
+		return fmt.Errorf("%w: page_token=%.32x does not belong to this scan", ErrInvalidArgument, key)
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/logharness"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -26,37 +27,37 @@ func loseAnnouncements(gateway *testcluster.Gateway) {
 
 func TestNoRecordCommitsAfterTheRevocationOfItsKey(t *testing.T) {
 	for seed := range uint64(4) {
-		h := newHarness(t, seed, 1)
+		h := logharness.New(t, seed, 1)
 		revoked, other := h.Gateways[0], h.Gateways[1]
 		for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 200 * time.Microsecond {
-			h.World.After(delay, func() { h.startTransfer(revoked, "funding", "alice") })
+			h.World.After(delay, func() { h.StartTransfer(revoked, "funding", "alice") })
 		}
 		h.World.RunFor(40 * time.Millisecond)
-		require.NoError(t, h.revokeKey(other, other.Sealer, revoked.RecordSigner))
-		h.waitForOutcome(h.startTransfer(revoked, "funding", "bob"), kaldenv1.Outcome_NOT_ATTEMPTED)
-		require.NotEmpty(t, h.acknowledgedIDs)
+		require.NoError(t, h.RevokeKey(other, other.Sealer, revoked.RecordSigner))
+		h.WaitForOutcome(h.StartTransfer(revoked, "funding", "bob"), kaldenv1.Outcome_NOT_ATTEMPTED)
+		require.NotEmpty(t, h.AcknowledgedIDs)
 		require.ErrorContains(t, revoked.CheckReadiness(), "revoked")
-		h.verifyLog(other)
+		h.VerifyLog(other)
 	}
 }
 
 func TestPausedGatewayCommitsNothingAfterARevocation(t *testing.T) {
 	for _, isAnnouncementLost := range []bool{false, true} {
-		h := newHarness(t, 7, 1)
+		h := logharness.New(t, 7, 1)
 		revoked, other := h.Gateways[0], h.Gateways[1]
 		h.World.RunFor(3 * time.Second)
 		revoked.Process.SetPaused(true)
-		require.NoError(t, h.revokeKey(other, other.Sealer, revoked.RecordSigner))
+		require.NoError(t, h.RevokeKey(other, other.Sealer, revoked.RecordSigner))
 		if isAnnouncementLost {
 			other.Process.Post(func() { loseAnnouncements(other) })
 			h.World.RunFor(100 * time.Millisecond)
 		}
-		result := h.startTransfer(revoked, "funding", "bob")
+		result := h.StartTransfer(revoked, "funding", "bob")
 		revoked.Process.SetPaused(false)
-		h.waitForOutcome(result, kaldenv1.Outcome_NOT_ATTEMPTED)
+		h.WaitForOutcome(result, kaldenv1.Outcome_NOT_ATTEMPTED)
 		h.World.RunFor(3 * time.Second)
-		h.waitForOutcome(h.startTransfer(other, "funding", "bob"), kaldenv1.Outcome_COMMITTED)
-		h.verifyLog(other)
+		h.WaitForOutcome(h.StartTransfer(other, "funding", "bob"), kaldenv1.Outcome_COMMITTED)
+		h.VerifyLog(other)
 	}
 }
 
@@ -77,32 +78,32 @@ func (o *forgetfulOracle) GetRevocations() oracle.Revocations {
 }
 
 func TestRevocationDoesNotCommitWithoutItsAnnouncement(t *testing.T) {
-	h := newHarness(t, 7, 1)
+	h := logharness.New(t, 7, 1)
 	target, other := h.Gateways[0], h.Gateways[1]
-	service := h.startExtraSealer(other, sealer.Options{
+	service := h.StartExtraSealer(other, sealer.Options{
 		Oracle:       &forgetfulOracle{other.Oracle, other, target.RecordSigner.GetKeyID()},
-		RecordSigner: other.RecordSigner, CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+		RecordSigner: other.RecordSigner, CheckpointSigner: h.NewSigner("checkpoints", evidence.PurposeCheckpoints),
 	})
-	require.ErrorIs(t, h.revokeKey(other, service, target.RecordSigner), txn.ErrCannotSign)
-	require.NoError(t, h.revokeKey(other, service, target.RecordSigner))
-	h.verifyLog(other)
+	require.ErrorIs(t, h.RevokeKey(other, service, target.RecordSigner), txn.ErrCannotSign)
+	require.NoError(t, h.RevokeKey(other, service, target.RecordSigner))
+	h.VerifyLog(other)
 }
 
 func TestOnlyPastRecordsOfARevokedKeyAreEndorsed(t *testing.T) {
-	h := newHarness(t, 7, 1)
+	h := logharness.New(t, 7, 1)
 	target, other := h.Gateways[0], h.Gateways[1]
-	past := h.waitForOutcome(h.startTransfer(target, "funding", "bob"), kaldenv1.Outcome_COMMITTED).CommitTimestamp
+	past := h.WaitForOutcome(h.StartTransfer(target, "funding", "bob"), kaldenv1.Outcome_COMMITTED).CommitTimestamp
 	endorseRecords := func(timestamp uint64) error {
-		_, err := runTask(h, other, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
+		_, err := logharness.RunTask(h, other, func(task *eventloop.Task, deadline time.Duration) (txn.Result, error) {
 			return other.Sealer.RevokeKey(task, evidence.EndorseRecords(h.RootKey, target.RecordSigner.GetCertificate(), timestamp), "admin", deadline)
 		})
 		return err
 	}
 	require.ErrorContains(t, endorseRecords(past), "is not revoked")
-	require.NoError(t, h.revokeKey(other, other.Sealer, target.RecordSigner))
+	require.NoError(t, h.RevokeKey(other, other.Sealer, target.RecordSigner))
 	require.ErrorIs(t, endorseRecords(past+uint64(time.Hour)), txn.ErrFutureTimestamp)
 	for _, timestamp := range []uint64{past - 1, past, past} {
 		require.NoError(t, endorseRecords(timestamp))
 	}
-	h.verifyLog(other)
+	h.VerifyLog(other)
 }

@@ -124,11 +124,7 @@ type Sealer struct {
 	// announcedFrom is zero, or a valid Head.AnnouncedFrom.
 	announcedFrom uint64
 	certificates  map[evidence.KeyID]cachedCertificate
-	// searchedTimestamps holds, for an absent lock of an undecided attempt, the timestamp up to which it has not committed.
-	searchedTimestamps map[txn.LockID]uint64
-	// lockedSearchTimestamps holds, for a present lock of one, the timestamp of the last search.
-	lockedSearchTimestamps map[txn.LockID]uint64
-	isSuperseded           bool
+	isSuperseded  bool
 }
 
 // Start returns a Sealer whose background tasks run until the loop stops. It may be called before
@@ -138,12 +134,15 @@ func Start(options Options) *Sealer {
 	options.MaxRoundSize = cmp.Or(options.MaxRoundSize, defaultMaxRoundSize)
 	s := &Sealer{
 		options: options, sealerID: options.Loop.GetRandom().Uint64(), head: &Head{},
-		searchedTimestamps: map[txn.LockID]uint64{}, lockedSearchTimestamps: map[txn.LockID]uint64{}, certificates: map[evidence.KeyID]cachedCertificate{},
+		certificates: map[evidence.KeyID]cachedCertificate{},
 	}
 	s.createPollers()
 	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.runSealing) })
 	return s
 }
+
+// GetOptions returns the options of Start, with their defaults.
+func (s *Sealer) GetOptions() Options { return s.options }
 
 // GetLastHead returns the newest head that the gateway has seen, without reading it again.
 func (s *Sealer) GetLastHead() *Head { return s.head }
@@ -271,7 +270,7 @@ func (s *Sealer) runStep(task *eventloop.Task, jitter time.Duration) (isBehind b
 
 // chooseBound returns the newest oracle timestamp that arrived at least boundAge ago, or zero.
 func (s *Sealer) chooseBound(task *eventloop.Task) (uint64, error) {
-	timestamp, err := s.getTimestamp(task, s.getDeadline())
+	timestamp, err := s.GetTimestamp(task, s.getDeadline())
 	if err != nil {
 		return 0, err
 	}
@@ -290,7 +289,8 @@ func (s *Sealer) chooseBound(task *eventloop.Task) (uint64, error) {
 	return s.samples[0].timestamp, nil
 }
 
-func (s *Sealer) getTimestamp(task *eventloop.Task, deadline time.Duration) (uint64, error) {
+// GetTimestamp returns a new timestamp of the oracle.
+func (s *Sealer) GetTimestamp(task *eventloop.Task, deadline time.Duration) (uint64, error) {
 	return eventloop.Await(task, func(done func(uint64, error)) { s.options.Transactions.GetTimestamp(deadline, done) })
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/logharness"
 )
 
 // timestampRequestTime is long enough to send a request to the oracle, and shorter than its round trip.
@@ -24,9 +25,9 @@ const timestampRequestTime = 350 * time.Microsecond
 func TestTransferThatSpendsALaterCreditIsCarriedForward(t *testing.T) {
 	for _, crashesSealer := range []bool{false, true} {
 		t.Run(fmt.Sprintf("crashesSealer=%t", crashesSealer), func(t *testing.T) {
-			h := newHarness(t, 1, 1)
+			h := logharness.New(t, 1, 1)
 			h.World.RunFor(11 * time.Second) // The standby stops prefetching, so its next transfer waits for a start timestamp.
-			active, standby := h.findActiveGateway()
+			active, standby := h.FindActiveGateway()
 			waitForNextHead := func() *sealer.Head {
 				previous := active.Sealer.GetLastHead()
 				require.True(t, h.World.RunUntil(2*time.Second, func() bool { return active.Sealer.GetLastHead() != previous }))
@@ -35,15 +36,15 @@ func TestTransferThatSpendsALaterCreditIsCarriedForward(t *testing.T) {
 			// An idle sealer draws a timestamp once a second, and uses it as the bound of the next round.
 			waitForNextHead()
 			h.World.RunFor(900 * time.Millisecond)
-			spending := h.startTransfer(standby, "alice", "bob")
+			spending := h.StartTransfer(standby, "alice", "bob")
 			h.World.RunFor(timestampRequestTime)
 			standby.Process.SetPaused(true)
 			waitForNextHead()
 			h.World.RunFor(50 * time.Millisecond) // The gateway prefetches start timestamps above the bound.
-			credit := h.waitForOutcome(h.startTransfer(active, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
+			credit := h.WaitForOutcome(h.StartTransfer(active, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
 			h.World.RunFor(20 * time.Millisecond) // The credit's secondary commits.
 			standby.Process.SetPaused(false)
-			h.waitForOutcome(spending, kaldenv1.Outcome_COMMITTED)
+			h.WaitForOutcome(spending, kaldenv1.Outcome_COMMITTED)
 
 			head := waitForNextHead()
 			require.IsIncreasing(t, []uint64{spending.TransferId, head.Timestamp, credit.TransferId, credit.CommitTimestamp, spending.CommitTimestamp})
@@ -52,30 +53,30 @@ func TestTransferThatSpendsALaterCreditIsCarriedForward(t *testing.T) {
 			if crashesSealer {
 				active.Process.Kill(true)
 			}
-			transferIDs := h.verifyLog(standby)
+			transferIDs := h.VerifyLog(standby)
 			require.Equal(t, []uint64{credit.TransferId, spending.TransferId}, transferIDs[len(transferIDs)-2:])
 		})
 	}
 }
 
 func TestAttemptBelowTheBoundStartsAgain(t *testing.T) {
-	h := newHarness(t, 2, 1)
+	h := logharness.New(t, 2, 1)
 	h.World.RunFor(3 * time.Second)
-	active, standby := h.findActiveGateway()
-	result := h.startTransfer(standby, "funding", "alice")
+	active, standby := h.FindActiveGateway()
+	result := h.StartTransfer(standby, "funding", "alice")
 	h.World.RunFor(timestampRequestTime)
 	standby.Process.SetPaused(true)
 	h.World.RunFor(3 * time.Second)
 	bound := active.Sealer.GetLastHead().Timestamp
 	standby.Process.SetPaused(false)
-	require.Greater(t, h.waitForOutcome(result, kaldenv1.Outcome_COMMITTED).TransferId, bound)
-	h.verifyLog(active)
+	require.Greater(t, h.WaitForOutcome(result, kaldenv1.Outcome_COMMITTED).TransferId, bound)
+	h.VerifyLog(active)
 }
 
 // Sealers with very short timeouts and occasional slow jobs consider each other overdue, so their
 // rounds overlap.
 func TestSimultaneousRoundsReleaseOneHistory(t *testing.T) {
-	h := newHarness(t, 3, 1)
+	h := logharness.New(t, 3, 1)
 	for _, gateway := range h.Gateways {
 		gateway.Process.DrawJobDelay = func() time.Duration {
 			if h.World.GetRandom().IntN(10) == 0 {
@@ -83,36 +84,36 @@ func TestSimultaneousRoundsReleaseOneHistory(t *testing.T) {
 			}
 			return 0
 		}
-		gateway.Sealer = h.startExtraSealer(gateway, sealer.Options{
+		gateway.Sealer = h.StartExtraSealer(gateway, sealer.Options{
 			Timing:       protocol.Timing{Scale: 0.1},
-			RecordSigner: gateway.RecordSigner, CheckpointSigner: h.newSigner("checkpoints", evidence.PurposeCheckpoints),
+			RecordSigner: gateway.RecordSigner, CheckpointSigner: h.NewSigner("checkpoints", evidence.PurposeCheckpoints),
 		})
 	}
-	h.runLoad(6 * time.Second)
+	h.RunLoad(6 * time.Second)
 	sealerIDs := map[uint64]bool{}
-	for _, head := range h.heads {
+	for _, head := range h.Heads {
 		sealerIDs[head.SealerID] = true
 	}
 	require.GreaterOrEqual(t, len(sealerIDs), 3)
-	h.verifyLog(h.Gateways[0])
+	h.VerifyLog(h.Gateways[0])
 }
 
 func TestReceipts(t *testing.T) {
-	h := newHarness(t, 4, 1)
+	h := logharness.New(t, 4, 1)
 	gateway := h.Gateways[1]
 	buildReceipt := func(transferID uint64) ([]byte, error) {
-		return runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) ([]byte, error) {
+		return logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) ([]byte, error) {
 			return gateway.Sealer.BuildReceipt(task, transferID, deadline)
 		})
 	}
-	h.runLoad(6 * time.Second)
-	unsealedID := h.waitForOutcome(h.startTransfer(gateway, "funding", "bob"), kaldenv1.Outcome_COMMITTED).TransferId
+	h.RunLoad(6 * time.Second)
+	unsealedID := h.WaitForOutcome(h.StartTransfer(gateway, "funding", "bob"), kaldenv1.Outcome_COMMITTED).TransferId
 	_, err := buildReceipt(unsealedID)
 	require.NoError(t, err)
 	_, err = buildReceipt(unsealedID + 1)
 	require.ErrorIs(t, err, txn.ErrNotFound)
 
-	transferIDs := h.verifyLog(gateway)
+	transferIDs := h.VerifyLog(gateway)
 	for _, index := range []int{0, 4, 255, 256, 511, 512, 1023, 1024, len(transferIDs) - 1} {
 		encoded, err := buildReceipt(transferIDs[index])
 		require.NoError(t, err)
@@ -125,81 +126,81 @@ func TestReceipts(t *testing.T) {
 
 // The revocation stops all sealers, which leaves a backlog for one with a new key and small rounds.
 func TestNewCheckpointKeyCatchesUpAfterRevocation(t *testing.T) {
-	h := newHarness(t, 5, 3)
+	h := logharness.New(t, 5, 3)
 	gateway := h.Gateways[0]
-	oldKey := h.newSigner("checkpoints", evidence.PurposeCheckpoints)
-	require.ErrorContains(t, h.revokeKey(gateway, gateway.Sealer, oldKey), "is in use by gateway")
+	oldKey := h.NewSigner("checkpoints", evidence.PurposeCheckpoints)
+	require.ErrorContains(t, h.RevokeKey(gateway, gateway.Sealer, oldKey), "is in use by gateway")
 
-	options := sealer.Options{RecordSigner: gateway.RecordSigner, CheckpointSigner: h.newSigner("rotated", evidence.PurposeCheckpoints), MaxRoundSize: 30}
+	options := sealer.Options{RecordSigner: gateway.RecordSigner, CheckpointSigner: h.NewSigner("rotated", evidence.PurposeCheckpoints), MaxRoundSize: 30}
 	temporary := h.StartGateway()
-	require.NoError(t, h.revokeKey(temporary, h.startExtraSealer(temporary, options), oldKey))
+	require.NoError(t, h.RevokeKey(temporary, h.StartExtraSealer(temporary, options), oldKey))
 	temporary.Process.Kill(true)
 	for range 6 {
-		h.runLoad(time.Second)
-		h.splitTail(gateway)
+		h.RunLoad(time.Second)
+		h.SplitTail(gateway)
 	}
 	stalledHead := gateway.Sealer.GetLastHead()
-	require.Less(t, stalledHead.Timestamp, h.acknowledgedIDs[0])
+	require.Less(t, stalledHead.Timestamp, h.AcknowledgedIDs[0])
 	require.True(t, gateway.Sealer.HasRevokedCheckpointKey())
 
-	rotated := h.startExtraSealer(gateway, options)
-	observer := h.startExtraSealer(h.Gateways[1], sealer.Options{RecordSigner: gateway.RecordSigner, CheckpointSigner: oldKey})
+	rotated := h.StartExtraSealer(gateway, options)
+	observer := h.StartExtraSealer(h.Gateways[1], sealer.Options{RecordSigner: gateway.RecordSigner, CheckpointSigner: oldKey})
 	var treeSizes []uint64
 	for endTime := h.World.Now() + 3*time.Second; h.World.Now() < endTime; {
-		head, err := runTask(h, h.Gateways[1], observer.ReadHead)
+		head, err := logharness.RunTask(h, h.Gateways[1], observer.ReadHead)
 		require.NoError(t, err)
-		h.heads[string(head.SignedCheckpoint)], treeSizes = head, append(treeSizes, head.Tree.Size)
+		h.Heads[string(head.SignedCheckpoint)], treeSizes = head, append(treeSizes, head.Tree.Size)
 	}
 	require.Greater(t, len(slices.Compact(treeSizes)), 5, "the backlog was not sealed in several rounds")
 	require.True(t, observer.HasRevokedCheckpointKey())
 	require.False(t, rotated.HasRevokedCheckpointKey())
-	h.verifyLog(gateway)
+	h.VerifyLog(gateway)
 }
 
 func TestGatewayStopsSigningWithARevokedKey(t *testing.T) {
-	h := newHarness(t, 6, 1)
+	h := logharness.New(t, 6, 1)
 	revoked, other := h.Gateways[0], h.Gateways[1]
 	for range 2 {
-		require.NoError(t, h.revokeKey(other, other.Sealer, revoked.RecordSigner))
+		require.NoError(t, h.RevokeKey(other, other.Sealer, revoked.RecordSigner))
 	}
-	require.ErrorIs(t, h.revokeKey(other, other.Sealer, h.newSigner("unknown", evidence.PurposeRecords)), txn.ErrNotFound)
-	h.runLoad(1500 * time.Millisecond)
+	require.ErrorIs(t, h.RevokeKey(other, other.Sealer, h.NewSigner("unknown", evidence.PurposeRecords)), txn.ErrNotFound)
+	h.RunLoad(1500 * time.Millisecond)
 	require.False(t, revoked.Sealer.IsReady())
-	h.waitForOutcome(h.startTransfer(revoked, "funding", "bob"), kaldenv1.Outcome_NOT_ATTEMPTED)
-	h.verifyLog(other)
+	h.WaitForOutcome(h.StartTransfer(revoked, "funding", "bob"), kaldenv1.Outcome_NOT_ATTEMPTED)
+	h.VerifyLog(other)
 }
 
 func TestPausedGatewayCannotSignLongAfterARevocation(t *testing.T) {
-	h := newHarness(t, 7, 1)
+	h := logharness.New(t, 7, 1)
 	revoked, other := h.Gateways[0], h.Gateways[1]
 	revoked.Process.SetPaused(true)
-	require.NoError(t, h.revokeKey(other, other.Sealer, revoked.RecordSigner))
+	require.NoError(t, h.RevokeKey(other, other.Sealer, revoked.RecordSigner))
 	other.StepClock(2 * time.Duration(evidence.RevocationDelay))
 	h.World.RunFor(10 * time.Second)
-	result := h.startTransfer(revoked, "funding", "bob")
+	result := h.StartTransfer(revoked, "funding", "bob")
 	revoked.Process.SetPaused(false)
-	h.waitForOutcome(result, kaldenv1.Outcome_NOT_ATTEMPTED)
-	h.waitForOutcome(h.startTransfer(other, "funding", "bob"), kaldenv1.Outcome_COMMITTED)
-	h.verifyLog(other)
+	h.WaitForOutcome(result, kaldenv1.Outcome_NOT_ATTEMPTED)
+	h.WaitForOutcome(h.StartTransfer(other, "funding", "bob"), kaldenv1.Outcome_COMMITTED)
+	h.VerifyLog(other)
 }
 
 func TestMisconfiguredGatewayNeverSigns(t *testing.T) {
-	h := newHarness(t, 8, 1)
+	h := logharness.New(t, 8, 1)
 	gateway, otherRoot := h.Gateways[0], evidence.DeriveKey("other bank")
-	checkpointSigner := h.newSigner("checkpoints", evidence.PurposeCheckpoints)
+	checkpointSigner := h.NewSigner("checkpoints", evidence.PurposeCheckpoints)
 	foreignCheckpointSigner := evidence.CertifyKey(otherRoot, otherRoot, evidence.PurposeCheckpoints, "foreign")
 	for name, options := range map[string]sealer.Options{
 		"foreign root": {
 			RecordSigner: evidence.CertifyKey(otherRoot, evidence.DeriveKey("foreign"), evidence.PurposeRecords, "foreign"), CheckpointSigner: foreignCheckpointSigner,
 		},
 		"foreign checkpoint key":     {RecordSigner: gateway.RecordSigner, CheckpointSigner: foreignCheckpointSigner},
-		"checkpoint key for records": {RecordSigner: h.newSigner("checkpoints", evidence.PurposeRecords), CheckpointSigner: checkpointSigner},
+		"checkpoint key for records": {RecordSigner: h.NewSigner("checkpoints", evidence.PurposeRecords), CheckpointSigner: checkpointSigner},
 		"other tail count": {
 			RecordSigner: gateway.RecordSigner, CheckpointSigner: checkpointSigner,
 			Transactions: txn.NewClient(txn.Options{Loop: gateway.Process, Sender: gateway.Router, Oracle: gateway.Oracle, TailCount: 2}),
 		},
 	} {
-		require.False(t, h.World.RunUntil(2*time.Second, h.startExtraSealer(gateway, options).IsReady), name)
+		require.False(t, h.World.RunUntil(2*time.Second, h.StartExtraSealer(gateway, options).IsReady), name)
 	}
-	h.verifyLog(gateway)
+	h.VerifyLog(gateway)
 }

@@ -31,12 +31,12 @@ func SignRestoreNotice(rootKey ed25519.PrivateKey, backupID, timestamp uint64) [
 	return append(binary.BigEndian.AppendUint64(nil, timestamp), ed25519.Sign(rootKey, encodeRestoreStatement(backupID, timestamp))...)
 }
 
-// applyRestoreNotice ignores a notice that is older than the released checkpoint, so an undone one cannot be replayed.
-func (s *Sealer) applyRestoreNotice(task *eventloop.Task, backupID uint64, notice []byte, deadline time.Duration) error {
+// ApplyRestoreNotice ignores a notice that is older than the released checkpoint, so an undone one cannot be replayed.
+func (s *Sealer) ApplyRestoreNotice(task *eventloop.Task, backupID uint64, notice []byte, deadline time.Duration) error {
 	if len(notice) != restoreNoticeSize || !ed25519.Verify(s.head.RootKey, encodeRestoreStatement(backupID, binary.BigEndian.Uint64(notice)), notice[8:]) {
 		return fmt.Errorf("%w: restore_notice is not signed by the root key for backup_id=%d", ErrInvalidArgument, backupID)
 	}
-	return s.updateAttachment(task, deadline, func(current *Attachment) bool {
+	return s.UpdateAttachment(task, deadline, func(current *Attachment) bool {
 		isNew := !current.IsSuperseded
 		current.IsSuperseded = true
 		return isNew && current.BackupID == backupID && current.Release.Timestamp <= binary.BigEndian.Uint64(notice)
@@ -53,7 +53,7 @@ func (s *Sealer) CheckNotSuperseded() error {
 
 // refreshSuperseded keeps the previous state after an error, because transfers must not depend on the journal.
 func (s *Sealer) refreshSuperseded(task *eventloop.Task) {
-	current, err := s.readStoredAttachment(task, s.getDeadline())
+	current, err := s.ReadStoredAttachment(task, s.getDeadline())
 	if err != nil || s.isSuperseded == current.IsSuperseded {
 		return
 	}

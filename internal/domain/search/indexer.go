@@ -80,7 +80,7 @@ func (i *indexer) runStep(rows *store) (time.Duration, error) {
 		}
 		return 0, rows.beginGeneration(head)
 	}
-	if err := i.options.Sealer.CheckHistory(rows.task, rows.deadline); err != nil {
+	if err := i.options.History.CheckHistory(rows.task, rows.deadline); err != nil {
 		return 0, err
 	}
 	release, err := i.options.Sealer.WaitForRelease(rows.task, 0, rows.deadline)

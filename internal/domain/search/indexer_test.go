@@ -16,7 +16,7 @@ import (
 // newService returns another Service of f.gateway, whose calls to placement and to ranges pass sender.
 func (f *fixture) newService(sender protocol.Sender) *search.Service {
 	g := f.gateway
-	return search.New(search.Options{Loop: g.Process, Logger: slog.New(slog.DiscardHandler), Sender: sender, Transactions: g.Transactions, Sealer: g.Sealer})
+	return search.New(search.Options{Loop: g.Process, Logger: slog.New(slog.DiscardHandler), Sender: sender, Transactions: g.Transactions, Sealer: g.Sealer, History: g.History})
 }
 
 // archivelessSender fails each operation on the archive.

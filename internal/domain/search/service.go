@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/history"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -39,6 +40,7 @@ type Options struct {
 	Sender       protocol.Sender
 	Transactions *txn.Client
 	Sealer       *sealer.Sealer
+	History      *history.Service
 }
 
 // Service is the part of one gateway. It may be used only on the loop.
@@ -155,7 +157,7 @@ func (s *Service) WaitForHead(ctx context.Context, task *eventloop.Task, timesta
 		timestamp, err = rows.getTimestamp()
 	}
 	if err = cmp.Or(err, rows.transactions.RequireVersion(versions.Extensions)); err == nil {
-		err = s.options.Sealer.CheckHistory(task, deadline)
+		err = s.options.History.CheckHistory(task, deadline)
 	}
 	if err == nil {
 		err = s.refreshHead(task, deadline)

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
-	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/domain/backupsource"
 	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/operations/backup/backuptest"
 )
@@ -23,7 +23,7 @@ type pacingRecorder struct {
 
 func (r *pacingRecorder) recordCall(ctx context.Context, method string) {
 	headers, _ := metadata.FromOutgoingContext(ctx)
-	r.isUnpaced[method] = slices.Contains(headers.Get(sealer.UnpacedBackupHeader), "true")
+	r.isUnpaced[method] = slices.Contains(headers.Get(backupsource.UnpacedHeader), "true")
 }
 
 func (r *pacingRecorder) ReadBackupLeaves(ctx context.Context, request *kaldenv1.ReadBackupLeavesRequest, _ ...grpc.CallOption) (*kaldenv1.ReadBackupLeavesResponse, error) {

@@ -8,7 +8,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/attestation"
-	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/domain/backupsource"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 )
 
@@ -44,7 +44,7 @@ func (w *Writer) copyUnsealed(ctx context.Context, extended *backupformat.Manife
 	// This read also asks the accounts, so it finds each attempt on whose commit a copied transfer depends.
 	undecided, earlierImports := next.UndecidedTimestamps, next.UndecidedImports
 	next.UndecidedTimestamps, next.UndecidedImports = nil, nil
-	for timestamps := range slices.Chunk(undecided, sealer.MaxUndecidedCount) {
+	for timestamps := range slices.Chunk(undecided, backupsource.MaxUndecidedCount) {
 		if err := w.copyUnsealedPages(ctx, extended, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: timestamps}); err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/tiles"
-	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/domain/backupsource"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
 )
@@ -154,7 +154,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	// The first round copies the whole history, and yields to transfers. All later ones have to keep up with them.
 	isFirstRound, copyContext := next.Timestamp == 0, ctx
 	if !isFirstRound {
-		copyContext = metadata.AppendToOutgoingContext(ctx, sealer.UnpacedBackupHeader, "true")
+		copyContext = metadata.AppendToOutgoingContext(ctx, backupsource.UnpacedHeader, "true")
 	}
 	scanned := w.shared.getScanResult()
 	if err := w.copySegments(copyContext, &next, prepared, scanned); err != nil {

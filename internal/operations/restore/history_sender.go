@@ -17,6 +17,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/history"
 	"github.com/kalden/kalden/internal/domain/logapply"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -123,7 +124,7 @@ func (s *historySender) sendRows(ctx context.Context, interval mvcc.HistoryInter
 			return true
 		})
 		if s.historyKey != nil {
-			request.Signature = sealer.SignHistoryPage(s.historyKey, request)
+			request.Signature = history.SignHistoryPage(s.historyKey, request)
 		}
 		return request
 	})

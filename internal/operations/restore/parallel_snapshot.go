@@ -8,6 +8,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/history"
 	"github.com/kalden/kalden/internal/domain/logapply"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/keyindex"
@@ -24,7 +25,7 @@ const prefixesStream = "prefixes"
 type plannedSnapshot struct {
 	statesnapshot.Entry
 	Position sealer.SnapshotPosition
-	History  *sealer.History
+	History  *history.Progress
 	// Report has the counts of all records, and of the refusals and cancellations up to the cutoff.
 	Report  Report
 	Callers []string

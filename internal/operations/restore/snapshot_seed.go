@@ -12,6 +12,7 @@ import (
 	"github.com/kalden/kalden/evidence/logreader"
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/evidence/verifier"
+	"github.com/kalden/kalden/internal/domain/history"
 	"github.com/kalden/kalden/internal/domain/logapply"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -114,7 +115,7 @@ func (s *source) readBaseTiles() (partialTiles [][]byte, _ error) {
 }
 
 // describeHistory returns what the new cluster stores about the records before s.snapshot. It follows verifyExport.
-func (s *source) describeHistory(options *Options) (_ *sealer.History, err error) {
+func (s *source) describeHistory(options *Options) (_ *history.Progress, err error) {
 	tree, cutoff := &s.snapshot.Tree, s.snapshot.CutoffTimestamp
 	base := backupformat.BaseExport{
 		Base: backupformat.Base{Timestamp: cutoff, TreeSize: tree.Size}, SignedCheckpoint: options.newSigner().SignCheckpoint(tree.Size, tree.ComputeRoot(nil), cutoff),
@@ -126,7 +127,7 @@ func (s *source) describeHistory(options *Options) (_ *sealer.History, err error
 	for _, key := range s.keys {
 		origin.RevocationTimestamps[key.KeyID] = key.RevocationTimestamp
 	}
-	history := &sealer.History{Timestamp: cutoff, TreeSize: tree.Size, Origin: protocol.EncodeJSON(origin), BackupBase: protocol.EncodeJSON(base)}
+	history := &history.Progress{Timestamp: cutoff, TreeSize: tree.Size, Origin: protocol.EncodeJSON(origin), BackupBase: protocol.EncodeJSON(base)}
 	if options.HistoryKey != nil {
 		history.PublicKey = evidence.GetPublicKey(options.HistoryKey)
 	}
@@ -140,7 +141,7 @@ func (o *Options) getHistoryKey(backup *source) ed25519.PrivateKey {
 	return o.HistoryKey
 }
 
-func storeHistory(target *logapply.Staging, history *sealer.History) error {
+func storeHistory(target *logapply.Staging, history *history.Progress) error {
 	var writes logapply.Batch
 	writes.AddJournalAppend(history.NewAppend())
 	return target.ApplyBatch(&writes)

@@ -15,8 +15,8 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
-	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/core"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -159,36 +159,36 @@ func (c *command) Invoke(_ context.Context, _ string, request, response any, _ .
 func sendBackupCall(g Gateway, request proto.Message, done responseCallback) {
 	g.Process.Post(func() {
 		eventloop.Spawn(g.Process, func(task *eventloop.Task) {
-			done(callBackupService(task, g.Sealer, request, g.Process.Now()+backupCallTimeout))
+			done(callBackupService(task, g.Core, request, g.Process.Now()+backupCallTimeout))
 		})
 	})
 }
 
-func callBackupService(task *eventloop.Task, service *sealer.Sealer, message proto.Message, deadline time.Duration) (proto.Message, error) {
+func callBackupService(task *eventloop.Task, gateway *core.Core, message proto.Message, deadline time.Duration) (proto.Message, error) {
 	switch request := message.(type) {
 	case *kaldenv1.PrepareBackupRequest:
-		return service.PrepareBackup(task, request, deadline)
+		return gateway.Backup.PrepareBackup(task, request, deadline)
 	case *kaldenv1.ReadBackupLeavesRequest:
-		return service.ReadBackupLeaves(task, request, deadline)
+		return gateway.Backup.ReadBackupLeaves(task, request, deadline)
 	case *kaldenv1.ScanUncommittedRequestsRequest:
-		return service.ScanUncommittedRequests(task, request, deadline)
+		return gateway.Backup.ScanUncommittedRequests(task, request, deadline)
 	case *kaldenv1.ScanUnsealedRequest:
-		return service.ScanUnsealed(task, request, deadline)
+		return gateway.Backup.ScanUnsealed(task, request, deadline)
 	case *kaldenv1.ConfirmBackupRequest:
-		return service.ConfirmBackup(task, request, deadline)
+		return gateway.Backup.ConfirmBackup(task, request, deadline)
 	case *kaldenv1.AttestManifestRequest:
-		return service.AttestManifest(task, request, nil, deadline)
+		return gateway.Backup.AttestManifest(task, request, nil, deadline)
 	case *kaldenv1.SignSnapshotCatalogRequest:
-		return service.SignSnapshotCatalog(task, request, deadline)
+		return gateway.Backup.SignSnapshotCatalog(task, request, deadline)
 	case *kaldenv1.GetHistoryRequest:
-		return service.GetHistory(task, request, deadline)
+		return gateway.History.GetHistory(task, request, deadline)
 	case *kaldenv1.AttachHistoryRequest:
-		return service.AttachHistory(task, request, deadline)
+		return gateway.History.AttachHistory(task, request, deadline)
 	case *kaldenv1.ConfirmHistoryRequest:
-		return service.ConfirmHistory(task, request, deadline)
+		return gateway.History.ConfirmHistory(task, request, deadline)
 	case *kaldenv1.GetBackupAttachmentRequest:
-		return service.GetBackupAttachment(task, request, deadline)
+		return gateway.Backup.GetBackupAttachment(task, request, deadline)
 	default:
-		return service.DetachBackup(task, request.(*kaldenv1.DetachBackupRequest), deadline)
+		return gateway.Backup.DetachBackup(task, request.(*kaldenv1.DetachBackupRequest), deadline)
 	}
 }

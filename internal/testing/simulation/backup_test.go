@@ -96,7 +96,7 @@ func TestPausedAttachmentKeepsLaterRelease(t *testing.T) {
 	attaching := r.Gateways[1]
 	callBackup := func(request proto.Message) (response proto.Message) {
 		require.NoError(t, runTask(r, defaultCallTimeout, func(g *Gateway, admin placement.Client) (err error) {
-			response, err = callBackupService(admin.Task, g.Sealer, request, admin.Deadline)
+			response, err = callBackupService(admin.Task, g.Core, request, admin.Deadline)
 			return err
 		}))
 		return response
@@ -112,7 +112,7 @@ func TestPausedAttachmentKeepsLaterRelease(t *testing.T) {
 		attaching.Process.Post(func() {
 			eventloop.Spawn(attaching.Process, func(task *eventloop.Task) {
 				request := &kaldenv1.PrepareBackupRequest{BackupId: 1, Epoch: epoch, Attach: true}
-				_, attachErr = attaching.Sealer.PrepareBackup(task, request, attaching.Process.Now()+stageTimeout)
+				_, attachErr = attaching.Backup.PrepareBackup(task, request, attaching.Process.Now()+stageTimeout)
 				isFinished = true
 			})
 		})

@@ -129,7 +129,7 @@ func listFormat1Requests(t *testing.T, r *run) (requests []*kaldenv1.Uncommitted
 	require.NoError(t, runTask(r, stageTimeout, func(g *Gateway, admin placement.Client) error {
 		scan := &kaldenv1.ScanUncommittedRequestsRequest{MaxTimestamp: g.Sealer.GetLastHead().UncommittedFrom - 1}
 		for {
-			page, err := g.Sealer.ScanUncommittedRequests(admin.Task, scan, admin.Deadline)
+			page, err := g.Backup.ScanUncommittedRequests(admin.Task, scan, admin.Deadline)
 			requests = append(requests, page.GetRequests()...)
 			if scan.PageToken = page.GetNextPageToken(); err != nil || len(scan.PageToken) == 0 {
 				return err

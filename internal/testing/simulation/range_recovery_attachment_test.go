@@ -18,10 +18,10 @@ func (c *rangeLossTest) replaceAttachment(backupID uint64) {
 	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
 		current, err := g.Sealer.ReadAttachment(admin.Task, admin.Deadline)
 		if err == nil {
-			_, err = g.Sealer.DetachBackup(admin.Task, &kaldenv1.DetachBackupRequest{Epoch: current.Epoch}, admin.Deadline)
+			_, err = g.Backup.DetachBackup(admin.Task, &kaldenv1.DetachBackupRequest{Epoch: current.Epoch}, admin.Deadline)
 		}
 		if err == nil && backupID != 0 {
-			_, err = g.Sealer.PrepareBackup(admin.Task, &kaldenv1.PrepareBackupRequest{BackupId: backupID, Attach: true, Epoch: current.Epoch + 1}, admin.Deadline)
+			_, err = g.Backup.PrepareBackup(admin.Task, &kaldenv1.PrepareBackupRequest{BackupId: backupID, Attach: true, Epoch: current.Epoch + 1}, admin.Deadline)
 		}
 		return err
 	}))

@@ -532,7 +532,7 @@ func TestRecoveryOfJournalKeepsAttachment(t *testing.T) {
 			c.killNode(c.survivor, true)
 			c.World.RunFor(time.Second)
 			require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
-				_, err := g.Sealer.PrepareBackup(admin.Task, &kaldenv1.PrepareBackupRequest{BackupId: backupID, Attach: true, Epoch: 1}, admin.Deadline)
+				_, err := g.Backup.PrepareBackup(admin.Task, &kaldenv1.PrepareBackupRequest{BackupId: backupID, Attach: true, Epoch: 1}, admin.Deadline)
 				return err
 			}))
 			before, _ := readAttachment()

@@ -104,7 +104,7 @@ func TestProgressOfHistoryIsSetBackWithTheJournal(t *testing.T) {
 	loss := c.newJournalLossTest()
 	checkHistory := func() error {
 		return runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
-			return g.Sealer.CheckHistory(admin.Task, admin.Deadline)
+			return g.History.CheckHistory(admin.Task, admin.Deadline)
 		})
 	}
 	c.killNode(loss.survivor, true)
@@ -121,7 +121,7 @@ func TestRecoveryAsksForBackupThatMayHaveReplacedTheSurvivorsAttachment(t *testi
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 1)
 	c.separateRanges(keyspace.AppendJournalKey(nil, 0))
 	require.NoError(t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
-		_, err := g.Sealer.PrepareBackup(admin.Task, &kaldenv1.PrepareBackupRequest{BackupId: firstID, Attach: true, Epoch: 1}, admin.Deadline)
+		_, err := g.Backup.PrepareBackup(admin.Task, &kaldenv1.PrepareBackupRequest{BackupId: firstID, Attach: true, Epoch: 1}, admin.Deadline)
 		return err
 	}))
 	c.World.RunFor(time.Second)

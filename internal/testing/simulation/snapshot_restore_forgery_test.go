@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/history"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/placement"
 )
@@ -22,7 +23,7 @@ func (c *restoreStepTest) countHistoryRecords() (excessCount int) {
 	for segmentIndex := range uint32(segmentCount) {
 		for scan := (&kaldenv1.AuditScanRequest{SegmentCount: segmentCount, SegmentIndex: segmentIndex}); ; {
 			require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
-				page, err := g.Sealer.CountHistoryRecords(admin.Task, scan, admin.Deadline)
+				page, err := g.History.CountHistoryRecords(admin.Task, scan, admin.Deadline)
 				excessCount, treeSize, scan.PageToken = excessCount+int(page.RecordCount), page.SnapshotTreeSize, page.NextPageToken
 				return err
 			}))
@@ -92,7 +93,7 @@ func TestHistoryWithoutItsRequestsIsRefused(t *testing.T) {
 	c.attachHistory(c.newHistoryOptions(original, func(request proto.Message) (proto.Message, error) {
 		if page, isPage := request.(*kaldenv1.AttachHistoryRequest); isPage && len(removeRequestRows(page).Rows) < len(page.Rows) {
 			forged := removeRequestRows(page)
-			for _, forged.Signature = range [][]byte{nil, page.Signature, sealer.SignHistoryPage(evidence.DeriveKey("admin"), forged)} {
+			for _, forged.Signature = range [][]byte{nil, page.Signature, history.SignHistoryPage(evidence.DeriveKey("admin"), forged)} {
 				if _, err := c.callHistoryService(forged, c.World.RunFor); !assert.ErrorContains(t, err, "history key") {
 					return nil, assert.AnError
 				}

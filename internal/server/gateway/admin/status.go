@@ -10,6 +10,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/history"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/kv/placement"
@@ -129,7 +130,7 @@ type statusProbes struct {
 	attachment              sealer.Attachment
 	attachmentErr           error
 	cosigning               sealer.Cosigning
-	history                 sealer.History
+	history                 history.Progress
 }
 
 func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
@@ -156,7 +157,7 @@ func (s *Service) probeStatus(client placement.Client) (probed statusProbes) {
 			probed.cosigning, _ = s.core.Sealer.ReadCosigning(client.Task, client.Deadline)
 		},
 		func(client placement.Client) {
-			probed.history, _ = s.core.Sealer.ReadHistory(client.Task, client.Deadline)
+			probed.history, _ = s.core.History.ReadHistory(client.Task, client.Deadline)
 		},
 	}
 	core.RunConcurrently(client.WithTimeout(leaderProbeTimeout), len(probes), func(client placement.Client, index int) { probes[index](client) })

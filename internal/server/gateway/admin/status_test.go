@@ -64,7 +64,7 @@ func TestBackupLagOfTheEmptyCheckpointCountsFromTheAttachment(t *testing.T) {
 			for range 2 {
 				attachment, err := target.Sealer.ReadAttachment(task, client.Deadline)
 				assert.NoError(t, err)
-				_, err = target.Sealer.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 7, Attach: true, Epoch: attachment.Epoch}, client.Deadline)
+				_, err = target.Backup.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 7, Attach: true, Epoch: attachment.Epoch}, client.Deadline)
 				assert.NoError(t, err)
 				attachment, err = target.Sealer.ReadAttachment(task, client.Deadline)
 				assert.NoError(t, err)

@@ -10,7 +10,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
-	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/domain/backupsource"
 	"github.com/kalden/kalden/internal/server/config"
 )
 
@@ -31,7 +31,7 @@ var backupRoles = map[string]config.Role{
 	kaldenv1.Backup_DetachBackup_FullMethodName:            config.RoleAdmin,
 }
 
-// runBackupCall runs the method of the sealer that implements a call.
+// runBackupCall runs the method that implements a call.
 func runBackupCall[Request, Response any](
 	ctx context.Context, s *backupService, request Request, method func(*eventloop.Task, Request, time.Duration) (Response, error),
 ) (Response, error) {
@@ -52,7 +52,7 @@ func readBackupPage[Request, Response any](
 func (s *backupService) PrepareBackup(ctx context.Context, request *kaldenv1.PrepareBackupRequest) (*kaldenv1.PrepareBackupResponse, error) {
 	response, err := runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.PrepareBackupResponse, error) {
 		rootTimestamp := s.core.Proofs.GetLastHead().Newest.CutoffTimestamp // Its record precedes the response's current_timestamp.
-		response, err := s.core.Sealer.PrepareBackup(task, request, deadline)
+		response, err := s.core.Backup.PrepareBackup(task, request, deadline)
 		if err == nil {
 			response.StateRootTimestamp = rootTimestamp
 		}
@@ -77,15 +77,15 @@ func (s *backupService) readIdentities() []byte {
 func (s *backupService) AttestManifest(ctx context.Context, request *kaldenv1.AttestManifestRequest) (*kaldenv1.AttestManifestResponse, error) {
 	identities := s.readIdentities()
 	return runEvidenceTask(ctx, s.Server, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.AttestManifestResponse, error) {
-		return s.core.Sealer.AttestManifest(task, request, identities, deadline)
+		return s.core.Backup.AttestManifest(task, request, identities, deadline)
 	})
 }
 
-func (s *backupService) selectReader(ctx context.Context) sealer.BackupReader {
-	if slices.Contains(metadata.ValueFromIncomingContext(ctx, sealer.UnpacedBackupHeader), "true") {
-		return sealer.UnpacedBackupReader{Sealer: s.core.Sealer}
+func (s *backupService) selectReader(ctx context.Context) backupsource.Reader {
+	if slices.Contains(metadata.ValueFromIncomingContext(ctx, backupsource.UnpacedHeader), "true") {
+		return backupsource.UnpacedReader{Service: s.core.Backup}
 	}
-	return s.core.Sealer
+	return s.core.Backup
 }
 
 func (s *backupService) ReadBackupLeaves(ctx context.Context, request *kaldenv1.ReadBackupLeavesRequest) (*kaldenv1.ReadBackupLeavesResponse, error) {
@@ -101,17 +101,17 @@ func (s *backupService) ScanUnsealed(ctx context.Context, request *kaldenv1.Scan
 }
 
 func (s *backupService) ConfirmBackup(ctx context.Context, request *kaldenv1.ConfirmBackupRequest) (*kaldenv1.ConfirmBackupResponse, error) {
-	return runBackupCall(ctx, s, request, s.core.Sealer.ConfirmBackup)
+	return runBackupCall(ctx, s, request, s.core.Backup.ConfirmBackup)
 }
 
 func (s *backupService) SignSnapshotCatalog(ctx context.Context, request *kaldenv1.SignSnapshotCatalogRequest) (*kaldenv1.SignSnapshotCatalogResponse, error) {
-	return runBackupCall(ctx, s, request, s.core.Sealer.SignSnapshotCatalog)
+	return runBackupCall(ctx, s, request, s.core.Backup.SignSnapshotCatalog)
 }
 
 func (s *backupService) GetBackupAttachment(ctx context.Context, request *kaldenv1.GetBackupAttachmentRequest) (*kaldenv1.BackupAttachment, error) {
-	return runBackupCall(ctx, s, request, s.core.Sealer.GetBackupAttachment)
+	return runBackupCall(ctx, s, request, s.core.Backup.GetBackupAttachment)
 }
 
 func (s *backupService) DetachBackup(ctx context.Context, request *kaldenv1.DetachBackupRequest) (*kaldenv1.DetachBackupResponse, error) {
-	return runBackupCall(ctx, s, request, s.core.Sealer.DetachBackup)
+	return runBackupCall(ctx, s, request, s.core.Backup.DetachBackup)
 }

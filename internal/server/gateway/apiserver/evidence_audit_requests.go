@@ -55,7 +55,7 @@ func (s *evidenceService) CountHistoryRecords(ctx context.Context, request *kald
 		return nil, status.Errorf(codes.InvalidArgument, "part_count=%d and min_start_timestamp=%d do not apply to CountHistoryRecords", request.PartCount, request.MinStartTimestamp)
 	}
 	return runBulkTask(ctx, s.Server, pageCost, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.CountHistoryRecordsResponse, error) {
-		return s.core.Sealer.CountHistoryRecords(task, request, deadline)
+		return s.core.History.CountHistoryRecords(task, request, deadline)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/history"
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -56,7 +57,7 @@ func convertEvidenceError(err error) error {
 	switch {
 	case errors.Is(err, sealer.ErrInvalidArgument), errors.Is(err, txn.ErrFutureTimestamp):
 		err = status.Error(codes.InvalidArgument, err.Error())
-	case errors.Is(err, sealer.ErrLostHistory), errors.Is(err, proofs.ErrNoRoot), errors.Is(err, sealer.ErrNoWitnesses), errors.Is(err, sealer.ErrNoSnapshotRestore):
+	case errors.Is(err, sealer.ErrLostHistory), errors.Is(err, proofs.ErrNoRoot), errors.Is(err, sealer.ErrNoWitnesses), errors.Is(err, history.ErrNoSnapshotRestore):
 		err = status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, txn.ErrNotFound):
 		err = status.Error(codes.NotFound, err.Error())

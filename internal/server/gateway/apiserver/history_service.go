@@ -24,13 +24,13 @@ func (s *Server) newHistoryService() service {
 }
 
 func (s *historyService) GetHistory(ctx context.Context, request *kaldenv1.GetHistoryRequest) (*kaldenv1.GetHistoryResponse, error) {
-	return runBackupCall(ctx, s.calls, request, s.calls.core.Sealer.GetHistory)
+	return runBackupCall(ctx, s.calls, request, s.calls.core.History.GetHistory)
 }
 
 func (s *historyService) AttachHistory(ctx context.Context, request *kaldenv1.AttachHistoryRequest) (*kaldenv1.AttachHistoryResponse, error) {
-	return readBackupPage(ctx, s.calls, request, s.calls.core.Sealer.AttachHistory)
+	return readBackupPage(ctx, s.calls, request, s.calls.core.History.AttachHistory)
 }
 
 func (s *historyService) ConfirmHistory(ctx context.Context, request *kaldenv1.ConfirmHistoryRequest) (*kaldenv1.HistoryStatus, error) {
-	return runBackupCall(ctx, s.calls, request, s.calls.core.Sealer.ConfirmHistory)
+	return runBackupCall(ctx, s.calls, request, s.calls.core.History.ConfirmHistory)
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/adminlog"
+	"github.com/kalden/kalden/internal/domain/backupsource"
+	"github.com/kalden/kalden/internal/domain/history"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/proofs"
 	"github.com/kalden/kalden/internal/domain/sealer"
@@ -86,6 +88,8 @@ type Core struct {
 	// RandomReads is the paced client for many reads of unrelated keys.
 	RandomReads  *txn.Client
 	Sealer       *sealer.Sealer
+	Backup       *backupsource.Service
+	History      *history.Service
 	Ledger       *ledger.Ledger
 	Coordinators Coordinators
 	Proofs       *proofs.Service
@@ -136,6 +140,7 @@ func New(options Options) *Core {
 		RecordSigner: options.RecordSigner, CheckpointSigner: options.CheckpointSigner, MaxRoundSize: options.MaxSealingRoundSize, ClusterID: options.ClusterID,
 		CountExclusions: func() int { return len(core.Recovery.stores) },
 	})
+	core.Backup, core.History = backupsource.New(core.Sealer), history.New(core.Sealer)
 	core.Ledger = ledger.New(core.Transactions, options.RecordSigner.GetKeyID())
 	shards := sharding.NewGroup(sharding.Options{Loop: loop, Sender: sender, PeekUnavailable: core.Router.PeekUnavailable, Oracle: core.Oracle, Trace: core.Router.GetTrace()})
 	core.Coordinators = Coordinators{group: shards, transactions: core.Transactions, ledger: core.Ledger, runLength: cmp.Or(options.ShardRunLength, defaultShardRunLength)}
@@ -149,10 +154,10 @@ func New(options Options) *Core {
 	}})
 	core.RandomReads = core.Transactions.NewRandomReadClient(pacer)
 	core.Proofs = proofs.New(proofs.Options{
-		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, Ledger: core.Ledger,
+		Loop: loop, Logger: options.Logger, Sealer: core.Sealer, History: core.History, Ledger: core.Ledger,
 		Transactions: core.Transactions, PacedTransactions: core.RandomReads,
 	})
-	core.Search = search.New(search.Options{Loop: loop, Logger: options.Logger, Timing: timing, Sender: core.Router, Transactions: core.Transactions, Sealer: core.Sealer})
+	core.Search = search.New(search.Options{Loop: loop, Logger: options.Logger, Timing: timing, Sender: core.Router, Transactions: core.Transactions, Sealer: core.Sealer, History: core.History})
 	core.Health = health.StartGatewayMonitor(health.GatewayOptions{
 		Environment: health.Environment{Loop: loop, Network: options.Network, Timing: timing, Logger: options.Logger, GetSite: func() string { return options.Rack }},
 		Router:      core.Router, CPUCount: cmp.Or(options.CPUCount, defaultCPUCount), CanServe: func() bool { return core.checkService() == nil },

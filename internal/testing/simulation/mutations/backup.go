@@ -8,8 +8,8 @@ const (
 func init() {
 	mutations = append(mutations, []mutation{
 		{
-			"backup_reads_request_ranges", "internal/domain/sealer", "backup",
-			":= cmp.Or(s.head.UncommittedFrom, math.MaxUint64)",
+			"backup_reads_request_ranges", "internal/domain/backupsource", "backup",
+			":= cmp.Or(s.log.GetLastHead().UncommittedFrom, math.MaxUint64)",
 			":= uint64(math.MaxUint64)",
 		},
 		{
@@ -33,14 +33,14 @@ func init() {
 			"case false:",
 		},
 		{
-			"backup_delayed_detach", "internal/domain/sealer", "backup",
+			"backup_delayed_detach", "internal/domain/backupsource", "backup",
 			"if current.Epoch != request.Epoch {",
 			"if false {",
 		},
 		{
-			"backup_attaches_with_old_checkpoint", "internal/domain/sealer", "backup",
+			"backup_attaches_with_old_checkpoint", "internal/domain/backupsource", "backup",
 			"			current.BackupID, current.Epoch, current.FirstTimestamp = request",
-			"if current.BackupID == 0 { head, _ := s.ReadHead(task, deadline); current.Release = newRelease(cmp.Or(head, s.head)) }\ncurrent.BackupID, current.Epoch, current.FirstTimestamp = request",
+			"if current.BackupID == 0 { head, _ := s.log.ReadHead(task, deadline); head = cmp.Or(head, s.log.GetLastHead()); current.Release = sealer.Release{SignedCheckpoint: head.SignedCheckpoint, TreeSize: head.Tree.Size, Timestamp: head.Timestamp} }\ncurrent.BackupID, current.Epoch, current.FirstTimestamp = request",
 		},
 		{
 			"backup_restores_killed_round", restoreDirectory, "backup",

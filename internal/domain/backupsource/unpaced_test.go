@@ -1,4 +1,4 @@
-package sealer_test
+package backupsource_test
 
 import (
 	"errors"
@@ -10,18 +10,19 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/background"
 	"github.com/kalden/kalden/internal/base/eventloop"
-	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/domain/backupsource"
+	"github.com/kalden/kalden/internal/testing/logharness"
 )
 
 func TestUnpacedBackupReaderBypassesThePacers(t *testing.T) {
-	h := newHarness(t, 1, 1)
-	h.runLoad(2 * time.Second)
+	h := logharness.New(t, 1, 1)
+	h.RunLoad(2 * time.Second)
 	h.World.RunFor(5 * time.Second)
 	gateway := h.Gateways[0]
 	head := gateway.Sealer.GetLastHead()
-	readLeaves := func(reader sealer.BackupReader) (leaves [][]byte, pacedBytes uint64) {
+	readLeaves := func(reader backupsource.Reader) (leaves [][]byte, pacedBytes uint64) {
 		earlierBytes := h.SumPacedBytes(background.ClassRequest)
-		page, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
+		page, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
 			_, requestsErr := reader.ScanUncommittedRequests(task, &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: 1, MaxTimestamp: head.Timestamp}, deadline)
 			_, unsealedErr := reader.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{MinTimestamp: 1, MaxTimestamp: head.Timestamp}, deadline)
 			page, err := reader.ReadBackupLeaves(task, &kaldenv1.ReadBackupLeavesRequest{Count: uint32(head.Tree.Size)}, deadline)
@@ -30,10 +31,10 @@ func TestUnpacedBackupReaderBypassesThePacers(t *testing.T) {
 		require.NoError(t, err)
 		return page.Leaves, h.SumPacedBytes(background.ClassRequest) - earlierBytes
 	}
-	expectedLeaves, pacedBytes := readLeaves(gateway.Sealer)
+	expectedLeaves, pacedBytes := readLeaves(gateway.Backup)
 	require.Len(t, expectedLeaves, int(head.Tree.Size))
 	require.NotZero(t, pacedBytes)
-	leaves, pacedBytes := readLeaves(sealer.UnpacedBackupReader{Sealer: gateway.Sealer})
+	leaves, pacedBytes := readLeaves(backupsource.UnpacedReader{Service: gateway.Backup})
 	require.Equal(t, expectedLeaves, leaves)
 	require.Zero(t, pacedBytes)
 }

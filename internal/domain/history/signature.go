@@ -1,4 +1,4 @@
-package sealer
+package history
 
 import (
 	"crypto/ed25519"
@@ -9,6 +9,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/sealer"
 )
 
 const historyPageDomain = "kalden history page v1\n"
@@ -18,21 +19,21 @@ func encodePageMessage(page *kaldenv1.AttachHistoryRequest) []byte {
 	return append(codec.AppendBytes(codec.AppendBytes(message, page.StartKey), page.EndKey), rowsHash[:]...)
 }
 
-// SignHistoryPage returns the signature of page. historyKey is the private half of History.PublicKey.
+// SignHistoryPage returns the signature of page. historyKey is the private half of Progress.PublicKey.
 func SignHistoryPage(historyKey ed25519.PrivateKey, page *kaldenv1.AttachHistoryRequest) []byte {
 	return ed25519.Sign(historyKey, encodePageMessage(page))
 }
 
 // checkPageSignature keeps the role admin from choosing the history. No check of the rows shows that one is missing,
 // and a request key without its row pays again.
-func (s *Sealer) checkPageSignature(task *eventloop.Task, page *kaldenv1.AttachHistoryRequest, deadline time.Duration) error {
+func (s *Service) checkPageSignature(task *eventloop.Task, page *kaldenv1.AttachHistoryRequest, deadline time.Duration) error {
 	current, err := s.readRestoredHistory(task, deadline)
 	if err != nil || len(current.PublicKey) == 0 {
 		return err
 	}
 	var isValid bool
 	if task.RunBlocking(func() { isValid = ed25519.Verify(current.PublicKey, encodePageMessage(page), page.Signature) }); !isValid {
-		return fmt.Errorf("%w: signature is not that of the page by the history key, which `kalden restore-history` takes as --history-key", ErrInvalidArgument)
+		return fmt.Errorf("%w: signature is not that of the page by the history key, which `kalden restore-history` takes as --history-key", sealer.ErrInvalidArgument)
 	}
 	return nil
 }

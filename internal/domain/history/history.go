@@ -1,4 +1,4 @@
-package sealer
+package history
 
 import (
 	"cmp"
@@ -15,15 +15,15 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// historyJournalID is the journal whose head is the History. It has no items.
+// historyJournalID is the journal whose head is the Progress. It has no items.
 const historyJournalID = 8
 
 // ErrNoSnapshotRestore reports a call about the history of a cluster that never lacked any.
 var ErrNoSnapshotRestore = errors.New("the cluster was not restored from a snapshot, so it has all its history")
 
-// History describes the records that a restore from a snapshot has omitted. It only tells background work when to
+// Progress describes the records that a restore from a snapshot has omitted. It only tells background work when to
 // start, and operators how far the attachment is: each range decides by itself whether it can answer a read.
-type History struct {
+type Progress struct {
 	// Timestamp and TreeSize are those of the snapshot.
 	Timestamp uint64 `json:"timestamp"`
 	TreeSize  uint64 `json:"tree_size"`
@@ -44,16 +44,17 @@ type indexSpan struct {
 	End   uint64 `json:"end"`
 }
 
-func (h *History) countAttached() (count uint64) {
+func (h *Progress) countAttached() (count uint64) {
 	for _, span := range h.Attached {
 		count += span.End - span.Start
 	}
 	return count
 }
 
-func (h *History) isAttached() bool { return h.countAttached() == h.TreeSize }
+// IsAttached reports whether the cluster has all its records.
+func (h *Progress) IsAttached() bool { return h.countAttached() == h.TreeSize }
 
-func (h *History) addSpan(added indexSpan) {
+func (h *Progress) addSpan(added indexSpan) {
 	spans := append(slices.Clone(h.Attached), added)
 	slices.SortFunc(spans, func(first, second indexSpan) int { return cmp.Compare(first.Start, second.Start) })
 	h.Attached = spans[:1]
@@ -67,7 +68,7 @@ func (h *History) addSpan(added indexSpan) {
 }
 
 // GetStatus returns nil for a cluster that was not restored from a snapshot.
-func (h *History) GetStatus() *kaldenv1.HistoryStatus {
+func (h *Progress) GetStatus() *kaldenv1.HistoryStatus {
 	if h.Timestamp == 0 {
 		return nil
 	}
@@ -75,38 +76,38 @@ func (h *History) GetStatus() *kaldenv1.HistoryStatus {
 }
 
 // NewAppend returns the write that replaces the version of h that was read, or creates the first.
-func (h *History) NewAppend() txn.JournalAppend {
+func (h *Progress) NewAppend() txn.JournalAppend {
 	return txn.JournalAppend{JournalID: historyJournalID, ExpectedVersion: h.version, HeadValue: protocol.EncodeJSON(h)}
 }
 
 // ReadHistory returns the zero value for a cluster that was not restored from a snapshot. In any other
 // it reads the journal each time, because a range recovery can set the progress back.
-func (s *Sealer) ReadHistory(task *eventloop.Task, deadline time.Duration) (History, error) {
-	if s.head.version == 0 {
-		if _, err := s.WaitForHead(task, 0, deadline); err != nil {
-			return History{}, err
+func (s *Service) ReadHistory(task *eventloop.Task, deadline time.Duration) (Progress, error) {
+	if s.log.GetLastHead().SignedCheckpoint == nil {
+		if _, err := s.log.WaitForHead(task, 0, deadline); err != nil {
+			return Progress{}, err
 		}
 	}
-	if s.head.Snapshot.Timestamp == 0 {
-		return History{}, nil
+	if s.log.GetLastHead().Snapshot.Timestamp == 0 {
+		return Progress{}, nil
 	}
 	stored, err := eventloop.Await(task, func(done func(txn.JournalHead, error)) {
-		s.options.Transactions.ReadJournalHead(historyJournalID, deadline, done)
+		s.transactions.ReadJournalHead(historyJournalID, deadline, done)
 	})
-	current := History{version: stored.Version}
+	current := Progress{version: stored.Version}
 	if err == nil {
 		err = json.Unmarshal(stored.Value, &current)
 	}
 	if err != nil {
-		return History{}, fmt.Errorf("read the progress of the history: %w", err)
+		return Progress{}, fmt.Errorf("read the progress of the history: %w", err)
 	}
 	return current, nil
 }
 
 // CheckHistory fails with txn.ErrMissingHistory until all history is attached. Work that reads the whole ledger calls it first.
-func (s *Sealer) CheckHistory(task *eventloop.Task, deadline time.Duration) error {
+func (s *Service) CheckHistory(task *eventloop.Task, deadline time.Duration) error {
 	current, err := s.ReadHistory(task, deadline)
-	if err == nil && !current.isAttached() {
+	if err == nil && !current.IsAttached() {
 		return txn.MissingHistoryError{Bound: current.Timestamp}
 	}
 	return err

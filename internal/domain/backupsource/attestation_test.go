@@ -1,4 +1,4 @@
-package sealer_test
+package backupsource_test
 
 import (
 	"testing"
@@ -10,19 +10,21 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/backupsource"
 	"github.com/kalden/kalden/internal/domain/sealer"
+	"github.com/kalden/kalden/internal/testing/logharness"
 )
 
 func TestOnlyAnOwnCheckpointIsAttestedByAnUnrevokedKey(t *testing.T) {
-	h := newHarness(t, 1, 1)
-	h.runLoad(2 * time.Second)
-	gateway, signer := h.Gateways[0], h.newSigner("extra", evidence.PurposeCheckpoints)
-	service, head := h.startExtraSealer(gateway, sealer.Options{RecordSigner: gateway.RecordSigner, CheckpointSigner: signer}), gateway.Sealer.GetLastHead()
+	h := logharness.New(t, 1, 1)
+	h.RunLoad(2 * time.Second)
+	gateway, signer := h.Gateways[0], h.NewSigner("extra", evidence.PurposeCheckpoints)
+	service, head := h.StartExtraSealer(gateway, sealer.Options{RecordSigner: gateway.RecordSigner, CheckpointSigner: signer}), gateway.Sealer.GetLastHead()
 	requestAttestation := func(signed []byte, maxTimestamp uint64) ([]byte, error) {
 		scan := &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: 1, MaxTimestamp: maxTimestamp, Checkpoint: string(signed)}
-		return runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) ([]byte, error) {
+		return logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) ([]byte, error) {
 			for {
-				page, err := service.ScanUncommittedRequests(task, scan, deadline)
+				page, err := backupsource.New(service).ScanUncommittedRequests(task, scan, deadline)
 				if err != nil || len(page.NextPageToken) == 0 {
 					return page.GetAttestation(), err
 				}
@@ -31,8 +33,8 @@ func TestOnlyAnOwnCheckpointIsAttestedByAnUnrevokedKey(t *testing.T) {
 		})
 	}
 	requireAttests := func(expected bool) {
-		prepared, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.PrepareBackupResponse, error) {
-			return service.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 1, Wait: true}, deadline)
+		prepared, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.PrepareBackupResponse, error) {
+			return backupsource.New(service).PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 1, Wait: true}, deadline)
 		})
 		require.NoError(t, err)
 		require.Equal(t, expected, prepared.CanAttest)
@@ -46,6 +48,6 @@ func TestOnlyAnOwnCheckpointIsAttestedByAnUnrevokedKey(t *testing.T) {
 	_, err = requestAttestation(signer.SignCheckpoint(head.Tree.Size, tlog.Hash{1}, head.Timestamp), head.Timestamp)
 	require.ErrorIs(t, err, sealer.ErrInvalidArgument)
 
-	require.NoError(t, h.revokeKey(h.Gateways[1], h.Gateways[1].Sealer, signer))
+	require.NoError(t, h.RevokeKey(h.Gateways[1], h.Gateways[1].Sealer, signer))
 	requireAttests(false)
 }

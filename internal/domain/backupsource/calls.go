@@ -1,4 +1,4 @@
-package sealer
+package backupsource
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
@@ -23,17 +24,17 @@ const (
 	MaxUndecidedCount = 48
 )
 
-var errNoBackupID = fmt.Errorf("%w: backup_id=0: an ID is required", ErrInvalidArgument)
+var errNoBackupID = fmt.Errorf("%w: backup_id=0: an ID is required", sealer.ErrInvalidArgument)
 
 // PrepareBackup returns the checkpoint that a backup should store next. If the response names that backup
 // as attached, the checkpoint covers every one that has been released or can be without its confirmation.
-func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBackupRequest, deadline time.Duration) (*kaldenv1.PrepareBackupResponse, error) {
+func (s *Service) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBackupRequest, deadline time.Duration) (*kaldenv1.PrepareBackupResponse, error) {
 	if request.BackupId == 0 {
 		return nil, errNoBackupID
 	}
-	timestamp, err := s.getTimestamp(task, deadline)
+	timestamp, err := s.log.GetTimestamp(task, deadline)
 	if err == nil && request.Attach {
-		err = s.updateAttachment(task, deadline, func(current *Attachment) bool {
+		err = s.log.UpdateAttachment(task, deadline, func(current *sealer.Attachment) bool {
 			isAllowed := current.Epoch == request.Epoch && (current.BackupID == 0 || current.BackupID == request.BackupId)
 			current.BackupID, current.Epoch, current.FirstTimestamp = request.BackupId, current.Epoch+1, cmp.Or(current.FirstTimestamp, timestamp)
 			return isAllowed
@@ -42,7 +43,7 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 	if err != nil {
 		return nil, err
 	}
-	current, err := s.ReadAttachment(task, deadline)
+	current, err := s.log.ReadAttachment(task, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -50,11 +51,11 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 	if request.Wait {
 		minTimestamp = timestamp
 	}
-	head, err := s.WaitForHead(task, minTimestamp, deadline)
+	head, err := s.log.WaitForHead(task, minTimestamp, deadline)
 	if err != nil {
 		return nil, err
 	}
-	history, err := s.ReadHistory(task, deadline)
+	progress, err := s.history.ReadHistory(task, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -63,11 +64,11 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 		Checkpoint:       &kaldenv1.SignedCheckpoint{Checkpoint: string(head.SignedCheckpoint), TreeSize: head.Tree.Size, Timestamp: head.Timestamp},
 		AttachedBackupId: current.BackupID, Epoch: current.Epoch, CurrentTimestamp: timestamp, MinUnsealedTimestamp: max(head.RescanTimestamp, 1),
 		IsFork: head.IsFork, IsRestored: head.IsRestored,
-		CanAttest: !s.HasRevokedCheckpointKey(),
+		CanAttest: !s.log.HasRevokedCheckpointKey(),
 	}
 	s.describeSnapshotSigning(head, response)
-	if !history.isAttached() {
-		response.Base = history.BackupBase
+	if !progress.IsAttached() {
+		response.Base = progress.BackupBase
 	}
 	if current.ConfirmedTimestamp == current.Release.Timestamp {
 		response.ConfirmedTreeSize, response.ConfirmedTimestamp = current.Release.TreeSize, current.Release.Timestamp
@@ -76,44 +77,44 @@ func (s *Sealer) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareBa
 }
 
 // ReadBackupLeaves reads sealed records, released or not.
-func (s *Sealer) ReadBackupLeaves(task *eventloop.Task, request *kaldenv1.ReadBackupLeavesRequest, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
-	return s.readBackupLeaves(task, s.options.Transactions.GetBackgroundClient, request, deadline)
+func (s *Service) ReadBackupLeaves(task *eventloop.Task, request *kaldenv1.ReadBackupLeavesRequest, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
+	return s.readBackupLeaves(task, s.transactions.GetBackgroundClient, request, deadline)
 }
 
-func (s *Sealer) readBackupLeaves(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ReadBackupLeavesRequest, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
+func (s *Service) readBackupLeaves(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ReadBackupLeavesRequest, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
 	if request.Count == 0 || request.Count > maxBackupLeafCount {
-		return nil, fmt.Errorf("%w: count=%d is not between 1 and %d", ErrInvalidArgument, request.Count, maxBackupLeafCount)
+		return nil, fmt.Errorf("%w: count=%d is not between 1 and %d", sealer.ErrInvalidArgument, request.Count, maxBackupLeafCount)
 	}
-	page, err := s.readLeafPage(task, getClient, request.StartIndex, int(request.Count), deadline)
+	page, err := s.log.ReadLeafPage(task, getClient, request.StartIndex, int(request.Count), deadline)
 	return &kaldenv1.ReadBackupLeavesResponse{Leaves: page.Leaves}, err
 }
 
 // ScanUncommittedRequests reads a page of the refusals and cancellations in a sealed interval. Each belongs
 // to one timestamp: its start timestamp or, if it precedes Head.UncommittedFrom, its final one. Only an
 // interval that begins before that bound reads request ranges.
-func (s *Sealer) ScanUncommittedRequests(
+func (s *Service) ScanUncommittedRequests(
 	task *eventloop.Task, request *kaldenv1.ScanUncommittedRequestsRequest, deadline time.Duration,
 ) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
-	return s.scanUncommittedRequests(task, s.options.Transactions.GetBackgroundClient, request, deadline)
+	return s.scanUncommittedRequests(task, s.transactions.GetBackgroundClient, request, deadline)
 }
 
-func (s *Sealer) scanUncommittedRequests(
+func (s *Service) scanUncommittedRequests(
 	task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUncommittedRequestsRequest, deadline time.Duration,
 ) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
 	if request.MaxTimestamp < max(request.MinTimestamp, 1) {
-		return nil, fmt.Errorf("%w: max_timestamp=%d is zero or below min_timestamp=%d", ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp)
+		return nil, fmt.Errorf("%w: max_timestamp=%d is zero or below min_timestamp=%d", sealer.ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp)
 	}
-	if err := s.CheckSealed(task, "max_timestamp", request.MaxTimestamp, deadline); err != nil {
+	if err := s.log.CheckSealed(task, "max_timestamp", request.MaxTimestamp, deadline); err != nil {
 		return nil, err
 	}
-	uncommittedFrom := cmp.Or(s.head.UncommittedFrom, math.MaxUint64)
+	uncommittedFrom := cmp.Or(s.log.GetLastHead().UncommittedFrom, math.MaxUint64)
 	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: max(request.MinTimestamp, 1), Timestamp: request.MaxTimestamp}
 	scanTable, response := getClient().ScanUncommitted, &kaldenv1.ScanUncommittedRequestsResponse{}
 	isByDigest := scan.MinTimestamp < uncommittedFrom && (len(scan.StartKey) == 0 || keyspace.GetTable(scan.StartKey) == keyspace.TableRequest)
 	if isByDigest {
 		scanTable, scan.Timestamp = getClient().ScanUncommittedByDigest, min(scan.Timestamp, uncommittedFrom-1)
 		response.NextPageToken = keyspace.TableEvidence.GetStartKey()
-	} else if err := validateEvidenceToken(scan); err != nil {
+	} else if err := sealer.ValidateEvidenceToken(scan); err != nil {
 		return nil, err
 	}
 	page, err := eventloop.Await(task, func(done func(txn.Page[txn.UncommittedRequest], error)) { scanTable(scan, deadline, done) })
@@ -132,11 +133,11 @@ func (s *Sealer) scanUncommittedRequests(
 }
 
 // ScanUnsealed reads a page of the outcomes that the sealer may not have reached.
-func (s *Sealer) ScanUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
-	return s.scanUnsealed(task, s.options.Transactions.GetBackgroundClient, request, deadline)
+func (s *Service) ScanUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+	return s.scanUnsealed(task, s.transactions.GetBackgroundClient, request, deadline)
 }
 
-func (s *Sealer) scanUnsealed(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+func (s *Service) scanUnsealed(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
 	page, err := s.readAttempts(task, getClient, request, deadline)
 	response := &kaldenv1.ScanUnsealedResponse{ListsInferred: true}
 	if err == nil && len(request.UndecidedTimestamps) > 0 {
@@ -161,16 +162,16 @@ func (s *Sealer) scanUnsealed(task *eventloop.Task, getClient clientGetter, requ
 	return response, err
 }
 
-func (s *Sealer) readAttempts(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (page txn.Page[mvcc.AttemptRow], err error) {
+func (s *Service) readAttempts(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (page txn.Page[mvcc.AttemptRow], err error) {
 	if request.DiscardsOutcomes {
 		return page, nil
 	}
 	if timestamps := request.UndecidedTimestamps; len(timestamps) > 0 {
 		if len(timestamps) > MaxUndecidedCount || slices.Contains(timestamps, 0) {
-			return page, fmt.Errorf("%w: undecided_timestamps has a zero, or length=%d above %d", ErrInvalidArgument, len(timestamps), MaxUndecidedCount)
+			return page, fmt.Errorf("%w: undecided_timestamps has a zero, or length=%d above %d", sealer.ErrInvalidArgument, len(timestamps), MaxUndecidedCount)
 		}
 		pages, err := eventloop.Await(task, func(done func([]txn.Page[mvcc.AttemptRow], error)) {
-			s.options.Transactions.ReadAttempts(timestamps, deadline, done)
+			s.transactions.ReadAttempts(timestamps, deadline, done)
 		})
 		for _, single := range pages {
 			page.Items = append(page.Items, single.Items...)
@@ -178,22 +179,15 @@ func (s *Sealer) readAttempts(task *eventloop.Task, getClient clientGetter, requ
 		return page, err
 	}
 	if request.MaxTimestamp < max(request.MinTimestamp, 1) {
-		return page, fmt.Errorf("%w: max_timestamp=%d is zero or below min_timestamp=%d", ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp)
+		return page, fmt.Errorf("%w: max_timestamp=%d is zero or below min_timestamp=%d", sealer.ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp)
 	}
 	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: request.MinTimestamp, Timestamp: request.MaxTimestamp}
-	if err := validateEvidenceToken(scan); err != nil {
+	if err := sealer.ValidateEvidenceToken(scan); err != nil {
 		return page, err
 	}
 	return eventloop.Await(task, func(done func(txn.Page[mvcc.AttemptRow], error)) {
 		getClient().ScanAttempts(scan, deadline, done)
 	})
-}
-
-func validateEvidenceToken(scan txn.Scan) error {
-	if key := scan.StartKey; len(key) > 0 && (keyspace.GetTable(key) != keyspace.TableEvidence || mvcc.GetEvidenceTimestamp(key) > scan.Timestamp) {
-		return fmt.Errorf("%w: page_token=%.32x does not belong to this scan", ErrInvalidArgument, key)
-	}
-	return nil
 }
 
 func convertUncommitted(row txn.UncommittedRequest) *kaldenv1.UncommittedRequest {
@@ -205,32 +199,32 @@ func convertUncommitted(row txn.UncommittedRequest) *kaldenv1.UncommittedRequest
 
 // ConfirmBackup releases a checkpoint that a backup has stored. It does nothing unless that backup is
 // attached and the checkpoint is newer than the released one.
-func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBackupRequest, deadline time.Duration) (*kaldenv1.ConfirmBackupResponse, error) {
+func (s *Service) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBackupRequest, deadline time.Duration) (*kaldenv1.ConfirmBackupResponse, error) {
 	if request.BackupId == 0 {
 		return nil, errNoBackupID
 	}
-	head, err := s.WaitForHead(task, 0, deadline)
+	head, err := s.log.WaitForHead(task, 0, deadline)
 	if err != nil {
 		return nil, err
 	}
 	if len(request.RestoreNotice) > 0 {
-		return &kaldenv1.ConfirmBackupResponse{}, s.applyRestoreNotice(task, request.BackupId, request.RestoreNotice, deadline)
+		return &kaldenv1.ConfirmBackupResponse{}, s.log.ApplyRestoreNotice(task, request.BackupId, request.RestoreNotice, deadline)
 	}
 	checkpoint, err := evidence.OpenCheckpoint([]byte(request.Checkpoint), head.RootKey)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+		return nil, fmt.Errorf("%w: %w", sealer.ErrInvalidArgument, err)
 	}
 	if checkpoint.TreeSize > head.Tree.Size || checkpoint.Timestamp > head.Timestamp {
-		return nil, fmt.Errorf("%w: checkpoint with tree_size=%d timestamp=%d is ahead of the log", ErrInvalidArgument, checkpoint.TreeSize, checkpoint.Timestamp)
+		return nil, fmt.Errorf("%w: checkpoint with tree_size=%d timestamp=%d is ahead of the log", sealer.ErrInvalidArgument, checkpoint.TreeSize, checkpoint.Timestamp)
 	}
-	if err := s.checkOwnCheckpoint(task, checkpoint, deadline); err != nil {
+	if err := s.log.CheckOwnCheckpoint(task, checkpoint, deadline); err != nil {
 		return nil, err
 	}
-	return &kaldenv1.ConfirmBackupResponse{}, s.updateAttachment(task, deadline, func(current *Attachment) bool {
+	return &kaldenv1.ConfirmBackupResponse{}, s.log.UpdateAttachment(task, deadline, func(current *sealer.Attachment) bool {
 		if current.BackupID != request.BackupId || checkpoint.Timestamp <= current.Release.Timestamp {
 			return false
 		}
-		current.Release = Release{SignedCheckpoint: []byte(request.Checkpoint), TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}
+		current.Release = sealer.Release{SignedCheckpoint: []byte(request.Checkpoint), TreeSize: checkpoint.TreeSize, Timestamp: checkpoint.Timestamp}
 		current.ScanTimestamp, current.ConfirmedTimestamp, current.ChangeTimestamp = request.ScanTimestamp, checkpoint.Timestamp, request.ChangeTimestamp
 		current.SnapshotTimestamp, current.HeadTreeSize, current.HeadRescanTimestamp = request.SnapshotTimestamp, head.Tree.Size, head.RescanTimestamp
 		return true
@@ -238,23 +232,23 @@ func (s *Sealer) ConfirmBackup(task *eventloop.Task, request *kaldenv1.ConfirmBa
 }
 
 // GetBackupAttachment returns the attached backup.
-func (s *Sealer) GetBackupAttachment(task *eventloop.Task, _ *kaldenv1.GetBackupAttachmentRequest, deadline time.Duration) (*kaldenv1.BackupAttachment, error) {
-	current, err := s.ReadAttachment(task, deadline)
+func (s *Service) GetBackupAttachment(task *eventloop.Task, _ *kaldenv1.GetBackupAttachmentRequest, deadline time.Duration) (*kaldenv1.BackupAttachment, error) {
+	current, err := s.log.ReadAttachment(task, deadline)
 	return &kaldenv1.BackupAttachment{BackupId: current.BackupID, Epoch: current.Epoch, ClusterId: s.options.ClusterID}, err
 }
 
 // DetachBackup makes the cluster release each checkpoint as soon as it is sealed.
-func (s *Sealer) DetachBackup(task *eventloop.Task, request *kaldenv1.DetachBackupRequest, deadline time.Duration) (*kaldenv1.DetachBackupResponse, error) {
+func (s *Service) DetachBackup(task *eventloop.Task, request *kaldenv1.DetachBackupRequest, deadline time.Duration) (*kaldenv1.DetachBackupResponse, error) {
 	var epochErr error
-	err := s.updateAttachment(task, deadline, func(current *Attachment) bool {
+	err := s.log.UpdateAttachment(task, deadline, func(current *sealer.Attachment) bool {
 		if current.Epoch != request.Epoch {
 			if current.BackupID != 0 {
 				epochErr = fmt.Errorf("%w: epoch=%d is not that of the attached backup, %d; stop `kalden backup run` before detaching",
-					ErrInvalidArgument, request.Epoch, current.Epoch)
+					sealer.ErrInvalidArgument, request.Epoch, current.Epoch)
 			}
 			return false
 		}
-		*current = Attachment{Format: journalFormat, Epoch: current.Epoch + 1, version: current.version}
+		current.Detach()
 		return true
 	})
 	return &kaldenv1.DetachBackupResponse{}, cmp.Or(err, epochErr)

@@ -1,4 +1,4 @@
-package sealer
+package history
 
 import (
 	"bytes"
@@ -10,13 +10,14 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 // The exported methods in this file implement the calls of the same names in history.proto.
 
-func (s *Sealer) readRestoredHistory(task *eventloop.Task, deadline time.Duration) (History, error) {
+func (s *Service) readRestoredHistory(task *eventloop.Task, deadline time.Duration) (Progress, error) {
 	current, err := s.ReadHistory(task, deadline)
 	if err == nil && current.Timestamp == 0 {
 		err = ErrNoSnapshotRestore
@@ -25,19 +26,19 @@ func (s *Sealer) readRestoredHistory(task *eventloop.Task, deadline time.Duratio
 }
 
 // GetHistory describes the history that the restore has omitted.
-func (s *Sealer) GetHistory(task *eventloop.Task, _ *kaldenv1.GetHistoryRequest, deadline time.Duration) (*kaldenv1.GetHistoryResponse, error) {
+func (s *Service) GetHistory(task *eventloop.Task, _ *kaldenv1.GetHistoryRequest, deadline time.Duration) (*kaldenv1.GetHistoryResponse, error) {
 	current, err := s.readRestoredHistory(task, deadline)
-	return &kaldenv1.GetHistoryResponse{Status: current.GetStatus(), Origin: current.Origin, TailCount: uint32(s.head.TailCount), HistoryKey: current.PublicKey}, err
+	return &kaldenv1.GetHistoryResponse{Status: current.GetStatus(), Origin: current.Origin, TailCount: uint32(s.log.GetLastHead().TailCount), HistoryKey: current.PublicKey}, err
 }
 
 // AttachHistory stores a prefix of a page, as background work.
-func (s *Sealer) AttachHistory(task *eventloop.Task, request *kaldenv1.AttachHistoryRequest, deadline time.Duration) (*kaldenv1.AttachHistoryResponse, error) {
+func (s *Service) AttachHistory(task *eventloop.Task, request *kaldenv1.AttachHistoryRequest, deadline time.Duration) (*kaldenv1.AttachHistoryResponse, error) {
 	var err error
-	if s.head.Snapshot.Timestamp == 0 {
+	if s.log.GetLastHead().Snapshot.Timestamp == 0 {
 		_, err = s.readRestoredHistory(task, deadline)
 	}
 	var page txn.HistoryPage
-	if snapshotTimestamp := s.head.Snapshot.Timestamp; err == nil {
+	if snapshotTimestamp := s.log.GetLastHead().Snapshot.Timestamp; err == nil {
 		task.RunBlocking(func() { page, err = decodeHistoryPage(request, snapshotTimestamp) })
 	}
 	if err == nil && !request.IsProbe {
@@ -49,7 +50,7 @@ func (s *Sealer) AttachHistory(task *eventloop.Task, request *kaldenv1.AttachHis
 	if err != nil {
 		return nil, err
 	}
-	nextKey, isLacking, err := s.options.Transactions.AttachHistory(task, page, deadline)
+	nextKey, isLacking, err := s.transactions.AttachHistory(task, page, deadline)
 	return &kaldenv1.AttachHistoryResponse{NextKey: nextKey, IsLacking: isLacking}, err
 }
 
@@ -63,16 +64,16 @@ func decodeHistoryPage(request *kaldenv1.AttachHistoryRequest, snapshotTimestamp
 	}
 	switch {
 	case page.Low >= page.High || page.High > snapshotTimestamp:
-		return page, fmt.Errorf("%w: high_timestamp=%d must be above low_timestamp=%d, and at most the snapshot's %d", ErrInvalidArgument, page.High, page.Low, snapshotTimestamp)
+		return page, fmt.Errorf("%w: high_timestamp=%d must be above low_timestamp=%d, and at most the snapshot's %d", sealer.ErrInvalidArgument, page.High, page.Low, snapshotTimestamp)
 	case bytes.Compare(page.StartKey, page.EndKey) >= 0 || !isInTable(keyspace.TableEvidence) && !isInTable(keyspace.TableJournal):
-		return page, fmt.Errorf("%w: start_key=%.32x and end_key=%.32x are no span of the evidence or the journal table", ErrInvalidArgument, page.StartKey, page.EndKey)
+		return page, fmt.Errorf("%w: start_key=%.32x and end_key=%.32x are no span of the evidence or the journal table", sealer.ErrInvalidArgument, page.StartKey, page.EndKey)
 	}
 	var previousKey []byte
 	for reader := codec.NewReader(request.Rows); reader.Len() > 0; {
 		row := mvcc.Row{Key: reader.ReadBytes(), Value: reader.ReadBytes()}
 		isInOrder := bytes.Compare(previousKey, row.Key) < 0 && bytes.Compare(page.StartKey, row.Key) <= 0 && bytes.Compare(row.Key, page.EndKey) < 0
 		if !isInOrder || !page.ContainsRow(row.Key, row.Value) {
-			return page, fmt.Errorf("%w: rows[%d] with key=%.32x is malformed, out of order, or outside the page", ErrInvalidArgument, len(page.Rows), row.Key)
+			return page, fmt.Errorf("%w: rows[%d] with key=%.32x is malformed, out of order, or outside the page", sealer.ErrInvalidArgument, len(page.Rows), row.Key)
 		}
 		page.Rows, previousKey = append(page.Rows, row), row.Key
 	}
@@ -80,18 +81,18 @@ func decodeHistoryPage(request *kaldenv1.AttachHistoryRequest, snapshotTimestamp
 }
 
 // ConfirmHistory adds records to the progress.
-func (s *Sealer) ConfirmHistory(task *eventloop.Task, request *kaldenv1.ConfirmHistoryRequest, deadline time.Duration) (*kaldenv1.HistoryStatus, error) {
+func (s *Service) ConfirmHistory(task *eventloop.Task, request *kaldenv1.ConfirmHistoryRequest, deadline time.Duration) (*kaldenv1.HistoryStatus, error) {
 	for {
 		current, err := s.readRestoredHistory(task, deadline)
 		if err == nil && (request.StartIndex >= request.EndIndex || request.EndIndex > current.TreeSize) {
-			err = fmt.Errorf("%w: end_index=%d must be above start_index=%d, and at most %d", ErrInvalidArgument, request.EndIndex, request.StartIndex, current.TreeSize)
+			err = fmt.Errorf("%w: end_index=%d must be above start_index=%d, and at most %d", sealer.ErrInvalidArgument, request.EndIndex, request.StartIndex, current.TreeSize)
 		}
-		if err != nil || current.isAttached() {
+		if err != nil || current.IsAttached() {
 			return current.GetStatus(), err
 		}
 		current.addSpan(indexSpan{request.StartIndex, request.EndIndex})
 		_, err = eventloop.Await(task, func(done func(txn.JournalHead, error)) {
-			s.options.Transactions.AppendJournal(current.NewAppend(), deadline, done)
+			s.transactions.AppendJournal(current.NewAppend(), deadline, done)
 		})
 		if !errors.Is(err, txn.ErrJournalConflict) {
 			return current.GetStatus(), err

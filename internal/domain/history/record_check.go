@@ -1,4 +1,4 @@
-package sealer
+package history
 
 import (
 	"errors"
@@ -9,12 +9,13 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
 // checkHistoryRecords refuses a record that no key of the log has signed. A stored record can be reversed, so it moves money.
-func (s *Sealer) checkHistoryRecords(task *eventloop.Task, rows []mvcc.Row, deadline time.Duration) (err error) {
+func (s *Service) checkHistoryRecords(task *eventloop.Task, rows []mvcc.Row, deadline time.Duration) (err error) {
 	if len(rows) == 0 || keyspace.GetTable(rows[0].Key) != keyspace.TableEvidence {
 		return nil
 	}
@@ -22,13 +23,13 @@ func (s *Sealer) checkHistoryRecords(task *eventloop.Task, rows []mvcc.Row, dead
 	if task.RunBlocking(func() { leaves, err = parseHistoryRecords(rows) }); err != nil {
 		return err
 	}
-	certificates, rootKey := map[evidence.KeyID]*evidence.KeyChange{}, s.head.RootKey
+	certificates, rootKey := map[evidence.KeyID]*evidence.KeyChange{}, s.log.GetLastHead().RootKey
 	for index := range leaves {
 		leaf := &leaves[index]
 		if leaf.KeyChange != nil || certificates[leaf.KeyID] != nil {
 			continue
 		}
-		certificate, err := s.ReadCertificate(task, leaf.KeyID, deadline)
+		certificate, err := s.log.ReadCertificate(task, leaf.KeyID, deadline)
 		if errors.Is(err, txn.ErrNotFound) || err == nil && certificate.CheckCertificate(rootKey, evidence.PurposeRecords) != nil {
 			return newHistoryRecordError(leaf.TransferID, fmt.Errorf("key_id=%s is no signing key of this log", leaf.KeyID))
 		} else if err != nil {
@@ -54,7 +55,7 @@ func (s *Sealer) checkHistoryRecords(task *eventloop.Task, rows []mvcc.Row, dead
 }
 
 func newHistoryRecordError(transferID uint64, err error) error {
-	return fmt.Errorf("%w: the row with transfer_id=%d is no record of this log: %w", ErrInvalidArgument, transferID, err)
+	return fmt.Errorf("%w: the row with transfer_id=%d is no record of this log: %w", sealer.ErrInvalidArgument, transferID, err)
 }
 
 // parseHistoryRecords returns the committed records among rows of the evidence table.
@@ -77,18 +78,18 @@ func parseHistoryRecords(rows []mvcc.Row) (leaves []evidence.Leaf, _ error) {
 
 // CountHistoryRecords implements the call of that name in evidence.proto. A signed record need not be in the log, so an audit
 // compares the number of all stored ones with the log's.
-func (s *Sealer) CountHistoryRecords(task *eventloop.Task, request *kaldenv1.AuditScanRequest, deadline time.Duration) (*kaldenv1.CountHistoryRecordsResponse, error) {
+func (s *Service) CountHistoryRecords(task *eventloop.Task, request *kaldenv1.AuditScanRequest, deadline time.Duration) (*kaldenv1.CountHistoryRecordsResponse, error) {
 	history, err := s.ReadHistory(task, deadline)
 	response := &kaldenv1.CountHistoryRecordsResponse{SnapshotTreeSize: history.TreeSize}
 	if err != nil || history.Timestamp == 0 {
 		return response, err
 	}
-	scan, err := s.newSegmentScan(task, request, history.Timestamp, deadline)
+	scan, err := s.log.NewSegmentScan(task, request, history.Timestamp, deadline)
 	if err != nil || scan.MinTimestamp > scan.Timestamp {
 		return response, err
 	}
 	page, err := eventloop.Await(task, func(done func(txn.Page[mvcc.AttemptRow], error)) {
-		s.options.Transactions.GetBackgroundClient().ScanAttempts(scan, deadline, done)
+		s.transactions.GetBackgroundClient().ScanAttempts(scan, deadline, done)
 	})
 	for _, row := range page.Items {
 		if row.Committed != nil && row.Committed.CommitTimestamp <= history.Timestamp {

@@ -1,4 +1,4 @@
-package sealer_test
+package backupsource_test
 
 import (
 	"testing"
@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/logharness"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -41,7 +42,7 @@ func newCaptureCall(holdID, _ uint64) resultCall {
 
 // requireDecidedByCell commits the first call only in its cell and the others normally, and inspects the first before any resolver does, as if its primary were lost.
 func requireDecidedByCell(t *testing.T, newCalls ...func(holdID, transferID uint64) resultCall) {
-	h := newHarness(t, 1, 1)
+	h := logharness.New(t, 1, 1)
 	gateway := h.Gateways[0]
 	commitCall := func(call resultCall) *kaldenv1.TransferResult {
 		result, err := testcluster.RunCall(gateway, call)
@@ -50,7 +51,7 @@ func requireDecidedByCell(t *testing.T, newCalls ...func(holdID, transferID uint
 		h.World.RunFor(50 * time.Millisecond)
 		return result
 	}
-	transferID := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).TransferId
+	transferID := h.WaitForOutcome(h.StartTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED).TransferId
 	holdID := commitCall(newHoldCall("first")).TransferId
 	normalLedger := gateway.Ledger
 	gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
@@ -61,8 +62,8 @@ func requireDecidedByCell(t *testing.T, newCalls ...func(holdID, transferID uint
 	for _, newCall := range newCalls[1:] {
 		commitCall(newCall(holdID, transferID))
 	}
-	page, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
-		return gateway.Sealer.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: []uint64{undecided.TransferId}}, deadline)
+	page, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+		return gateway.Backup.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: []uint64{undecided.TransferId}}, deadline)
 	})
 	require.NoError(t, err)
 	require.Empty(t, page.UndecidedTimestamps, "the attempt stays undecided")

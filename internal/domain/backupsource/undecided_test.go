@@ -1,4 +1,4 @@
-package sealer_test
+package backupsource_test
 
 import (
 	"bytes"
@@ -15,6 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/testing/logharness"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -32,7 +33,7 @@ func (s crashingSender) SendLazily(deadline time.Duration, operation protocol.Op
 
 // The test ends before the locks are old enough for a resolver, as if their primaries were lost.
 func TestUndecidedAttemptIsDecidedByAnyOfItsAccounts(t *testing.T) {
-	h := newHarness(t, 1, 2)
+	h := logharness.New(t, 1, 2)
 	crashing, other := h.Gateways[0], h.Gateways[1]
 	commitOnlyOn := func(accountID string) {
 		h.World.RunFor(50 * time.Millisecond)
@@ -42,12 +43,12 @@ func TestUndecidedAttemptIsDecidedByAnyOfItsAccounts(t *testing.T) {
 	}
 	h.World.RunFor(time.Second)
 	commitOnlyOn("none")
-	undecided := h.waitForOutcome(h.startTransfer(crashing, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
+	undecided := h.WaitForOutcome(h.StartTransfer(crashing, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
 	var expectedTimestamps []uint64
 	// The undecided lock keeps alice's entries unnumbered.
 	for _, accountID := range []string{"alice", "alice", "bob"} {
 		commitOnlyOn(accountID)
-		expectedTimestamps = append(expectedTimestamps, h.waitForOutcome(h.startTransfer(crashing, "funding", accountID), kaldenv1.Outcome_COMMITTED).CommitTimestamp)
+		expectedTimestamps = append(expectedTimestamps, h.WaitForOutcome(h.StartTransfer(crashing, "funding", accountID), kaldenv1.Outcome_COMMITTED).CommitTimestamp)
 	}
 	commitOnlyOn("carol")
 	opened, err := testcluster.RunCall(crashing, ledger.NewOpenAccountCall("shop", &kaldenv1.OpenAccountRequest{Id: "carol", Currency: "EUR"}))
@@ -55,8 +56,8 @@ func TestUndecidedAttemptIsDecidedByAnyOfItsAccounts(t *testing.T) {
 	h.World.RunFor(50 * time.Millisecond)
 
 	scanUnsealed := func(request *kaldenv1.ScanUnsealedRequest) *kaldenv1.ScanUnsealedResponse {
-		page, err := runTask(h, other, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
-			return other.Sealer.ScanUnsealed(task, request, deadline)
+		page, err := logharness.RunTask(h, other, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+			return other.Backup.ScanUnsealed(task, request, deadline)
 		})
 		require.NoError(t, err)
 		return page
@@ -79,11 +80,11 @@ func TestUndecidedAttemptIsDecidedByAnyOfItsAccounts(t *testing.T) {
 		}
 		require.ElementsMatch(t, append(expectedTimestamps, opened.Timestamp), commitTimestamps)
 	}
-	h.verifyLog(other)
+	h.VerifyLog(other)
 }
 
 func TestUndecidedImportIsReportedWithItsDigest(t *testing.T) {
-	h := newHarness(t, 1, 1)
+	h := logharness.New(t, 1, 1)
 	gateway := h.Gateways[0]
 	gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
 		Loop: gateway.Process, Sender: crashingSender{gateway.Router, "none"}, Oracle: gateway.Oracle, SignRecords: gateway.RecordSigner.SignRecords,
@@ -93,10 +94,10 @@ func TestUndecidedImportIsReportedWithItsDigest(t *testing.T) {
 	}
 	_, err := testcluster.RunCall(gateway, ledger.NewImportCall("shop", &kaldenv1.ImportTransfersRequest{ImportId: "import", Transfers: []*kaldenv1.ImportedTransfer{transfer}}))
 	require.NoError(t, err)
-	page, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
-		prepared, _ := gateway.Sealer.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 1}, deadline)
-		locked, _ := gateway.Sealer.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{MinTimestamp: 1, MaxTimestamp: prepared.GetCurrentTimestamp()}, deadline)
-		return gateway.Sealer.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: locked.GetUndecidedTimestamps()}, deadline)
+	page, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+		prepared, _ := gateway.Backup.PrepareBackup(task, &kaldenv1.PrepareBackupRequest{BackupId: 1}, deadline)
+		locked, _ := gateway.Backup.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{MinTimestamp: 1, MaxTimestamp: prepared.GetCurrentTimestamp()}, deadline)
+		return gateway.Backup.ScanUnsealed(task, &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: locked.GetUndecidedTimestamps()}, deadline)
 	})
 	require.NoError(t, err)
 	require.Len(t, page.UndecidedImports, 1)
@@ -128,16 +129,16 @@ func (s duplicatingSender) SendQueued(deadline time.Duration, minSequence uint64
 func TestUndecidedAttemptIsDecidedByEntryBehindDuplicateLock(t *testing.T) {
 	for name, failsFirstSearch := range map[string]bool{"first search": false, "after a failed search": true} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, 1, 1)
+			h := logharness.New(t, 1, 1)
 			gateway, prewrites := h.Gateways[0], [][]byte(nil)
 			gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
 				Loop: gateway.Process, Sender: duplicatingSender{gateway.Router, &prewrites}, Oracle: gateway.Oracle, SignRecords: gateway.RecordSigner.SignRecords,
 			}), gateway.RecordSigner.GetKeyID())
-			committed := h.waitForOutcome(h.startTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
+			committed := h.WaitForOutcome(h.StartTransfer(gateway, "funding", "alice"), kaldenv1.Outcome_COMMITTED)
 			h.World.RunFor(200 * time.Millisecond)
 			require.Len(t, prewrites, 2)
 			for _, prewrite := range prewrites {
-				status, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (mvcc.Status, error) {
+				status, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (mvcc.Status, error) {
 					return eventloop.Await(task, func(done func(mvcc.Status, error)) {
 						gateway.Transactions.ExecuteOperation(protocol.KindWrite, mvcc.GetOperationKey(prewrite), prewrite, deadline, func(status mvcc.Status, _ []byte, err error) { done(status, err) })
 					})
@@ -146,9 +147,9 @@ func TestUndecidedAttemptIsDecidedByEntryBehindDuplicateLock(t *testing.T) {
 				require.Equal(t, mvcc.StatusOK, status)
 			}
 			scanLeaves := func() [][]byte {
-				page, err := runTask(h, gateway, func(task *eventloop.Task, _ time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
+				page, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, _ time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
 					request := &kaldenv1.ScanUnsealedRequest{UndecidedTimestamps: []uint64{committed.TransferId}}
-					return gateway.Sealer.ScanUnsealed(task, request, gateway.Process.Now()+50*time.Millisecond)
+					return gateway.Backup.ScanUnsealed(task, request, gateway.Process.Now()+50*time.Millisecond)
 				})
 				require.NoError(t, err)
 				return page.Leaves

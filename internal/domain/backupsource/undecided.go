@@ -1,4 +1,4 @@
-package sealer
+package backupsource
 
 import (
 	"maps"
@@ -28,16 +28,16 @@ type lockedRecord struct {
 //
 // A gateway that dies while it commits its secondaries leaves such attempts, and without their primaries no
 // resolver finishes them. Later transfers spend their credits and use their accounts, so a restore needs them.
-func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, response *kaldenv1.ScanUnsealedResponse, deadline time.Duration) error {
+func (s *Service) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, response *kaldenv1.ScanUnsealedResponse, deadline time.Duration) error {
 	// An attempt that commits by timestamp has locked its accounts by now. If a lock is absent afterwards, its entry exists.
-	timestamp, err := s.getTimestamp(task, deadline)
+	timestamp, err := s.log.GetTimestamp(task, deadline)
 	if err != nil {
 		return err
 	}
 	callDeadline, timeout := deadline, s.options.Timing.Apply(inspectionTimeout)
 	deadline = min(deadline, s.options.Loop.Now()+timeout)
-	maps.DeleteFunc(s.searchedTimestamps, func(id txn.LockID, _ uint64) bool { return id.StartTimestamp < s.head.RescanTimestamp })
-	maps.DeleteFunc(s.lockedSearchTimestamps, func(id txn.LockID, _ uint64) bool { return id.StartTimestamp < s.head.RescanTimestamp })
+	maps.DeleteFunc(s.searchedTimestamps, func(id txn.LockID, _ uint64) bool { return id.StartTimestamp < s.log.GetLastHead().RescanTimestamp })
+	maps.DeleteFunc(s.lockedSearchTimestamps, func(id txn.LockID, _ uint64) bool { return id.StartTimestamp < s.log.GetLastHead().RescanTimestamp })
 	records, err := s.readLockedRecords(task, rows, deadline)
 	if err != nil {
 		return err
@@ -51,9 +51,9 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 		minTimestamp := max(id.StartTimestamp, s.searchedTimestamps[id]) + 1
 		commitTimestamp, err := eventloop.Await(task, func(done func(uint64, error)) {
 			if locked.record.Type == evidence.TypeOpening {
-				s.options.Transactions.FindOpeningCommit(ledger.NewPut(&locked.record.Opening), minTimestamp, timestamp, deadline, done)
+				s.transactions.FindOpeningCommit(ledger.NewPut(&locked.record.Opening), minTimestamp, timestamp, deadline, done)
 			} else {
-				s.options.Transactions.FindEntryCommit(id, minTimestamp, timestamp, deadline, done)
+				s.transactions.FindEntryCommit(id, minTimestamp, timestamp, deadline, done)
 			}
 		})
 		// After an error the attempt stays undecided, and the next round repeats the search.
@@ -79,13 +79,13 @@ func (s *Sealer) decideByAccounts(task *eventloop.Task, rows []mvcc.AttemptRow, 
 
 // isSearchBesideLockDue reports whether to search an account that has the lock id, which a delayed copy of a prewrite can take again after the commit.
 // That commit can follow any search, so each starts at the attempt's start. It is due once the attempt's age has doubled, which bounds the total work.
-func (s *Sealer) isSearchBesideLockDue(id txn.LockID, timestamp uint64) bool {
+func (s *Service) isSearchBesideLockDue(id txn.LockID, timestamp uint64) bool {
 	last := max(s.lockedSearchTimestamps[id], id.StartTimestamp)
 	return timestamp >= last+(last-id.StartTimestamp)
 }
 
 // decideByCells covers the commits that have reached no account, such as an update of a hold to its present amount, which locks none.
-func (s *Sealer) decideByCells(task *eventloop.Task, records []*lockedRecord, deadline time.Duration) {
+func (s *Service) decideByCells(task *eventloop.Task, records []*lockedRecord, deadline time.Duration) {
 	var versions []txn.CellVersion
 	var writers []*lockedRecord
 	for _, locked := range records {
@@ -96,7 +96,7 @@ func (s *Sealer) decideByCells(task *eventloop.Task, records []*lockedRecord, de
 	if len(versions) == 0 {
 		return
 	}
-	commitTimestamps, _ := eventloop.Await(task, func(done func([]uint64, error)) { s.options.Transactions.FindCellCommits(versions, deadline, done) })
+	commitTimestamps, _ := eventloop.Await(task, func(done func([]uint64, error)) { s.transactions.FindCellCommits(versions, deadline, done) })
 	for index, commitTimestamp := range commitTimestamps {
 		if locked := writers[index]; commitTimestamp != 0 {
 			locked.row.Committed = &mvcc.Evidence{StartTimestamp: locked.row.StartTimestamp, CommitTimestamp: commitTimestamp, Value: locked.stored}
@@ -119,7 +119,7 @@ func listAccountLocks(records []*lockedRecord) (ids []txn.LockID, holders []*loc
 }
 
 // readLockedRecords returns the records in the locks of rows, except the key changes.
-func (s *Sealer) readLockedRecords(task *eventloop.Task, rows []mvcc.AttemptRow, deadline time.Duration) (records []*lockedRecord, err error) {
+func (s *Service) readLockedRecords(task *eventloop.Task, rows []mvcc.AttemptRow, deadline time.Duration) (records []*lockedRecord, err error) {
 	evidenceIDs := make([]txn.LockID, len(rows))
 	for index, row := range rows {
 		evidenceIDs[index].StartTimestamp = row.StartTimestamp
@@ -144,7 +144,7 @@ func (s *Sealer) readLockedRecords(task *eventloop.Task, rows []mvcc.AttemptRow,
 	return records, nil
 }
 
-func (s *Sealer) inspectLocks(task *eventloop.Task, ids []txn.LockID, deadline time.Duration) []txn.InspectedLock {
-	locks, _ := eventloop.Await(task, func(done func([]txn.InspectedLock, error)) { s.options.Transactions.InspectLocks(ids, deadline, done) })
+func (s *Service) inspectLocks(task *eventloop.Task, ids []txn.LockID, deadline time.Duration) []txn.InspectedLock {
+	locks, _ := eventloop.Await(task, func(done func([]txn.InspectedLock, error)) { s.transactions.InspectLocks(ids, deadline, done) })
 	return locks
 }

@@ -1,4 +1,5 @@
-package sealer_test
+// Package logharness runs a simulated cluster for the tests of the sealed log and its readers.
+package logharness
 
 import (
 	"context"
@@ -18,6 +19,7 @@ import (
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/domain/backupsource"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/placement"
@@ -25,19 +27,20 @@ import (
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
-// harness is a simulated cluster with the accounts "funding", "alice" and "bob". It records every
+// Harness is a simulated cluster with the accounts "funding", "alice" and "bob". It records every
 // checkpoint that any gateway could have released.
-type harness struct {
+type Harness struct {
 	*testcluster.Cluster
-	t            *testing.T
-	heads        map[string]*sealer.Head
-	requestCount int
-	// acknowledgedIDs lists the transfers that were reported as committed.
-	acknowledgedIDs []uint64
+	T            *testing.T
+	Heads        map[string]*sealer.Head
+	RequestCount int
+	// AcknowledgedIDs lists the transfers that were reported as committed.
+	AcknowledgedIDs []uint64
 }
 
-func newHarness(t *testing.T, seed uint64, tailCount int) *harness {
-	h := &harness{Cluster: testcluster.StartWithTails(t, seed, tailCount), t: t, heads: map[string]*sealer.Head{}}
+// New starts a cluster with tailCount evidence tails.
+func New(t *testing.T, seed uint64, tailCount int) *Harness {
+	h := &Harness{Cluster: testcluster.StartWithTails(t, seed, tailCount), T: t, Heads: map[string]*sealer.Head{}}
 	for _, accountID := range []string{"funding", "alice", "bob"} {
 		request := &kaldenv1.OpenAccountRequest{Id: accountID, Currency: "EUR", AllowNegative: accountID == "funding"}
 		_, err := testcluster.RunCall(h.Gateways[0], ledger.NewOpenAccountCall("shop", request))
@@ -47,17 +50,17 @@ func newHarness(t *testing.T, seed uint64, tailCount int) *harness {
 	return h
 }
 
-func (h *harness) recordHeads() {
+func (h *Harness) recordHeads() {
 	for _, gateway := range h.Gateways {
 		if head := gateway.Sealer.GetLastHead(); head.SignedCheckpoint != nil {
-			h.heads[string(head.SignedCheckpoint)] = head
+			h.Heads[string(head.SignedCheckpoint)] = head
 		}
 	}
 	h.World.After(10*time.Millisecond, h.recordHeads)
 }
 
-// runTask runs body on gateway and advances the world until it returns.
-func runTask[T any](h *harness, gateway *testcluster.Gateway, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (value T, err error) {
+// RunTask runs body on gateway and advances the world until it returns.
+func RunTask[T any](h *Harness, gateway *testcluster.Gateway, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (value T, err error) {
 	isDone := false
 	gateway.Process.Post(func() {
 		eventloop.Spawn(gateway.Process, func(task *eventloop.Task) {
@@ -65,15 +68,15 @@ func runTask[T any](h *harness, gateway *testcluster.Gateway, body func(task *ev
 			isDone = true
 		})
 	})
-	require.True(h.t, h.World.RunUntil(2*testcluster.CallTimeout, func() bool { return isDone }), "task did not finish by its deadline")
+	require.True(h.T, h.World.RunUntil(2*testcluster.CallTimeout, func() bool { return isDone }), "task did not finish by its deadline")
 	return value, err
 }
 
-// startTransfer returns a result whose fields are set when the transfer ends.
-func (h *harness) startTransfer(gateway *testcluster.Gateway, debitAccountID, creditAccountID string) *kaldenv1.TransferResult {
-	h.requestCount++
+// StartTransfer returns a result whose fields are set when the transfer ends.
+func (h *Harness) StartTransfer(gateway *testcluster.Gateway, debitAccountID, creditAccountID string) *kaldenv1.TransferResult {
+	h.RequestCount++
 	call := ledger.NewTransferCall("shop", &kaldenv1.TransferRequest{
-		RequestKey: fmt.Sprintf("key-%d", h.requestCount),
+		RequestKey: fmt.Sprintf("key-%d", h.RequestCount),
 		Postings:   []*kaldenv1.Posting{{DebitAccountId: debitAccountID, CreditAccountId: creditAccountID, Amount: 10, Currency: "EUR"}},
 	})
 	observed := &kaldenv1.TransferResult{}
@@ -81,35 +84,36 @@ func (h *harness) startTransfer(gateway *testcluster.Gateway, debitAccountID, cr
 		ledger.Run(gateway.Ledger, call, gateway.Process.Now()+testcluster.CallTimeout, func(result *kaldenv1.TransferResult, _ error) {
 			observed.Outcome, observed.TransferId, observed.CommitTimestamp = result.Outcome, result.TransferId, result.CommitTimestamp
 			if result.Outcome == kaldenv1.Outcome_COMMITTED {
-				h.acknowledgedIDs = append(h.acknowledgedIDs, result.TransferId)
+				h.AcknowledgedIDs = append(h.AcknowledgedIDs, result.TransferId)
 			}
 		})
 	})
 	return observed
 }
 
-func (h *harness) waitForOutcome(result *kaldenv1.TransferResult, expected kaldenv1.Outcome) *kaldenv1.TransferResult {
-	h.t.Helper()
+// WaitForOutcome advances the world until result is set, and requires the expected outcome.
+func (h *Harness) WaitForOutcome(result *kaldenv1.TransferResult, expected kaldenv1.Outcome) *kaldenv1.TransferResult {
+	h.T.Helper()
 	h.World.RunUntil(2*testcluster.CallTimeout, func() bool { return result.Outcome != 0 })
-	require.Equal(h.t, expected, result.Outcome)
+	require.Equal(h.T, expected, result.Outcome)
 	return result
 }
 
-// runLoad starts a few transfers on each live gateway every 20 ms, for duration.
-func (h *harness) runLoad(duration time.Duration) {
+// RunLoad starts a few transfers on each live gateway every 20 ms, for duration.
+func (h *Harness) RunLoad(duration time.Duration) {
 	for endTime := h.World.Now() + duration; h.World.Now() < endTime; h.World.RunFor(20 * time.Millisecond) {
 		for _, gateway := range h.Gateways {
 			if gateway.Process.IsAlive() {
-				h.startTransfer(gateway, "funding", "alice")
-				h.startTransfer(gateway, "alice", "bob")
+				h.StartTransfer(gateway, "funding", "alice")
+				h.StartTransfer(gateway, "alice", "bob")
 			}
 		}
 	}
 }
 
-// splitTail splits the first evidence tail at the current timestamp.
-func (h *harness) splitTail(gateway *testcluster.Gateway) {
-	_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (protocol.RangeStatus, error) {
+// SplitTail splits the first evidence tail at the current timestamp.
+func (h *Harness) SplitTail(gateway *testcluster.Gateway) {
+	_, err := RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (protocol.RangeStatus, error) {
 		timestamp, err := eventloop.Await(task, func(done func(uint64, error)) { gateway.Transactions.GetTimestamp(deadline, done) })
 		if err != nil {
 			return protocol.RangeStatus{}, err
@@ -117,11 +121,11 @@ func (h *harness) splitTail(gateway *testcluster.Gateway) {
 		client := placement.Client{Loop: gateway.Process, Task: task, Sender: gateway.Router, Deadline: deadline}
 		return client.CompleteAdmin(protocol.AdminRequest{Action: protocol.ActionSplit, Key: keyspace.AlignEvidenceKey(keyspace.AppendEvidenceKey(nil, 0, timestamp))})
 	})
-	require.NoError(h.t, err)
+	require.NoError(h.T, err)
 }
 
-// findActiveGateway returns the live gateway that wrote the newest head, and another live one.
-func (h *harness) findActiveGateway() (active, standby *testcluster.Gateway) {
+// FindActiveGateway returns the live gateway that wrote the newest head, and another live one.
+func (h *Harness) FindActiveGateway() (active, standby *testcluster.Gateway) {
 	for _, gateway := range h.Gateways {
 		switch {
 		case !gateway.Process.IsAlive():
@@ -131,12 +135,12 @@ func (h *harness) findActiveGateway() (active, standby *testcluster.Gateway) {
 			standby = gateway
 		}
 	}
-	require.NotNil(h.t, active)
+	require.NotNil(h.T, active)
 	return active, standby
 }
 
-// startExtraSealer runs a further sealer on the loop of gateway.
-func (h *harness) startExtraSealer(gateway *testcluster.Gateway, options sealer.Options) *sealer.Sealer {
+// StartExtraSealer runs a further sealer on the loop of gateway.
+func (h *Harness) StartExtraSealer(gateway *testcluster.Gateway, options sealer.Options) *sealer.Sealer {
 	options.Loop, options.Logger = gateway.Process, slog.New(slog.DiscardHandler)
 	if options.Oracle == nil {
 		options.Oracle = gateway.Oracle
@@ -147,32 +151,34 @@ func (h *harness) startExtraSealer(gateway *testcluster.Gateway, options sealer.
 	return sealer.Start(options)
 }
 
-func (h *harness) newSigner(name string, purpose evidence.Purpose) *evidence.Signer {
+// NewSigner returns a key that the root key has certified.
+func (h *Harness) NewSigner(name string, purpose evidence.Purpose) *evidence.Signer {
 	return evidence.CertifyKey(h.RootKey, evidence.DeriveKey(name), purpose, name)
 }
 
-func (h *harness) revokeKey(gateway *testcluster.Gateway, service *sealer.Sealer, signer *evidence.Signer) error {
-	_, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (any, error) {
+// RevokeKey revokes the key of signer through service.
+func (h *Harness) RevokeKey(gateway *testcluster.Gateway, service *sealer.Sealer, signer *evidence.Signer) error {
+	_, err := RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (any, error) {
 		return service.RevokeKey(task, evidence.RevokeKey(h.RootKey, signer.GetCertificate()), "admin", deadline)
 	})
 	return err
 }
 
-// verifyLog waits until everything is sealed. It checks the log with the offline verifier, that it
+// VerifyLog waits until everything is sealed. It checks the log with the offline verifier, that it
 // holds every acknowledged transfer, and that every recorded checkpoint is a complete prefix of it.
 // It returns the transfer IDs in leaf order.
-func (h *harness) verifyLog(gateway *testcluster.Gateway) []uint64 {
-	t, rootKey := h.t, evidence.GetPublicKey(h.RootKey)
-	acknowledgedIDs := h.acknowledgedIDs
-	head, err := runTask(h, gateway, gateway.Sealer.WaitForCurrentHead)
+func (h *Harness) VerifyLog(gateway *testcluster.Gateway) []uint64 {
+	t, rootKey := h.T, evidence.GetPublicKey(h.RootKey)
+	acknowledgedIDs := h.AcknowledgedIDs
+	head, err := RunTask(h, gateway, gateway.Sealer.WaitForCurrentHead)
 	require.NoError(t, err)
 	checkpoint, err := evidence.OpenCheckpoint(head.SignedCheckpoint, rootKey)
 	require.NoError(t, err)
-	earlierHeads := maps.Clone(h.heads)
+	earlierHeads := maps.Clone(h.Heads)
 
 	var leaves [][]byte
 	for uint64(len(leaves)) < head.Tree.Size {
-		page, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.LeafPage, error) {
+		page, err := RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.LeafPage, error) {
 			return gateway.Sealer.ReadLeaves(task, uint64(len(leaves)), min(300, int(head.Tree.Size)-len(leaves)), deadline)
 		})
 		require.NoError(t, err)
@@ -206,11 +212,19 @@ func (h *harness) verifyLog(gateway *testcluster.Gateway) []uint64 {
 		require.NoError(t, err)
 		expectedSize, _ := slices.BinarySearch(commitTimestamps, earlier.Timestamp+1)
 		require.EqualValues(t, expectedSize, earlier.TreeSize, "checkpoint at timestamp %d", earlier.Timestamp)
-		proof, err := runTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (tlog.TreeProof, error) {
+		proof, err := RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (tlog.TreeProof, error) {
 			return gateway.Sealer.ProveConsistency(task, earlier.TreeSize, checkpoint.TreeSize, deadline)
 		})
 		require.NoError(t, err)
 		require.NoError(t, evidence.CheckConsistency(earlier, checkpoint, proof))
 	}
 	return transferIDs
+}
+
+// CallBackup runs a method of the first gateway's backup service.
+func CallBackup[Request, Response any](h *Harness, method func(*backupsource.Service, *eventloop.Task, Request, time.Duration) (Response, error), request Request) error {
+	_, err := RunTask(h, h.Gateways[0], func(task *eventloop.Task, deadline time.Duration) (Response, error) {
+		return method(h.Gateways[0].Backup, task, request, deadline)
+	})
+	return err
 }
