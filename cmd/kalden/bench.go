@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,11 +38,16 @@ type benchSettings struct {
 	options workload.Options
 	load    workload.Load
 	timeout time.Duration
+	// isPreparationOnly ends the command before the first run.
+	isPreparationOnly bool
+	// bank is set for the temporary cluster of the workload bank.
+	bank *localBank
 }
 
 // benchResult is the output of `kalden bench`.
 type benchResult struct {
 	*workload.Report
+	LocalLedger  *localLedger           `json:"local_ledger,omitempty"`
 	IsVerified   bool                   `json:"verified"`
 	Verification *workload.Verification `json:"verification"`
 }
@@ -61,8 +64,13 @@ func newBenchCommand() *cobra.Command {
 	clusterPath := command.Flags().String("cluster", "", "cluster file of a ledger in which the benchmark's accounts and transfers stay forever; "+clusterVariable+" is ignored")
 	settings := benchSettings{options: workload.Options{ShouldLimitThreads: true}}
 	flags, coreCount := command.Flags(), runtime.GOMAXPROCS(0)
-	flags.StringVar(&settings.options.Workload, "workload", "mixed", "app, mixed, peak, cards, uniform or hot")
-	flags.IntVar(&settings.options.AccountCount, "accounts", 1_000_000, fmt.Sprintf("number of funded accounts; app has %d unless this is set", workload.DefaultAppAccountCount))
+	flags.StringVar(&settings.options.Workload, "workload", "mixed", "bank, app, mixed, peak, cards, uniform or hot")
+	flags.IntVar(&settings.options.AccountCount, "accounts", 1_000_000, fmt.Sprintf("number of funded accounts; bank and app have %d unless this is set", workload.DefaultAppAccountCount))
+	flags.IntVar(&settings.options.AgedAccountCount, "aged-accounts", 0, "accounts of bank and app that start with a full page, and whose pages are read (0: all)")
+	flags.DurationVar(&settings.options.AgingDuration, "aging-duration", 0, fmt.Sprintf("least time over which those entries are posted; a temporary cluster of bank has %s unless this is set", bankAgingDuration))
+	flags.BoolVar(&settings.isPreparationOnly, "prepare-only", false, "open, fund and age the accounts for later runs, and exit; needs --cluster")
+	flags.BoolVar(&settings.options.HasLogReaders, "log-readers", false, "also run a feed consumer, ten fresh searches a second and, in a temporary cluster, a backup; bank has them unless this is set")
+	flags.TimeVar(&settings.load.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 `time` at which the load starts, for several benchmarks at once")
 	flags.Float64Var(&settings.load.Rate, "rate", 0, "transfers per second; 0 searches for the highest rate with p99 <= 50 ms")
 	flags.DurationVar(&settings.load.Duration, "duration", 10*time.Second, "length of the measurement")
 	flags.DurationVar(&settings.load.Warmup, "warmup", time.Second, "load before the measurement")
@@ -81,8 +89,18 @@ func newBenchCommand() *cobra.Command {
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		settings.options.IsAmountsOnly = !*hasEntryDetails
-		if settings.options.Workload == "app" && !flags.Changed("accounts") {
+		isBank := settings.options.Workload == "bank"
+		if (isBank || settings.options.Workload == "app") && !flags.Changed("accounts") {
 			settings.options.AccountCount = workload.DefaultAppAccountCount
+		}
+		if !flags.Changed("log-readers") {
+			settings.options.HasLogReaders = isBank
+		}
+		if isBank && *clusterPath == "" && !flags.Changed("aging-duration") {
+			settings.options.AgingDuration = bankAgingDuration
+		}
+		if settings.isPreparationOnly && *clusterPath == "" {
+			return errors.New("--prepare-only needs --cluster, because a temporary cluster is removed")
 		}
 		if err := settings.options.Validate(); err != nil {
 			return err
@@ -100,10 +118,21 @@ func newBenchCommand() *cobra.Command {
 			return runBench(command, path, settings)
 		}
 		local.IsPinningDisabled = !*shouldPinLoops
+		if isBank {
+			scaleBankCluster(&local, settings.options)
+		}
 		return runWithTemporaryCluster(command.Context(), local, func(cluster *devcluster.Cluster) error {
 			fmt.Fprintf(standardError, "local cluster: %s\n", describeLocalCluster(cluster))
 			if runtime.GOOS == "linux" {
 				settings.load.ReadCPU, settings.load.ReadNodeUsage = cluster.ReadCPU, cluster.ReadNodeUsage
+			}
+			if isBank {
+				settings.bank = &localBank{cluster}
+			}
+			if settings.options.HasLogReaders {
+				if err := cluster.StartBackup(command.Context()); err != nil {
+					return err
+				}
 			}
 			return runBench(command, cluster.GetClusterFile(), settings)
 		})
@@ -131,8 +160,11 @@ func runBench(command *cobra.Command, clusterPath string, settings benchSettings
 	defer progress.finishStage()
 	settings.options.OnProgress = progress.showProgress
 	benchmark, err := prepareBenchmark(ctx, cluster, clusterPath, settings.options)
-	if err != nil {
+	if err != nil || settings.isPreparationOnly {
 		return err
+	}
+	if settings.options.HasLogReaders && settings.load.StartTime.IsZero() {
+		benchmark.WaitForIndex(ctx)
 	}
 
 	run := benchmark.Run
@@ -140,7 +172,16 @@ func runBench(command *cobra.Command, clusterPath string, settings benchSettings
 		run = benchmark.Search
 	}
 	var result benchResult
-	if result.Report, err = run(ctx, settings.load); result.Report == nil {
+	measure := func() (err error) {
+		result.Report, err = run(ctx, settings.load)
+		return err
+	}
+	if settings.bank != nil {
+		result.LocalLedger, err = settings.bank.runWithoutPageCache(ctx, measure)
+	} else {
+		err = measure()
+	}
+	if result.Report == nil {
 		return err
 	}
 	// The measurement is printed even if the verification cannot be completed.
@@ -177,50 +218,4 @@ func claimNamespace() (string, io.Closer, error) {
 		}
 	}
 	return "", nil, fmt.Errorf("lock a default --namespace: %w", err)
-}
-
-func formatLatency(latency workload.Latency) string {
-	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", latency.P50, latency.P99, latency.P999, latency.Max)
-}
-
-func (r *benchResult) printText(output io.Writer) {
-	for _, probe := range r.Probes {
-		fmt.Fprintf(output, "Probe\t%.0f/s for %g s: p99 %.1f ms, sustained: %t\n", probe.Rate, probe.DurationSeconds, probe.P99, probe.IsSustained)
-	}
-	for _, interval := range r.Timeline {
-		fmt.Fprintf(output, "At %g s\t%.0f/s, %s, %d errors\n", interval.StartSeconds, interval.TransfersPerSecond, formatLatency(interval.Latency), interval.ErrorCount)
-	}
-	fmt.Fprintf(output, "Workload\t%s, %d accounts, %.0f transfers/s offered for %g s\n", r.Workload, r.AccountCount, r.Rate, r.DurationSeconds)
-	fmt.Fprintf(output, "Transfers\t%.0f/s, %s\n", r.TransfersPerSecond, formatLatency(r.Latency))
-	if r.Reads != nil {
-		fmt.Fprintf(output, "Reads\t%.0f/s, %s\n", r.ReadsPerSecond, formatLatency(*r.Reads))
-	}
-	for _, kind := range slices.Sorted(maps.Keys(r.Calls)) {
-		fmt.Fprintf(output, "  %s\t%s\n", kind, formatLatency(r.Calls[kind]))
-	}
-	if r.EntriesPerPage > 0 {
-		fmt.Fprintf(output, "Statement pages\t%.1f entries per page, amounts only: %t\n", r.EntriesPerPage, r.IsAmountsOnly)
-	}
-	fmt.Fprintf(output, "Sustained\t%t\nErrors\t%d\n", r.IsSustained, r.ErrorCount)
-	if r.FirstError != "" {
-		fmt.Fprintf(output, "First error\t%s\n", r.FirstError)
-	}
-	fmt.Fprintf(output, "Longest gap\t%d ms\n", r.LongestGapMilliseconds)
-	if r.LongestMerchantGapMilliseconds > 0 {
-		fmt.Fprintf(output, "Longest merchant gap\t%d ms\n", r.LongestMerchantGapMilliseconds)
-	}
-	for _, role := range slices.Sorted(maps.Keys(r.CPUPerTransfer)) {
-		fmt.Fprintf(output, "CPU, %s\t%.1f µs per transfer\n", role, r.CPUPerTransfer[role])
-	}
-	if r.DiskBytesPerTransfer > 0 {
-		fmt.Fprintf(output, "Disk writes\t%.0f bytes per transfer\n", r.DiskBytesPerTransfer)
-	}
-	if r.PeakNodeMiB > 0 {
-		fmt.Fprintf(output, "Peak node memory\t%d MiB\n", r.PeakNodeMiB)
-	}
-	fmt.Fprintf(output, "Verified\t%t\n", r.IsVerified)
-	if v := r.Verification; v != nil {
-		fmt.Fprintf(output, "Checked\t%d balances, %d statement entries, the evidence of %d of %d committed transfers, %d unknown outcomes\n",
-			v.BalanceCount, v.EntryCount, v.EvidenceCount, v.CommittedCount, v.SettledCount)
-	}
 }

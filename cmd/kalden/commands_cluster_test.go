@@ -114,6 +114,16 @@ func TestClientCommands(t *testing.T) {
 		}
 	})
 
+	t.Run("bench reuses a prepared bank", func(t *testing.T) {
+		command := []string{"bench", "--cluster", getSelectedCluster(t), "--workload=bank", "--accounts=300", "--aged-accounts=100", "--namespace=bank", "--shared-merchant=bank-shop"}
+		require.Empty(t, runKalden(t, append(command, "--prepare-only")...))
+		result := runKaldenJSON(t, append(command, "--rate=200", "--duration=500ms", "--balance-sample=50")...)
+		require.Equal(t, true, result["verified"])
+		require.Contains(t, result, "index_lag_ms")
+		require.NotContains(t, result, "backup_lag_ms")
+		requireKaldenFailure(t, "before the end of the preparation", append(command, "--rate=200", "--start-at=2020-01-01T00:00:00Z")...)
+	})
+
 	t.Run("concurrent benchmarks", func(t *testing.T) {
 		for _, name := range []string{"first", "second"} {
 			t.Run(name, func(t *testing.T) {

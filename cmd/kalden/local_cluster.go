@@ -26,6 +26,8 @@ func newLocalClusterFlags(options *devcluster.Options) *pflag.FlagSet {
 	flags.Float64Var(&options.TimeoutScale, "timeout-scale", 0, "factor on all failure-detection intervals (0: fit the machine)")
 	flags.IntVar(&options.EvidenceTailCount, "evidence-tails", 0, "number of evidence tails of a new cluster (0: 1)")
 	flags.IntVar(&options.RangesPerTable, "ranges", 0, "account ranges, and request ranges, of a new cluster (0: about one per node that holds them)")
+	flags.Uint64Var(&options.Archive.PeriodMiB, "archive-period-mib", 0, "size at which a hot range archives its rows (0: 32, or what fits the workload bank)")
+	flags.DurationVar((*time.Duration)(&options.Archive.PurgeDelay), "archive-purge-delay", 0, "time for which archived rows stay in the hot range too (0: 10s, or what fits the workload bank)")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "delay added to each round trip between processes, clients included")
 	flags.DurationVar(&options.RackRoundTrip, "rack-round-trip", 0, "delay added only between nodes and gateways of different racks, which become sites")
 	return flags
@@ -80,5 +82,6 @@ func runWithTemporaryCluster(ctx context.Context, options devcluster.Options, ru
 	for _, node := range cluster.Nodes {
 		err = errors.Join(err, node.EraseData())
 	}
+	err = errors.Join(err, os.RemoveAll(cluster.GetBackupDirectory()))
 	return fmt.Errorf("%w\nthe logs are in %s", err, directory)
 }

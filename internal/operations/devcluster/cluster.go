@@ -72,6 +72,8 @@ type Cluster struct {
 
 	isRelayed bool
 	relays    []*Process
+	// backups has the process of StartBackup, if any.
+	backups []*Process
 }
 
 // Start creates or reopens a cluster, starts its processes, waits until it accepts transfers and
@@ -315,6 +317,7 @@ func forEachProcess(processes []*Process, visit func(*Process)) {
 
 // Stop stops the processes that this Cluster started, gateways first. The files stay.
 func (c *Cluster) Stop() {
+	forEachProcess(c.backups, (*Process).Stop)
 	forEachProcess(c.Gateways, (*Process).Stop)
 	forEachProcess(c.Nodes, (*Process).Stop)
 	forEachProcess(c.relays, (*Process).Stop)

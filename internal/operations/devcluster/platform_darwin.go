@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
 	"syscall"
 	"time"
@@ -29,3 +30,6 @@ func getMachineMemory() (int64, error) {
 	total, err := unix.SysctlUint64("hw.memsize")
 	return int64(total), err
 }
+
+// dropCachedPages does nothing, because macOS has no posix_fadvise.
+func dropCachedPages(*os.File) error { return nil }

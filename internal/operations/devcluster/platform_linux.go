@@ -65,3 +65,7 @@ func getMachineMemory() (int64, error) {
 	}
 	return total, nil
 }
+
+func dropCachedPages(file *os.File) error {
+	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+}

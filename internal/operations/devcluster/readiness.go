@@ -50,7 +50,7 @@ func (c *Cluster) waitForStatus(ctx context.Context, isReady func(*kaldenv1.Clus
 	if err != nil {
 		return err
 	}
-	running := slices.Clone(c.relays)
+	running := slices.Concat(c.relays, c.backups)
 	var gatewayURLs []string
 	for _, process := range c.ListProcesses() {
 		if process.isExpectedToRun() {

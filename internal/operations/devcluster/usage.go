@@ -11,11 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ReadCPU returns the CPU time used so far by the running "nodes", "gateways" and "relay", and by this
+// ReadCPU returns the CPU time used so far by the running "nodes", "gateways", "relay" and "backup", and by this
 // process as "client". It needs Linux's /proc.
 func (c *Cluster) ReadCPU() (map[string]time.Duration, error) {
 	pidsByRole := map[string][]int{"client": {os.Getpid()}}
-	for role, processes := range map[string][]*Process{"nodes": c.Nodes, "gateways": c.Gateways, "relay": c.relays} {
+	for role, processes := range map[string][]*Process{"nodes": c.Nodes, "gateways": c.Gateways, "relay": c.relays, "backup": c.backups} {
 		for _, process := range processes {
 			if process.IsRunning() {
 				pidsByRole[role] = append(pidsByRole[role], process.GetPID())

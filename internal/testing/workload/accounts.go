@@ -25,7 +25,8 @@ const (
 // accountSet is the accounts of a benchmark: the customers, then the merchant, then the source of all funds.
 // Its size depends on the sample, and not on the number of accounts.
 type accountSet struct {
-	customerCount                int
+	// The first agedCount customers have initial entries, if the workload has any.
+	customerCount, agedCount     int
 	prefix, merchantID, sourceID string
 	// hasReferences means that each transfer but the fundings has the reference of formatReference.
 	hasReferences    bool
@@ -53,7 +54,8 @@ func newAccountSet(options Options) *accountSet {
 	leadingCount := sampleSize / 2
 	sampleStep := divideRoundingUp(options.AccountCount-leadingCount, sampleSize-leadingCount)
 	return &accountSet{
-		customerCount: options.AccountCount, prefix: prefix, hasReferences: hasReferences, isMerchantShared: options.SharedMerchant != "",
+		customerCount: options.AccountCount, agedCount: cmp.Or(options.AgedAccountCount, options.AccountCount),
+		prefix: prefix, hasReferences: hasReferences, isMerchantShared: options.SharedMerchant != "",
 		merchantID: cmp.Or(options.SharedMerchant, prefix+"-merchant"), sourceID: prefix + "-source",
 		leadingCount: leadingCount, sampleStep: sampleStep,
 		balances: make([]atomic.Int64, leadingCount+divideRoundingUp(options.AccountCount-leadingCount, sampleStep)+2),

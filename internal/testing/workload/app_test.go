@@ -79,12 +79,12 @@ func runWithStatements(t *testing.T, options Options, load Load, changePage func
 		r := newRunWithOptions(ledger, options, load)
 		requests := r.accounts.buildFundings(listIndexes(0, r.accounts.getSourceIndex()), func() string { return "funding" })
 		for round := 0; r.mix.isApp && round < initialRoundCount; round++ {
-			requests = append(requests, r.accounts.buildInitialTransfers(round, 0, options.AccountCount)...)
+			requests = append(requests, r.accounts.buildInitialTransfers(round, 0, r.accounts.agedCount)...)
 		}
 		for _, request := range requests {
 			ledger.addEntries(request, ledger.getResult(request.RequestKey))
 		}
-		for index := 0; r.mix.isApp && index < options.AccountCount; index++ {
+		for index := 0; r.mix.isApp && index < r.accounts.agedCount; index++ {
 			require.Len(t, ledger.entries[r.accounts.getID(index)], 25)
 		}
 		var err error

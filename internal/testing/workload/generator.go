@@ -58,7 +58,7 @@ func newGenerator(run *run, random *rand.Rand) *generator {
 }
 
 func (g *generator) drawCustomer() int32 {
-	if g.mix.isZipf {
+	if g.mix.zipfShare == 1 || g.mix.zipfShare > 0 && g.random.Float64() < g.mix.zipfShare {
 		return int32(g.zipf.Uint64())
 	}
 	return g.random.Int32N(int32(g.accounts.customerCount))

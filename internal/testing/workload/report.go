@@ -16,23 +16,30 @@ type Latency struct {
 // Report is the measurement of one run. Latencies are those of the calls scheduled after the
 // warm-up, and rates count the calls answered between then and the end of the schedule.
 type Report struct {
-	Workload        string  `json:"workload"`
-	AccountCount    int     `json:"account_count"`
-	Rate            float64 `json:"rate"`
-	DurationSeconds float64 `json:"duration_seconds"`
+	Workload     string `json:"workload"`
+	AccountCount int    `json:"account_count"`
+	// AgedAccountCount customers have initial entries, and only their pages are read.
+	AgedAccountCount int     `json:"aged_account_count,omitempty"`
+	Rate             float64 `json:"rate"`
+	DurationSeconds  float64 `json:"duration_seconds"`
 	// TransfersPerSecond counts final outcomes, including the workload's retries and refusals.
 	TransfersPerSecond float64 `json:"transfers_per_second"`
 	Latency
 	// ErrorCount is the number of misses among transfers and reads, in the warm-up too.
 	ErrorCount int64  `json:"error_count"`
 	FirstError string `json:"first_error,omitempty"`
-	// IsSustained is set if p99 is within LatencyTarget, for transfers and for reads. The workload app also needs minAppEntriesPerPage.
+	// IsSustained is set if p99 is within LatencyTarget, for transfers and for reads. The workloads bank and app also need
+	// minAppEntriesPerPage, and each reader of the log needs LagTarget.
 	IsSustained    bool     `json:"sustained"`
 	ReadsPerSecond float64  `json:"reads_per_second"`
 	Reads          *Latency `json:"reads,omitempty"`
 	// EntriesPerPage is the mean size of the statement pages. IsAmountsOnly is set if they had amounts_only.
 	EntriesPerPage float64 `json:"entries_per_page,omitempty"`
 	IsAmountsOnly  bool    `json:"amounts_only,omitempty"`
+	// These are set with Options.HasLogReaders, and BackupLag only if a backup was attached at the start.
+	BackupLag *Lag `json:"backup_lag_ms,omitempty"`
+	IndexLag  *Lag `json:"index_lag_ms,omitempty"`
+	FeedLag   *Lag `json:"feed_lag_ms,omitempty"`
 	// Calls has the latencies by Kind. The keys of calls on the merchant have the prefix "merchant_".
 	Calls map[string]Latency `json:"calls"`
 	// The longest time in which no transfer, or none of the merchant, was acknowledged.

@@ -70,3 +70,12 @@ func forEachIndex(ctx context.Context, count, workerCount int, visit func(ctx co
 	}
 	return group.Wait()
 }
+
+// sleepUntil returns the error of ctx, at endTime or when ctx ends.
+func sleepUntil(ctx context.Context, endTime time.Time) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(endTime)):
+	}
+	return ctx.Err()
+}

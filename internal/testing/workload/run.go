@@ -71,6 +71,8 @@ type Load struct {
 	Ramp, Warmup, Duration time.Duration
 	// TimelineInterval, if set, is the resolution of Report.Timeline.
 	TimelineInterval time.Duration
+	// StartTime, if set, is when the run starts, so that several benchmarks measure the same interval. It must not have passed.
+	StartTime time.Time
 	// OnStart, if set, is called with the time from which Result counts.
 	OnStart func(time.Time)
 	// OnResult, if set, is called concurrently for every call. It must not block.
@@ -94,6 +96,8 @@ func (l *Load) Validate() error {
 		return fmt.Errorf("warmup=%s must be from 0 to %s", l.Warmup, maxDuration)
 	case l.Ramp < 0 || l.Ramp > maxDuration:
 		return fmt.Errorf("ramp=%s must be from 0 to %s", l.Ramp, maxDuration)
+	case !l.StartTime.IsZero() && l.Rate == 0:
+		return fmt.Errorf("start time=%s needs a rate", l.StartTime.Format(time.RFC3339))
 	case l.TimelineInterval != 0 && l.TimelineInterval < l.getTimelineLength()/maxIntervalCount:
 		return fmt.Errorf("timeline=%s must be at least %s", l.TimelineInterval, l.getTimelineLength()/maxIntervalCount)
 	}
@@ -153,6 +157,8 @@ type run struct {
 	// The measured milliseconds in which any transfer, or one of the merchant, committed.
 	anyCommits, merchantCommits activityMap
 	isStopped                   atomic.Bool
+	// logReaders is nil without Options.HasLogReaders.
+	logReaders *logReaders
 }
 
 // Run sends load, waits for every result, and settles the unknown outcomes.
@@ -174,12 +180,38 @@ func (b *Benchmark) runLoad(ctx context.Context, load Load, stopOnFailure bool) 
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threadCount))
 	}
 	r := &run{client: b.client, mix: b.mix, accounts: b.accounts, history: b.history, load: load}
+	if b.options.HasLogReaders {
+		var err error
+		if r.logReaders, err = startLogReaders(ctx, b.client, b.history); err != nil {
+			return nil, fmt.Errorf("start the log readers: %w", err)
+		}
+		defer r.logReaders.stopReading()
+	}
+	if err := waitForStartTime(ctx, load.StartTime); err != nil {
+		return nil, err
+	}
 	report, err := r.executeLoad(ctx, stopOnFailure, b.options.OnProgress)
 	if err != nil {
 		return nil, err
 	}
 	report.Workload, report.AccountCount = b.options.Workload, b.options.AccountCount
+	if b.mix.isApp {
+		report.AgedAccountCount = b.accounts.agedCount
+	}
+	if r.logReaders != nil {
+		if err := r.logReaders.reportLags(ctx, report); err != nil {
+			report.IsSustained = false
+			return report, fmt.Errorf("log readers: %w", err)
+		}
+	}
 	return report, b.settleUnknownOutcomes(ctx)
+}
+
+func waitForStartTime(ctx context.Context, startTime time.Time) error {
+	if delay := time.Since(startTime); !startTime.IsZero() && delay > 0 {
+		return fmt.Errorf("start time=%s passed %s before the end of the preparation", startTime.Format(time.RFC3339), delay.Round(time.Millisecond))
+	}
+	return sleepUntil(ctx, startTime)
 }
 
 func (r *run) executeLoad(ctx context.Context, stopOnFailure bool, onProgress func(string, int64, int64)) (*Report, error) {
@@ -262,6 +294,9 @@ func (g *generator) runSchedule(first, step int) {
 func (r *run) markAcknowledgement(result *Result) {
 	if result.Kind == KindTransfer && !result.IsMiss && r.load.isMeasured(result.Completed) {
 		r.anyCommits.markTime(result.Completed - r.load.getMeasurementStart())
+		if r.logReaders != nil && result.Transfer.Outcome == kaldenv1.Outcome_COMMITTED {
+			r.logReaders.sampleCommit(result.Transfer.CommitTimestamp, r.startTime.Add(result.Completed))
+		}
 		if result.IsMerchant {
 			r.merchantCommits.markTime(result.Completed - r.load.getMeasurementStart())
 		}

@@ -11,13 +11,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kalden/kalden/client"
 )
 
 // mix is the traffic of a workload. Shares are fractions of the transfers.
 type mix struct {
-	isZipf bool
+	// zipfShare of the customers are drawn by Zipf's law, and the others uniformly.
+	zipfShare float64
 	// usesHolds makes each transfer a cardPayment.
 	usesHolds bool
 	// merchantDebitShare is a fraction of merchantShare.
@@ -33,8 +35,9 @@ type mix struct {
 const MixedReadsPerTransfer = 2
 
 var mixes = map[string]mix{
-	"app":     {isZipf: true, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: appReadsPerTransfer, isApp: true},
-	"mixed":   {isZipf: true, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: MixedReadsPerTransfer},
+	"bank":    {zipfShare: 0.2, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: appReadsPerTransfer, isApp: true},
+	"app":     {zipfShare: 1, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: appReadsPerTransfer, isApp: true},
+	"mixed":   {zipfShare: 1, merchantShare: 0.12, merchantDebitShare: 0.1, retryShare: 0.01, refusalShare: 0.01, readsPerTransfer: MixedReadsPerTransfer},
 	"peak":    {merchantShare: 0.12},
 	"cards":   {merchantShare: 0.12, usesHolds: true},
 	"uniform": {},
@@ -49,11 +52,17 @@ const (
 
 // Options selects the traffic and the accounts.
 type Options struct {
-	// Workload is app, mixed, peak, cards, uniform or hot.
+	// Workload is bank, app, mixed, peak, cards, uniform or hot.
 	Workload     string
 	AccountCount int
+	// AgedAccountCount customers of bank and app, the first ones, get a page of initial entries, and only their pages are read. Zero selects all.
+	AgedAccountCount int
+	// AgingDuration is the least time over which the initial entries are spread, so that they span many archive periods.
+	AgingDuration time.Duration
+	// HasLogReaders runs a feed consumer and searches beside each run, and reports their lags and that of an attached backup.
+	HasLogReaders bool
 	// Namespace, AccountCount and SharedMerchant determine the account IDs. Benchmarks that run at the same time
-	// need different namespaces; a later one with the same namespace reuses the accounts. Those of app are separate.
+	// need different namespaces; a later one with the same namespace reuses the accounts. Those of bank and app are separate.
 	Namespace string
 	// SharedMerchant is the ID of a merchant account that other benchmarks use too. Empty gives
 	// this benchmark its own.
@@ -81,6 +90,15 @@ func (o *Options) Validate() error {
 	}
 	if o.AccountCount < minAccountCount || o.AccountCount > maxAccountCount {
 		return fmt.Errorf("accounts=%d must be from %d to %d", o.AccountCount, minAccountCount, maxAccountCount)
+	}
+	if (o.AgedAccountCount != 0 || o.AgingDuration != 0) && !o.getMix().isApp {
+		return fmt.Errorf("aged accounts=%d and aging duration=%s need workload=bank or app, not %q", o.AgedAccountCount, o.AgingDuration, o.Workload)
+	}
+	if o.AgedAccountCount != 0 && (o.AgedAccountCount < minAccountCount || o.AgedAccountCount > o.AccountCount) {
+		return fmt.Errorf("aged accounts=%d must be from %d to accounts=%d", o.AgedAccountCount, minAccountCount, o.AccountCount)
+	}
+	if o.AgingDuration < 0 || o.AgingDuration > maxDuration {
+		return fmt.Errorf("aging duration=%s must be from 0 to %s", o.AgingDuration, maxDuration)
 	}
 	if o.EvidenceSampleSize < 1 {
 		return fmt.Errorf("evidence sample size=%d must be positive", o.EvidenceSampleSize)
