@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
 const (
@@ -59,6 +61,7 @@ type gatewayState interface {
 	GetIsGatewayUnready() bool
 	GetGatewayRank() uint32
 	GetReceivedBytes() uint64
+	GetRoutingHint() *kaldenv1.RoutingHint
 }
 
 type itemResult[Result any] struct {
@@ -107,6 +110,8 @@ type dispatcher[Request, Result any] struct {
 	preferredStream        atomic.Pointer[stream[Request, Result]]
 	tickCallCount          atomic.Int64
 	maxPreferringCallCount int64
+	// routes has the streams that take the new calls of their hints during this tick. It is nil if there are none.
+	routes atomic.Pointer[[]route[Request, Result]]
 	// pendingLimitErr refuses a call while pendingCount is MaxPendingCalls.
 	pendingLimitErr error
 	// budget limits the retries after attemptOverloaded, and outageBudget delays those after attemptUnavailable.
@@ -142,8 +147,8 @@ func startDispatcher[Request, Result any](ctx context.Context, c *Client, protoc
 // admitCall counts a new call as pending and returns its stream, which is nil if none is open. The
 // caller must then pass the call to startCall. A refusal allocates and retains nothing: refusals that
 // waited for a goroutine of the client would have no bound.
-func (d *dispatcher[Request, Result]) admitCall() (*stream[Request, Result], error) {
-	s := d.selectStreamForNewCall()
+func (d *dispatcher[Request, Result]) admitCall(request any) (*stream[Request, Result], error) {
+	s := d.selectStreamForNewCall(request)
 	if s != nil && !s.throttle.admitCall() {
 		if s = d.selectStream(s.gatewayIndex, true); s != nil && !s.throttle.admitCall() {
 			return nil, errThrottled
@@ -172,7 +177,7 @@ func (d *dispatcher[Request, Result]) startCall(s *stream[Request, Result], requ
 
 // submitCall is admitCall and startCall. After an error, callback is not called.
 func (d *dispatcher[Request, Result]) submitCall(request Request, timeout time.Duration, callback func(Result)) (*call[Request, Result], error) {
-	s, err := d.admitCall()
+	s, err := d.admitCall(request)
 	if err != nil {
 		return nil, err
 	}
@@ -380,6 +385,7 @@ func (d *dispatcher[Request, Result]) runTimers(ctx context.Context) {
 		d.updateLowestRank()
 		if d.maxPreferringCallCount > 0 {
 			d.updatePreferredStream(d.client.getTime())
+			d.updateRoutes()
 		}
 		d.detectSilence()
 		for _, s := range d.streams {

@@ -9,6 +9,7 @@ import "math"
 func (s *stream[Request, Result]) recordGatewayState(state gatewayState) {
 	s.isUnready.Store(state.GetIsGatewayUnready())
 	s.rank.Store(state.GetGatewayRank())
+	s.routing.recordHint(state.GetRoutingHint())
 }
 
 func (s *stream[Request, Result]) isReady() bool { return s.isOpen.Load() && !s.isUnready.Load() }

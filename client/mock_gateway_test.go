@@ -44,6 +44,7 @@ type mockGateway struct {
 	handleUnknownMethod grpc.StreamHandler
 	isSilent, isUnready atomic.Bool
 	rank                atomic.Uint32
+	hint                atomic.Pointer[kaldenv1.RoutingHint]
 	itemCount           atomic.Int64
 	messageCount        atomic.Int64
 	bulkItemCount       atomic.Int64
@@ -113,11 +114,11 @@ func serveMockStream[Request, Response any](g *mockGateway, rpc grpc.BidiStreami
 			return err
 		}
 		if transfers, isTransferStream := any(response).(*kaldenv1.StreamTransfersResponse); isTransferStream {
-			transfers.GatewayRank = g.rank.Load()
+			transfers.GatewayRank, transfers.RoutingHint = g.rank.Load(), g.hint.Load()
 			transfers.IsGatewayUnready, transfers.ReceivedBytes = g.isUnready.Load(), g.receivedBytes.Load()
 		}
 		if reads, isReadStream := any(response).(*kaldenv1.StreamReadsResponse); isReadStream {
-			reads.GatewayRank = g.rank.Load()
+			reads.GatewayRank, reads.RoutingHint = g.rank.Load(), g.hint.Load()
 			reads.IsGatewayUnready, reads.ReceivedBytes = g.isUnready.Load(), g.receivedBytes.Load()
 		}
 		if !g.isSilent.Load() {

@@ -34,7 +34,10 @@ func (d *dispatcher[Request, Result]) updatePreferredStream(now time.Duration) {
 }
 
 // selectStreamForNewCall is selectStream for a call that has no gateway to avoid.
-func (d *dispatcher[Request, Result]) selectStreamForNewCall() *stream[Request, Result] {
+func (d *dispatcher[Request, Result]) selectStreamForNewCall(request any) *stream[Request, Result] {
+	if s := d.findRoutedStream(request); s != nil {
+		return s
+	}
 	d.tickCallCount.Add(1)
 	if s := d.preferredStream.Load(); s != nil && s.takesNewCalls() &&
 		d.pendingCount.Load() < maxPendingTickCount*d.maxPreferringCallCount {

@@ -30,7 +30,7 @@ func countCallsByGateway(d *dispatcher[int, int], now time.Duration, callCount i
 	d.updatePreferredStream(now)
 	counts := map[int]int{}
 	for range callCount {
-		counts[d.selectStreamForNewCall().gatewayIndex]++
+		counts[d.selectStreamForNewCall(nil).gatewayIndex]++
 	}
 	return counts
 }

@@ -48,7 +48,7 @@ func (c *Client) GetHoldAsync(request *kaldenv1.GetHoldRequest, callback func(*k
 
 func submitRead[Response any](c *Client, request any, getResponse func(*kaldenv1.ReadItemResult) Response, callback func(Response, error)) error {
 	reads := c.selectReadDispatcher(request)
-	s, err := reads.admitCall()
+	s, err := reads.admitCall(request)
 	if err != nil {
 		return err
 	}
@@ -60,12 +60,16 @@ func submitRead[Response any](c *Client, request any, getResponse func(*kaldenv1
 
 // selectReadDispatcher gives large reads streams of their own: a gateway pauses a stream whose unfinished reads have large results.
 func (c *Client) selectReadDispatcher(request any) *dispatcher[*kaldenv1.ReadItem, *kaldenv1.ReadItemResult] {
-	balances, _ := request.(*kaldenv1.ReadBalancesRequest)
-	entries, _ := request.(*kaldenv1.ListEntriesRequest)
-	if len(balances.GetAccountIds()) <= maxOnlineRowCount && entries.GetPageSize() <= maxOnlineRowCount {
+	if isOnlineRead(request) {
 		return c.reads
 	}
 	return c.bulkReads
+}
+
+func isOnlineRead(request any) bool {
+	balances, _ := request.(*kaldenv1.ReadBalancesRequest)
+	entries, _ := request.(*kaldenv1.ListEntriesRequest)
+	return len(balances.GetAccountIds()) <= maxOnlineRowCount && entries.GetPageSize() <= maxOnlineRowCount
 }
 
 // newReadItem returns the stream item for request, or nil if StreamReads cannot carry its type.

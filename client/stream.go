@@ -50,7 +50,8 @@ type stream[Request, Result any] struct {
 	messageWaitTickCount atomic.Int64
 	hasExpiredCall       atomic.Bool
 	// rank is the gateway_rank of the latest message.
-	rank atomic.Uint32
+	rank    atomic.Uint32
+	routing routingState
 	// isUnready is from the latest message. stuckTickCount counts the ticks for which it has been set,
 	// and calls have been in flight without a final result.
 	isUnready      atomic.Bool
@@ -197,6 +198,7 @@ func (s *stream[Request, Result]) runSession(ctx, unaryCtx context.Context) (kee
 		return s.adminCallCount.Load() > 0, err
 	}
 	s.openErr.Store(nil)
+	s.routing.hint.Store(nil)
 	s.recordGatewayState(state)
 	s.session.Store(&session{ctx: ctx, cancel: cancel, unaryCtx: unaryCtx, openTime: time.Now(), isReplacement: replacement != nil})
 	s.resetSilence(0)
@@ -358,6 +360,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 			s.unreadyTickCount.Store(0)
 			s.finishedCount.Add(int64(finalCount))
 		}
+		s.routing.recordRefusals(counts[attemptOverloaded])
 		s.throttle.recordResults(finalCount, counts[attemptOverloaded])
 		d.budget.addTokens(finalCount)
 		d.outageBudget.addTokens(finalCount * outageTokensPerFinal)

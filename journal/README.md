@@ -447,6 +447,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Background work yields to transfers](background-work.md)
 - [The baseline](baseline.md)
 - [Larger batches at high load](batch-intervals.md)
+- [Routing calls to the gateway beside their leader](routing-hints.md)
 - [Starting calls in cohorts](cohorts.md)
 - [What the fixes after 0ed8e51 cost in speed](cost-of-fixes.md)
 - [What the restructuring costs](cost-of-the-restructuring.md)

@@ -3079,8 +3079,10 @@ type StreamTransfersResponse struct {
 	// Always set, except by the older gateways of a rolling upgrade. Those refuse ReverseTransferRequest.all_remaining
 	// as unknown, and reverse all that remains without it.
 	AcceptsAllRemaining bool `protobuf:"varint,5,opt,name=accepts_all_remaining,json=acceptsAllRemaining,proto3" json:"accepts_all_remaining,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Replaces the stream's previous hint. A stream starts with an empty one.
+	RoutingHint   *RoutingHint `protobuf:"bytes,6,opt,name=routing_hint,json=routingHint,proto3" json:"routing_hint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamTransfersResponse) Reset() {
@@ -3148,6 +3150,69 @@ func (x *StreamTransfersResponse) GetAcceptsAllRemaining() bool {
 	return false
 }
 
+func (x *StreamTransfersResponse) GetRoutingHint() *RoutingHint {
+	if x != nil {
+		return x.RoutingHint
+	}
+	return nil
+}
+
+// The items that a gateway answers sooner than others, because their leader runs on its machine. Every gateway gives the same answers.
+// The hash of an operation is the first four bytes of its request digest, big-endian. That of a read is the CRC-32C of its first account ID.
+type RoutingHint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first and the last hash of each of up to 1,024 intervals, in ascending order.
+	HashBounds []uint32 `protobuf:"varint,1,rep,packed,name=hash_bounds,json=hashBounds,proto3" json:"hash_bounds,omitempty"`
+	// The identity of the stream's credential, from which request digests are computed. Empty on a stream of reads.
+	Identity      string `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoutingHint) Reset() {
+	*x = RoutingHint{}
+	mi := &file_kalden_v1_ledger_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoutingHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoutingHint) ProtoMessage() {}
+
+func (x *RoutingHint) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_ledger_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoutingHint.ProtoReflect.Descriptor instead.
+func (*RoutingHint) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RoutingHint) GetHashBounds() []uint32 {
+	if x != nil {
+		return x.HashBounds
+	}
+	return nil
+}
+
+func (x *RoutingHint) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 type ReadItem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and returned with the result.
@@ -3170,7 +3235,7 @@ type ReadItem struct {
 
 func (x *ReadItem) Reset() {
 	*x = ReadItem{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[36]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3247,7 @@ func (x *ReadItem) String() string {
 func (*ReadItem) ProtoMessage() {}
 
 func (x *ReadItem) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[36]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3260,7 @@ func (x *ReadItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItem.ProtoReflect.Descriptor instead.
 func (*ReadItem) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadItem) GetItemId() uint64 {
@@ -3348,7 +3413,7 @@ type ReadItemResult struct {
 
 func (x *ReadItemResult) Reset() {
 	*x = ReadItemResult{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[37]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3425,7 @@ func (x *ReadItemResult) String() string {
 func (*ReadItemResult) ProtoMessage() {}
 
 func (x *ReadItemResult) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[37]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3438,7 @@ func (x *ReadItemResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItemResult.ProtoReflect.Descriptor instead.
 func (*ReadItemResult) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadItemResult) GetItemId() uint64 {
@@ -3524,7 +3589,7 @@ type StreamReadsRequest struct {
 
 func (x *StreamReadsRequest) Reset() {
 	*x = StreamReadsRequest{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[38]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3601,7 @@ func (x *StreamReadsRequest) String() string {
 func (*StreamReadsRequest) ProtoMessage() {}
 
 func (x *StreamReadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[38]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3614,7 @@ func (x *StreamReadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReadsRequest.ProtoReflect.Descriptor instead.
 func (*StreamReadsRequest) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StreamReadsRequest) GetItems() []*ReadItem {
@@ -3567,14 +3632,16 @@ type StreamReadsResponse struct {
 	// As in StreamTransfersResponse.
 	ReceivedBytes uint64 `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// As in StreamTransfersResponse.
-	GatewayRank   uint32 `protobuf:"varint,4,opt,name=gateway_rank,json=gatewayRank,proto3" json:"gateway_rank,omitempty"`
+	GatewayRank uint32 `protobuf:"varint,4,opt,name=gateway_rank,json=gatewayRank,proto3" json:"gateway_rank,omitempty"`
+	// As in StreamTransfersResponse.
+	RoutingHint   *RoutingHint `protobuf:"bytes,5,opt,name=routing_hint,json=routingHint,proto3" json:"routing_hint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamReadsResponse) Reset() {
 	*x = StreamReadsResponse{}
-	mi := &file_kalden_v1_ledger_proto_msgTypes[39]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3653,7 @@ func (x *StreamReadsResponse) String() string {
 func (*StreamReadsResponse) ProtoMessage() {}
 
 func (x *StreamReadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kalden_v1_ledger_proto_msgTypes[39]
+	mi := &file_kalden_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3666,7 @@ func (x *StreamReadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReadsResponse.ProtoReflect.Descriptor instead.
 func (*StreamReadsResponse) Descriptor() ([]byte, []int) {
-	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_kalden_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StreamReadsResponse) GetResults() []*ReadItemResult {
@@ -3628,6 +3695,13 @@ func (x *StreamReadsResponse) GetGatewayRank() uint32 {
 		return x.GatewayRank
 	}
 	return 0
+}
+
+func (x *StreamReadsResponse) GetRoutingHint() *RoutingHint {
+	if x != nil {
+		return x.RoutingHint
+	}
+	return nil
 }
 
 var File_kalden_v1_ledger_proto protoreflect.FileDescriptor
@@ -3910,13 +3984,18 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"`\n" +
 	"\x16StreamTransfersRequest\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.kalden.v1.TransferItemR\x05items\x12\x17\n" +
-	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\xfe\x01\n" +
+	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\xb9\x02\n" +
 	"\x17StreamTransfersResponse\x127\n" +
 	"\aresults\x18\x01 \x03(\v2\x1d.kalden.v1.TransferItemResultR\aresults\x12,\n" +
 	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\x12%\n" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12!\n" +
 	"\fgateway_rank\x18\x04 \x01(\rR\vgatewayRank\x122\n" +
-	"\x15accepts_all_remaining\x18\x05 \x01(\bR\x13acceptsAllRemaining\"\x9a\x04\n" +
+	"\x15accepts_all_remaining\x18\x05 \x01(\bR\x13acceptsAllRemaining\x129\n" +
+	"\frouting_hint\x18\x06 \x01(\v2\x16.kalden.v1.RoutingHintR\vroutingHint\"J\n" +
+	"\vRoutingHint\x12\x1f\n" +
+	"\vhash_bounds\x18\x01 \x03(\rR\n" +
+	"hashBounds\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\tR\bidentity\"\x9a\x04\n" +
 	"\bReadItem\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x12\x1d\n" +
 	"\n" +
@@ -3944,12 +4023,13 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\bresponse\"?\n" +
 	"\x12StreamReadsRequest\x12)\n" +
-	"\x05items\x18\x01 \x03(\v2\x13.kalden.v1.ReadItemR\x05items\"\xc2\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x13.kalden.v1.ReadItemR\x05items\"\xfd\x01\n" +
 	"\x13StreamReadsResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.kalden.v1.ReadItemResultR\aresults\x12,\n" +
 	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\x12%\n" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12!\n" +
-	"\fgateway_rank\x18\x04 \x01(\rR\vgatewayRank*\x96\x01\n" +
+	"\fgateway_rank\x18\x04 \x01(\rR\vgatewayRank\x129\n" +
+	"\frouting_hint\x18\x05 \x01(\v2\x16.kalden.v1.RoutingHintR\vroutingHint*\x96\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
@@ -4028,7 +4108,7 @@ func file_kalden_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_kalden_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_kalden_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_kalden_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_kalden_v1_ledger_proto_goTypes = []any{
 	(Outcome)(0),                       // 0: kalden.v1.Outcome
 	(Reason)(0),                        // 1: kalden.v1.Reason
@@ -4070,10 +4150,11 @@ var file_kalden_v1_ledger_proto_goTypes = []any{
 	(*TransferItemResult)(nil),         // 37: kalden.v1.TransferItemResult
 	(*StreamTransfersRequest)(nil),     // 38: kalden.v1.StreamTransfersRequest
 	(*StreamTransfersResponse)(nil),    // 39: kalden.v1.StreamTransfersResponse
-	(*ReadItem)(nil),                   // 40: kalden.v1.ReadItem
-	(*ReadItemResult)(nil),             // 41: kalden.v1.ReadItemResult
-	(*StreamReadsRequest)(nil),         // 42: kalden.v1.StreamReadsRequest
-	(*StreamReadsResponse)(nil),        // 43: kalden.v1.StreamReadsResponse
+	(*RoutingHint)(nil),                // 40: kalden.v1.RoutingHint
+	(*ReadItem)(nil),                   // 41: kalden.v1.ReadItem
+	(*ReadItemResult)(nil),             // 42: kalden.v1.ReadItemResult
+	(*StreamReadsRequest)(nil),         // 43: kalden.v1.StreamReadsRequest
+	(*StreamReadsResponse)(nil),        // 44: kalden.v1.StreamReadsResponse
 }
 var file_kalden_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: kalden.v1.Account.status:type_name -> kalden.v1.Account.Status
@@ -4103,68 +4184,70 @@ var file_kalden_v1_ledger_proto_depIdxs = []int32{
 	27, // 24: kalden.v1.TransferItemResult.result:type_name -> kalden.v1.TransferResult
 	36, // 25: kalden.v1.StreamTransfersRequest.items:type_name -> kalden.v1.TransferItem
 	37, // 26: kalden.v1.StreamTransfersResponse.results:type_name -> kalden.v1.TransferItemResult
-	11, // 27: kalden.v1.ReadItem.get_account:type_name -> kalden.v1.GetAccountRequest
-	12, // 28: kalden.v1.ReadItem.read_balances:type_name -> kalden.v1.ReadBalancesRequest
-	15, // 29: kalden.v1.ReadItem.list_entries:type_name -> kalden.v1.ListEntriesRequest
-	30, // 30: kalden.v1.ReadItem.get_request:type_name -> kalden.v1.GetRequestRequest
-	34, // 31: kalden.v1.ReadItem.get_evidence:type_name -> kalden.v1.GetEvidenceRequest
-	25, // 32: kalden.v1.ReadItem.get_hold:type_name -> kalden.v1.GetHoldRequest
-	32, // 33: kalden.v1.ReadItem.get_transfer:type_name -> kalden.v1.GetTransferRequest
-	4,  // 34: kalden.v1.ReadItemResult.error:type_name -> kalden.v1.Error
-	6,  // 35: kalden.v1.ReadItemResult.account:type_name -> kalden.v1.Account
-	14, // 36: kalden.v1.ReadItemResult.balances:type_name -> kalden.v1.ReadBalancesResponse
-	17, // 37: kalden.v1.ReadItemResult.entries:type_name -> kalden.v1.ListEntriesResponse
-	27, // 38: kalden.v1.ReadItemResult.request:type_name -> kalden.v1.TransferResult
-	35, // 39: kalden.v1.ReadItemResult.evidence:type_name -> kalden.v1.TransferEvidence
-	26, // 40: kalden.v1.ReadItemResult.hold:type_name -> kalden.v1.Hold
-	33, // 41: kalden.v1.ReadItemResult.transfer:type_name -> kalden.v1.Transfer
-	40, // 42: kalden.v1.StreamReadsRequest.items:type_name -> kalden.v1.ReadItem
-	41, // 43: kalden.v1.StreamReadsResponse.results:type_name -> kalden.v1.ReadItemResult
-	5,  // 44: kalden.v1.Ledger.OpenAccount:input_type -> kalden.v1.OpenAccountRequest
-	8,  // 45: kalden.v1.Ledger.BatchOpenAccounts:input_type -> kalden.v1.BatchOpenAccountsRequest
-	7,  // 46: kalden.v1.Ledger.UpdateAccount:input_type -> kalden.v1.UpdateAccountRequest
-	11, // 47: kalden.v1.Ledger.GetAccount:input_type -> kalden.v1.GetAccountRequest
-	12, // 48: kalden.v1.Ledger.ReadBalances:input_type -> kalden.v1.ReadBalancesRequest
-	15, // 49: kalden.v1.Ledger.ListEntries:input_type -> kalden.v1.ListEntriesRequest
-	19, // 50: kalden.v1.Ledger.PostTransfer:input_type -> kalden.v1.TransferRequest
-	28, // 51: kalden.v1.Ledger.BatchPostTransfers:input_type -> kalden.v1.BatchPostTransfersRequest
-	20, // 52: kalden.v1.Ledger.ReverseTransfer:input_type -> kalden.v1.ReverseTransferRequest
-	21, // 53: kalden.v1.Ledger.CreateHold:input_type -> kalden.v1.CreateHoldRequest
-	22, // 54: kalden.v1.Ledger.CaptureHold:input_type -> kalden.v1.CaptureHoldRequest
-	23, // 55: kalden.v1.Ledger.UpdateHold:input_type -> kalden.v1.UpdateHoldRequest
-	24, // 56: kalden.v1.Ledger.VoidHold:input_type -> kalden.v1.VoidHoldRequest
-	25, // 57: kalden.v1.Ledger.GetHold:input_type -> kalden.v1.GetHoldRequest
-	30, // 58: kalden.v1.Ledger.GetRequest:input_type -> kalden.v1.GetRequestRequest
-	31, // 59: kalden.v1.Ledger.CancelRequest:input_type -> kalden.v1.CancelRequestRequest
-	32, // 60: kalden.v1.Ledger.GetTransfer:input_type -> kalden.v1.GetTransferRequest
-	34, // 61: kalden.v1.Ledger.GetEvidence:input_type -> kalden.v1.GetEvidenceRequest
-	38, // 62: kalden.v1.Ledger.StreamTransfers:input_type -> kalden.v1.StreamTransfersRequest
-	42, // 63: kalden.v1.Ledger.StreamReads:input_type -> kalden.v1.StreamReadsRequest
-	6,  // 64: kalden.v1.Ledger.OpenAccount:output_type -> kalden.v1.Account
-	10, // 65: kalden.v1.Ledger.BatchOpenAccounts:output_type -> kalden.v1.BatchOpenAccountsResponse
-	27, // 66: kalden.v1.Ledger.UpdateAccount:output_type -> kalden.v1.TransferResult
-	6,  // 67: kalden.v1.Ledger.GetAccount:output_type -> kalden.v1.Account
-	14, // 68: kalden.v1.Ledger.ReadBalances:output_type -> kalden.v1.ReadBalancesResponse
-	17, // 69: kalden.v1.Ledger.ListEntries:output_type -> kalden.v1.ListEntriesResponse
-	27, // 70: kalden.v1.Ledger.PostTransfer:output_type -> kalden.v1.TransferResult
-	29, // 71: kalden.v1.Ledger.BatchPostTransfers:output_type -> kalden.v1.BatchPostTransfersResponse
-	27, // 72: kalden.v1.Ledger.ReverseTransfer:output_type -> kalden.v1.TransferResult
-	27, // 73: kalden.v1.Ledger.CreateHold:output_type -> kalden.v1.TransferResult
-	27, // 74: kalden.v1.Ledger.CaptureHold:output_type -> kalden.v1.TransferResult
-	27, // 75: kalden.v1.Ledger.UpdateHold:output_type -> kalden.v1.TransferResult
-	27, // 76: kalden.v1.Ledger.VoidHold:output_type -> kalden.v1.TransferResult
-	26, // 77: kalden.v1.Ledger.GetHold:output_type -> kalden.v1.Hold
-	27, // 78: kalden.v1.Ledger.GetRequest:output_type -> kalden.v1.TransferResult
-	27, // 79: kalden.v1.Ledger.CancelRequest:output_type -> kalden.v1.TransferResult
-	33, // 80: kalden.v1.Ledger.GetTransfer:output_type -> kalden.v1.Transfer
-	35, // 81: kalden.v1.Ledger.GetEvidence:output_type -> kalden.v1.TransferEvidence
-	39, // 82: kalden.v1.Ledger.StreamTransfers:output_type -> kalden.v1.StreamTransfersResponse
-	43, // 83: kalden.v1.Ledger.StreamReads:output_type -> kalden.v1.StreamReadsResponse
-	64, // [64:84] is the sub-list for method output_type
-	44, // [44:64] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	40, // 27: kalden.v1.StreamTransfersResponse.routing_hint:type_name -> kalden.v1.RoutingHint
+	11, // 28: kalden.v1.ReadItem.get_account:type_name -> kalden.v1.GetAccountRequest
+	12, // 29: kalden.v1.ReadItem.read_balances:type_name -> kalden.v1.ReadBalancesRequest
+	15, // 30: kalden.v1.ReadItem.list_entries:type_name -> kalden.v1.ListEntriesRequest
+	30, // 31: kalden.v1.ReadItem.get_request:type_name -> kalden.v1.GetRequestRequest
+	34, // 32: kalden.v1.ReadItem.get_evidence:type_name -> kalden.v1.GetEvidenceRequest
+	25, // 33: kalden.v1.ReadItem.get_hold:type_name -> kalden.v1.GetHoldRequest
+	32, // 34: kalden.v1.ReadItem.get_transfer:type_name -> kalden.v1.GetTransferRequest
+	4,  // 35: kalden.v1.ReadItemResult.error:type_name -> kalden.v1.Error
+	6,  // 36: kalden.v1.ReadItemResult.account:type_name -> kalden.v1.Account
+	14, // 37: kalden.v1.ReadItemResult.balances:type_name -> kalden.v1.ReadBalancesResponse
+	17, // 38: kalden.v1.ReadItemResult.entries:type_name -> kalden.v1.ListEntriesResponse
+	27, // 39: kalden.v1.ReadItemResult.request:type_name -> kalden.v1.TransferResult
+	35, // 40: kalden.v1.ReadItemResult.evidence:type_name -> kalden.v1.TransferEvidence
+	26, // 41: kalden.v1.ReadItemResult.hold:type_name -> kalden.v1.Hold
+	33, // 42: kalden.v1.ReadItemResult.transfer:type_name -> kalden.v1.Transfer
+	41, // 43: kalden.v1.StreamReadsRequest.items:type_name -> kalden.v1.ReadItem
+	42, // 44: kalden.v1.StreamReadsResponse.results:type_name -> kalden.v1.ReadItemResult
+	40, // 45: kalden.v1.StreamReadsResponse.routing_hint:type_name -> kalden.v1.RoutingHint
+	5,  // 46: kalden.v1.Ledger.OpenAccount:input_type -> kalden.v1.OpenAccountRequest
+	8,  // 47: kalden.v1.Ledger.BatchOpenAccounts:input_type -> kalden.v1.BatchOpenAccountsRequest
+	7,  // 48: kalden.v1.Ledger.UpdateAccount:input_type -> kalden.v1.UpdateAccountRequest
+	11, // 49: kalden.v1.Ledger.GetAccount:input_type -> kalden.v1.GetAccountRequest
+	12, // 50: kalden.v1.Ledger.ReadBalances:input_type -> kalden.v1.ReadBalancesRequest
+	15, // 51: kalden.v1.Ledger.ListEntries:input_type -> kalden.v1.ListEntriesRequest
+	19, // 52: kalden.v1.Ledger.PostTransfer:input_type -> kalden.v1.TransferRequest
+	28, // 53: kalden.v1.Ledger.BatchPostTransfers:input_type -> kalden.v1.BatchPostTransfersRequest
+	20, // 54: kalden.v1.Ledger.ReverseTransfer:input_type -> kalden.v1.ReverseTransferRequest
+	21, // 55: kalden.v1.Ledger.CreateHold:input_type -> kalden.v1.CreateHoldRequest
+	22, // 56: kalden.v1.Ledger.CaptureHold:input_type -> kalden.v1.CaptureHoldRequest
+	23, // 57: kalden.v1.Ledger.UpdateHold:input_type -> kalden.v1.UpdateHoldRequest
+	24, // 58: kalden.v1.Ledger.VoidHold:input_type -> kalden.v1.VoidHoldRequest
+	25, // 59: kalden.v1.Ledger.GetHold:input_type -> kalden.v1.GetHoldRequest
+	30, // 60: kalden.v1.Ledger.GetRequest:input_type -> kalden.v1.GetRequestRequest
+	31, // 61: kalden.v1.Ledger.CancelRequest:input_type -> kalden.v1.CancelRequestRequest
+	32, // 62: kalden.v1.Ledger.GetTransfer:input_type -> kalden.v1.GetTransferRequest
+	34, // 63: kalden.v1.Ledger.GetEvidence:input_type -> kalden.v1.GetEvidenceRequest
+	38, // 64: kalden.v1.Ledger.StreamTransfers:input_type -> kalden.v1.StreamTransfersRequest
+	43, // 65: kalden.v1.Ledger.StreamReads:input_type -> kalden.v1.StreamReadsRequest
+	6,  // 66: kalden.v1.Ledger.OpenAccount:output_type -> kalden.v1.Account
+	10, // 67: kalden.v1.Ledger.BatchOpenAccounts:output_type -> kalden.v1.BatchOpenAccountsResponse
+	27, // 68: kalden.v1.Ledger.UpdateAccount:output_type -> kalden.v1.TransferResult
+	6,  // 69: kalden.v1.Ledger.GetAccount:output_type -> kalden.v1.Account
+	14, // 70: kalden.v1.Ledger.ReadBalances:output_type -> kalden.v1.ReadBalancesResponse
+	17, // 71: kalden.v1.Ledger.ListEntries:output_type -> kalden.v1.ListEntriesResponse
+	27, // 72: kalden.v1.Ledger.PostTransfer:output_type -> kalden.v1.TransferResult
+	29, // 73: kalden.v1.Ledger.BatchPostTransfers:output_type -> kalden.v1.BatchPostTransfersResponse
+	27, // 74: kalden.v1.Ledger.ReverseTransfer:output_type -> kalden.v1.TransferResult
+	27, // 75: kalden.v1.Ledger.CreateHold:output_type -> kalden.v1.TransferResult
+	27, // 76: kalden.v1.Ledger.CaptureHold:output_type -> kalden.v1.TransferResult
+	27, // 77: kalden.v1.Ledger.UpdateHold:output_type -> kalden.v1.TransferResult
+	27, // 78: kalden.v1.Ledger.VoidHold:output_type -> kalden.v1.TransferResult
+	26, // 79: kalden.v1.Ledger.GetHold:output_type -> kalden.v1.Hold
+	27, // 80: kalden.v1.Ledger.GetRequest:output_type -> kalden.v1.TransferResult
+	27, // 81: kalden.v1.Ledger.CancelRequest:output_type -> kalden.v1.TransferResult
+	33, // 82: kalden.v1.Ledger.GetTransfer:output_type -> kalden.v1.Transfer
+	35, // 83: kalden.v1.Ledger.GetEvidence:output_type -> kalden.v1.TransferEvidence
+	39, // 84: kalden.v1.Ledger.StreamTransfers:output_type -> kalden.v1.StreamTransfersResponse
+	44, // 85: kalden.v1.Ledger.StreamReads:output_type -> kalden.v1.StreamReadsResponse
+	66, // [66:86] is the sub-list for method output_type
+	46, // [46:66] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_ledger_proto_init() }
@@ -4176,7 +4259,7 @@ func file_kalden_v1_ledger_proto_init() {
 	file_kalden_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
 	file_kalden_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_kalden_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
-	file_kalden_v1_ledger_proto_msgTypes[36].OneofWrappers = []any{
+	file_kalden_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{
 		(*ReadItem_GetAccount)(nil),
 		(*ReadItem_ReadBalances)(nil),
 		(*ReadItem_ListEntries)(nil),
@@ -4185,7 +4268,7 @@ func file_kalden_v1_ledger_proto_init() {
 		(*ReadItem_GetHold)(nil),
 		(*ReadItem_GetTransfer)(nil),
 	}
-	file_kalden_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{
+	file_kalden_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{
 		(*ReadItemResult_Error)(nil),
 		(*ReadItemResult_Account)(nil),
 		(*ReadItemResult_Balances)(nil),
@@ -4201,7 +4284,7 @@ func file_kalden_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_ledger_proto_rawDesc), len(file_kalden_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

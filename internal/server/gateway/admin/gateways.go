@@ -22,6 +22,7 @@ func (s *Service) StartAnnouncements(checkReadiness func() error) {
 				return
 			}
 			s.core.Recovery.ObserveRackPreference(answer.StoredRacks)
+			s.core.ObserveColocations(s.settings.Name, answer.Colocations)
 			if answer.GatewayRank != nil {
 				s.gatewayRank.Store(uint32(*answer.GatewayRank))
 			}

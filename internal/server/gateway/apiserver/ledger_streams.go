@@ -18,6 +18,7 @@ import (
 
 func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.StreamTransfersRequest, kaldenv1.StreamTransfersResponse]) error {
 	stream := &itemStream{server: l.Server, queue: l.writes}
+	hints := hintCursor{identity: authentication.GetCaller(rpc.Context()).Identity}
 	stream.receiveItems = func() ([]item, int, error) {
 		message := &kaldenv1.StreamTransfersRequest{}
 		credential, decodedBytes, err := stream.receiveStreamMessage(rpc.Context(), message, kaldenv1.Ledger_PostTransfer_FullMethodName)
@@ -38,6 +39,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		results := make([]kaldenv1.TransferItemResult, len(items))
 		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items)), IsGatewayUnready: l.isUnready.Load(), GatewayRank: l.gatewayRank.Load()}
 		message.ReceivedBytes, message.AcceptsAllRemaining = getConnection(rpc.Context()).receivedBytes.Load(), true
+		message.RoutingHint = hints.takeChangedHint(l.routing.GetRequestBounds())
 		for index, finished := range items {
 			result, err := getResult[*kaldenv1.TransferResult](finished)
 			if err != nil {
@@ -55,6 +57,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 
 func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.StreamReadsRequest, kaldenv1.StreamReadsResponse]) error {
 	stream := &itemStream{server: l.Server, queue: l.reads}
+	var hints hintCursor
 	stream.receiveItems = func() ([]item, int, error) {
 		message := &kaldenv1.StreamReadsRequest{}
 		credential, decodedBytes, err := stream.receiveStreamMessage(rpc.Context(), message, kaldenv1.Ledger_StreamReads_FullMethodName)
@@ -79,6 +82,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 		results := make([]kaldenv1.ReadItemResult, len(items))
 		message := &kaldenv1.StreamReadsResponse{Results: make([]*kaldenv1.ReadItemResult, len(items)), IsGatewayUnready: l.isUnready.Load(), GatewayRank: l.gatewayRank.Load()}
 		message.ReceivedBytes = getConnection(rpc.Context()).receivedBytes.Load()
+		message.RoutingHint = hints.takeChangedHint(l.routing.GetAccountBounds())
 		for index, finished := range items {
 			err := setReadResponse(&results[index], finished)
 			if err != nil {

@@ -55,6 +55,7 @@ type Server struct {
 	memory      *admission.MemoryBudget
 	pacer       *pacing.Pacer
 	cohorts     *core.CohortScheduler
+	routing     *core.RoutingHints
 	isDraining  atomic.Bool
 	// isAdmissionClosed is set after drainAdmissionDuration, and drainExpired closed after drainTimeout.
 	isAdmissionClosed atomic.Bool
@@ -115,6 +116,7 @@ func New(options Options) *Server {
 	eventloop.Repeat(options.Loop, admission.TickInterval, func() { options.Loop.ShareProcessor(s.pacer.SampleLoad(admission.TickInterval)) })
 	s.startTracing(options.Loop)
 	s.publishReadiness(options.Registry)
+	s.publishRoutingHints(options.Loop, options.Registry)
 	s.publishStateRootMetric(options.Registry)
 	s.watchdog.post = options.Loop.Post
 	s.memory.PublishMetrics(options.Registry)

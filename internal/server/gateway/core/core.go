@@ -101,6 +101,8 @@ type Core struct {
 
 	counterObserver *liveness.GatewayCounterObserver
 	actionRecorder  *adminlog.Recorder
+	// localNode shares the gateway's machine. It is the zero value if none is known.
+	localNode placement.Node
 }
 
 // New starts the parts of a gateway. Call it on the loop, or before the loop runs.

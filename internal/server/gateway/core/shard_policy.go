@@ -33,12 +33,16 @@ func (c *Coordinators) AdaptShardCount(loop *eventloop.Runner, processorCount in
 	}
 	var policy shardPolicy
 	eventloop.Repeat(loop, loadSampleInterval, func() {
-		if policy.addSample(loadSample{loop.Now(), loop.GetBusyDuration() + c.group.GetSavedDuration(), c.startedCount, loop.GetBatchCount()}) {
+		if policy.addSample(c.sampleLoad(loop)) {
 			c.SetShardCount(shardCount)
 		} else {
 			c.SetShardCount(0)
 		}
 	})
+}
+
+func (c *Coordinators) sampleLoad(loop *eventloop.Runner) loadSample {
+	return loadSample{loop.Now(), loop.GetBusyDuration() + c.group.GetSavedDuration(), c.startedCount, loop.GetBatchCount()}
 }
 
 // loadSample holds totals since the start of the loop.
