@@ -14,7 +14,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/operations/audit"
 )
 
@@ -73,17 +72,12 @@ func addAuditFlags(command *cobra.Command, runAudit auditFunction, allowsUncheck
 		if err != nil {
 			return err
 		}
-		status, err := cluster.Admin.GetStatus(command.Context(), &kaldenv1.GetStatusRequest{})
-		if err != nil {
-			return err
-		}
 		var progress stageProgress
 		var doneCount int64
 		report, err := runAudit(command.Context(), audit.Options{
 			Client: cluster.Evidence, Search: cluster.Search, History: kaldenv1.NewHistoryClient(cluster),
 			RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
-			// An earlier cluster version has no index.
-			AllowsUncheckedIndex: *allowsUncheckedIndex || status.ClusterVersion < uint32(versions.Extensions), AllowsUncheckedHistory: *allowsUncheckedHistory,
+			AllowsUncheckedIndex: *allowsUncheckedIndex, AllowsUncheckedHistory: *allowsUncheckedHistory,
 			AcceptsRepeatedKeys: acceptsRepeatedKeys, Concurrency: *concurrency, ReportProgress: func(rowCount int) {
 				doneCount += int64(rowCount)
 				progress.showProgress("auditing rows", doneCount, -1)

@@ -45,7 +45,7 @@ func replaceFile(t *testing.T, path string, change func(content string) string) 
 
 func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 	t.Parallel()
-	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 5.0, "wire_version": 6.0, "oldest_wire_version": 4.0, "configuration_version": 1.0})
+	require.Subset(t, runKaldenJSON(t, "version"), map[string]any{"storage_format": 5.0, "wire_version": 6.0, "oldest_wire_version": 5.0, "configuration_version": 1.0})
 	local := startAdminCluster(t, 1)
 	node, gateway := local.Nodes[0], local.Gateways[0]
 	runKalden(t, "account", "open", "bank", "--currency", "EUR", "--allow-negative")
@@ -56,7 +56,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 		for hello, expectedMessage := range map[string]string{
 			"kalden\x00\x01":                 "peer has wire version=1, which cannot run beside version=6 of this binary",
 			"kalden\x00\x02":                 "peer has wire version=2, which cannot run beside version=6 of this binary",
-			"kalden\x00\x09\x00\x08\x00\x00": "peer supports wire versions 8 to 9 and this binary 4 to 6",
+			"kalden\x00\x09\x00\x08\x00\x00": "peer supports wire versions 8 to 9 and this binary 5 to 6",
 		} {
 			connection := dialProcess(t, local, node)
 			defer connection.Close()
@@ -100,7 +100,7 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 		}
 	})
 
-	t.Run("rolling upgrade from wire version 3", func(t *testing.T) {
+	t.Run("rolling upgrade from wire version 4", func(t *testing.T) {
 		settings, err := config.LoadNode(getConfigFile(node))
 		require.NoError(t, err)
 		clusterTLS, err := settings.LoadClusterTLS()
@@ -110,16 +110,16 @@ func TestNewerVersionsAreRefusedWithoutChangingAFile(t *testing.T) {
 		defer oldSeed.Close()
 		go func() {
 			for connection, err := oldSeed.Accept(); err == nil; connection, err = oldSeed.Accept() {
-				_, _ = io.WriteString(connection, "kalden\x00\x03\x00\x03\x00\x03")
+				_, _ = io.WriteString(connection, "kalden\x00\x04\x00\x03\x00\x04")
 				_, _ = io.Copy(io.Discard, connection)
 				_ = connection.Close()
 			}
 		}()
 		for _, process := range []*devcluster.Process{node, gateway} {
 			restoreFile := replaceFile(t, filepath.Join(filepath.Dir(getConfigFile(process)), "cluster-state.json"), func(content string) string {
-				return strings.Replace(content, `"cluster_version": 6`, `"cluster_version": 3`, 1)
+				return strings.Replace(content, `"cluster_version": 6`, `"cluster_version": 4`, 1)
 			})
-			requireRefusal(t, "the cluster has version=3: stop all processes", process.Command[1:]...)
+			requireRefusal(t, "the cluster has version=4: stop all processes", process.Command[1:]...)
 			restoreFile()
 		}
 	})

@@ -8,7 +8,6 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // UnverifiedSuffix follows the credential's name in the record of an action that no gateway may have accepted. No name has a space.
@@ -19,7 +18,7 @@ const adoptionDelay = 3 * retryDelay
 
 // handleOffer commits the copies of a node, unless it is busy with an earlier offer. Nodes repeat them.
 func (r *Recorder) handleOffer(address string, copies [][]byte) {
-	if r.isAdopting || r.options.Transactions.RequireVersion(versions.Extensions) != nil {
+	if r.isAdopting {
 		return
 	}
 	r.isAdopting = true

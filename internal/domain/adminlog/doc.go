@@ -14,6 +14,5 @@
 //  3. Every retry starts at a number of at most that of the last attempt, and passes a number only if another action has it
 //     for good. A saved or copied action is compared with the committed ones before each attempt. It is thus recorded once.
 //  4. Two actions never have the same body: their gateways or their request times differ.
-//  5. No record is written below versions.Extensions.
-//  6. The numbers have no gap unless a range recovery has lost a record. Readers pass gaps below lookAheadCount.
+//  5. The numbers have no gap unless a range recovery has lost a record. Readers pass gaps below lookAheadCount.
 package adminlog

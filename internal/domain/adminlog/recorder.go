@@ -13,7 +13,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/transport"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const (
@@ -253,9 +252,6 @@ func (r *Recorder) commitQueue(task *eventloop.Task) {
 func (r *Recorder) commitAction(task *eventloop.Task, queued *queuedAction) error {
 	if queued.isCommitted || queued.isWithdrawn {
 		return nil
-	}
-	if err := r.options.Transactions.RequireVersion(versions.Extensions); err != nil {
-		return err
 	}
 	// The search also keeps an attempt from locking the evidence tail while its request range is down.
 	freeNumber, err := findFreeNumber(task, r.options.Transactions, r.lastNumber)

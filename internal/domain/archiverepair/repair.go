@@ -33,7 +33,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // Durations before scaling.
@@ -212,7 +211,7 @@ func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
 		if err != nil {
 			return true, err
 		}
-		r.isUnaffected = processes.InitialVersion >= versions.Extensions
+		r.isUnaffected = processes.InitialVersion >= placement.Format4Version
 		hasEarlierRelease = slices.ContainsFunc(processes.Processes, runsEarlierRelease)
 		// A repair that has begun may have seen a node of b2df62df, which has been removed since.
 		current.IsPrecautionary = (current.Stage == "" || current.IsPrecautionary) && !current.MayIndexesLackKeys && isDirectUpgrade(processes)
@@ -293,7 +292,7 @@ func (r *repairer) applyHead(current head) {
 // countNodes counts the nodes of b2df62df and of later releases, and those among them that have attribute.
 func countNodes(list placement.ProcessList, attribute string) (upgradedCount, markedCount int) {
 	for _, process := range list.Processes {
-		if !process.IsGateway && process.Version >= versions.Extensions {
+		if !process.IsGateway && process.Version >= placement.Format4Version {
 			if upgradedCount++; process.Attributes[attribute] == placement.AttributeIsSet {
 				markedCount++
 			}

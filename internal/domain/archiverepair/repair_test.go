@@ -20,7 +20,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -32,7 +31,7 @@ func newProcessList(nodes ...placement.Process) (list placement.ProcessList) {
 }
 
 func newNode(attributes ...string) placement.Process {
-	node := placement.Process{Version: versions.Extensions, Attributes: map[string]string{}}
+	node := placement.Process{Version: placement.Format4Version, Attributes: map[string]string{}}
 	for _, attribute := range attributes {
 		node.Attributes[attribute] = placement.AttributeIsSet
 	}
@@ -44,7 +43,7 @@ func newDirectNode() placement.Process {
 }
 
 func TestOnlyNodesThatSkippedTheReleaseShowADirectUpgrade(t *testing.T) {
-	earlier, deleting, exposed := placement.Process{Version: versions.Extensions - 1}, newNode(), newNode(placement.ClipsMasksAttribute)
+	earlier, deleting, exposed := placement.Process{Version: placement.Format4Version - 1}, newNode(), newNode(placement.ClipsMasksAttribute)
 	empty, direct := newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute), newNode(placement.ClipsMasksAttribute, placement.UnexposedAttribute, placement.DirectUpgradeAttribute)
 	require.True(t, archiverepair.IsDirectUpgrade(newProcessList(earlier, earlier)))
 	require.True(t, archiverepair.IsDirectUpgrade(newProcessList(earlier, direct, empty)))
@@ -460,7 +459,7 @@ func TestGatewayUpgradedFirstBeginsNoRepairIfTheFirstTransferHasVersion5(t *test
 	f.startRepair(f.gateway, false)
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
 	f.requireNoPayment()
-	f.processes.InitialVersion = versions.Extensions
+	f.processes.InitialVersion = placement.Format4Version
 	f.World.RunFor(time.Second)
 	require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true}, f.readStatus())
 }
@@ -518,7 +517,7 @@ func TestSavedStateAppliesOnlyWhileTheHeadIsUnavailable(t *testing.T) {
 
 func TestClusterThatBeganAtVersion5IsNotScanned(t *testing.T) {
 	f := newFixture(t)
-	f.isEvidenceHeld, f.processes.InitialVersion = true, versions.Extensions
+	f.isEvidenceHeld, f.processes.InitialVersion = true, placement.Format4Version
 	f.startRepair(f.gateway, false)
 	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
 	require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true}, f.readStatus())

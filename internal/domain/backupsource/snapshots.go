@@ -9,12 +9,11 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // describeSnapshotSigning sets the fields of response that concern the signatures of state snapshots.
 func (s *Service) describeSnapshotSigning(head *sealer.Head, response *kaldenv1.PrepareBackupResponse) {
-	response.CanSignSnapshots = s.transactions.RequireVersion(versions.Extensions) == nil
+	response.CanSignSnapshots = true
 	for _, keyID := range head.RevokedKeys {
 		response.RevokedKeyIds = append(response.RevokedKeyIds, uint64(keyID))
 	}

@@ -8,7 +8,7 @@ import (
 type adminActionCall struct{ *recordWrite }
 
 // NewAdminActionCall prepares the commit of an action of the client identity caller. It yields true if the action has
-// committed, now or before, and false if its number belongs to another. It requires versions.Extensions.
+// committed, now or before, and false if its number belongs to another.
 func NewAdminActionCall(caller string, action evidence.AdminAction) Call[bool] {
 	record := &evidence.Record{Type: evidence.TypeAdminAction, AdminAction: &action}
 	return adminActionCall{newRecordWrite(caller, evidence.ComputeAdminActionDigest(action.Number), computeFingerprint(record), draft{record: record})}

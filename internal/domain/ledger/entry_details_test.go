@@ -12,7 +12,6 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // recordReadCounter counts the reads of the evidence table.
@@ -28,16 +27,21 @@ func (c recordReadCounter) Send(kind protocol.Kind, deadline time.Duration, oper
 	c.QueueingSender.Send(kind, deadline, operation)
 }
 
-// setVersion makes version the one that all gateways know, and returns the count of their later reads of records.
-func (f *fixture) setVersion(version versions.Version) *int {
+// countRecordReads returns the count of the later reads of records by all gateways.
+func (f *fixture) countRecordReads() *int {
 	readCount := new(int)
 	for _, gateway := range f.Gateways {
 		gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
 			Loop: gateway.Process, Sender: recordReadCounter{gateway.Router, readCount}, Oracle: gateway.Oracle,
-			SignRecords: gateway.RecordSigner.SignRecords, Version: versions.NewTracker(version),
+			SignRecords: gateway.RecordSigner.SignRecords,
 		}), gateway.RecordSigner.GetKeyID())
 	}
 	return readCount
+}
+
+func (f *fixture) commitWithoutDetails(request *kaldenv1.TransferRequest) {
+	f.t.Helper()
+	require.Equal(f.t, kaldenv1.Outcome_COMMITTED, requireResponse(f, ledger.OmitDetails(ledger.NewTransferCall(caller, request))).Outcome)
 }
 
 // commitEachKind gives alice 3 entries.
@@ -54,10 +58,10 @@ func TestPageReadsOnlyTheRecordsOfEntriesWithoutDetails(t *testing.T) {
 	requireRecordReads := func(entryCount, expectedReadCount int) {
 		t.Helper()
 		request := &kaldenv1.ListEntriesRequest{Id: "alice"}
-		readCount := f.setVersion(versions.Extensions - 1)
-		fromRecords := f.listEntries(request)
+		readCount := f.countRecordReads()
+		fromRecords := requireResponse(f, ledger.IgnoreDetails(ledger.NewListEntriesCall(request)))
 		require.Equal(t, entryCount, *readCount)
-		readCount = f.setVersion(versions.Extensions)
+		readCount = f.countRecordReads()
 		page := f.listEntries(request)
 		page.Timestamp = fromRecords.Timestamp
 		requireEqualMessages(t, fromRecords, page)
@@ -67,8 +71,9 @@ func TestPageReadsOnlyTheRecordsOfEntriesWithoutDetails(t *testing.T) {
 	f.commitEachKind()
 	requireRecordReads(4, 0)
 
-	f.setVersion(versions.Extensions - 1)
-	f.commitEachKind()
+	for range 3 {
+		f.commitWithoutDetails(newTransfer(f.newRequestKey(), newPosting("bank", "alice", 30, "EUR")))
+	}
 	requireRecordReads(7, 3)
 
 	var payroll []*kaldenv1.Posting

@@ -9,7 +9,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 func newExternalTransferCall(requestKey, externalID string) ledger.Call[*kaldenv1.TransferResult] {
@@ -35,9 +34,9 @@ func TestExternalIDReachesCapturesAndStatements(t *testing.T) {
 	holdID := f.requireReason(committed, newExternalHoldCall("hold", "2027-17")).TransferId
 	require.Equal(t, "2027-17", requireResponse(f, ledger.NewGetHoldCall(&kaldenv1.GetHoldRequest{HoldId: holdID})).ExternalId)
 	f.captureHold(committed, holdID, nil, nil)
-	for _, version := range []versions.Version{versions.Extensions - 1, versions.Extensions} {
-		f.setVersion(version)
-		entries := f.listEntries(&kaldenv1.ListEntriesRequest{Id: "alice"}).Entries
+	request := &kaldenv1.ListEntriesRequest{Id: "alice"}
+	for _, call := range []ledger.Call[*kaldenv1.ListEntriesResponse]{ledger.NewListEntriesCall(request), ledger.IgnoreDetails(ledger.NewListEntriesCall(request))} {
+		entries := requireResponse(f, call).Entries
 		require.Equal(t, []string{longestID, "2027-17"}, []string{entries[0].ExternalId, entries[1].ExternalId})
 	}
 }
@@ -64,17 +63,11 @@ func TestMalformedOwnerIDAndExternalIDAreNamed(t *testing.T) {
 	}
 }
 
-func TestOwnerIDAndExternalIDWaitForTheClusterVersion(t *testing.T) {
+func TestImportKeepsExternalID(t *testing.T) {
 	f := newFixture(t)
 	imported := &kaldenv1.ImportTransfersRequest{ImportId: "old", Transfers: []*kaldenv1.ImportedTransfer{
 		{Postings: []*kaldenv1.Posting{newPosting("bank", "alice", 30, "EUR")}, OriginalTime: "2019-03-01T14:30:00Z", ExternalId: "1"},
 	}}
-	f.setVersion(versions.Extensions - 1)
-	requireError(f, newOwnedOpeningCall("1"), codes.Unavailable, "cluster version=5")
-	require.Equal(t, kaldenv1.Reason_UNAVAILABLE, requireResponse(f, newExternalTransferCall("transfer", "1")).Reason)
-	require.Equal(t, kaldenv1.Reason_UNAVAILABLE, requireResponse(f, newExternalHoldCall("hold", "1")).Reason)
-	require.Zero(t, requireResponse(f, ledger.NewImportCall(caller, imported)).CommittedCount)
-	f.setVersion(versions.Extensions)
 	require.EqualValues(t, 1, requireResponse(f, ledger.NewImportCall(caller, imported)).CommittedCount)
 	require.Equal(t, "1", f.listEntries(&kaldenv1.ListEntriesRequest{Id: "alice"}).Entries[0].ExternalId)
 }

@@ -9,7 +9,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // MaxImportPostingCount is the largest number of postings in one call of an import.
@@ -152,20 +151,6 @@ func (c *importCall) limitSequenceNumbers() error {
 
 // Start implements Call.
 func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
-	for _, call := range c.calls {
-		if err := ledger.checkVersion(call.needsExtensions); err != nil {
-			c.calls[0].result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}
-			done()
-			return
-		}
-	}
-	if ledger.transactions.RequireVersion(versions.Extensions) != nil {
-		for _, transaction := range c.transactions {
-			for _, add := range transaction.Adds {
-				add.Modifiers.IsFormat3 = true
-			}
-		}
-	}
 	var firstErr error
 	pendingCount, failedIndex := len(c.calls), len(c.calls)
 	for index, call := range c.calls {

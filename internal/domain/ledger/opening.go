@@ -64,7 +64,6 @@ func NewPrivilegedOpenAccountCall(caller string, request *kaldenv1.OpenAccountRe
 		AccountID: request.Id, Currency: request.Currency, AllowNegative: request.AllowNegative, OverdraftLimit: request.OverdraftLimit, OriginalTime: originalTime,
 		OwnerID: request.OwnerId,
 	}}
-	call.needsExtensions = request.OwnerId != ""
 	call.put = NewPut(&call.body)
 	call.transaction.Put = &call.put
 	call.prepareTransaction(call, caller, evidence.ComputeOpeningDigest(request.Id), ComputeOpeningFingerprint(&call.body))

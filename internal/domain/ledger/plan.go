@@ -36,13 +36,6 @@ func PlanRecord(record *evidence.Record) (Writes, error) {
 	return writes, nil
 }
 
-// OmitDetails makes the prewrites valid below versions.Extensions. Statements then read the record.
-func (w *Writes) OmitDetails() {
-	for index := range w.Adds {
-		w.Adds[index].Details = nil
-	}
-}
-
 // VisitPrewrites yields the prewrite of each account and of the cell.
 func (w *Writes) VisitPrewrites(attempt *mvcc.Attempt, visit func(key, prewrite []byte)) {
 	(&txn.Transaction{Adds: w.Adds, Put: w.Put, Cell: w.Cell}).VisitPrewrites(attempt, visit)

@@ -7,7 +7,6 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/slowtrace"
-	"github.com/kalden/kalden/internal/base/tagged"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
@@ -68,8 +67,6 @@ type recordCall struct {
 	conflictCount      int
 	timeline           slowtrace.Timeline
 	result             txn.Result
-	// needsExtensions is set if the request has a tagged field. Any other such field of a draft follows from an earlier record with one.
-	needsExtensions bool
 	// claim has no RecordID unless the call changes a cell of an earlier record.
 	claim txn.CellClaim
 	// isRepeatable means that any number of such calls can commit on that record. Only those can starve another call.
@@ -81,7 +78,7 @@ type recordCall struct {
 func newRecordCall(caller, requestKey string, requested *evidence.Record, draftRecord drafter) Call[*kaldenv1.TransferResult] {
 	call := &recordCall{
 		caller: caller, requestKey: requestKey, digest: evidence.ComputeRequestDigest(caller, requestKey),
-		fingerprint: computeFingerprint(requested), draftRecord: draftRecord, needsExtensions: tagged.HasBlock(requested.AppendBody(make([]byte, 0, inputBufferSize))),
+		fingerprint: computeFingerprint(requested), draftRecord: draftRecord,
 	}
 	if change := requested.GetHoldChange(); change != nil {
 		call.claim.RecordID, call.isRepeatable = change.HoldID, requested.Type == evidence.TypeHoldUpdate || requested.Transfer.Capture != nil && !requested.Transfer.Capture.IsFinal
@@ -104,11 +101,6 @@ func newInvalidCall(caller, requestKey string, err error) Call[*kaldenv1.Transfe
 
 // Start implements Call.
 func (c *recordCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
-	if err := ledger.checkVersion(c.needsExtensions); err != nil {
-		c.result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err}
-		done()
-		return
-	}
 	c.startTime = ledger.transactions.GetLoop().Now()
 	c.startDraft(ledger, deadline, func() {
 		ledger.transactions.ReleaseCellClaim(&c.claim)

@@ -12,7 +12,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // appendEntry commits a transfer on alice and appends the entry that it must produce.
@@ -132,13 +131,13 @@ func TestLargeRecordsShortenAPage(t *testing.T) {
 	debit, credit := f.openAccount(strings.Repeat("d", 64), "EUR", true), f.openAccount(strings.Repeat("c", 64), "EUR", false)
 	const transferCount = 100
 	for index := range transferCount {
-		if f.setVersion(versions.Extensions); index%20 != 0 {
-			f.setVersion(versions.Extensions - 1)
-		}
 		postings := slices.Repeat([]*kaldenv1.Posting{newPosting(debit.Id, credit.Id, 1, "EUR")}, ledger.MaxPostingCount)
-		f.postTransfer(newTransfer(fmt.Sprint(index), postings...), kaldenv1.Outcome_COMMITTED)
+		if request := newTransfer(fmt.Sprint(index), postings...); index%20 == 0 {
+			f.postTransfer(request, kaldenv1.Outcome_COMMITTED)
+		} else {
+			f.commitWithoutDetails(request)
+		}
 	}
-	f.setVersion(versions.Extensions)
 	for _, isDescending := range []bool{false, true} {
 		request := &kaldenv1.ListEntriesRequest{Id: credit.Id, Descending: isDescending}
 		first := f.listEntries(request)

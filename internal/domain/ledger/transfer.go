@@ -57,7 +57,7 @@ func prepareTransfer(caller string, request *kaldenv1.TransferRequest) (*transfe
 		postings = append(postings, convertPosting(posting))
 	}
 	call.body = evidence.Transfer{Postings: postings, ValueDate: request.ValueDate, Reference: request.Reference, Force: request.Force, OriginalTime: originalTime}
-	call.body.ExternalID, call.needsExtensions = request.ExternalId, request.ExternalId != ""
+	call.body.ExternalID = request.ExternalId
 	call.transaction.Adds, _ = planTransfer(call.addBuffer[:], call.detailsBuffer[:], &call.body)
 	call.prepareTransaction(call, caller, evidence.ComputeRequestDigest(caller, request.RequestKey), ComputeTransferFingerprint(&call.body))
 	return call, nil

@@ -12,7 +12,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/testcluster"
 )
 
@@ -98,33 +97,4 @@ func (f *fixture) blockWithoutTermsCheck(id string, amount int64) {
 		})
 	})
 	require.True(f.t, f.World.RunUntil(testcluster.CallTimeout, func() bool { return isDone }))
-}
-
-func TestNewFieldsNeedTheirClusterVersion(t *testing.T) {
-	f := newFixture(t)
-	setVersion := func(version versions.Version) {
-		for _, gateway := range f.Gateways {
-			gateway.Ledger = ledger.New(txn.NewClient(txn.Options{
-				Loop: gateway.Process, Sender: gateway.Router, Oracle: gateway.Oracle, SignRecords: gateway.RecordSigner.SignRecords, Version: versions.NewTracker(version),
-			}), gateway.RecordSigner.GetKeyID())
-		}
-	}
-	setVersion(versions.Extensions - 1)
-	f.reverseAmounts(committed, f.commitTransfer("bank", "alice", 1).TransferId)
-	transferID := f.commitTransfer("bank", "alice", 100).TransferId
-	holdID := f.createHold(committed, "bob", 10, 3600).TransferId
-	f.commitTransfer("bank", "alice", 100)
-	for _, expected := range []kaldenv1.Outcome{kaldenv1.Outcome_NOT_ATTEMPTED, kaldenv1.Outcome_COMMITTED} {
-		for _, call := range []ledger.Call[*kaldenv1.TransferResult]{
-			ledger.NewReverseTransferCall(caller, &kaldenv1.ReverseTransferRequest{RequestKey: "amounts", TransferId: transferID, Amounts: []int64{1}}),
-			ledger.NewReverseTransferCall(caller, &kaldenv1.ReverseTransferRequest{RequestKey: "date", TransferId: transferID, ValueDate: "2027-02-01"}),
-			ledger.NewUpdateHoldCall(caller, &kaldenv1.UpdateHoldRequest{RequestKey: "hold", HoldId: holdID, Amount: 20}),
-			ledger.NewUpdateAccountCall(caller, &kaldenv1.UpdateAccountRequest{RequestKey: "block", Id: "alice", BlockedAmount: new(int64(0))}),
-			ledger.NewUpdateAccountCall(caller, &kaldenv1.UpdateAccountRequest{RequestKey: "reference", Id: "alice", Status: kaldenv1.Account_OPEN, Reference: "review"}),
-		} {
-			result := requireResponse(f, call)
-			require.Equal(t, expected, result.Outcome, "%v", result)
-		}
-		setVersion(versions.Extensions)
-	}
 }

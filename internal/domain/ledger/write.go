@@ -7,7 +7,6 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // writeCall is the part of a call that executes a transaction with an evidence record. The struct
@@ -18,8 +17,6 @@ type writeCall struct {
 	header      evidence.Header
 	done        func()
 	result      txn.Result
-	// needsExtensions is set if a process below versions.Extensions cannot decode the record.
-	needsExtensions bool
 }
 
 func (c *writeCall) prepareTransaction(handler txn.Handler, caller string, digest txn.Digest, fingerprint Fingerprint) {
@@ -31,19 +28,7 @@ func (c *writeCall) prepareTransaction(handler txn.Handler, caller string, diges
 // Start implements Call.
 func (c *writeCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
 	c.bindCall(ledger, deadline, done)
-	if err := ledger.checkVersion(c.needsExtensions); err != nil {
-		c.Finish(txn.Result{Outcome: txn.OutcomeNotAttempted, Err: err})
-		return
-	}
 	ledger.transactions.Execute(&c.transaction)
-}
-
-// checkVersion returns versions.ErrInactive if a record needsExtensions, and the cluster may have a process that cannot decode it.
-func (l *Ledger) checkVersion(needsExtensions bool) error {
-	if !needsExtensions {
-		return nil
-	}
-	return l.transactions.RequireVersion(versions.Extensions)
 }
 
 func (c *writeCall) bindCall(ledger *Ledger, deadline time.Duration, done func()) {

@@ -15,7 +15,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const (
@@ -59,9 +58,6 @@ func (s *Service) StartIndexing() {
 
 // runStep returns the delay before the next step.
 func (i *indexer) runStep(rows *store) (time.Duration, error) {
-	if errors.Is(rows.transactions.RequireVersion(versions.Extensions), versions.ErrInactive) {
-		return pollInterval, nil
-	}
 	// A gateway that is not ready reads the head too, because it reports the lag.
 	head, err := rows.readHead()
 	if !i.options.Sealer.IsReady() {

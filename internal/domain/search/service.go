@@ -27,7 +27,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const headJournalID = 0xfc
@@ -156,7 +155,7 @@ func (s *Service) WaitForHead(ctx context.Context, task *eventloop.Task, timesta
 	} else if timestamp = 1; !allowsStale {
 		timestamp, err = rows.getTimestamp()
 	}
-	if err = cmp.Or(err, rows.transactions.RequireVersion(versions.Extensions)); err == nil {
+	if err == nil {
 		err = s.options.History.CheckHistory(task, deadline)
 	}
 	if err == nil {

@@ -22,7 +22,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
@@ -90,7 +89,6 @@ type Options struct {
 	Timing   protocol.Timing
 	Settings Settings
 	Oracle   Oracle
-	Version  *versions.Tracker
 	// GetRoute returns the cached route of key. It lets a write omit the rows of the following ranges.
 	GetRoute func(key []byte) (protocol.Route, bool)
 	// SpansSites, if set, reports whether a purge must wait for copies in two sites.

@@ -9,7 +9,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // confirmPage returns nil once a majority of the voters has the rows of expected in [p.cursor, endKey), and none has
@@ -42,7 +41,7 @@ var errLostPage = errors.New("the cold range has lost a page that it had acknowl
 // acknowledged pages while the purge waits, and the cursor never moves back.
 func (p *pass) confirmCoverage() error {
 	startKey, endKey := keyspace.AppendArchiveKey(nil, p.span.StartKey), keyspace.AppendArchiveKey(nil, p.span.EndKey)
-	for p.Version.IsActive(versions.Extensions) && bytes.Compare(startKey, endKey) < 0 {
+	for bytes.Compare(startKey, endKey) < 0 {
 		nextKey, err := p.confirmColdRange(startKey, endKey)
 		if err != nil {
 			return fmt.Errorf("confirm the coverage of key=%x: %w", startKey, err)

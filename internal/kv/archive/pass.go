@@ -11,7 +11,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // Unscaled durations of a pass.
@@ -179,7 +178,6 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 		count, _ := slices.BinarySearchFunc(rows, keyspace.GetHotKey(archiveKey), func(row mvcc.Row, key []byte) int { return bytes.Compare(row.Key, key) })
 		return count
 	}
-	usesPages := p.Version.IsActive(versions.Extensions)
 	for bytes.Compare(startKey, endKey) < 0 {
 		writeEndKey := endKey
 		if route, isCached := p.GetRoute(startKey); isCached && bytes.Compare(route.Descriptor.EndKey, endKey) < 0 {
@@ -187,11 +185,7 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 		}
 		var write []byte
 		p.processPage(func() {
-			if written := rows[:countRowsBelow(writeEndKey)]; usesPages {
-				write = mvcc.AppendArchivePages(nil, startKey, writeEndKey, p.periodID, p.purgedID, p.watermark, written)
-			} else {
-				write = mvcc.AppendArchiveRows(nil, startKey, writeEndKey, p.periodID, written)
-			}
+			write = mvcc.AppendArchivePages(nil, startKey, writeEndKey, p.periodID, p.purgedID, p.watermark, rows[:countRowsBelow(writeEndKey)])
 		})
 		storedEndKey, err := p.execute(protocol.KindWrite|protocol.KindBackground, startKey, write)
 		if errors.Is(err, errSuperseded) {
@@ -209,7 +203,7 @@ func (p *pass) writeColdRows(rows []mvcc.Row, startKey, endKey []byte) error {
 // the commit index of the pages. Any two voters can then prove after a power cut that they have a period whose cursor is at its end.
 func (p *pass) syncColdCommitIndexes() (err error) {
 	key, endKey := keyspace.AppendArchiveKey(nil, p.span.StartKey), keyspace.AppendArchiveKey(nil, p.span.EndKey)
-	for p.Version.IsActive(versions.Extensions) && bytes.Compare(key, endKey) < 0 {
+	for bytes.Compare(key, endKey) < 0 {
 		if key, err = p.execute(protocol.KindWrite|protocol.KindBackground, key, mvcc.AppendArchivePages(nil, key, endKey, 0, 0, 0, nil)); err != nil {
 			return fmt.Errorf("sync the commit index of a cold range: %w", err)
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc/mvcctest"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/storage"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -39,16 +38,22 @@ type replicatedRange struct {
 	archiver *archive.Archiver
 	replicas map[string]*mvcctest.Store
 	// isSilent holds the addresses that answer no replica read.
-	isSilent map[string]bool
-	version  *versions.Tracker
-	// coldWriteCode is the first byte of the latest write to the archive.
-	coldWriteCode   byte
+	isSilent        map[string]bool
 	coldWriteCount  int
 	isColdWriteLost func(address string) bool
+	// emptyArchive, if not nil, replaces each replica of the cold range.
+	emptyArchive *mvcctest.Store
+}
+
+func (r *replicatedRange) getStore(address string, key []byte) *mvcctest.Store {
+	if r.emptyArchive != nil && keyspace.IsArchiveKey(key) {
+		return r.emptyArchive
+	}
+	return r.replicas[address]
 }
 
 func startReplicatedRange(t *testing.T, clockOffset time.Duration) *replicatedRange {
-	r := &replicatedRange{world: simworld.New(1), replicas: map[string]*mvcctest.Store{}, version: versions.NewTracker(versions.Oldest)}
+	r := &replicatedRange{world: simworld.New(1), replicas: map[string]*mvcctest.Store{}}
 	r.clock = ledgerClock{r.world.NewProcess("leader"), clockOffset}
 	var voters []protocol.Replica
 	for _, address := range []string{"leader", "second", "third"} {
@@ -62,7 +67,7 @@ func startReplicatedRange(t *testing.T, clockOffset time.Duration) *replicatedRa
 	cold.Replicas, cold.Generation = voters, 2
 	cached := &protocol.Descriptor{EndKey: []byte{0xff}, Generation: 1, Replicas: voters[:1]}
 	r.archiver = archive.Start(archive.Options{
-		Loop: r.clock.Process, Sender: r, Store: r.replicas["leader"], Logger: slog.New(slog.DiscardHandler), Oracle: r.clock, Version: r.version,
+		Loop: r.clock.Process, Sender: r, Store: r.replicas["leader"], Logger: slog.New(slog.DiscardHandler), Oracle: r.clock,
 		Settings:      archive.Settings{PeriodDuration: 2 * time.Second, PurgeDelay: 1, PageRowCount: 2},
 		GetRoute:      func([]byte) (protocol.Route, bool) { return protocol.Route{Descriptor: cached}, true },
 		SendToReplica: r.sendToReplica,
@@ -77,18 +82,18 @@ func (r *replicatedRange) Send(kind protocol.Kind, _ time.Duration, operation pr
 		case protocol.KindAdmin:
 			operation.Complete(protocol.EncodeJSON(protocol.AdminResponse{IsDone: true, Status: protocol.RangeStatus{Route: protocol.Route{Descriptor: &protocol.Descriptor{}}}}), nil)
 		case protocol.KindWrite | protocol.KindBackground:
-			r.coldWriteCode, r.coldWriteCount = payload[0], r.coldWriteCount+1
+			r.coldWriteCount++
 			result := keyspace.AppendArchiveKey([]byte{byte(mvcc.StatusOK)}, []byte{0xff})
-			for address, replica := range r.replicas {
+			for address := range r.replicas {
 				if r.isColdWriteLost == nil || !r.isColdWriteLost(address) {
-					result = replica.Apply(key, payload)
+					result = r.getStore(address, key).Apply(key, payload)
 				}
 			}
 			operation.Complete(result, nil)
 		case protocol.KindWrite:
 			operation.Complete(r.applyWrite(key, payload), nil)
 		default:
-			r.replicas["leader"].Read(key, payload, func(result []byte) { operation.Complete(result, nil) })
+			r.getStore("leader", key).Read(key, payload, func(result []byte) { operation.Complete(result, nil) })
 		}
 	})
 }
@@ -98,7 +103,7 @@ func (r *replicatedRange) sendToReplica(address string, deadline time.Duration, 
 		r.clock.After(deadline-r.clock.Now(), func() { operation.Complete(nil, protocol.ErrDeadlineExceeded) })
 		return
 	}
-	r.replicas[address].Read(operation.GetKey(), operation.AppendTo(nil), func(result []byte) { r.clock.Post(func() { operation.Complete(result, nil) }) })
+	r.getStore(address, operation.GetKey()).Read(operation.GetKey(), operation.AppendTo(nil), func(result []byte) { r.clock.Post(func() { operation.Complete(result, nil) }) })
 }
 
 func (r *replicatedRange) applyWrite(key, operation []byte) (result []byte) {
@@ -152,16 +157,6 @@ func TestPeriodsAgeWhileLedgerIsAheadOfWallClock(t *testing.T) {
 	require.EqualValues(t, 3, r.archiver.GetStatistics().PurgeCount)
 }
 
-func TestPagesAreSentOnlyOnceTheClusterVersionAllowsThem(t *testing.T) {
-	r := startReplicatedRange(t, 0)
-	for index, expectedWrite := range [][]byte{mvcc.AppendArchiveRows(nil, nil, nil, 1, nil), mvcc.AppendArchivePages(nil, nil, nil, 1, 0, 0, nil)} {
-		r.cancelRequest(mvcc.Digest{byte(index)})
-		r.world.RunFor(5 * time.Second)
-		require.Equal(t, expectedWrite[0], r.coldWriteCode)
-		r.version.ObserveVersion(versions.Extensions)
-	}
-}
-
 func TestPeriodIsPurgedOnlyOnceAMajorityOfTheColdRangeHasIt(t *testing.T) {
 	const pageCount = 3
 	const passWriteCount = pageCount + 1 // The last write only syncs the commit index.
@@ -177,7 +172,6 @@ func TestPeriodIsPurgedOnlyOnceAMajorityOfTheColdRangeHasIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startReplicatedRange(t, 0)
-			r.version.ObserveVersion(versions.Extensions)
 			for index := range byte(2 * pageCount) {
 				r.cancelRequest(mvcc.Digest{index})
 			}
@@ -191,12 +185,13 @@ func TestPeriodIsPurgedOnlyOnceAMajorityOfTheColdRangeHasIt(t *testing.T) {
 
 func TestNoPeriodIsPurgedAfterTheArchiveHasLostAnEarlierOne(t *testing.T) {
 	r := startReplicatedRange(t, 0)
-	r.isColdWriteLost = func(string) bool { return r.coldWriteCount == 1 }
 	for index := range byte(2) {
 		r.cancelRequest(mvcc.Digest{index})
 		r.world.RunFor(10 * time.Second)
 		require.EqualValues(t, 1, r.archiver.GetStatistics().PurgeCount)
-		r.version.ObserveVersion(versions.Extensions)
+		r.emptyArchive = mvcctest.NewStore(t, 1<<20)
+		r.emptyArchive.Split(keyspace.GetArchiveStartKey())
+		*r.emptyArchive.GetHost(keyspace.GetArchiveStartKey()).GetDescriptor() = *r.replicas["leader"].GetHost(keyspace.GetArchiveStartKey()).GetDescriptor()
 	}
 	require.Positive(t, r.archiver.GetStatistics().FailedPassCount)
 }

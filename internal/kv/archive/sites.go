@@ -8,7 +8,6 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // sitePollInterval is unscaled.
@@ -17,7 +16,7 @@ const sitePollInterval = 100 * time.Millisecond
 // waitForTwoSites returns once voters in two sites have synced all pages of the period. A commit does not imply that:
 // with only two sites left, one of them has two of the three voters of each cold range.
 func (p *pass) waitForTwoSites() error {
-	if p.SpansSites == nil || !p.SpansSites() || !p.Version.IsActive(versions.Extensions) {
+	if p.SpansSites == nil || !p.SpansSites() {
 		return nil
 	}
 	for key, endKey := keyspace.AppendArchiveKey(nil, p.span.StartKey), keyspace.AppendArchiveKey(nil, p.span.EndKey); bytes.Compare(key, endKey) < 0; {

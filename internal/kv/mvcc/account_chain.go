@@ -10,7 +10,7 @@ import (
 // original times do not fall as its indexes rise. A chain commits by ascending index, so any subset of them may commit.
 
 // UnlimitedSequenceNumber is the Modifiers.MaxSequenceNumber of an import that has no limit, and waits for the locks of other
-// chains only if they have one. It needs versions.Extensions: an older replica takes it for a limit.
+// chains only if they have one.
 const UnlimitedSequenceNumber = math.MaxInt64
 
 func (m *Modifiers) hasSequenceLimit() bool {

@@ -19,7 +19,7 @@ type coverageStep struct {
 }
 
 // AppendReadCoverage encodes a read of the lowest coverage that a cold range has in [startKey, endKey).
-// Any replica answers it, with a payload for DecodeCoverage. It needs versions.Extensions.
+// Any replica answers it, with a payload for DecodeCoverage.
 func AppendReadCoverage(buffer, startKey, endKey []byte) []byte {
 	return append(beginOperation(buffer, codeReadCoverage, startKey), endKey...)
 }

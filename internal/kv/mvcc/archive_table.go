@@ -41,7 +41,7 @@ func AppendArchiveRows(buffer, startKey, endKey []byte, periodID uint64, rows []
 	return buffer
 }
 
-// AppendArchivePages is AppendArchiveRows with the rows in the pages that the range will store. It needs versions.Extensions.
+// AppendArchivePages is AppendArchiveRows with the rows in the pages that the range will store.
 // It yields StatusRejected unless the range has the preceding period purgedID, whose loss a higher coverage would hide.
 // watermark is a result of Machine.MeasurePeriodWatermark for periodID, or zero.
 func AppendArchivePages(buffer, startKey, endKey []byte, periodID, purgedID, watermark uint64, rows []Row) []byte {

@@ -11,7 +11,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/base/prefetch"
 	"github.com/kalden/kalden/internal/kv/keyindex"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const (
@@ -83,8 +82,6 @@ type Cache struct {
 	closed      closedLocks
 	// keyIndex may be nil.
 	keyIndex *keyindex.Index
-	// version may be nil.
-	version *versions.Tracker
 }
 
 // NewCache returns a cache that uses at most budgetBytes, besides its statement pages. An account takes 64 bytes, and misses

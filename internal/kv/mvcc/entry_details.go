@@ -11,7 +11,7 @@ import (
 // MaxDetailsSize bounds Entry.Details.
 const MaxDetailsSize = 2048
 
-// The tags of the optional fields of an Add, which follow its amount. They need versions.Extensions.
+// The tags of the optional fields of an Add, which follow its amount.
 const tagDetails tagged.Tag = 1
 
 // In a row, details follow the balance. Their first byte is detailsMarker plus their size, or plus longDetailsSize

@@ -5,11 +5,10 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-// indexTable is a range of the search index. Its operations need versions.Extensions.
+// indexTable is a range of the search index.
 //
 // Invariant: its rows are the result of exactly the first position.RecordCount records of the log. Each write covers
 // the whole span and continues from the position, which both sides of a split inherit.
@@ -31,18 +30,6 @@ func (p IndexPosition) appendTo(buffer []byte) []byte {
 
 func readIndexPosition(reader *codec.Reader) IndexPosition {
 	return IndexPosition{Generation: reader.ReadUvarint(), RecordCount: reader.ReadUvarint()}
-}
-
-// SetVersion gives the cluster version to the ranges. It must precede the first Open.
-func (c *Cache) SetVersion(version *versions.Tracker) { c.version = version }
-
-// appendSavedPosition appends what the other replicas do. To a release before versions.Extensions, a range in the span
-// of the index is a journal range, whose state has no position. Later releases save a zero position too.
-func (t *indexTable) appendSavedPosition(state []byte) []byte {
-	if version := t.cache.version; t.position == (IndexPosition{}) && !version.IsActive(versions.Extensions) && version.GetKnown() != 0 {
-		return state
-	}
-	return t.position.appendTo(state)
 }
 
 // IndexRange is the state of one range of the index. EndName is empty in the last.

@@ -18,7 +18,7 @@ import (
 // formatVersion is the first byte of the Save state. It covers all rows of the range.
 const formatVersion = 1
 
-// The tags of the optional fields of the Save state, which follow its version. They need versions.Extensions.
+// The tags of the optional fields of the Save state, which follow its version.
 const (
 	tagMissingHistory tagged.Tag = iota + 1
 	tagWatermarks

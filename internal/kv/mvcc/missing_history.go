@@ -113,7 +113,7 @@ func (m *Machine) appendAbsence(result []byte, minTimestamp uint64) []byte {
 
 // AppendAttachHistory encodes the write of all rows of interval in [startKey, endKey), in ascending order. In a cold
 // range their keys are archive keys. It yields StatusOK with the next key that the range needs, or its end. The range
-// ignores rows that it has, or that would leave a gap. It needs versions.Extensions.
+// ignores rows that it has, or that would leave a gap.
 func AppendAttachHistory(buffer, startKey, endKey []byte, interval HistoryInterval, rows []Row) []byte {
 	buffer = codec.AppendBytes(interval.appendTo(beginOperation(buffer, codeAttachHistory, startKey)), endKey)
 	if keyspace.IsArchiveKey(startKey) {

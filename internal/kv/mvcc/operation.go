@@ -147,8 +147,7 @@ func AppendPrewriteAdd(buffer, key []byte, attempt *Attempt, amount int64, guard
 	return AppendPrewriteWithDetails(buffer, key, attempt, amount, guard, priority, nil, nil)
 }
 
-// AppendPrewriteWithDetails is AppendPrewriteModified, or AppendPrewriteAdd if modifiers is nil, for an entry with
-// details. Those must be empty below versions.Extensions.
+// AppendPrewriteWithDetails is AppendPrewriteModified, or AppendPrewriteAdd if modifiers is nil, for an entry with details.
 func AppendPrewriteWithDetails(buffer, key []byte, attempt *Attempt, amount int64, guard string, priority uint64, modifiers *Modifiers, details []byte) []byte {
 	operationCode := codePrewriteAdd
 	if modifiers != nil {
@@ -219,7 +218,7 @@ func AppendReadEntries(buffer, entryKey []byte, lastTimestamp uint64, limit int)
 	return codec.AppendUvarint(codec.AppendUint64(beginOperation(buffer, codeReadEntries, entryKey), lastTimestamp), limit)
 }
 
-// AppendReadDetailedEntries is AppendReadEntries with Entry.Details. It needs versions.Extensions.
+// AppendReadDetailedEntries is AppendReadEntries with Entry.Details.
 func AppendReadDetailedEntries(buffer, entryKey []byte, lastTimestamp uint64, limit int) []byte {
 	return AppendReadEntries(buffer, entryKey, lastTimestamp, limit|limitIncludesDetails)
 }

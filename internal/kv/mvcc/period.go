@@ -80,7 +80,7 @@ func (m *Machine) appendArchiveState(state []byte) []byte {
 		return cold.coverage.appendTo(state)
 	}
 	if index, isIndex := m.table.(*indexTable); isIndex {
-		return index.appendSavedPosition(state)
+		return index.position.appendTo(state)
 	}
 	if p := &m.periods; p.Active > 0 {
 		for _, field := range []uint64{p.Active, p.PurgedCount, p.PurgedBound, p.ActiveBytes} {

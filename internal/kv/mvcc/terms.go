@@ -151,17 +151,17 @@ type Modifiers struct {
 	Status                  AccountStatus
 	SetsMinimum, SetsStatus bool
 	IsForced, IsCheck       bool
-	// Blocked applies with SetsBlocked, which needs versions.Extensions.
+	// Blocked applies with SetsBlocked.
 	SetsBlocked bool
 	// IsChained lets an import share the account with chained ones, unless their commits could make OriginalTime fall.
 	IsChained bool
 	// IgnoresOrder admits an OriginalTime below a committed one, so that a restore repeats whatever a log has.
 	IgnoresOrder bool
-	// IsFormat3 encodes MaxSequenceNumber in place of Minimum, which an import lacks. It is required below versions.Extensions.
+	// IsFormat3 encodes MaxSequenceNumber in place of Minimum, which an import lacks. Only the entries and locks of storage format 3 have it.
 	IsFormat3 bool
 }
 
-// The tags of the optional fields of Modifiers, which follow their flags in an operation and in a lock. They need versions.Extensions.
+// The tags of the optional fields of Modifiers, which follow their flags in an operation and in a lock.
 const (
 	tagMaxSequenceNumber tagged.Tag = 1
 	// tagBlocked has Blocked + 1, because a field cannot be zero.

@@ -24,7 +24,6 @@ type hotSet struct {
 	// Copysets are disjoint. There are none if the cluster is too small for CopysetCount of them.
 	Copysets [][]protocol.StoreID `json:"copysets"`
 	// HasSixVoters is set while the ranges that still change should have quorum.MaxVoterCount voters, also without Copysets.
-	// It needs versions.Extensions.
 	HasSixVoters bool `json:"has_six_voters,omitempty"`
 	// CopysetCount is the number of copysets that load, disks and memory need. LoadCopysetCount is the
 	// number that the load alone needs if all members lead.

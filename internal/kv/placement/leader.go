@@ -9,7 +9,6 @@ import (
 
 	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // descriptorCheckLimit bounds the reported descriptors that the leader looks up per report
@@ -146,7 +145,7 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		feedback.IsDraining = entry.State != StateActive
 	}
 	l.addRanking(feedback, node.Store)
-	if nodeReport.IsUntrusted && l.processes.header.Version >= versions.Extensions {
+	if nodeReport.IsUntrusted {
 		feedback.LostStores = l.lostStores
 	}
 	feedback.HasSurplusVoters = observed.hasSurplusVoters

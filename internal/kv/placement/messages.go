@@ -27,9 +27,8 @@ const (
 	actionDescribeProcess action = "describe_process"
 	actionRemoveGateway   action = "remove_gateway"
 	actionRaiseVersion    action = "raise_version"
-	// actionRecordOutages and actionPreferRacks need the cluster version versions.Extensions.
-	actionPreferRacks   action = "prefer_racks"
-	actionRecordOutages action = "record_outages"
+	actionPreferRacks     action = "prefer_racks"
+	actionRecordOutages   action = "record_outages"
 	// actionSetNodeState occurs only in the logs of storage format 1.
 	actionSetNodeState action = "set_node_state"
 )
@@ -196,7 +195,7 @@ type reportFeedback struct {
 	// StoreRanges, if HasStoreRanges is set, lists every range with a member on the store.
 	HasStoreRanges bool               `json:"has_store_ranges,omitempty"`
 	StoreRanges    []protocol.RangeID `json:"store_ranges,omitempty"`
-	// LostStores is the result of listLostStores, for an untrusted store. It needs versions.Extensions.
+	// LostStores is the result of listLostStores, for an untrusted store.
 	LostStores []protocol.StoreID `json:"lost_stores,omitempty"`
 	// Newer holds those newer descriptors.
 	Newer []*protocol.Descriptor `json:"newer,omitempty"`

@@ -1,5 +1,11 @@
 package placement
 
+import "github.com/kalden/kalden/internal/network/versions"
+
+// Format4Version is the wire version of the releases that write storage format 4: b2df62df and d6ad2008.
+// The stored description of a process, and the initial version of a cluster, can be below it.
+const Format4Version versions.Version = 5
+
 // Attributes of a node's Process, from which gateways decide whether the archive needs a repair. Their value is AttributeIsSet.
 const (
 	// ClipsMasksAttribute marks a node whose release keeps the archived request rows of storage format 3.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -47,7 +46,7 @@ type outageRecorder struct {
 
 // recordOutages takes a state that the scheduler has classified. It proposes the table at once if an outage has ended.
 func (l *leader) recordOutages(state *clusterState) {
-	if !state.isLivenessKnown || l.processes.header.Version < versions.Extensions {
+	if !state.isLivenessKnown {
 		return
 	}
 	recorder, interval, next := &l.outageRecorder, l.settings.ReplaceAfter/outageRecordCount, make(outageTable)

@@ -4,15 +4,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // newOutageModel returns six nodes, of which one has been down for three quarters of ReplaceAfter.
-func newOutageModel(t *testing.T, clusterVersion versions.Version) (m *model, stopped *modelNode, countVoters func() int) {
+func newOutageModel(t *testing.T) (m *model, stopped *modelNode, countVoters func() int) {
 	m = newModel(t, makeNodes(6, 3), 1)
-	m.machine.processes.header.Version = 0
-	require.NoError(t, m.machine.processes.applyChange(actionRaiseVersion, processChange{Version: clusterVersion}, m.machine.processes.header.Revision))
 	stopped = m.nodes[4]
 	stopped.isDown = true
 	m.runFor(m.machine.settings.ReplaceAfter * 3 / 4)
@@ -20,7 +16,7 @@ func newOutageModel(t *testing.T, clusterVersion versions.Version) (m *model, st
 }
 
 func TestNewLeadersContinueTheWaitForReplaceAfter(t *testing.T) {
-	m, _, countVoters := newOutageModel(t, versions.Extensions)
+	m, _, countVoters := newOutageModel(t)
 	require.Positive(t, countVoters())
 	for range 5 {
 		m.reopenMachine()
@@ -30,7 +26,7 @@ func TestNewLeadersContinueTheWaitForReplaceAfter(t *testing.T) {
 }
 
 func TestNewLeaderIgnoresAnOutageThatHasEnded(t *testing.T) {
-	m, stopped, countVoters := newOutageModel(t, versions.Extensions)
+	m, stopped, countVoters := newOutageModel(t)
 	stopped.isDown = false
 	m.runSteps(1)
 	stopped.isDown = true
@@ -38,9 +34,4 @@ func TestNewLeaderIgnoresAnOutageThatHasEnded(t *testing.T) {
 	m.reopenMachine()
 	m.runFor(m.machine.settings.ReplaceAfter * 3 / 4)
 	require.Equal(t, expectedCount, countVoters())
-}
-
-func TestOutagesAreNotReplicatedBesideAnEarlierBinary(t *testing.T) {
-	m, _, _ := newOutageModel(t, versions.Oldest)
-	require.Nil(t, m.machine.outages)
 }

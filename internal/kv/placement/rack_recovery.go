@@ -11,7 +11,7 @@ const revisionsPerRecovery = 16
 // RackPreference is a stored result of Client.PreferRacks.
 type RackPreference = rackPreference
 
-// ReadRackPreference needs versions.Extensions.
+// ReadRackPreference returns the stored preference.
 func (c Client) ReadRackPreference() (RackPreference, error) {
 	result, err := c.executeRequest(protocol.KindRead, request{Action: actionCheckRacks})
 	return result.RackPreference, err

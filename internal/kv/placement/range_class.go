@@ -73,7 +73,7 @@ func (c rangeClass) isWrittenByTransfers() bool { return c.belongsOnHotSet() || 
 func (c rangeClass) isHistory() bool { return c == classFinal || c == classArchive }
 
 func (c rangeClass) getTargetCopysetCount() int {
-	if c == classFinal || c == classCold { // Below versions.Extensions, all full evidence is classCold.
+	if c == classFinal || c == classCold {
 		return targetCopysetCount + extraColdCopysetCount
 	}
 	return targetCopysetCount

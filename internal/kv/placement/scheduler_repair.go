@@ -7,7 +7,6 @@ import (
 
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // maxSerialRepairCount full ranges take one store about half an hour.
@@ -218,7 +217,7 @@ func (s *scheduler) findCandidate(class rangeClass, voters, holders []*storeStat
 	allowsDraining := countFunc(voters, isStoreDraining) < quorum.CountToleratedFailures(voterCount)
 	allowsDraining = allowsDraining || needsEveryNode(voterCount, len(s.stores))
 	// On an untrusted store, a new replica of any other range would wait for the voter that it replaces.
-	allowsUntrusted := s.version >= versions.Extensions && (voterCount == quorum.MaxVoterCount || class.isHistory())
+	allowsUntrusted := voterCount == quorum.MaxVoterCount || class.isHistory()
 	var completingStores []*storeState
 	if len(voters) > 0 {
 		for _, set := range voters[0].copysets {

@@ -65,10 +65,12 @@ func testNewLeaderAfterSilence(t *testing.T, m *model) {
 	// A node of the hot set or of the tail would be replaced at once.
 	downIndex := m.listRole(RoleMixed, RoleCold)[0].Store - 1
 	m.nodes[downIndex].isDown = true
-	m.runFor(4 * time.Minute)
+	// The two leaders together observe the outage for less than ReplaceAfter. The hour without a leader does not count.
+	m.runFor(m.machine.settings.ReplaceAfter * 2 / 5)
+	m.world.RunFor(time.Hour)
 	m.reopenMachine()
 	require.True(t, m.executeRead(request{Action: actionGetSummary}).IsRetryRequired)
-	m.runFor(4 * time.Minute)
+	m.runFor(m.machine.settings.ReplaceAfter * 2 / 5)
 	require.Equal(t, len(m.nodes)-1, m.getSummary().LiveNodeCount)
 
 	// The leader is paused for an hour, and then hears from one node before the others.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // Ranges that still change have six voters where the racks allow it, and history has three (journal/six-voter-placement.md).
@@ -55,7 +54,7 @@ func (s *scheduler) decideVoterCount() {
 	hasStarted := hot.HasSixVoters || slices.ContainsFunc(s.copysets, func(set *copysetState) bool {
 		return set.rangeCount > 0 && !set.class.isHistory() && set.hasSixVoters() // A new cluster has not stored its hot set yet.
 	})
-	hasSixVoters := s.settings.HotVoterCount == quorum.MaxVoterCount && (hasStarted || s.version >= versions.Extensions) && s.canHoldSixVoters(func(store *storeState) bool {
+	hasSixVoters := s.settings.HotVoterCount == quorum.MaxVoterCount && s.canHoldSixVoters(func(store *storeState) bool {
 		return !store.needsReplacement && (hasStarted || store.canTakeAdditionalVoter())
 	})
 	if hasSixVoters != hot.HasSixVoters && hot.CopysetCount <= defaultMinHotCopysets {

@@ -11,11 +11,10 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 func (m *model) selectSixVoters() {
-	m.machine.settings.HotVoterCount, m.machine.processes.header.Version = 6, versions.Extensions
+	m.machine.settings.HotVoterCount = 6
 }
 
 func newSixVoterModel(t *testing.T, nodes []Node) *model {
@@ -87,11 +86,8 @@ func TestRangesConvergeToTheHotVoterCount(t *testing.T) {
 	}
 }
 
-func TestRangesGrowOnlyWithVersionRacksAndDiskSpace(t *testing.T) {
+func TestRangesGrowOnlyWithRacksAndDiskSpace(t *testing.T) {
 	for name, setObstacle := range map[string]func(m *model, isPresent bool){
-		"version": func(m *model, isPresent bool) {
-			m.machine.processes.header.Version = map[bool]versions.Version{true: versions.Extensions - 1, false: versions.Extensions}[isPresent]
-		},
 		"stopped node": func(m *model, isPresent bool) { m.nodes[5].isDown = isPresent },
 		"disk space": func(m *model, isPresent bool) {
 			for _, node := range m.nodes {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -54,7 +53,7 @@ func (m *stateMachine) writeRackPreference(next rackPreference) {
 }
 
 func (m *stateMachine) getPreferredRacks() []string {
-	if m.rackPreference.Revision == 0 && m.processes.header.Version >= versions.Extensions {
+	if m.rackPreference.Revision == 0 {
 		return m.settings.PreferredRacks
 	}
 	return m.rackPreference.Racks
@@ -62,9 +61,6 @@ func (m *stateMachine) getPreferredRacks() []string {
 
 // checkRackPreference fails unless racks can be written. It returns the stored preference.
 func (m *stateMachine) checkRackPreference(racks []string) (response, error) {
-	if version := m.processes.header.Version; version < versions.Extensions {
-		return response{}, fmt.Errorf("%w: the cluster has version=%d, expected %d", versions.ErrInactive, version, versions.Extensions)
-	}
 	isKnown := make(map[string]bool)
 	for _, entry := range m.registry.byName.Values() {
 		isKnown[entry.Rack] = true

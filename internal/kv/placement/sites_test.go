@@ -8,7 +8,6 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 func newSiteModel(t *testing.T, nodeCount int) *model {
@@ -105,13 +104,10 @@ func TestHistoryOfALostSiteIsCopiedOnlyByADecommissioning(t *testing.T) {
 	require.Zero(t, countReplicas(classFinal))
 }
 
-func TestRackPreferenceNeedsKnownRacksAndTheClusterVersion(t *testing.T) {
+func TestRackPreferenceNeedsKnownRacks(t *testing.T) {
 	m := newSiteModel(t, 3)
 	check := request{Action: actionCheckRacks, RackPreference: rackPreference{Racks: []string{"a", "B"}}}
 	require.Equal(t, `racks[1]="B" has no node, expected one of [a b c]`, m.executeRead(check).Error)
-	m.machine.processes.header.Version = versions.Oldest
-	require.Contains(t, m.executeRead(check).Error, versions.ErrInactive.Error())
-	require.Empty(t, m.machine.getPreferredRacks())
 	require.EqualError(t, ValidatePreferredRacks("racks", []string{"a", "b", "a"}), `racks[2]="a" is listed twice`)
 	require.EqualError(t, ValidatePreferredRacks("racks", make([]string, 17)), "racks has 17 racks; the limit is 16")
 }

@@ -4,9 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-
-	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // An account compares Modifiers.MaxSequenceNumber with its committed entries at the prewrite. Three rules keep that limit until the commit:
@@ -84,14 +81,4 @@ func (c *Coordinator) executeLimitedChain(start ChainStart, transactions []*Tran
 			handleSnapshot(Snapshot{}, ErrPredecessorUncommitted)
 		}
 	})
-}
-
-// setDefaultImportLimit sets the MaxSequenceNumber of an import that has none. Below versions.Extensions,
-// that is a limit which no account reaches, so the import waits for all locks of other chains.
-func (c *Coordinator) setDefaultImportLimit(modifiers *Modifiers) {
-	if c.RequireVersion(versions.Extensions) == nil {
-		modifiers.MaxSequenceNumber = mvcc.UnlimitedSequenceNumber
-	} else {
-		modifiers.MaxSequenceNumber, modifiers.IsFormat3 = mvcc.UnlimitedSequenceNumber-1, true
-	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 func newImportCluster(t *testing.T, seed uint64) (*cluster, *gateway) {
@@ -50,13 +49,11 @@ func TestChainLimitCountsTheEntryOfItsPredecessor(t *testing.T) {
 
 func TestChainWithoutLimitWaitsOnlyForLimitedLocks(t *testing.T) {
 	for _, test := range []struct {
-		version           versions.Version
 		maxSequenceNumber uint64
 		shouldWait        bool
-	}{{versions.Oldest, 1, true}, {versions.Extensions, 1, true}, {versions.Extensions, 0, false}} {
+	}{{1, true}, {0, false}} {
 		c, g := newImportCluster(t, 1)
 		slow := c.newGateway()
-		g.options.Version, slow.options.Version = versions.NewTracker(test.version), versions.NewTracker(test.version)
 		c.waitUntil(func() bool { return c.getLockCount() == 0 })
 		release := c.holdMessages(func(sent message) bool {
 			return sent.sender == slow.testSender && sent.isForTable(keyspace.TableRequest)
@@ -75,18 +72,6 @@ func TestChainWithoutLimitWaitsOnlyForLimitedLocks(t *testing.T) {
 		for _, call := range append(unlimited, held) {
 			c.requireOutcome(OutcomeCommitted, call)
 		}
-	}
-}
-
-func TestDefaultImportLimitHasTheEncodingOfTheClusterVersion(t *testing.T) {
-	for version, expected := range map[versions.Version]Modifiers{
-		versions.Oldest:     {MaxSequenceNumber: math.MaxInt64 - 1, IsFormat3: true},
-		versions.Extensions: {MaxSequenceNumber: math.MaxInt64},
-	} {
-		var modifiers Modifiers
-		client := &Coordinator{Session: &Session{options: Options{Version: versions.NewTracker(version)}}}
-		client.setDefaultImportLimit(&modifiers)
-		require.Equal(t, expected, modifiers)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // mutation is the change of one secondary row. Only its prewrite depends on its type: the lock then
@@ -39,10 +38,6 @@ func (e *evidenceMutation) appendPrewrite(buffer, key []byte, holder *attempt) [
 }
 
 func (a *Add) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
-	client, details := holder.transaction.client, a.Details
-	if client != nil && !client.options.Version.IsActive(versions.Extensions) {
-		details = nil
-	}
 	if a.Modifiers != nil {
 		modifiers := *a.Modifiers
 		// Outside a chain, imports have equal positions, and so share an account only with those of their original time.
@@ -50,12 +45,12 @@ func (a *Add) appendPrewrite(buffer, key []byte, holder *attempt) []byte {
 		if link := holder.transaction.link; link != nil {
 			modifiers.IsChained, modifiers.ChainID, modifiers.ChainIndex = true, link.chainID, link.index
 		}
-		if client != nil && modifiers.OriginalTime != 0 && modifiers.MaxSequenceNumber == 0 {
-			client.setDefaultImportLimit(&modifiers)
+		if holder.transaction.client != nil && modifiers.OriginalTime != 0 && modifiers.MaxSequenceNumber == 0 {
+			modifiers.MaxSequenceNumber = mvcc.UnlimitedSequenceNumber
 		}
-		return mvcc.AppendPrewriteWithDetails(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority, &modifiers, details)
+		return mvcc.AppendPrewriteWithDetails(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority, &modifiers, a.Details)
 	}
-	return mvcc.AppendPrewriteWithDetails(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority, nil, details)
+	return mvcc.AppendPrewriteWithDetails(buffer, key, &holder.identity, a.Amount, a.Guard, holder.priority, nil, a.Details)
 }
 
 func (a *Add) getAccountID() string { return a.AccountID }

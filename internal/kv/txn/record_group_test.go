@@ -10,7 +10,6 @@ import (
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 var testSigner = evidence.CertifyKey(evidence.DeriveKey("root"), evidence.DeriveKey("gateway"), evidence.PurposeRecords, "gateway")
@@ -55,26 +54,23 @@ func (g *gateway) requireSignedCommits(calls []*testCall) {
 	}
 }
 
-func TestRefusalLeavesItsGroupToCommitAndGroupsNeedTheClusterVersion(t *testing.T) {
-	for version, expectedGroupCount := range map[versions.Version]int{versions.Extensions - 1: 0, versions.Extensions: 3} {
-		c, g := newFundedCluster(t)
-		g.options.Version = versions.NewTracker(version)
-		groups := map[*recordGroup]bool{}
-		c.holdMessages(func(sent message) bool {
-			if group, isGroup := sent.sent.(*recordGroup); isGroup {
-				groups[group] = true
-			}
-			return false
-		})
-		calls := append([]*testCall{newTransfer("refused", "c", "a", 1)}, newDeposits(39)...)
-		g.startSignedCalls(calls)
-		c.requireOutcome(OutcomeRefused, calls[0])
-		g.requireSignedCommits(calls[1:])
-		require.Len(t, groups, expectedGroupCount)
-		require.Len(t, scanAll(g, g.ScanUncommitted, Scan{Timestamp: c.lastTimestamp}), 1)
-		require.Zero(t, c.getLockCount())
-		require.Empty(t, g.recentRecords.encodeResolutions())
-	}
+func TestRefusalLeavesItsGroupToCommit(t *testing.T) {
+	c, g := newFundedCluster(t)
+	groups := map[*recordGroup]bool{}
+	c.holdMessages(func(sent message) bool {
+		if group, isGroup := sent.sent.(*recordGroup); isGroup {
+			groups[group] = true
+		}
+		return false
+	})
+	calls := append([]*testCall{newTransfer("refused", "c", "a", 1)}, newDeposits(39)...)
+	g.startSignedCalls(calls)
+	c.requireOutcome(OutcomeRefused, calls[0])
+	g.requireSignedCommits(calls[1:])
+	require.Len(t, groups, 3)
+	require.Len(t, scanAll(g, g.ScanUncommitted, Scan{Timestamp: c.lastTimestamp}), 1)
+	require.Zero(t, c.getLockCount())
+	require.Empty(t, g.recentRecords.encodeResolutions())
 }
 
 func TestDeadlineOfOneMemberEndsOnlyItsAttempt(t *testing.T) {
@@ -125,7 +121,7 @@ func TestRecordsShareSignaturesWhateverTheirTimestamps(t *testing.T) {
 		"irregular":   {func(index uint64) uint64 { return 1 + index*index }, 1, 0},
 		"descending":  {func(index uint64) uint64 { return 100 - index }, 1, 0},
 	} {
-		job := signingJob{allowsGroups: true, signRecords: func(records [][]byte) [][]byte { return testSigner.SignBatches(records, evidence.MaxBatchSize) }}
+		job := signingJob{signRecords: func(records [][]byte) [][]byte { return testSigner.SignBatches(records, evidence.MaxBatchSize) }}
 		for index, created := range newDeposits(32) {
 			a, start := &created.first, test.getStart(uint64(index))
 			created.Handler, a.transaction, a.identity = signedCall{created}, &created.Transaction, mvcc.Attempt{StartTimestamp: start, Primary: created.Digest}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 const (
@@ -29,8 +28,6 @@ type signingJob struct {
 	attempts []*attempt
 	// signRecords may be nil.
 	signRecords func(records [][]byte) [][]byte
-	// allowsGroups means that the cluster version has record groups.
-	allowsGroups bool
 	// records parallels attempts. groups covers disjoint parts of it, in order.
 	records [][]byte
 	groups  []recordGroup
@@ -56,7 +53,7 @@ func (c *Coordinator) startSigning() {
 	}
 	batchSize := max(c.options.SignatureBatchSize, 1)
 	for part := range slices.Chunk(attempts, min(signaturesPerJob*batchSize, maxJobRecordCount)) {
-		job := &signingJob{client: c, attempts: part, signRecords: c.options.SignRecords, allowsGroups: c.options.Version.IsActive(versions.Extensions)}
+		job := &signingJob{client: c, attempts: part, signRecords: c.options.SignRecords}
 		if len(attempts) <= min(maxInlineSignatureCount*batchSize, maxInlineRecordCount) {
 			job.buildEvidence()
 			job.prewriteEvidence()
@@ -145,7 +142,7 @@ func (j *signingJob) findRuns() (runs []attemptRun, otherIndexes []int) {
 // window, and equally far apart, as those of a tail whose count was in force at their timestamps.
 func (j *signingJob) findRunEnd(firstIndex int) (endIndex int) {
 	first := j.attempts[firstIndex]
-	for endIndex = firstIndex + 1; j.allowsGroups && endIndex < len(j.attempts); endIndex++ {
+	for endIndex = firstIndex + 1; endIndex < len(j.attempts); endIndex++ {
 		next, stride := j.attempts[endIndex], getStride(j.attempts[endIndex-1:])
 		if stride > keyspace.MaxTailCount || stride != getStride(j.attempts[firstIndex:]) || next.getTailIndex() != first.getTailIndex() ||
 			next.identity.StartTimestamp/keyspace.EvidenceWindowSize != first.identity.StartTimestamp/keyspace.EvidenceWindowSize {

@@ -10,7 +10,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // MaxStatementLimit is the largest page of a statement.
@@ -31,17 +30,13 @@ func (c *Reader) ReadStatement(query StatementQuery, deadline time.Duration, don
 	r.read = entriesRead{
 		low: query.MinTimestamp, high: cmp.Or(query.MaxTimestamp, mvcc.LatestTimestamp),
 		isDescending: query.IsDescending, limit: query.Limit + 1, done: r.finishPage,
-		includesDetails: c.canReadDetails(&query),
+		includesDetails: query.IncludesDetails,
 	}
 	r.read.call.prepareCall(c, query.AccountID, deadline, &r.read)
 	if query.Timestamp == 0 {
 		r.watches[0] = r.read.call.startSpeculation()
 	}
 	r.choice.chooseTimestamp(c.Session, query.Timestamp, r.watches[:], deadline, r)
-}
-
-func (c *Reader) canReadDetails(query *StatementQuery) bool {
-	return query.IncludesDetails && c.options.Version.IsActive(versions.Extensions)
 }
 
 // statementRead is one call of ReadStatement.

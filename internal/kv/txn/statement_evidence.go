@@ -17,7 +17,7 @@ const (
 
 // ReadStatementWithEvidence is ReadStatement that also reads the evidence row of each entry without Details.
 func (c *Reader) ReadStatementWithEvidence(query StatementQuery, deadline time.Duration, done func(StatementPage, error)) {
-	if !c.canReadDetails(&query) && c.recordWindow.isFull(query.Identity) {
+	if !query.IncludesDetails && c.recordWindow.isFull(query.Identity) {
 		done(StatementPage{}, errRecordWindowFull)
 		return
 	}

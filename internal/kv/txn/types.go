@@ -67,7 +67,7 @@ type Add struct {
 	Amount int64
 	// Modifiers may be nil.
 	Modifiers *Modifiers
-	// Details becomes Entry.Details, except below versions.Extensions. It has at most mvcc.MaxDetailsSize bytes.
+	// Details becomes Entry.Details. It has at most mvcc.MaxDetailsSize bytes.
 	Details []byte
 }
 
@@ -190,7 +190,7 @@ type StatementQuery struct {
 	// means no bound.
 	MinTimestamp, MaxTimestamp uint64
 	IsDescending               bool
-	// IncludesDetails selects Entry.Details, which stay empty below versions.Extensions.
+	// IncludesDetails selects Entry.Details.
 	IncludesDetails bool
 	// Limit is the page size, from 1 to 10,000.
 	Limit int

@@ -15,7 +15,7 @@ type AdminAction string
 const (
 	// ActionDescribe only returns the status of the range.
 	ActionDescribe AdminAction = "describe"
-	// ActionDescribeSites also returns AppliedIndex and TwoSiteIndex. It needs versions.Extensions.
+	// ActionDescribeSites also returns AppliedIndex and TwoSiteIndex.
 	ActionDescribeSites AdminAction = "describe_sites"
 	// ActionFindSizeSplitKey returns the valid split key nearest to the middle of the stored bytes,
 	// and ActionFindLoadSplitKey that nearest to the middle of recent operations. The response has

@@ -55,7 +55,7 @@ type Descriptor struct {
 	IsFinal bool `json:"is_final,omitempty"`
 }
 
-// The tags of a descriptor's optional fields, which need versions.Extensions. Replicas must write equal rows, so the
+// The tags of a descriptor's optional fields. Replicas must write equal rows, so the
 // encoding depends only on the descriptor, and the process that proposes a field checks the cluster version.
 const (
 	tagRecoveryStage tagged.Tag = iota + 1

@@ -20,7 +20,7 @@ type RangeRecovery struct {
 	// Timestamp is the watermark: a bound up to which the survivor's committed entries had every outcome. The force
 	// sets it, and from StageMeasured on it never changes. It bounds commit timestamps in an account range, and start timestamps elsewhere.
 	Timestamp uint64 `json:"timestamp"`
-	// IsWatermark states that Timestamp is no estimate of an earlier release. A force sets it from versions.Extensions on.
+	// IsWatermark states that Timestamp is no estimate of an earlier release. Each force since storage format 4 sets it.
 	IsWatermark bool `json:"is_watermark,omitempty"`
 }
 
@@ -97,7 +97,7 @@ type ForceCommand struct {
 	IsWatermark bool   `json:"is_watermark,omitempty"`
 	// Operation, if not empty, is applied to the state machine before the range serves again.
 	Operation []byte `json:"operation,omitempty"`
-	// Lossless is nil unless the range has six voters, which exist from versions.Extensions on.
+	// Lossless is nil unless the range has six voters.
 	Lossless *LosslessForce `json:"lossless,omitempty"`
 }
 

@@ -60,9 +60,6 @@ type RecoveryQuery struct {
 
 // RecoveryAnswer answers the RecoveryQuery with ID.
 type RecoveryAnswer struct {
-	// WireVersion is the node's versions.Latest. A gateway of wire version 4 refuses a recovery without it.
-	WireVersion uint16 `json:"wire_version,omitempty"`
-
 	ID      uint64       `json:"id"`
 	Reports []WaitReport `json:"reports,omitempty"`
 	// SharedAnchorCount counts the stores whose anchors are all on the device of their data.
@@ -81,8 +78,6 @@ type RecoveryAnswer struct {
 	UnconvertedOracle *Descriptor `json:"unconverted_oracle,omitempty"`
 	// UnknownRanges are those of ReplicaSurvey.Spans that list the store, although it is trusted and has never had their replica.
 	UnknownRanges []RangeID `json:"unknown_ranges,omitempty"`
-	// ReplicaBounds has the start key and the end key of each running replica, if the survey has LacksQuorum. Only a gateway of the previous release reads it.
-	ReplicaBounds [][2][]byte `json:"replica_bounds,omitzero"`
 	// Conflicts has the reports with a CauseConflict that the node has had from other stores.
 	Conflicts []WaitReport `json:"conflicts,omitempty"`
 	// Disk is nil in the answer of a node of wire version 4.

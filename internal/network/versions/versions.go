@@ -18,16 +18,12 @@ type Version uint16
 // This binary supports the versions from Oldest to Latest. To allow a rolling upgrade, Oldest must not
 // exceed Latest of the previous release.
 const (
-	Oldest Version = 4
+	Oldest Version = 5
 	Latest Version = 6
 )
 
 // Negotiation is the first version whose processes can connect to those of another.
 const Negotiation Version = 3
-
-// Extensions is the version of every frame, operation and tagged field that a binary of version Oldest cannot decode.
-// The code that originates one passes it to Tracker.Require or Tracker.IsActive.
-const Extensions Version = 5
 
 // ErrInactive reports an operation of a version above the cluster version.
 var ErrInactive = errors.New("the upgrade of the cluster is not finished")

@@ -13,7 +13,6 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/base/wait"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/server/monitoring"
 )
 
@@ -32,11 +31,10 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 }
 
 // WaitUntilHealthy is WaitUntilReady, and also waits until every node is live, every range has
-// all its replicas, and the search index, whose start splits a range, exists if the cluster version allows it.
+// all its replicas, and the search index, whose start splits a range, exists.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 	return c.waitForStatus(ctx, func(s *kaldenv1.ClusterStatus) bool {
-		awaitsIndex := s.ClusterVersion >= uint32(versions.Extensions) && s.IndexLagMs == 0
-		return isAvailable(s) && int(s.LiveNodeCount) >= len(c.Nodes) && s.UnderReplicatedRangeCount == 0 && !awaitsIndex
+		return isAvailable(s) && int(s.LiveNodeCount) >= len(c.Nodes) && s.UnderReplicatedRangeCount == 0 && s.IndexLagMs != 0
 	})
 }
 

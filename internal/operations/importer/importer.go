@@ -128,7 +128,7 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 func runChecks(ctx context.Context, input *source, options Options) (*importer, error) {
 	i := &importer{Options: options, source: input, accounts: map[string]*account{}, laterEntries: map[entryHash][]uint64{}}
 	i.report.ImportID = options.ImportID
-	for _, check := range []func(context.Context) error{i.checkFile, i.checkClusterVersion, i.selectIdentity, i.checkIdentity, i.checkLedger, i.checkValueYears, i.checkEnd, i.checkOtherFormats, i.checkPermissions} {
+	for _, check := range []func(context.Context) error{i.checkFile, i.selectIdentity, i.checkIdentity, i.checkLedger, i.checkValueYears, i.checkEnd, i.checkOtherFormats, i.checkPermissions} {
 		if err := cmp.Or(check(ctx), ctx.Err()); err != nil || len(i.faults) > 0 {
 			return i, errors.Join(i.joinFaults(), err)
 		}

@@ -10,7 +10,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/network/quorum"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // minLiveNodeCount is the number of live nodes below which none can stop, and no repair changes that.
@@ -149,9 +148,9 @@ func (r *nodeRestarter) chooseNextBatch(ctx context.Context, status *kaldenv1.Cl
 }
 
 // checkDisjointRanges fails if the node shares a range with one that is down. checkStop asks only for a remaining
-// majority, which five or six voters keep without two. Below versions.Extensions, placement cannot tell.
+// majority, which five or six voters keep without two.
 func (r *nodeRestarter) checkDisjointRanges(ctx context.Context, status *kaldenv1.ClusterStatus, name string) error {
-	if status.LiveNodeCount >= status.NodeCount || status.ClusterVersion < uint32(versions.Extensions) {
+	if status.LiveNodeCount >= status.NodeCount {
 		return nil
 	}
 	listed, err := r.Admin.ListNodes(ctx, &kaldenv1.ListNodesRequest{})

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -14,7 +13,7 @@ func (s *Store) describeCreation() protocol.CreationState {
 	switch {
 	case s.pendingCreationCount > 0:
 		return protocol.CreationPending
-	case s.handshake.mayBeForeign() || !s.options.Version.IsActive(versions.Extensions):
+	case s.handshake.mayBeForeign():
 		return protocol.CreationUnsupported
 	default:
 		return protocol.CreationIdle

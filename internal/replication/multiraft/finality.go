@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // A replica whose descriptor has IsFinal has applied every entry that changes a row. It therefore answers
@@ -17,7 +16,7 @@ type Finalizer interface {
 // ProposeFinality has the range marked as final, if the store leads it and its rows are. The caller repeats it until then.
 func (s *Store) ProposeFinality(rangeID protocol.RangeID) {
 	r := s.replicas[rangeID]
-	if r == nil || !r.isRunning() || !s.options.Version.IsActive(versions.Extensions) {
+	if r == nil || !r.isRunning() {
 		return
 	}
 	r.applier.runAfterRound(func() {

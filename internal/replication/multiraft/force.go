@@ -12,7 +12,6 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/replication/rejoin"
 )
 
@@ -47,16 +46,6 @@ func (s *Store) surveyReplicas(survey *protocol.ReplicaSurvey) (replicas []proto
 		}
 	}
 	return replicas
-}
-
-func (s *Store) listReplicaBounds() [][2][]byte {
-	bounds := [][2][]byte{}
-	for _, r := range s.byStartKey.Values() {
-		if r.isRunning() {
-			bounds = append(bounds, [2][]byte{r.descriptor.StartKey, r.descriptor.EndKey})
-		}
-	}
-	return bounds
 }
 
 func (s *Store) surveyDamagedReplicas() (replicas []protocol.SurveyedReplica) {
@@ -154,7 +143,7 @@ func (s *Store) forceReplica(command protocol.ForceCommand) {
 		r.stopForFailure(r.applier.failure)
 		return
 	}
-	command.IsWatermark = s.options.Version.IsActive(versions.Extensions)
+	command.IsWatermark = true
 	l := r.log
 	keptIndex, term := min(max(command.KeptIndex, l.commit), l.getLastIndex()), l.term+forcedTermGap
 	s.options.Logger.Warn("an operator continues the range from this replica", "range_id", r.rangeID, "commit_index", l.commit, "kept_index", keptIndex, "is_lossless", command.Lossless != nil)

@@ -8,33 +8,28 @@ import (
 
 	"github.com/kalden/kalden/internal/base/tagged"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
-	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
-func TestRecoveryHasTaggedFieldsOnlyAtTheirVersion(t *testing.T) {
-	for _, version := range []versions.Version{versions.Extensions - 1, versions.Extensions} {
-		c := startClusterWithOptions(t, 1, clusterOptions{
-			nodeCount: 3, rangeCount: 1, bufferBytes: 16 << 10,
-			configureStore: func(options *multiraft.Options) { options.Version = versions.NewTracker(version) },
-		})
-		key, survivor := c.writeKeys(1)[0], c.nodes[0]
-		c.crashNode(c.nodes[1], true)
-		c.crashNode(c.nodes[2], true)
-		c.world.RunFor(5 * time.Second)
-		survivor.process.Post(func() {
-			survivor.store.HandleRecoveryQuery(protocol.RecoveryQuery{AbandonedStores: []protocol.StoreID{2, 3}})
-		})
-		c.world.RunFor(5 * time.Second)
-		require.Same(t, survivor, c.forceLongestLog())
-		describeRange := func() *protocol.Descriptor {
-			return c.runAdmin(protocol.AdminRequest{Action: protocol.ActionDescribe, Key: key}).Status.Descriptor
-		}
-		for _, stage := range []protocol.RecoveryStage{protocol.StageForced, protocol.StageMeasured, protocol.StageComplete} {
-			c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSetRecovery, Key: key, Epoch: describeRange().Epoch, Recovery: protocol.RangeRecovery{Stage: stage}})
-			descriptor := describeRange()
-			require.Equal(t, stage, descriptor.Recovery.Stage)
-			require.Equal(t, version == versions.Extensions && descriptor.IsIncomplete(), tagged.HasBlock(descriptor.AppendTo(nil)), "version=%d stage=%d", version, stage)
-		}
+func TestOnlyAnIncompleteRangeHasTaggedRecoveryFields(t *testing.T) {
+	c := startClusterWithOptions(t, 1, clusterOptions{
+		nodeCount: 3, rangeCount: 1, bufferBytes: 16 << 10,
+	})
+	key, survivor := c.writeKeys(1)[0], c.nodes[0]
+	c.crashNode(c.nodes[1], true)
+	c.crashNode(c.nodes[2], true)
+	c.world.RunFor(5 * time.Second)
+	survivor.process.Post(func() {
+		survivor.store.HandleRecoveryQuery(protocol.RecoveryQuery{AbandonedStores: []protocol.StoreID{2, 3}})
+	})
+	c.world.RunFor(5 * time.Second)
+	require.Same(t, survivor, c.forceLongestLog())
+	describeRange := func() *protocol.Descriptor {
+		return c.runAdmin(protocol.AdminRequest{Action: protocol.ActionDescribe, Key: key}).Status.Descriptor
+	}
+	for _, stage := range []protocol.RecoveryStage{protocol.StageForced, protocol.StageMeasured, protocol.StageComplete} {
+		c.runAdmin(protocol.AdminRequest{Action: protocol.ActionSetRecovery, Key: key, Epoch: describeRange().Epoch, Recovery: protocol.RangeRecovery{Stage: stage}})
+		descriptor := describeRange()
+		require.Equal(t, stage, descriptor.Recovery.Stage)
+		require.Equal(t, descriptor.IsIncomplete(), tagged.HasBlock(descriptor.AppendTo(nil)), "stage=%d", stage)
 	}
 }

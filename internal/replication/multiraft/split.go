@@ -8,7 +8,6 @@ import (
 	"github.com/kalden/kalden/internal/base/invariant"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 type medianKeySearch struct{ tickets []ReadTicket }
@@ -73,9 +72,6 @@ func (sp *splitter) findSizeSplitKey(ticket ReadTicket) {
 // requestSplit answers ticket with whether key is already a range boundary, and otherwise proposes the split.
 func (sp *splitter) requestSplit(ticket ReadTicket, key []byte) {
 	r := sp.replica
-	if keyspace.GetTable(r.descriptor.StartKey) == keyspace.TableEvidence && sp.isValidSplitKey(key) && !r.store.options.Version.IsActive(versions.Extensions) {
-		key = keyspace.AlignEvidenceKey(key) // A gateway of versions.Oldest does not align it.
-	}
 	if bytes.Equal(key, r.descriptor.StartKey) {
 		r.answerAdmin(ticket, protocol.AdminResponse{IsDone: true})
 		return

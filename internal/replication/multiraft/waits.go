@@ -87,9 +87,6 @@ func (s *Store) HandleRecoveryQuery(query protocol.RecoveryQuery) protocol.Recov
 		answer.DamagedReplicas, answer.UnconvertedOracle, answer.Disk = s.surveyDamagedReplicas(), s.handshake.probeDescriptor, s.handshake.describeDisk()
 		answer.Conflicts = s.listReportedConflicts()
 		answer.UnknownRanges, answer.Creation = s.listUnknownRanges(query.Survey.Spans), s.describeCreation()
-		if query.Survey.LacksQuorum {
-			answer.ReplicaBounds = s.listReplicaBounds()
-		}
 	}
 	answer.Reports, answer.SharedAnchorCount = s.handshake.observerGroup.ListWaits()
 	return answer

@@ -7,7 +7,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/raftlog"
 )
 
-// The tags of a Query and of an Answer. Only ranges with six voters use them, which exist from versions.Extensions on.
+// The tags of a Query and of an Answer. Only ranges with six voters use them.
 const (
 	tagMinTerm   tagged.Tag = 1
 	tagIsTrusted tagged.Tag = 1

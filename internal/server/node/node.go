@@ -133,7 +133,6 @@ func Open(options Options) (*Node, error) {
 		MachineAliases:     oracle.FormatMachineAliases(options.Address, options.Machine, options.BootID),
 	})
 	accounts := mvcc.NewCache(options.MemoryBytes / accountCacheDivisor)
-	accounts.SetVersion(n.Version)
 	store, err := multiraft.Open(multiraft.Options{
 		Loop: options.Loop, Network: options.Network, FS: options.FS, Directory: options.DataDirectory,
 		Logger: options.Logger, Timing: options.Timing, Fail: options.Fail, IsDeterministic: options.IsDeterministic,
@@ -175,7 +174,7 @@ func Open(options Options) (*Node, error) {
 	timestamps := oracle.NewClient(options.Loop, n.router)
 	n.Archiver = archive.Start(archive.Options{
 		Loop: options.Loop, Sender: n.router, Store: store, Logger: options.Logger, Timing: options.Timing, Settings: options.Archive,
-		Oracle: timestamps, Version: n.Version, GetRoute: n.router.GetRoute, SendToReplica: n.router.SendToReplica,
+		Oracle: timestamps, GetRoute: n.router.GetRoute, SendToReplica: n.router.SendToReplica,
 		SpansSites: func() bool { return n.agent.SpansSites() },
 	})
 	n.agent = placement.NewAgent(placement.AgentOptions{

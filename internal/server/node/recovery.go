@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // answerRecoveryQuery handles a protocol.FrameRecovery of a gateway.
@@ -15,7 +14,7 @@ func (n *Node) answerRecoveryQuery(peer string, frame []byte) {
 	}
 	answer := n.Store.HandleRecoveryQuery(query)
 	n.router.ExcludeStores(n.Store.ListAbandonedStores())
-	answer.Names, answer.WireVersion = n.agent.FindNodeNames(query.Addresses), uint16(versions.Latest)
+	answer.Names = n.agent.FindNodeNames(query.Addresses)
 	if query.NeedsRegistry {
 		answer.Registry = n.agent.EncodeRegistry()
 	}

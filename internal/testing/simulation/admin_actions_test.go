@@ -12,7 +12,6 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/domain/ledger"
-	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/checker"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
@@ -160,19 +159,6 @@ func TestUnsavedActionRunsOnlyAfterItsCommit(t *testing.T) {
 	for range 2 {
 		require.ErrorIs(t, f.recordAction(g, "refused"), adminlog.ErrNotRecorded)
 	}
-}
-
-func TestActionWaitsForClusterVersion(t *testing.T) {
-	f := newActionFixture(t)
-	g := f.Gateways[0]
-	g.version = versions.NewTracker(versions.Oldest)
-	f.crashGateway(g)
-	require.NoError(t, f.recordAction(g, "during the upgrade"))
-	f.World.RunFor(5 * time.Second)
-	f.requireParameters()
-	g.version.ObserveVersion(versions.Extensions)
-	f.waitUntilStoreIsEmpty(g)
-	f.requireParameters("during the upgrade")
 }
 
 // A range recovery that loses records can leave such a gap.

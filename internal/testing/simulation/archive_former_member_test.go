@@ -18,7 +18,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // startDamagedArchiveTest loses the archived row of the key "lost". Only the survivor and the victims have its cold range, and they have no other range of the ledger.
@@ -57,7 +56,7 @@ func (c *rangeLossTest) repairArchive() {
 		LoadState:           func() txn.ArchiveState { return savedState },
 		SaveState:           func(state txn.ArchiveState) { savedState = state },
 		ListProcesses: func(placement.Client) (placement.ProcessList, error) {
-			exposed := placement.Process{Version: versions.Extensions, Attributes: map[string]string{placement.ClipsMasksAttribute: placement.AttributeIsSet}}
+			exposed := placement.Process{Version: placement.Format4Version, Attributes: map[string]string{placement.ClipsMasksAttribute: placement.AttributeIsSet}}
 			return placement.ProcessList{Processes: []placement.ProcessStatus{{Process: exposed}}}, nil
 		},
 	})

@@ -15,7 +15,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // startProvisionalRepair stores a head that waits for a node of b2df62df, and lets the first gateway follow it.
@@ -30,7 +29,7 @@ func (c *rangeLossTest) startProvisionalRepair(isIndexChecked, trustsKeyIndex bo
 		LoadState:           func() txn.ArchiveState { return txn.ArchiveUnknown },
 		SaveState:           func(txn.ArchiveState) {},
 		ListProcesses: func(placement.Client) (placement.ProcessList, error) {
-			return placement.ProcessList{Processes: []placement.ProcessStatus{{Process: placement.Process{Version: versions.Extensions}}}}, nil
+			return placement.ProcessList{Processes: []placement.ProcessStatus{{Process: placement.Process{Version: placement.Format4Version}}}}, nil
 		},
 	})
 	c.World.RunFor(time.Second)

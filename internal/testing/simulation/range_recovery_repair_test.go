@@ -11,7 +11,6 @@ import (
 	"github.com/kalden/kalden/internal/domain/archiverepair"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // A lagging survivor has missed the whole repair, and so the stores that it has distrusted.
@@ -32,7 +31,7 @@ func TestRecoveryOfJournalRepeatsArchiveRepairThatItHasLost(t *testing.T) {
 				LoadState:           func() txn.ArchiveState { return txn.ArchiveUnknown },
 				SaveState:           func(state txn.ArchiveState) { savedStates = append(savedStates, state) },
 				ListProcesses: func(placement.Client) (placement.ProcessList, error) {
-					exposed := placement.Process{Version: versions.Extensions, Attributes: map[string]string{placement.ClipsMasksAttribute: placement.AttributeIsSet}}
+					exposed := placement.Process{Version: placement.Format4Version, Attributes: map[string]string{placement.ClipsMasksAttribute: placement.AttributeIsSet}}
 					return placement.ProcessList{Processes: []placement.ProcessStatus{{Process: exposed}}}, nil
 				},
 			})

@@ -8,7 +8,6 @@ import (
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // replayCommits applies the records to the account and cold ranges, and verifies those. Only then does it raise the
@@ -57,9 +56,6 @@ func (a *planApplier) addCommitSteps(committed *mvcc.Evidence, histories splitHi
 	writes, err := ledger.PlanRecord(&record)
 	if err != nil {
 		return err
-	}
-	if a.transactions.RequireVersion(versions.Extensions) != nil {
-		writes.OmitDetails()
 	}
 	commit := committed.CommitTimestamp
 	writes.VisitPrewrites(&mvcc.Attempt{StartTimestamp: committed.StartTimestamp, Primary: record.RequestDigest}, func(key, prewrite []byte) {
