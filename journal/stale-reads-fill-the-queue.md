@@ -23,6 +23,4 @@ Three nodes with `memory_mib` 512, a gateway and `kalden bench --workload app` s
 
 Reads did not fall to zero here even before the fix, probably because one gateway's admission control limits them. The run on separate machines, which had six gateways, was not repeated.
 
-**Still open:** the disks bound the reads, and some transfers fail beside them, for a reason that was not traced. The script `manual/slow-reads-fail-transfers` shows that.
-As an expected failure it ended without a verdict beside the other scripts of CI, because its setup timed out, so it is run by hand.
-`TestKnownBugWritesWaitForSlowReads` shows one likely cause in simulated time: at 2 ms a read, each write waits 178 ms for the rounds of its range.
+Transfers still failed beside such reads: at 2 ms a read, each write waited 178 ms for the rounds of its range. [Detached pages](detached-pages.md) ended that.

@@ -70,7 +70,7 @@ func newSnapshotCall[R any](accountIDs []string, timestamp uint64, newResponse f
 	}
 	return &queryCall[txn.Snapshot, *R]{
 		query: func(client *txn.Client, deadline time.Duration, done func(txn.Snapshot, error)) {
-			client.ReadAccounts(accountIDs, timestamp, deadline, done)
+			client.ReadClientAccounts(accountIDs, timestamp, deadline, done)
 		},
 		convert: func(snapshot txn.Snapshot, err error) (*R, error) {
 			if errors.Is(err, txn.ErrFutureTimestamp) {

@@ -98,6 +98,9 @@ func (c *queryCall[V, R]) HasTimedOut() bool { return errors.Is(c.err, protocol.
 
 // convertError gives a gRPC status to an error of package txn that the request did not cause.
 func convertError(err error) error {
+	if errors.Is(err, txn.ErrOverloaded) {
+		return status.Error(codes.ResourceExhausted, err.Error())
+	}
 	if errors.Is(err, protocol.ErrDeadlineExceeded) || errors.Is(err, txn.ErrUnavailable) || errors.Is(err, txn.ErrCannotSign) || errors.Is(err, versions.ErrInactive) {
 		return status.Error(codes.Unavailable, err.Error())
 	}

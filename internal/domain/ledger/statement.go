@@ -102,6 +102,7 @@ func newStatementQuery(request *kaldenv1.ListEntriesRequest) (query txn.Statemen
 		MinTimestamp:    cmp.Or(request.MinTimestamp, ConvertTime(period.First)),
 		MaxTimestamp:    cmp.Or(request.MaxTimestamp, ConvertTime(period.Last)),
 		IsDescending:    request.Descending,
+		IsRefusable:     true,
 		IncludesDetails: !request.AmountsOnly,
 		Limit:           cmp.Or(int(request.PageSize), DefaultPageSize),
 	}

@@ -9,13 +9,12 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/replication/multiraft"
-	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // DetachRead implements multiraft.Host.
-func (t *stagedTable) DetachRead(_ multiraft.ReadTicket, rows *storage.Snapshot, compute func() []byte) {
-	defer rows.Close()
-	t.detachedResult = compute()
+func (t *stagedTable) DetachRead(_ multiraft.ReadTicket, read multiraft.DetachedRead) {
+	defer read.Rows.Close()
+	t.detachedResult = read.Compute()
 }
 
 // execute returns the payload of a write that must succeed.

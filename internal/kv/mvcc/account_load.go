@@ -82,22 +82,14 @@ func (a *account) setState(state []byte) {
 	}
 }
 
-// readAhead loads the accounts of the next operations together, so that their disk reads overlap.
-// It also brings the blocks of short statement pages into the block cache.
+// readAhead loads the accounts of the next writes together, so that their disk reads overlap.
 func (t *accountTable) readAhead(batches [][]byte) {
 	t.dropPrepared()
 	var lookups []func(*storage.Range)
 	for _, batch := range batches {
 		for operations := codec.NewReader(batch); operations.Len() > 0; {
-			operationCode, key, arguments := cutOperation(operations.ReadBytes())
-			if operationCode == codeReadEntries && isAccountKey(key, timestampSize) {
-				reader := codec.NewReader(arguments)
-				read := decodeEntryRead(key, &reader)
-				if key = read.accountKey; reader.Err() == nil && read.limit <= maxReadAheadEntryCount {
-					t.excludeCachedEntries(&read)
-					lookups = append(lookups, func(rows *storage.Range) { t.touchEntries(rows, read) })
-				}
-			} else if !operationCode.hasTrait(loadsAccount) {
+			operationCode, key, _ := cutOperation(operations.ReadBytes())
+			if !operationCode.hasTrait(loadsAccount) {
 				continue
 			}
 			hash := hashKey(key)
@@ -128,14 +120,11 @@ func (m *Machine) PrefetchRows(batch []byte) {
 	}
 }
 
-// maxReadAheadEntryCount bounds the entries that are read twice.
-const maxReadAheadEntryCount = 128
-
-func (t *accountTable) touchEntries(rows *storage.Range, read entryRead) {
-	t.scanEntries(rows, read.accountKey, read.low, read.high, read.isDescending, func(Entry, []byte) bool {
-		read.limit--
-		return read.limit > 0
-	})
+// loadAccount is accountRows.loadAccount with statistics. It may run beside other calls.
+func (t *accountTable) loadAccount(rows *storage.Range, target *account, isOpening bool) {
+	if t.getAccountRows(rows).loadAccount(target, isOpening); !isOpening || target.isPresent() {
+		t.cache.loadCount.Add(1)
+	}
 }
 
 func (t *accountTable) dropPrepared() {

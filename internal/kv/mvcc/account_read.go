@@ -38,15 +38,35 @@ func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []by
 	if reader.Finish() != nil {
 		return appendStatus(result, StatusMalformed)
 	}
-	target := t.acquireAccount(key)
+	target, isLoaded := t.acquireForRead(key)
 	defer t.releaseAccount(target)
 	if policy.bound == updateBound {
 		if t.blockOnUpdate(wait, target, timestamp, ignoredStart) {
 			return result
 		}
-		timestamp = min(timestamp, max(target.openTimestamp, target.head.commitTimestamp)) // No unnumbered entry is an update.
 	} else if t.blockOnAccount(wait, target, timestamp, ignoredStart, policy.bound) {
 		return policy.deferRead(result, wait)
+	}
+	var answered []byte
+	if isLoaded && t.rows.TryInMemory(func() { answered = t.getAccountRows(t.rows).appendAccount(result, target, timestamp, policy) }) {
+		return answered
+	}
+	t.detachAccountRead(target, isLoaded, timestamp, policy)
+	return result
+}
+
+// detachAccountRead relies on the read needing no unnumbered entry: it is of an account without locks, or below its head.
+func (t *accountTable) detachAccountRead(target *account, isLoaded bool, timestamp uint64, policy waitPolicy) {
+	newest := entryRead{accountKey: target.key, high: timestamp, limit: 1, isDescending: true, includesHidden: true}
+	t.detachRead(newest, target, isLoaded, false, func(stored accountRows, target *account) []byte {
+		return stored.appendAccount(nil, target, timestamp, policy)
+	})
+}
+
+// appendAccount appends the result of a read that waits for nothing.
+func (s accountRows) appendAccount(result []byte, target *account, timestamp uint64, policy waitPolicy) []byte {
+	if policy.bound == updateBound {
+		timestamp = min(timestamp, max(target.openTimestamp, target.head.commitTimestamp)) // No unnumbered entry is an update.
 	}
 	if !target.isPresent() || target.openTimestamp > timestamp {
 		return policy.finishResult(appendStatus(result, StatusNotFound), target)
@@ -54,7 +74,7 @@ func (t *accountTable) readAccount(key []byte, reader *codec.Reader, result []by
 	state, held, isInMemory := target.findHead(timestamp)
 	terms, needsHistory := target.terms, false
 	if terms.Held = held; !isInMemory {
-		state, terms, needsHistory = t.findStoredHead(key, timestamp)
+		state, terms, needsHistory = s.findStoredHead(target.key, timestamp)
 	}
 	result = binary.AppendVarint(codec.AppendBool(appendStatus(result, StatusOK), needsHistory), state.balance)
 	result = append(codec.AppendUvarint(result, state.sequenceNumber), target.row[:target.profileSize]...)

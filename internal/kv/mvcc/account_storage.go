@@ -55,41 +55,51 @@ func getEntryBounds(accountKey []byte, low, high uint64) (startKey, endKey []byt
 	return keys[:startSize:startSize], keys[startSize:]
 }
 
+// accountRows reads the rows of an account range that ends at endKey, or those of a snapshot with its periods.
+type accountRows struct {
+	rows    *storage.Range
+	periods *Periods
+	endKey  []byte
+}
+
+func (t *accountTable) getAccountRows(rows *storage.Range) accountRows {
+	return accountRows{rows, &t.periods, t.span.EndKey}
+}
+
 // scanEntries visits the range's entry rows of an account that committed in [low, high]. Entries are
 // written in commit order, so the frozen ones precede the active ones.
-func (t *accountTable) scanEntries(rows *storage.Range, accountKey []byte, low, high uint64, isDescending bool, visit func(entry Entry, tail []byte) bool) {
+func (s accountRows) scanEntries(accountKey []byte, low, high uint64, isDescending bool, visit func(entry Entry, tail []byte) bool) {
 	startKey, endKey := getEntryBounds(accountKey, low, high)
 	needsMore := true
 	visitRow := func(key, row []byte) bool {
 		needsMore = visit(decodeStoredEntry(key, row))
 		return needsMore
 	}
-	for offset := uint64(0); needsMore && offset <= t.periods.Active-t.periods.PurgedCount; offset++ {
+	for offset := uint64(0); needsMore && offset <= s.periods.Active-s.periods.PurgedCount; offset++ {
 		if isDescending {
-			rows.ScanPrepended(getPeriodColumn(t.periods.Active-offset), startKey, endKey, visitRow)
+			s.rows.ScanPrepended(getPeriodColumn(s.periods.Active-offset), startKey, endKey, visitRow)
 		} else {
-			rows.ScanReverse(getPeriodColumn(t.periods.PurgedCount+offset), startKey, endKey, visitRow)
+			s.rows.ScanReverse(getPeriodColumn(s.periods.PurgedCount+offset), startKey, endKey, visitRow)
 		}
 	}
 }
 
-// loadAccount reads the state of target from rows, and changes nothing else. Most accounts that are being
+// loadAccount reads the state of target, and changes nothing else. Most accounts that are being
 // opened do not exist, which their rows prove sooner than their entries.
-func (t *accountTable) loadAccount(rows *storage.Range, target *account, isOpening bool) {
-	if isOpening && !t.loadAccountRow(rows, target) {
+func (s accountRows) loadAccount(target *account, isOpening bool) {
+	if isOpening && !s.loadAccountRow(target) {
 		return
 	}
-	t.cache.loadCount.Add(1)
 	var newest head
 	var terms Terms
-	t.scanEntries(rows, target.key, 0, maxTimestamp, true, func(entry Entry, tail []byte) bool {
+	s.scanEntries(target.key, 0, maxTimestamp, true, func(entry Entry, tail []byte) bool {
 		if newest, terms = entry.getHead(), decodeTail(target.key, tail); len(tail) > 0 && tail[0]&termsMarker == 0 {
 			target.setRow(tail)
 		}
 		return false
 	})
 	if !target.isPresent() {
-		t.loadAccountRow(rows, target)
+		s.loadAccountRow(target)
 	}
 	if newest.commitTimestamp > target.head.commitTimestamp {
 		target.head = newest
@@ -98,15 +108,15 @@ func (t *accountTable) loadAccount(rows *storage.Range, target *account, isOpeni
 }
 
 // loadAccountRow sets the state of target to that at the start of the range's entries, or a later one.
-func (t *accountTable) loadAccountRow(rows *storage.Range, target *account) (exists bool) {
-	if t.periods.Active > 0 {
-		if state, found := rows.Get(storage.ColumnRetained, target.key); found {
+func (s accountRows) loadAccountRow(target *account) (exists bool) {
+	if s.periods.Active > 0 {
+		if state, found := s.rows.Get(storage.ColumnRetained, target.key); found {
 			target.setState(state)
 			return true
 		}
 	}
-	if t.periods.PurgedCount == 0 {
-		if row, found := rows.Get(storage.ColumnData, target.key); found {
+	if s.periods.PurgedCount == 0 {
+		if row, found := s.rows.Get(storage.ColumnData, target.key); found {
 			target.setRow(upgradeProfile(nil, target.key, row))
 		}
 	}
@@ -115,16 +125,16 @@ func (t *accountTable) loadAccountRow(rows *storage.Range, target *account) (exi
 
 // findStoredHead returns the newest entry of an account at timestamp, or the zero head if the range has none.
 // With needsHistory, another range may have one.
-func (t *accountTable) findStoredHead(accountKey []byte, timestamp uint64) (newest head, terms Terms, needsHistory bool) {
-	t.scanEntries(t.rows, accountKey, 0, timestamp, true, func(entry Entry, tail []byte) bool {
+func (s accountRows) findStoredHead(accountKey []byte, timestamp uint64) (newest head, terms Terms, needsHistory bool) {
+	s.scanEntries(accountKey, 0, timestamp, true, func(entry Entry, tail []byte) bool {
 		newest, terms = entry.getHead(), decodeTail(accountKey, tail)
 		return false
 	})
-	splitTimestamp := getHistorySplit(t.span.EndKey, accountKey)
-	if newest.commitTimestamp > 0 || t.periods.PurgedCount == 0 {
+	splitTimestamp := getHistorySplit(s.endKey, accountKey)
+	if newest.commitTimestamp > 0 || s.periods.PurgedCount == 0 {
 		return newest, terms, newest.commitTimestamp == 0 && splitTimestamp != 0
 	}
-	state, isRetained := t.rows.Get(storage.ColumnRetained, accountKey)
+	state, isRetained := s.rows.Get(storage.ColumnRetained, accountKey)
 	reader := codec.NewReader(state)
 	// The entries that follow the retained one can be in the next range.
 	retained := readHead(&reader)

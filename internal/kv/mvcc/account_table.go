@@ -100,7 +100,7 @@ func (t *accountTable) alignSplitKey(key []byte) []byte {
 		return key
 	}
 	return t.alignInSequence(key, accountKey, 1, func() uint64 {
-		newest, _, _ := t.findStoredHead(accountKey, maxTimestamp)
+		newest, _, _ := t.getAccountRows(t.rows).findStoredHead(accountKey, maxTimestamp)
 		return newest.commitTimestamp
 	})
 }

@@ -20,6 +20,8 @@ const (
 	cacheSlotBytes = 64
 	// cachedRowCapacity is the size of the largest account row that fits in a slot.
 	cachedRowCapacity = 22
+	// uncachedRowSize marks the slot of an account whose row does not fit, which keeps fillSlot from adding an older one.
+	uncachedRowSize = cachedRowCapacity + 1
 )
 
 // cacheID identifies an account within one lineage of rows, in a fixed size whatever its key.
@@ -62,6 +64,8 @@ type cacheShard struct {
 	usedCount int
 	// writeCount counts the calls of putSlot, and evictionCount those that found no free slot.
 	writeCount, evictionCount uint64
+	// lossCount counts the events after which the shard may lack an account that putSlot has written.
+	lossCount uint64
 	// A shard that SetBudget has shrunk grows again once evictionCount reaches minGrowthEvictionCount.
 	minGrowthEvictionCount uint64
 }
@@ -74,8 +78,8 @@ type Cache struct {
 	// tables repeats the slots of each shard for addSlotLines, which takes no mutex.
 	tables [1 << shardBits]prefetch.Table[cacheSlot]
 	// maxSlotCount is per shard.
-	maxSlotCount         atomic.Int64
-	loadCount, pageCount atomic.Uint64
+	maxSlotCount                            atomic.Int64
+	loadCount, pageCount, pageFileReadCount atomic.Uint64
 	// leaderEpoch counts the terms that leaders of account ranges have ended.
 	leaderEpoch atomic.Uint32
 	secret      [2]uint64
@@ -119,13 +123,14 @@ type CacheStatistics struct {
 	WriteCount, EvictionCount uint64
 	// LoadCount counts the accounts that were read from storage. Openings rarely read a block, and do not count.
 	LoadCount uint64
-	// PageCount counts the reads of entries.
-	PageCount uint64
+	// PageCount counts the reads of entries on hot ranges. PageFileReadCount counts the file reads of those and of archived entries.
+	PageCount, PageFileReadCount uint64
 }
 
 // GetStatistics returns the sums over all shards.
 func (c *Cache) GetStatistics() CacheStatistics {
 	statistics := CacheStatistics{SlotCount: uint64(c.maxSlotCount.Load()) << shardBits, LoadCount: c.loadCount.Load(), PageCount: c.pageCount.Load()}
+	statistics.PageFileReadCount = c.pageFileReadCount.Load()
 	for index := range c.shards {
 		shard := &c.shards[index]
 		shard.mutex.Lock()
@@ -216,31 +221,50 @@ func (c *Cache) getSlot(id cacheID, isLeader bool) (cacheSlot, bool) {
 	shard := &c.shards[getShardIndex(id.position)]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if slot := shard.findSlot(id); slot != nil && slot.rowSize != 0 {
+	if slot := shard.findSlot(id); slot != nil && slot.rowSize != 0 && slot.rowSize != uncachedRowSize {
 		slot.marks = c.getMark(isLeader) | markReferenced
 		return *slot, true
 	}
 	return cacheSlot{}, false
 }
 
-// putSlot replaces the state of an account. If row is too large for a slot, it removes the account.
+// putSlot replaces the state of an account. If row is too large for a slot, the account is then a miss.
 // A follower adds no account in place of a leader's.
 func (c *Cache) putSlot(id cacheID, row []byte, newest head, isLeader bool) {
+	shard := &c.shards[getShardIndex(id.position)]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	c.writeSlot(id, row, newest, isLeader)
+}
+
+// getLossCount returns the argument of fillSlot for a snapshot of the current round.
+func (c *Cache) getLossCount(shardIndex uint32) uint64 {
+	shard := &c.shards[shardIndex]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	return shard.lossCount
+}
+
+// fillSlot is putSlot outside the round, for a state from a snapshot. Each later change of the account has either
+// reached the shard, which still has it unless lossCount differs, or will replace this state when its locks end.
+func (c *Cache) fillSlot(id cacheID, row []byte, newest head, isLeader bool, lossCount uint64) {
+	shard := &c.shards[getShardIndex(id.position)]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if slot := shard.findSlot(id); shard.lossCount == lossCount && (slot == nil || slot.rowSize == 0) {
+		c.writeSlot(id, row, newest, isLeader)
+	}
+}
+
+// writeSlot requires the mutex of the shard.
+func (c *Cache) writeSlot(id cacheID, row []byte, newest head, isLeader bool) {
 	maxSlotCount := int(c.maxSlotCount.Load())
 	if maxSlotCount <= 0 {
 		return
 	}
 	shardIndex := getShardIndex(id.position)
 	shard := &c.shards[shardIndex]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
 	slot := shard.findSlot(id)
-	if len(row) > cachedRowCapacity {
-		if slot != nil {
-			slot.id.digest, slot.marks = [12]byte{}, followerMark // An empty slot would hide those after it.
-		}
-		return
-	}
 	if len(shard.slots) < maxSlotCount && shard.evictionCount >= shard.minGrowthEvictionCount && (2*shard.usedCount >= len(shard.slots) || slot == nil) {
 		// Shards start at different sizes, so that they do not all double at once.
 		c.resizeShard(shardIndex, min(max(2*len(shard.slots), 16+int(shardIndex)/16), maxSlotCount))
@@ -248,6 +272,7 @@ func (c *Cache) putSlot(id cacheID, row []byte, newest head, isLeader bool) {
 	}
 	if shard.writeCount++; slot == nil {
 		shard.evictionCount++
+		shard.lossCount++
 		if slot = shard.chooseVictim(id, c.getLeaderMark()); slot == nil && !isLeader {
 			return
 		} else if slot == nil {
@@ -257,7 +282,8 @@ func (c *Cache) putSlot(id cacheID, row []byte, newest head, isLeader bool) {
 		shard.usedCount++
 	}
 	slot.marks = slot.marks&markReferenced | c.getMark(isLeader)
-	slot.id, slot.head, slot.rowSize = id, newest, uint8(copy(slot.row[:], row))
+	slot.id, slot.head, slot.rowSize = id, newest, uint8(min(len(row), uncachedRowSize))
+	copy(slot.row[:], row)
 }
 
 func (c *Cache) resizeShard(shardIndex uint32, slotCount int) {
@@ -269,6 +295,8 @@ func (c *Cache) resizeShard(shardIndex uint32, slotCount int) {
 			if slot := shard.findSlot(moved.id); slot != nil {
 				*slot = *moved
 				shard.usedCount++
+			} else {
+				shard.lossCount++
 			}
 		}
 	}

@@ -152,7 +152,7 @@ func (t *accountTable) scanOpenCells(scan Scan, result []byte) []byte {
 		return true
 	})
 	s.rowLimit = maxOpenCellCount
-	t.detachedRows, t.detachedScan = rows, func() []byte {
+	t.detached.Rows, t.detached.Compute = rows, func() []byte {
 		rows.Scan(s.visitRow)
 		s.addCellsBelow(lockedRows, s.getPageEndKey())
 		return s.finishResult()

@@ -6,11 +6,15 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // MaxEntryLimit is the highest limit of a read of entries.
 const MaxEntryLimit = 1 << 14
+
+// maxShortEntryCount admits a page of the API's default size. A longer read would evict other pages from the cache, and delay those of its job.
+const maxShortEntryCount = 128
 
 // The flags in the encoded limit.
 const (
@@ -80,12 +84,22 @@ func (r *entryRead) beginResult(result []byte) {
 	r.result, r.continuationOffset = append(appendStatus(result, StatusOK), make([]byte, continuationSize)...), len(result)+1
 }
 
-func (r *entryRead) addEntry(entry Entry, tail []byte) (needsMore bool) {
+// countEntry counts entry against the bounds of the read.
+func (r *entryRead) countEntry(entry *Entry) (isReturned, needsMore bool) {
 	if entry.IsHidden && !r.includesHidden {
 		if r.skippedCount++; r.skippedCount > MaxScannedRowCount {
 			r.stopTimestamp = entry.CommitTimestamp
 		}
-		return r.stopTimestamp == 0
+		return false, r.stopTimestamp == 0
+	}
+	r.limit--
+	return true, r.limit > 0
+}
+
+func (r *entryRead) addEntry(entry Entry, tail []byte) bool {
+	isReturned, needsMore := r.countEntry(&entry)
+	if !isReturned {
+		return needsMore
 	}
 	if !r.includesDetails {
 		entry.Details = nil
@@ -94,8 +108,7 @@ func (r *entryRead) addEntry(entry Entry, tail []byte) (needsMore bool) {
 		_, terms := cutTerms(tail)
 		r.result = codec.AppendBytes(r.result, terms)
 	}
-	r.limit--
-	return r.limit > 0
+	return needsMore
 }
 
 // isFirst reports whether the account has no older version that the read would return.
@@ -143,69 +156,6 @@ func (m *Machine) getNextRangeTimestamp(read *entryRead) uint64 {
 	return 0
 }
 
-// readEntries relies on the rule for split keys: a range that holds an entry key of the account
-// but not its row holds only timestamps below the newest numbered entry, where nothing can commit.
-func (t *accountTable) readEntries(key []byte, reader *codec.Reader, result []byte, wait *lockWait) []byte {
-	read, policy := decodeEntryRead(key, reader), readWaitPolicy(reader)
-	if reader.Finish() != nil {
-		return appendStatus(result, StatusMalformed)
-	}
-	// The range has purged a prefix of the account's entries in its span, so those can only lie below the ones that it visits.
-	next := Continuation{
-		ArchivedLow: max(read.low, getHistorySplit(t.span.EndKey, read.accountKey)+1), ArchivedHigh: min(read.high, t.periods.PurgedBound),
-		ResumeTimestamp: t.getNextRangeTimestamp(&read),
-	}
-	var target *account
-	switch {
-	case t.span.ContainsKey(read.accountKey):
-		target = t.acquireAccount(read.accountKey)
-		defer t.releaseAccount(target)
-		if t.blockOnAccount(wait, target, read.high, 0, policy.bound) {
-			return policy.deferRead(result, wait)
-		}
-		next.ArchivedLow, next.ArchivedHigh = max(next.ArchivedLow, target.openTimestamp), min(next.ArchivedHigh, target.head.commitTimestamp)
-	case policy.isSpeculative:
-		return policy.deferRead(result, wait)
-	default:
-		next.ArchivedHigh = min(next.ArchivedHigh, getHistorySplit(t.span.StartKey, read.accountKey))
-	}
-	t.cache.pageCount.Add(1)
-	read.beginResult(result)
-	t.visitEntries(&read, target, func(entry Entry, tail []byte) bool {
-		if next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp-1); read.isFirst(&entry) {
-			next.ArchivedHigh = 0
-		}
-		return (read.isDescending || next.ArchivedLow > next.ArchivedHigh) && read.addEntry(entry, tail)
-	})
-	if next.ArchivedLow <= next.ArchivedHigh {
-		if next.PurgedID = t.periods.GetPurgedID(); !read.isDescending {
-			next.ResumeTimestamp = next.ArchivedHigh + 1
-		}
-	}
-	return policy.finishResult(read.finishResult(next), target)
-}
-
-// visitEntries visits the range's entries that read selects. target is nil if its row is in another range.
-func (t *accountTable) visitEntries(read *entryRead, target *account, visit func(entry Entry, tail []byte) bool) {
-	needsMore, visitUnnumbered := true, func(entry Entry) bool { return visit(entry, nil) }
-	visitSpilled := func(entry recentEntry) bool { return visit(entry.Entry, nil) }
-	if read.isDescending && target != nil {
-		needsMore = target.visitUnnumbered(read.low, read.high, true, visitUnnumbered) && t.visitSpilled(target, read.low, read.high, true, visitSpilled)
-	}
-	if needsMore && t.isCacheable(read, target) {
-		t.visitNewestEntries(read, target, visit)
-	} else if needsMore {
-		t.scanEntries(t.rows, read.accountKey, read.low, read.high, read.isDescending, func(entry Entry, tail []byte) bool {
-			needsMore = visit(entry, tail)
-			return needsMore
-		})
-	}
-	if needsMore && !read.isDescending && target != nil {
-		target.visitUnnumbered(read.low, read.high, false, visitUnnumbered)
-		t.visitSpilled(target, read.low, read.high, false, visitSpilled)
-	}
-}
-
 // readArchivedEntries reads outside the range's own work, because cold rows are rarely cached.
 func (t *archiveTable) readArchivedEntries(key []byte, purgedID uint64, reader *codec.Reader, result []byte) []byte {
 	if hotKey := keyspace.GetHotKey(key); !isAccountKey(hotKey, timestampSize) || keyspace.GetTable(hotKey) != keyspace.TableAccount {
@@ -219,22 +169,30 @@ func (t *archiveTable) readArchivedEntries(key []byte, purgedID uint64, reader *
 	if t.coverage.getLowestID(getHigherKey(startKey, t.span.StartKey), endKey) < purgedID {
 		return appendStatus(result, StatusRejected)
 	}
-	rows, next := t.rows.NewScanSnapshot(storage.ColumnData, startKey, endKey), Continuation{ResumeTimestamp: t.getNextRangeTimestamp(&read)}
-	bound, mayLackEntries := t.missing.Bound, t.missing.MayLack(max(read.low, getHistorySplit(t.span.EndKey, read.accountKey)+1))
-	t.detachedRows, t.detachedScan = rows, func() []byte {
+	rows, next := t.rows.NewAccountSnapshot(read.accountKey, startKey, endKey), Continuation{ResumeTimestamp: t.getNextRangeTimestamp(&read)}
+	bound, mayLackEntries, cache := t.missing.Bound, t.missing.MayLack(max(read.low, getHistorySplit(t.span.EndKey, read.accountKey)+1)), t.cache
+	scan := func(visit func(key, row []byte) bool) {
+		if read.isDescending {
+			rows.GetRows().Scan(storage.ColumnData, startKey, endKey, visit)
+		} else {
+			rows.GetRows().ScanReverse(storage.ColumnData, startKey, endKey, visit)
+		}
+		cache.pageFileReadCount.Add(rows.CountFileReads())
+	}
+	t.detached = multiraft.DetachedRead{Rows: rows, IsShort: read.limit <= maxShortEntryCount, Compute: func() []byte {
 		if read.beginResult(nil); !mayLackEntries {
-			rows.ScanInOrder(!read.isDescending, func(key, row []byte) bool { return read.addEntry(decodeStoredEntry(key, row)) })
-		} else if !read.addEntriesAfter(rows, bound) {
+			scan(func(key, row []byte) bool { return read.addEntry(decodeStoredEntry(key, row)) })
+		} else if !read.addEntriesAfter(scan, bound) {
 			return appendMissingHistory(nil, bound)
 		}
 		return read.finishResult(next)
-	}
+	}}
 	return result
 }
 
 // addEntriesAfter reports whether the read needs no entry up to bound: it has filled a descending page, or has found the account's first.
-func (r *entryRead) addEntriesAfter(rows *storage.Snapshot, bound uint64) (isComplete bool) {
-	rows.ScanInOrder(!r.isDescending, func(key, row []byte) bool {
+func (r *entryRead) addEntriesAfter(scan func(visit func(key, row []byte) bool), bound uint64) (isComplete bool) {
+	scan(func(key, row []byte) bool {
 		entry, tail := decodeStoredEntry(key, row)
 		if entry.CommitTimestamp <= bound {
 			return false

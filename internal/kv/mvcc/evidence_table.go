@@ -223,7 +223,7 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 	}
 	// The sealer reads every record, which would take a third of the tail's only thread.
 	rows := t.attempts.newScan(key, scan.EndKey, scan.Kind == ScanUncommitted)
-	t.detachedRows, t.detachedScan = rows.snapshot, func() []byte {
+	t.detached.Rows, t.detached.Compute = rows.snapshot, func() []byte {
 		if scan.Kind == ScanEvidence || scan.Kind == ScanClosedEvidence {
 			return t.scanLeaves(scan, rows.visitRows)
 		}

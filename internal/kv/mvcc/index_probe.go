@@ -93,7 +93,7 @@ func (t *requestTable) readKeyIndex(key, result []byte) []byte {
 
 // detachIndexRead answers the current read outside the range's own work, because the index may be on disk. The host expects rows to close.
 func (t *requestTable) detachIndexRead(key []byte, compute func() []byte) {
-	t.detachedRows, t.detachedScan = t.rows.NewScanSnapshot(storage.ColumnData, key, append(slices.Clip(key), 0)), compute
+	t.detached.Rows, t.detached.Compute = t.rows.NewScanSnapshot(storage.ColumnData, key, append(slices.Clip(key), 0)), compute
 }
 
 // The archive repair writes a substitute under the lowest digest of a prefix whose real row is lost: a cancellation or refusal of

@@ -70,8 +70,7 @@ type Machine struct {
 	isLeader      bool
 	electedAt     time.Duration
 	deferredCount int
-	detachedScan  func() []byte
-	detachedRows  *storage.Snapshot
+	detached      multiraft.DetachedRead
 	lastReadPage  atomic.Pointer[readPage]
 	readyReads    []*deferredRead
 	load          loadSampler

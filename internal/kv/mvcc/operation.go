@@ -54,6 +54,8 @@ const (
 	StatusIncomplete
 	// StatusMissingHistory means that a read may need rows that are not attached yet. It has a payload for DecodeMissingBound.
 	StatusMissingHistory
+	// StatusOverloaded means that the node has refused a read after MarkRefusable, because too many wait for its disk.
+	StatusOverloaded
 )
 
 // CutStatus splits a non-empty result into its status and its payload.

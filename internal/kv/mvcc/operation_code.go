@@ -100,7 +100,7 @@ const (
 	decidesLock
 	// prefetchesLock marks a frequent write to an existing lock, which Prefetch follows.
 	prefetchesLock
-	// loadsAccount marks an operation on an account key, whose account readAhead loads.
+	// loadsAccount marks a write to an account key, whose account readAhead loads.
 	loadsAccount
 	// usesKeyIndex marks an operation that looks its request key up in the index of archived keys.
 	usesKeyIndex
@@ -132,7 +132,7 @@ var operationDescriptions = [256]operationDescription{
 	codeCloseRange:           {"close_range", classWrite, inRequests | inEvidence, 0},
 	codeAppendJournal:        {"append_journal", classWrite, inJournals, 0},
 	codeReadRequest:          {"read_request", classRead, inRequests, usesKeyIndex},
-	codeReadAccount:          {"read_account", classRead, inAccounts, loadsAccount | canIgnoreLocks},
+	codeReadAccount:          {"read_account", classRead, inAccounts, canIgnoreLocks},
 	codeReadEntries:          {"read_entries", classRead, inAccounts, canIgnoreLocks},
 	codeReadEvidence:         {"read_evidence", classRead, inEvidence, 0},
 	codeReadJournal:          {"read_journal", classRead, inJournals, 0},

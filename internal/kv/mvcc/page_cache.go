@@ -7,7 +7,7 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 )
 
-// The newest entries of an account are spread over many runs, and reading them delays the range's writes. A store
+// The newest entries of an account are spread over many runs. A store
 // therefore keeps the latest first page of each statement. Numbered entries never change within a lineage, so no
 // write touches this cache: a read takes from storage only the entries above the page's sequence number.
 
@@ -59,7 +59,7 @@ func (c *Cache) getPage(id cacheID) (page cachedPage, isCurrent bool) {
 	return page, isCurrent
 }
 
-// putPage copies page.encoded.
+// putPage copies page.encoded. A detached read can put an older page than the present one, which is as valid.
 func (c *Cache) putPage(id cacheID, page cachedPage) {
 	generationBytes, pageBytes := int(c.maxSlotCount.Load())*cacheSlotBytes/pageCacheDivisor/2, len(page.encoded)+cachedPageOverheadBytes
 	page.encoded = bytes.Clone(page.encoded)
@@ -77,46 +77,31 @@ func (c *Cache) putPage(id cacheID, page cachedPage) {
 	shard.currentBytes += pageBytes
 }
 
-// maxCachedEntryCount admits a page of the API's default size, and keeps exports from evicting the others.
-const maxCachedEntryCount = 128
-
-func (r *entryRead) hasCacheableForm() bool {
-	return r.isDescending && r.includesDetails && !r.includesHidden && r.limit <= maxCachedEntryCount && r.low == 0
+// canUseCache reports whether the read is a short page of the newest entries, which no other hot range continues.
+func (p *pageRead) canUseCache(target *account) bool {
+	hasCacheableForm := p.isDescending && p.includesDetails && !p.includesHidden && p.limit <= maxShortEntryCount && p.low == 0
+	return hasCacheableForm && target != nil && target.head.sequenceNumber > 0 && p.high >= target.head.commitTimestamp && p.next.ResumeTimestamp == 0
 }
 
-// isCacheable reports whether read is a short page of the newest entries, which no other hot range continues.
-func (t *accountTable) isCacheable(read *entryRead, target *account) bool {
-	return target != nil && target.head.sequenceNumber > 0 && read.hasCacheableForm() && read.high >= target.head.commitTimestamp && t.getNextRangeTimestamp(read) == 0
-}
-
-// excludeCachedEntries narrows a read ahead to the entries above the account's cached page.
-func (t *accountTable) excludeCachedEntries(read *entryRead) {
-	page, _ := t.cache.getPage(t.cache.computeID(t.id, read.accountKey))
-	cached := codec.NewReader(page.encoded)
-	if newestTimestamp := cached.ReadUint64(); read.hasCacheableForm() && read.high > newestTimestamp && (page.isExhaustive || page.entryCount >= read.limit) {
-		read.low = newestTimestamp + 1
-	}
-}
-
-// visitNewestEntries is scanEntries for a read that isCacheable. visit must add each entry to read.
-func (t *accountTable) visitNewestEntries(read *entryRead, target *account, visit func(entry Entry, tail []byte) bool) {
-	offset, limit, newestNumber := len(read.result), read.limit, target.head.sequenceNumber
-	page, isCurrent := t.cache.getPage(target.cacheID)
+// visitNewestEntries is scanEntries for a read that canUseCache. It returns the page that replaces p.cached, if that is due.
+func (p *pageRead) visitNewestEntries(stored accountRows, newestNumber uint64) (newest cachedPage) {
+	offset, limit, page := len(p.result), p.limit, p.cached
 	if !page.isExhaustive && newestNumber-page.sequenceNumber+page.entryCount < limit {
 		page = cachedPage{}
 	}
 	// The scan ends before it hasReachedPage if the entries in between have been purged.
-	needsMore, hasReachedPage := true, page.sequenceNumber == newestNumber
+	hasReachedPage := page.sequenceNumber == newestNumber
 	if !hasReachedPage {
-		t.scanEntries(t.rows, read.accountKey, read.low, read.high, true, func(entry Entry, tail []byte) bool {
-			needsMore, hasReachedPage = visit(entry, tail), entry.SequenceNumber+entry.countHidden() == page.sequenceNumber+1
-			return needsMore && !hasReachedPage
+		stored.scanEntries(p.accountKey, p.low, p.high, true, func(entry Entry, tail []byte) bool {
+			hasReachedPage = entry.SequenceNumber+entry.countHidden() == page.sequenceNumber+1
+			return p.visitEntry(entry, tail) && !hasReachedPage
 		})
 	}
-	for cached := codec.NewReader(page.encoded); needsMore && hasReachedPage && cached.Len() > 0; {
-		needsMore = visit(readEntry(&cached, cached.ReadUint64()), nil)
+	for cached := codec.NewReader(page.encoded); p.needsMore && hasReachedPage && cached.Len() > 0; {
+		p.visitEntry(readEntry(&cached, cached.ReadUint64()), nil)
 	}
-	if read.stopTimestamp == 0 && (!isCurrent || page.sequenceNumber != newestNumber) {
-		t.cache.putPage(target.cacheID, cachedPage{read.result[offset:], newestNumber, limit - read.limit, needsMore})
+	if p.stopTimestamp != 0 || p.isCachedCurrent && page.sequenceNumber == newestNumber {
+		return cachedPage{}
 	}
+	return cachedPage{p.result[offset:], newestNumber, limit - p.limit, p.needsMore}
 }

@@ -64,7 +64,7 @@ func (m *Machine) digestFrozenRows(key, arguments, result []byte) []byte {
 		return read.digest.appendResult(result)
 	}
 	frozen, startKey, endKey := m.rows.NewFrozenSnapshot(getPeriodColumn(m.periods.PurgedCount), key, nil), bytes.Clone(key), bytes.Clone(endKey)
-	m.detachedRows, m.detachedScan = frozen, func() []byte {
+	m.detached.Rows, m.detached.Compute = frozen, func() []byte {
 		var digest RowDigest
 		var scratch []byte
 		archived.scanPage(frozen, periodID, startKey, func() []byte { return endKey }, func(key, row []byte) bool {

@@ -165,7 +165,7 @@ func (m *Machine) readFrozenRows(key, arguments, result []byte) []byte {
 		return endKey
 	}
 	frozen, startKey := m.rows.NewFrozenSnapshot(getPeriodColumn(m.periods.PurgedCount), key, nil), bytes.Clone(key)
-	m.detachedRows, m.detachedScan = frozen, func() []byte {
+	m.detached.Rows, m.detached.Compute = frozen, func() []byte {
 		archived.scanPage(frozen, periodID, startKey, getEndKey, func(key, row []byte) bool {
 			if s.scannedRowCount == minLargePageRowCount {
 				s.result = slices.Grow(s.result, min(len(s.result)*s.rowLimit/minLargePageRowCount, maxScanResultBytes))

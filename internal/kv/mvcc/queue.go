@@ -119,7 +119,7 @@ func (m *Machine) resumeRead(read *deferredRead) {
 		wait.attachRead(read)
 		return
 	}
-	if m.deferredCount--; !m.detachScan(read.ticket) {
+	if m.deferredCount--; !m.passDetachedRead(read.ticket, read.operation) {
 		m.host.CompleteRead(read.ticket, m.valueBuffer)
 	}
 }

@@ -10,6 +10,15 @@ import (
 // maxDeferredReadCount bounds the memory of one range's waiting reads.
 const maxDeferredReadCount = 1 << 16
 
+// flagRefusable is added to the code of a read that may yield StatusOverloaded.
+const flagRefusable code = 0x80
+
+var overloadedResult = []byte{byte(StatusOverloaded)}
+
+// MarkRefusable changes the read of an account, of its entries or of the archive, so that it yields StatusOverloaded
+// instead of waiting long for the disk. It needs versions.RefusableReads.
+func MarkRefusable(read []byte) { read[0] |= byte(flagRefusable) }
+
 // lockFilter selects the locks of one list that a read waits for. The zero value selects none.
 type lockFilter struct {
 	scope                            scope
@@ -89,7 +98,7 @@ func (m *Machine) Read(operation, result []byte, ticket multiraft.ReadTicket) []
 	*wait = lockWait{}
 	result = m.executeQuery(operation, result, wait)
 	if wait.blocker == nil && wait.queued == nil && wait.contended == nil {
-		m.detachScan(ticket)
+		m.passDetachedRead(ticket, operation)
 		return result
 	}
 	if m.deferredCount >= maxDeferredReadCount {
@@ -125,13 +134,17 @@ func (m *Machine) executeQuery(operation, result []byte, wait *lockWait) []byte 
 	return m.table.executeQuery(operationCode, key, arguments, result, wait)
 }
 
-// detachScan hands over the scan that the latest query left in m.detachedScan, if there is one.
-func (m *Machine) detachScan(ticket multiraft.ReadTicket) bool {
-	rows, scan := m.detachedRows, m.detachedScan
-	if m.detachedRows, m.detachedScan = nil, nil; scan != nil {
-		m.host.DetachRead(ticket, rows, scan)
+// passDetachedRead hands over what the query operation has left in m.detached, if anything.
+func (m *Machine) passDetachedRead(ticket multiraft.ReadTicket, operation []byte) bool {
+	read := m.detached
+	if m.detached = (multiraft.DetachedRead{}); read.Compute == nil {
+		return false
 	}
-	return scan != nil
+	if code(operation[0])&flagRefusable != 0 {
+		read.Refusal = overloadedResult
+	}
+	m.host.DetachRead(ticket, read)
+	return true
 }
 
 // releaseReads moves each read from a lock that is decided, or being removed, to its next blocker.
@@ -149,7 +162,7 @@ func (m *Machine) releaseReads(resolved *lock) {
 // completeReadyReads answers the reads whose last blocker the current operation has removed.
 func (m *Machine) completeReadyReads() {
 	for _, read := range m.readyReads {
-		if m.valueBuffer = m.executeQuery(read.operation, m.valueBuffer[:0], nil); !m.detachScan(read.ticket) {
+		if m.valueBuffer = m.executeQuery(read.operation, m.valueBuffer[:0], nil); !m.passDetachedRead(read.ticket, read.operation) {
 			m.host.CompleteRead(read.ticket, m.valueBuffer)
 		}
 	}

@@ -36,6 +36,7 @@ func (m *Machine) admitOperation(operation []byte) (operationCode code, key, arg
 		operationCode, key, arguments = cutOperation(arguments)
 		return operationCode, key, arguments, true
 	}
+	operationCode &^= flagRefusable
 	return operationCode, key, arguments, operationCode == codeReadArchived || !m.host.GetDescriptor().IsIncomplete()
 }
 

@@ -91,7 +91,7 @@ func (s *scanner) visitStoredRows(scan func(startKey, endKey []byte, visit func(
 // detachScanner answers the current read with the rows of column from startKey on, outside the range's own work.
 func (m *Machine) detachScanner(s *scanner, column storage.Column, startKey []byte) {
 	rows := m.rows.NewScanSnapshot(column, startKey, s.EndKey)
-	m.detachedRows, m.detachedScan = rows, func() []byte {
+	m.detached.Rows, m.detached.Compute = rows, func() []byte {
 		rows.Scan(s.visitRow)
 		return s.finishResult()
 	}

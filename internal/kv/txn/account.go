@@ -13,16 +13,31 @@ func (c *Reader) ReadAccounts(accountIDs []string, timestamp uint64, deadline ti
 	c.readSnapshot(accountIDs, timestamp, 0, deadline, done)
 }
 
+// maxRefusableAccountCount is the largest snapshot that nodes may refuse. One refusal fails it, so a larger one would rarely succeed under overload.
+const maxRefusableAccountCount = 16
+
+// ReadClientAccounts is ReadAccounts for a call of the API, which may fail with ErrOverloaded.
+func (c *Reader) ReadClientAccounts(accountIDs []string, timestamp uint64, deadline time.Duration, done func(Snapshot, error)) {
+	(&snapshotRead{accountIDs: accountIDs, isRefusable: len(accountIDs) <= maxRefusableAccountCount, done: done}).startReads(c, timestamp, deadline)
+}
+
 // readSnapshot does not wait for the locks of the attempt ignoredStart, which must be aborted.
 func (c *Reader) readSnapshot(accountIDs []string, requested, ignoredStart uint64, deadline time.Duration, done func(Snapshot, error)) {
-	count := len(accountIDs)
-	r := &snapshotRead{accountIDs: accountIDs, ignoredStart: ignoredStart, done: done, pendingCount: count}
+	(&snapshotRead{accountIDs: accountIDs, ignoredStart: ignoredStart, done: done}).startReads(c, requested, deadline)
+}
+
+func (r *snapshotRead) startReads(c *Reader, requested uint64, deadline time.Duration) {
+	count := len(r.accountIDs)
+	r.pendingCount = count
 	r.snapshot.Accounts = slices.Grow(r.inlineAccounts[:0], count)[:count]
 	r.reads, r.watches = slices.Grow(r.inlineReads[:0], count)[:count], slices.Grow(r.inlineWatches[:0], count)[:count]
 	for index := range r.reads {
 		read := &r.reads[index]
 		read.parent, read.index = r, index
-		if read.call.prepareCall(c, accountIDs[index], deadline, read); requested == 0 {
+		if read.call.prepareCall(c, r.accountIDs[index], deadline, read); r.isRefusable {
+			read.call.allowRefusal()
+		}
+		if requested == 0 {
 			r.watches[index] = read.call.startSpeculation()
 		}
 	}
@@ -34,6 +49,7 @@ type snapshotRead struct {
 	choice       snapshotChoice
 	accountIDs   []string
 	ignoredStart uint64
+	isRefusable  bool
 	done         func(Snapshot, error)
 	snapshot     Snapshot
 	reads        []accountRead

@@ -1,13 +1,18 @@
 package txn
 
 import (
+	"errors"
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 )
+
+// ErrOverloaded reports that a node has refused a client's read. No other read fails with it.
+var ErrOverloaded = errors.New("more reads wait for the disk of a node than it can serve; retry after a delay")
 
 // readBufferSize holds the key and the operation of a read, for an account ID of up to 30 bytes.
 const readBufferSize = 120
@@ -52,12 +57,26 @@ type accountCall struct {
 	isSpeculating, hasSpeculativeReply bool
 	// isKnownToExist means that the speculative read has shown the account to be open at timestamp.
 	isKnownToExist bool
-	buffer         [readBufferSize]byte
+	// isRefusable lets an overloaded node refuse the reads.
+	isRefusable bool
+	buffer      [readBufferSize]byte
 }
 
 func (c *accountCall) prepareCall(client *Reader, accountID string, deadline time.Duration, query accountQuery) {
 	c.reader, c.call = client, call{client: client.Session, kind: protocol.KindRead, deadline: deadline}
 	c.query, c.accountKey = query, keyspace.AppendAccountKey(c.buffer[:0], accountID)
+}
+
+// allowRefusal lets the call fail with ErrOverloaded.
+func (c *accountCall) allowRefusal() {
+	c.isRefusable = c.client.options.Version.IsActive(versions.RefusableReads)
+}
+
+func (c *accountCall) startRead() {
+	if c.isRefusable {
+		mvcc.MarkRefusable(c.payload)
+	}
+	c.startCall()
 }
 
 // startSpeculation sends the speculative read, unless the account is busy. The timestamp must then be
@@ -70,7 +89,7 @@ func (c *accountCall) startSpeculation() oracle.Watch {
 	key, operation := c.query.buildOperation(c.accountKey, mvcc.LatestTimestamp)
 	c.isSpeculating, c.knownTimestamp = true, c.client.highestTimestamp
 	c.key, c.payload, c.handler = key, mvcc.AppendSpeculation(operation), c
-	c.startCall()
+	c.startRead()
 	return watch
 }
 
@@ -95,6 +114,10 @@ func (c *accountCall) readAt(timestamp uint64, watch oracle.Watch) {
 }
 
 func (c *accountCall) finishSpeculation(answer reply) {
+	if errors.Is(answer.err, ErrOverloaded) {
+		c.query.handleReply(answer)
+		return
+	}
 	payload, seen, isAnswered := mvcc.CutSpeculation(answer.payload)
 	hasAllCommits := c.watch.LatestCommit <= max(c.knownTimestamp, seen.AppliedCommit)
 	if !isAnswered || !hasAllCommits || seen.HighestCommit > c.timestamp {
@@ -111,5 +134,5 @@ func (c *accountCall) sendRead() {
 	c.key, c.payload = c.query.buildOperation(c.accountKey, c.timestamp)
 	bound := mvcc.CommitBound{HighestSequence: c.watch.HighestSequence, Floor: c.watch.Floor}
 	c.payload, c.handler = bound.AppendTo(c.payload), (*rememberedCall)(c)
-	c.startCall()
+	c.startRead()
 }

@@ -18,18 +18,26 @@ import (
 
 var errArchiveBehind = fmt.Errorf("a cold range lacks a purged period: %w", ErrUnavailable)
 
+// A refusable read fails once maxRefusalCount replicas have refused it. Asking all would multiply the load of an overloaded archive.
+const maxRefusalCount = 2
+
 // archiveRead is the protocol.ReplicaOperation of readArchive.
 type archiveRead struct {
 	key, payload []byte
 	done         func(reply)
 	// distrustsAbsence makes the read ask each replica before it fails with ErrArchiveUnderRepair.
 	distrustsAbsence bool
+	refusalCount     int
 }
 
 // readArchive executes read, whose key is the archive key coldKey, on the periods up to purgedID. It needs
 // one replica that has them, and no majority.
 func readArchive(sender protocol.Sender, deadline time.Duration, coldKey, read []byte, purgedID uint64, done func(reply)) {
-	sender.Send(protocol.KindReplicaRead, deadline, &archiveRead{key: coldKey, payload: mvcc.AppendReadArchived(nil, read, purgedID), done: done})
+	sender.Send(protocol.KindReplicaRead, deadline, newArchiveRead(coldKey, read, purgedID, done))
+}
+
+func newArchiveRead(coldKey, read []byte, purgedID uint64, done func(reply)) *archiveRead {
+	return &archiveRead{key: coldKey, payload: mvcc.AppendReadArchived(nil, read, purgedID), done: done}
 }
 
 func (r *archiveRead) GetKey() []byte                { return r.key }
@@ -37,6 +45,10 @@ func (r *archiveRead) AppendTo(buffer []byte) []byte { return append(buffer, r.p
 
 func (r *archiveRead) IsCurrent(result []byte) bool {
 	status, _ := mvcc.CutStatus(result)
+	if status == mvcc.StatusOverloaded {
+		r.refusalCount++
+		return r.refusalCount >= maxRefusalCount
+	}
 	return status != mvcc.StatusRejected && status != mvcc.StatusMissingHistory && !r.isDistrusted(status)
 }
 

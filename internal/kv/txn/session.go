@@ -158,6 +158,8 @@ func decodeReply(result []byte, err error) reply {
 		return reply{err: errMalformedOperation}
 	case mvcc.StatusIncomplete:
 		return reply{err: errIncomplete}
+	case mvcc.StatusOverloaded:
+		return reply{err: ErrOverloaded}
 	case mvcc.StatusMissingHistory:
 		return reply{err: MissingHistoryError{mvcc.DecodeMissingBound(payload)}}
 	default:

@@ -10,6 +10,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 // MaxStatementLimit is the largest page of a statement.
@@ -33,6 +34,9 @@ func (c *Reader) ReadStatement(query StatementQuery, deadline time.Duration, don
 		includesDetails: query.IncludesDetails,
 	}
 	r.read.call.prepareCall(c, query.AccountID, deadline, &r.read)
+	if query.IsRefusable {
+		r.read.call.allowRefusal()
+	}
 	if query.Timestamp == 0 {
 		r.watches[0] = r.read.call.startSpeculation()
 	}
@@ -152,7 +156,7 @@ func (r *entriesRead) handleReply(answer reply) {
 // readArchivedEntries reads the archived part of hot, one cold range at a time, and then resumes in the hot table.
 func (r *entriesRead) readArchivedEntries(hot mvcc.Continuation) {
 	key, read := r.buildRead(keyspace.AppendArchiveKey(nil, r.call.accountKey), hot.ArchivedLow, hot.ArchivedHigh)
-	readArchive(r.call.client.options.Sender, r.call.deadline, key, read, hot.PurgedID, func(answer reply) {
+	archived := newArchiveRead(key, read, hot.PurgedID, func(answer reply) {
 		switch cold, needsMore := r.addEntries(answer); {
 		case !needsMore:
 		case cold.ResumeTimestamp == 0:
@@ -165,6 +169,10 @@ func (r *entriesRead) readArchivedEntries(hot mvcc.Continuation) {
 			r.readArchivedEntries(hot)
 		}
 	})
+	if r.call.isRefusable {
+		mvcc.MarkRefusable(archived.payload)
+	}
+	r.call.client.options.Sender.Send(protocol.KindReplicaRead, r.call.deadline, archived)
 }
 
 // resumeRead also ends the read if a speculative one, which has no upper bound, has passed the snapshot.

@@ -192,6 +192,8 @@ type StatementQuery struct {
 	IsDescending               bool
 	// IncludesDetails selects Entry.Details.
 	IncludesDetails bool
+	// IsRefusable lets the read fail with ErrOverloaded.
+	IsRefusable bool
 	// Limit is the page size, from 1 to 10,000.
 	Limit int
 	// Identity selects the queue in which the page waits to read its evidence.

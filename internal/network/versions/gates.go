@@ -7,3 +7,6 @@ package versions
 //	const Name Version = 6
 //
 // with the literal number, because Latest rises. Delete a gate and its fallback when Oldest reaches it.
+
+// RefusableReads covers mvcc.MarkRefusable and mvcc.StatusOverloaded.
+const RefusableReads Version = 6

@@ -5,20 +5,16 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/replication/storage"
 )
 
-// The online detached reads of a store are bounded, because the loop and all rounds wait for a processor behind
-// them (journal/overload.md). A refused replica read moves to another replica. Any other read shares its
+// The online detached reads of a store are bounded, because the loop and all rounds wait for a processor behind them (journal/overload.md).
+// A read that cannot wait gets its Refusal. Without one, a replica read moves to another replica. Any other read shares its
 // request with operations that have run, so it is dropped without an answer, and its sender repeats it.
 const (
-	// maxDetachedJobCount exceeds the number of processors, because these reads often wait for the disk.
-	maxDetachedJobCount = 16
-	// A job ends only with the loop's next batch, which on a busy store takes far longer than a cached replica read.
-	// It therefore takes one more of those for every waitingReadsPerJobRead that wait, up to maxJobReadCount.
-	waitingReadsPerJobRead = 2
-	maxJobReadCount        = 8
-	maxWaitingReadCount    = 1024
+	// A job ends only with the loop's next batch, which on a busy store takes far longer than a cached read. It therefore takes
+	// twice its share of the short reads that wait, or as many as fill minJobDuration, up to maxJobReadCount.
+	minJobDuration  = 100 * time.Microsecond
+	maxJobReadCount = 16
 	// From maxWaitingReplicaReadCount on, replica reads are refused on arrival, which leaves room for the reads that only this store can answer.
 	maxWaitingReplicaReadCount = 256
 	// maxDetachedReadWait, before scaling, is less than the time after which a router repeats a request.
@@ -27,10 +23,9 @@ const (
 
 // detachedRead is a call of Host.DetachRead.
 type detachedRead struct {
+	DetachedRead
 	replica *replica
 	ticket  ReadTicket
-	rows    *storage.Snapshot
-	compute func() []byte
 	// expiry is set while the read waits.
 	expiry time.Duration
 	// The job sets one of these.
@@ -40,10 +35,17 @@ type detachedRead struct {
 
 func (r *detachedRead) isReplicaRead() bool { return r.ticket.request.Kind == protocol.KindReplicaRead }
 
+func (r *detachedRead) canShareJob() bool { return r.IsShort || r.isReplicaRead() }
+
 // detachedReads holds the online reads of an executor.
 type detachedReads struct {
-	waitingReads     []detachedRead
-	detachedJobCount int
+	// requiredReads have no Refusal, and start first.
+	requiredReads, refusableReads detachedQueue
+	slots                         readSlots
+}
+
+func (d *detachedReads) countWaitingReads() int {
+	return len(d.requiredReads.reads) + len(d.refusableReads.reads)
 }
 
 func (a *applier) detachRead(read detachedRead) {
@@ -51,24 +53,30 @@ func (a *applier) detachRead(read detachedRead) {
 	a.detachedReads = append(a.detachedReads, read)
 }
 
-func (e *executor) addDetachedRead(read detachedRead) {
-	options := &e.store.options
-	switch {
-	case read.ticket.request.IsBackground: // The pacer has admitted it.
-		e.startDetachedReads([]detachedRead{read}, func() {})
-	case len(e.waitingReads) == maxWaitingReadCount:
-		e.dropDetachedRead(read)
-	default:
-		read.expiry = options.Loop.Now() + options.Timing.Apply(maxDetachedReadWait)
-		e.waitingReads = append(e.waitingReads, read)
-		e.startWaitingReads()
+func (e *executor) addDetachedReads(reads []detachedRead) {
+	now, timing := e.store.options.Loop.Now(), e.store.options.Timing
+	for _, read := range reads {
+		switch read.expiry = now + timing.Apply(maxDetachedReadWait); {
+		case read.ticket.request.IsBackground: // The pacer has admitted it.
+			e.startDetachedReads([]detachedRead{read}, func(time.Duration) {})
+		case read.Refusal == nil && e.requiredReads.addRead(read):
+		case read.Refusal != nil && e.refusableReads.admitRead(now, timing.Apply(overloadInterval)) && e.refusableReads.addRead(read):
+		default:
+			e.dropDetachedRead(read)
+		}
 	}
+	e.startWaitingReads()
 }
 
 func (e *executor) dropDetachedRead(read detachedRead) {
-	if read.rows.Close(); read.isReplicaRead() {
+	switch read.Rows.Close(); {
+	case read.Refusal != nil:
+		e.store.statistics.DroppedReadCount++
+		read.results = codec.AppendBytes(nil, read.Refusal)
+		e.finishDetachedRead(&read)
+	case read.isReplicaRead():
 		e.refuseReplicaRead(read.ticket.request)
-	} else {
+	default:
 		e.store.statistics.DroppedReadCount++
 	}
 }
@@ -79,45 +87,53 @@ func (e *executor) refuseReplicaRead(request *clientRequest) {
 }
 
 func (e *executor) startWaitingReads() {
-	for len(e.waitingReads) > 0 && e.detachedJobCount < maxDetachedJobCount {
-		reads := e.takeWaitingReads()
-		if len(reads) == 0 {
-			return
+	now := e.store.options.Loop.Now()
+	e.slots.updateLimit(now)
+	for _, queue := range [...]*detachedQueue{&e.requiredReads, &e.refusableReads} {
+		// Expired reads leave even while all slots wait for the disk, because their snapshots keep obsolete sstables.
+		for len(queue.reads) > 0 && now >= queue.reads[0].expiry {
+			e.dropDetachedRead(queue.removeRead())
 		}
-		e.detachedJobCount++
-		e.startDetachedReads(reads, func() {
-			e.detachedJobCount--
-			e.startWaitingReads()
-		})
+		for len(queue.reads) > 0 && e.slots.usedCount < e.slots.getLimit(e.prefetchJobCount) {
+			reads := e.takeJobReads(queue)
+			e.slots.usedCount++
+			e.startDetachedReads(reads, func(duration time.Duration) {
+				if e.slots.usedCount--; reads[0].IsShort {
+					e.slots.recordRead(duration / time.Duration(len(reads)))
+				}
+				e.startWaitingReads()
+			})
+		}
 	}
 }
 
-// takeWaitingReads returns the reads of the next job: some replica reads, or one scan. It drops those that have expired.
-func (e *executor) takeWaitingReads() (reads []detachedRead) {
-	now, maxCount := e.store.options.Loop.Now(), min(1+len(e.waitingReads)/waitingReadsPerJobRead, maxJobReadCount)
-	for len(e.waitingReads) > 0 && len(reads) < maxCount {
-		read := e.waitingReads[0]
-		if len(reads) > 0 && (!read.isReplicaRead() || !reads[0].isReplicaRead()) {
-			break
-		}
-		if e.waitingReads[0], e.waitingReads = (detachedRead{}), e.waitingReads[1:]; now >= read.expiry {
-			e.dropDetachedRead(read)
-		} else {
-			reads = append(reads, read)
-		}
+// takeJobReads returns some short reads, or one scan.
+func (e *executor) takeJobReads(queue *detachedQueue) (reads []detachedRead) {
+	maxCount := 1 + 2*len(queue.reads)/e.slots.getLimit(e.prefetchJobCount)
+	if duration := e.slots.meanReadDuration; duration > 0 {
+		maxCount = max(maxCount, int(minJobDuration/duration))
+	}
+	reads = append(make([]detachedRead, 0, min(maxCount, maxJobReadCount, len(queue.reads))), queue.takeRead())
+	for len(reads) < cap(reads) && reads[0].canShareJob() && queue.reads[0].canShareJob() {
+		reads = append(reads, queue.takeRead())
 	}
 	return reads
 }
 
-func (e *executor) startDetachedReads(reads []detachedRead, done func()) {
-	e.store.options.Loop.Go(func() {
+// startDetachedReads passes the duration of the job to done.
+func (e *executor) startDetachedReads(reads []detachedRead, done func(duration time.Duration)) {
+	loop := e.store.options.Loop
+	var duration time.Duration
+	loop.Go(func() {
+		startTime := loop.Now()
 		for index := range reads {
 			read := &reads[index]
-			read.failure = catchFailure(func() { read.results = codec.AppendBytes(nil, read.compute()) })
-			read.rows.Close()
+			read.failure = catchFailure(func() { read.results = codec.AppendBytes(nil, read.Compute()) })
+			read.Rows.Close()
 		}
+		duration = loop.Now() - startTime
 	}, func() {
-		done()
+		done(duration)
 		for index := range reads {
 			e.finishDetachedRead(&reads[index])
 		}

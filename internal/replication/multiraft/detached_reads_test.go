@@ -18,10 +18,10 @@ type detachingKeySet struct {
 }
 
 func (k detachingKeySet) Read(_, result []byte, ticket multiraft.ReadTicket) []byte {
-	k.host.DetachRead(ticket, k.host.GetRows().NewScanSnapshot(storage.ColumnLock, nil, nil), func() []byte {
+	k.host.DetachRead(ticket, multiraft.DetachedRead{Rows: k.host.GetRows().NewScanSnapshot(storage.ColumnLock, nil, nil), Compute: func() []byte {
 		*k.computedCount++
 		return []byte{1}
-	})
+	}})
 	return result
 }
 

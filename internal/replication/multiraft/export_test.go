@@ -11,7 +11,7 @@ import (
 const MaxRoundBytes = maxRoundBytes
 
 // MaxDetachedJobCount is the number of online detached reads that run at once.
-const MaxDetachedJobCount = maxDetachedJobCount
+const MaxDetachedJobCount = maxReadSlotCount
 
 // IsInJob reports whether a job owns the replica of host.
 func IsInJob(host Host) bool { return host.(machineHost).replica.applier.job != nil }

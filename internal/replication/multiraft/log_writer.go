@@ -252,6 +252,7 @@ func (w *logWriter) finishLogWrite() {
 	s.statistics.LogSyncCount++
 	duration := s.options.Loop.Now() - w.startTime
 	s.pacer.RecordLatency(background.SignalLogWrite, duration, 0)
+	s.executor.slots.recordLogWrite(w.startTime+duration, duration)
 	if w.writeTime += duration; w.slowWriteFilter.ShouldLog(w.startTime+duration, duration) {
 		s.options.Logger.Info("slow log write", "duration", duration)
 	}

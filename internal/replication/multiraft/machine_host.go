@@ -35,8 +35,8 @@ func (h machineHost) CompleteRead(ticket ReadTicket, result []byte) {
 	h.replica.applier.completeRead(ticket, result)
 }
 
-func (h machineHost) DetachRead(ticket ReadTicket, rows *storage.Snapshot, compute func() []byte) {
-	h.replica.applier.detachRead(detachedRead{replica: h.replica, ticket: ticket, rows: rows, compute: compute})
+func (h machineHost) DetachRead(ticket ReadTicket, read DetachedRead) {
+	h.replica.applier.detachRead(detachedRead{DetachedRead: read, replica: h.replica, ticket: ticket})
 }
 
 func (h machineHost) RunGuarded(function func()) { h.replica.applier.runGuarded(function) }

@@ -25,7 +25,7 @@ func (k echoKeySet) Read(key, result []byte, ticket multiraft.ReadTicket) []byte
 		return append(result, key...)
 	}
 	key = bytes.Clone(key)
-	k.host.DetachRead(ticket, k.host.GetRows().NewScanSnapshot(storage.ColumnLock, nil, nil), func() []byte { return key })
+	k.host.DetachRead(ticket, multiraft.DetachedRead{Rows: k.host.GetRows().NewScanSnapshot(storage.ColumnLock, nil, nil), Compute: func() []byte { return key }})
 	return result
 }
 

@@ -45,7 +45,7 @@ func (rr *requestRouter) acceptRequest(request *clientRequest) bool {
 	if operations.Err() != nil || request.Kind < protocol.KindWrite || request.Kind > protocol.KindReplicaRead {
 		return false
 	}
-	if request.Kind == protocol.KindReplicaRead && !request.IsBackground && len(s.executor.waitingReads) >= maxWaitingReplicaReadCount {
+	if request.Kind == protocol.KindReplicaRead && !request.IsBackground && s.executor.countWaitingReads() >= maxWaitingReplicaReadCount {
 		s.executor.refuseReplicaRead(request)
 		return true
 	}

@@ -221,8 +221,8 @@ func (a *applier) finishRound() {
 	r.readQueue.refuseLateReads()
 	r.readQueue.updateReadLimit(s.now - a.startTime)
 	a.sendOutcomes()
-	for _, read := range a.detachedReads {
-		r.runOnLoop(func() { s.executor.addDetachedRead(read) })
+	if reads := a.detachedReads; len(reads) > 0 {
+		r.runOnLoop(func() { s.executor.addDetachedReads(reads) })
 	}
 	a.detachedReads = nil
 	if len(a.writes) > 0 {

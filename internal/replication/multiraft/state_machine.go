@@ -135,10 +135,20 @@ type Host interface {
 	RunOffLoop(task func())
 	// CompleteRead answers a deferred Read. It copies result, which must not be empty.
 	CompleteRead(ticket ReadTicket, result []byte)
-	// DetachRead answers a deferred Read with the result of compute, which runs beside the range's
-	// later operations and so may use only immutable data. Only Apply and Read may call it.
-	// The host closes rows, which compute reads. Under overload it omits compute and the answer.
-	DetachRead(ticket ReadTicket, rows *storage.Snapshot, compute func() []byte)
+	// DetachRead answers a deferred Read outside the round. Only Apply and Read may call it.
+	DetachRead(ticket ReadTicket, read DetachedRead)
+}
+
+// DetachedRead is the part of a read that runs beside the range's later operations.
+type DetachedRead struct {
+	// Compute returns the result. It may use only immutable data, and Rows, which the host closes.
+	Compute func() []byte
+	Rows    *storage.Snapshot
+	// IsShort means that Compute reads a few blocks, so that it can share a job with other reads.
+	IsShort bool
+	// Refusal is the result under overload. If it is nil, the read precedes those that have one. A host that
+	// still cannot serve it in time omits the answer, and the sender repeats the read.
+	Refusal []byte
 }
 
 // OpenStateMachine creates the state machine of a range. state is the value that Save returned,

@@ -15,7 +15,8 @@ const maxReadBlockCount, minReadAheadBlockCount, maxReadAheadBlockCount = 8, 16,
 // blockCursor reads the Pebble values of an sstable in ascending order, from its resident index into reused buffers. A Pebble iterator
 // would also load an index block, and fill the block cache with blocks that are read once (journal/sustained-rate.md).
 type blockCursor struct {
-	table *residentTable
+	table         *residentTable
+	fileReadCount *uint64
 	// The blocks in [nextIndex, endIndex) remain. readAheadIndex is the first that has not been requested.
 	nextIndex, endIndex, readAheadIndex int
 	readCount                           int
@@ -79,6 +80,7 @@ func (c *blockCursor) readBlock(blockIndex int) (err error) {
 	index := c.table.index
 	if blockIndex < c.storedIndex || blockIndex >= c.storedEndIndex {
 		c.storedIndex, c.storedEndIndex = blockIndex, min(blockIndex+min(1+c.readCount/2, maxReadBlockCount), c.endIndex)
+		*c.fileReadCount++
 		if c.stored, err = c.table.reader.readBlocks(c.stored, index[c.storedIndex:c.storedEndIndex]); err != nil {
 			return err
 		}

@@ -103,6 +103,8 @@ type Engine struct {
 	// preloads is nil until the first of the preloadCount calls of PreloadAccounts.
 	preloads     atomic.Pointer[preloadTable]
 	preloadCount atomic.Uint64
+	// snapshotCount counts the calls of NewAccountSnapshot.
+	snapshotCount atomic.Uint64
 
 	filters filterRegistry
 	// scanSlots is the semaphore of ScanInBackground.

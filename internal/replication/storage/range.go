@@ -18,8 +18,10 @@ type Range struct {
 	filters          [columnLimit]*filterState
 	// flush owns the frozen buffers, if any.
 	flush *Flush
-	// isReadView marks a copy that ReadConcurrently has made.
+	// isReadView marks a copy that ReadConcurrently or Snapshot.GetRows has made.
 	isReadView bool
+	// isMemoryOnly is set during TryInMemory. hasSkippedFiles means that a read has then needed a file.
+	isMemoryOnly, hasSkippedFiles bool
 	// areReadsSlow means that the latest reads of ReadConcurrently have waited for the disk.
 	areReadsSlow bool
 	// getSlot and scanSlot are shared with other ranges.
@@ -58,6 +60,11 @@ func (r *Range) Get(column Column, key []byte) (value []byte, found bool) {
 	}
 	if found || layers.hidesStored && !layers.hasPages() {
 		return value, value != nil
+	}
+	if r.isMemoryOnly {
+		r.storedValue = append(append(r.storedValue[:0], key...), 0)
+		r.skipFiles(column, r.storedValue[:len(key)], r.storedValue)
+		return nil, false
 	}
 	stored := r.getSlot.acquireView(r.engine)
 	value, err := layers.getUnbufferedValue(stored, column, key)
@@ -165,7 +172,11 @@ func (r *Range) scanRows(column Column, startKey, endKey []byte, mode scanMode, 
 	}
 	r.columns[column].scanCredit = maxScanCredit
 	var stored *view
-	if mode != scanBuffers {
+	if mode != scanBuffers && r.isMemoryOnly {
+		if r.skipFiles(column, startKey, endKey); mode == scanNewestFirst {
+			return
+		}
+	} else if mode != scanBuffers {
 		stored = r.scanSlot.acquireView(r.engine)
 		defer r.scanSlot.releaseView(stored)
 	}

@@ -41,7 +41,7 @@ func (c *runCursor) closeRun() {
 	if c.iterator != nil {
 		closeIterator(c.iterator)
 	}
-	c.view, c.tables, c.probe, c.iterator, c.blocks.table = nil, nil, nil, nil, nil
+	c.view, c.tables, c.probe, c.iterator, c.blocks.table, c.blocks.fileReadCount = nil, nil, nil, nil, nil, nil
 }
 
 func (c *runCursor) readRecord() (_ record, found bool, err error) {
@@ -85,6 +85,7 @@ func (c *runCursor) enterTable() {
 	}
 	c.lower, c.upper, c.mode = appendRunKey(c.lower[:0], c.runID, keys.start), appendRunKey(c.upper[:0], c.runID, endKey), modeIteratorSeek
 	if resident != nil && !c.isReverse {
+		c.blocks.fileReadCount = &c.view.fileReadCount
 		c.blocks.openTable(resident, keys, c.lower)
 		c.mode = modeBlocks
 	}
@@ -118,7 +119,7 @@ func (c *runCursor) readFromIterator() (pebbleKey, value []byte, err error) {
 	} else {
 		isValid, c.mode = c.seekIterator(), modeIteratorStep
 	}
-	if !isValid {
+	if c.view.countIteratorRead(c.iterator); !isValid {
 		c.mode = modeBetweenTables
 		return nil, nil, c.iterator.Error()
 	}

@@ -81,10 +81,9 @@ func (l *layers) scanPrepended(stored *view, column Column, startKey, endKey []b
 		needsMore = value == nil || visit(key, value)
 		return needsMore
 	}
-	var probe *filterProbe
-	if isInOneAccount(startKey, endKey) {
-		probe = &stored.probe
-		probe.setKey(startKey)
+	isOneAccount := isInOneAccount(startKey, endKey)
+	if isOneAccount {
+		stored.probe.setKey(startKey)
 		preloaded := stored.findPreloaded(column, startKey)
 		runs = runs[min(preloaded.absentCount, len(runs)):]
 		if len(runs) > 0 && bytes.Compare(startKey, preloaded.key) <= 0 && bytes.Compare(preloaded.key, endKey) < 0 {
@@ -94,8 +93,10 @@ func (l *layers) scanPrepended(stored *view, column Column, startKey, endKey []b
 	for index := 0; needsMore && index <= len(runs) && bytes.Compare(stored.resumeKey, endKey) < 0; index++ {
 		stored.rowKeys = append(stored.rowKeys[:0], stored.resumeKey...)
 		var rows *source
-		if keys := (keyInterval{stored.rowKeys, endKey}); index < len(runs) {
-			rows = stored.newRunSource(&runs[index], keys, probe, false)
+		if keys := (keyInterval{stored.rowKeys, endKey}); index < len(runs) && isOneAccount {
+			rows = stored.newAccountSource(&runs[index], keys)
+		} else if index < len(runs) {
+			rows = stored.newRunSource(&runs[index], keys, nil, false)
 		} else if stored.mayHaveBaseRow(column, startKey) {
 			rows = stored.newBaseSource(column, keys, false)
 		}

@@ -22,6 +22,9 @@ type Snapshot struct {
 	columns          [columnLimit]layers
 	// scanColumn is the column that Scan reads.
 	scanColumn Column
+	// NewAccountSnapshot sets slot, from which it has taken stored, and copiedBytes.
+	slot        *viewSlot
+	copiedBytes int
 
 	// The next chunk starts at nextKey of nextColumn. Before the first chunk nextColumn is zero.
 	nextColumn Column
@@ -48,11 +51,8 @@ func (r *Range) NewFrozenSnapshot(column Column, startKey, endKey []byte) *Snaps
 }
 
 // Scan is Range.Scan of all rows in a view of one column.
-func (s *Snapshot) Scan(visit func(key, value []byte) bool) { s.ScanInOrder(false, visit) }
-
-// ScanInOrder is Scan, in descending order if isReverse.
-func (s *Snapshot) ScanInOrder(isReverse bool, visit func(key, value []byte) bool) {
-	if err := s.scanRowsInOrder(s.scanColumn, s.startKey, isReverse, visit); err != nil {
+func (s *Snapshot) Scan(visit func(key, value []byte) bool) {
+	if err := s.scanRows(s.scanColumn, s.startKey, visit); err != nil {
 		s.engine.abortRead(err)
 	}
 }
@@ -83,22 +83,20 @@ func (r *Range) newSnapshot(columns []Column, startKey, endKey []byte, newView f
 			active: newView(source.active), frozen: newView(source.frozen), activePages: source.activePages, frozenPages: source.frozenPages, hidesStored: source.hidesStored,
 		}
 	}
-	r.engine.resources.Store(snapshot, func() {
-		snapshot.stored.closeView()
-		snapshot.stored = nil
-		snapshot.engine.waitForFileDeletions()
-	})
+	r.engine.resources.Store(snapshot, snapshot.releaseView)
 	return snapshot
 }
 
-func (s *Snapshot) scanRows(column Column, startKey []byte, visit func(key, value []byte) bool) error {
-	return s.scanRowsInOrder(column, startKey, false, visit)
+func (s *Snapshot) releaseView() {
+	s.stored.closeView()
+	s.stored = nil
+	s.engine.waitForFileDeletions()
 }
 
-func (s *Snapshot) scanRowsInOrder(column Column, startKey []byte, isReverse bool, visit func(key, value []byte) bool) error {
+func (s *Snapshot) scanRows(column Column, startKey []byte, visit func(key, value []byte) bool) error {
 	err := pebble.ErrClosed
 	if s.stored != nil {
-		err = s.columns[column].scanRows(s.stored, column, startKey, s.endKey, isReverse, newYieldingVisitor(visit))
+		err = s.columns[column].scanRows(s.stored, column, startKey, s.endKey, false, newYieldingVisitor(visit))
 	}
 	if err != nil {
 		return fmt.Errorf("read snapshot column=%d startKey=%x: %w", column, startKey, classifyError(err))
@@ -194,4 +192,13 @@ func (s *Snapshot) FindMedianKey() (median []byte, err error) {
 
 // Close releases the view in the background. Releasing the last reference to compacted sstables
 // evicts their blocks from the cache, which can take 200 ms.
-func (s *Snapshot) Close() { s.engine.runInBackground(func() { s.engine.releaseResource(s) }) }
+func (s *Snapshot) Close() {
+	if slot := s.slot; slot != nil && s.stored != nil {
+		if s.stored.isCountingReads, s.slot = false, nil; slot.returnView(s.stored) {
+			s.engine.resources.Delete(s)
+			s.stored = nil
+			return
+		}
+	}
+	s.engine.runInBackground(func() { s.engine.releaseResource(s) })
+}

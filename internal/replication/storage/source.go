@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/kalden/kalden/internal/base/rowpage"
 )
 
@@ -55,6 +53,16 @@ func (v *view) newRunSource(r *run, keys keyInterval, probe *filterProbe, isReve
 	s.runReader.openRun(v, r.id, tables, keys, probe, isReverse)
 	s.reader = &s.runReader
 	return s
+}
+
+// setBoundKeys sets the key of an unread source to the first that suffixes allow for the account. It reports whether they allow any in s.keys.
+func (s *source) setBoundKeys(suffixes suffixBounds, accountKey []byte) bool {
+	s.boundKeys = suffixes.appendBoundKeys(s.boundKeys[:0], accountKey)
+	lowestKey, highestKey := s.boundKeys[:len(s.boundKeys)/2], s.boundKeys[len(s.boundKeys)/2:]
+	if s.key = lowestKey; s.isReverse {
+		s.key = highestKey
+	}
+	return bytes.Compare(highestKey, s.keys.start) >= 0 && bytes.Compare(lowestKey, s.keys.end) < 0
 }
 
 func (s *source) closeSource() {
@@ -120,7 +128,7 @@ func (s *source) visitRows(visit func(key, value []byte) bool) error {
 
 // baseReader is the recordReader of the base.
 type baseReader struct {
-	iterator             *pebble.Iterator
+	view                 *view
 	isReverse, hasSought bool
 }
 
@@ -129,25 +137,27 @@ func (v *view) newBaseSource(column Column, keys keyInterval, isReverse bool) *s
 	v.pebbleKey, v.boundKey = appendPebbleKey(v.pebbleKey[:0], column, keys.start), appendPebbleKey(v.boundKey[:0], column, keys.end)
 	v.iterator.SetBounds(v.pebbleKey, v.boundKey)
 	s := newSource(keys, isReverse)
-	v.base, s.reader = baseReader{iterator: v.iterator, isReverse: isReverse}, &v.base
+	v.base, s.reader = baseReader{view: v, isReverse: isReverse}, &v.base
 	return s
 }
 
 func (r *baseReader) readRecord() (_ record, found bool, _ error) {
+	iterator := r.view.iterator
 	switch {
 	case r.hasSought:
-		found = stepIterator(r.iterator, r.isReverse)
+		found = stepIterator(iterator, r.isReverse)
 	case r.isReverse:
-		found = r.iterator.Last()
+		found = iterator.Last()
 	default:
-		found = r.iterator.First()
+		found = iterator.First()
 	}
+	r.view.countIteratorRead(iterator)
 	if r.hasSought = true; !found {
-		return record{}, false, r.iterator.Error()
+		return record{}, false, iterator.Error()
 	}
-	value, err := r.iterator.ValueAndErr()
+	value, err := iterator.ValueAndErr()
 	if value == nil {
 		value = []byte{}
 	}
-	return record{key: r.iterator.Key()[1:], value: value}, err == nil, err
+	return record{key: iterator.Key()[1:], value: value}, err == nil, err
 }

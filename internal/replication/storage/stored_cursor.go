@@ -70,16 +70,9 @@ func (c *storedCursor) addSource(added *source, probe *filterProbe, suffixes suf
 		return
 	}
 	isUnread := probe != nil && suffixes.boundsAccount(probe.key)
-	if isUnread {
-		added.boundKeys = suffixes.appendBoundKeys(added.boundKeys[:0], probe.key)
-		lowestKey, highestKey := added.boundKeys[:len(added.boundKeys)/2], added.boundKeys[len(added.boundKeys)/2:]
-		if bytes.Compare(highestKey, added.keys.start) < 0 || bytes.Compare(lowestKey, added.keys.end) >= 0 {
-			added.closeSource()
-			return
-		}
-		if added.key = lowestKey; c.isReverse {
-			added.key = highestKey
-		}
+	if isUnread && !added.setBoundKeys(suffixes, probe.key) {
+		added.closeSource()
+		return
 	}
 	if c.sources = append(c.sources, mergedSource{source: added, order: c.getOrder(added.key), isUnread: isUnread}); !isUnread {
 		c.advanceSource(&c.sources[len(c.sources)-1])

@@ -23,6 +23,9 @@ type view struct {
 	hasBaseAccounts, isBaseExamined [columnLimit]bool
 	// generation is that of the slot from which the view was acquired.
 	generation uint64
+	// fileReadCount is complete while isCountingReads is set.
+	fileReadCount   uint64
+	isCountingReads bool
 	// The remaining fields are reused between calls.
 	cursor                                         storedCursor
 	base                                           baseReader
@@ -99,6 +102,7 @@ func (v *view) getBaseValue(column Column, key []byte) ([]byte, error) {
 		return nil, nil
 	}
 	v.pebbleKey = appendPebbleKey(v.pebbleKey[:0], column, key)
+	defer v.countIteratorRead(v.iterator)
 	if v.iterator.SetBounds(nil, nil); !v.iterator.SeekPrefixGE(v.pebbleKey) || !bytes.Equal(v.iterator.Key(), v.pebbleKey) {
 		return nil, v.iterator.Error()
 	}
@@ -131,13 +135,20 @@ func (s *viewSlot) acquireView(engine *Engine) *view {
 }
 
 func (s *viewSlot) releaseView(acquired *view) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.view == nil && s.generation == acquired.generation {
-		s.view = acquired
-	} else {
+	if !s.returnView(acquired) {
 		acquired.closeView()
 	}
+}
+
+// returnView reports whether the slot has taken the view back.
+func (s *viewSlot) returnView(acquired *view) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isTaken := s.view == nil && s.generation == acquired.generation
+	if isTaken {
+		s.view = acquired
+	}
+	return isTaken
 }
 
 func (e *Engine) newIterator() *pebble.Iterator {

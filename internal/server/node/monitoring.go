@@ -43,6 +43,7 @@ type sample struct {
 	replicaCount               int
 	keyIndex                   keyindex.Statistics
 	archive                    archive.Statistics
+	accounts                   mvcc.CacheStatistics
 	locks                      mvcc.LockStatus
 	availableBytes, totalBytes uint64
 }
@@ -58,6 +59,7 @@ func (n *Node) takeSample() *sample {
 		isHealthy:     n.Store.IsHealthy(), replicaCount: n.Store.GetReplicaCount(), locks: n.resolver.GetLockStatus(),
 	}
 	current.keyIndex = n.KeyIndex.GetStatistics()
+	current.accounts = n.accounts.GetStatistics()
 	current.archive = n.Archiver.GetStatistics()
 	current.availableBytes, current.totalBytes = n.agent.GetDiskUsage()
 	return current
@@ -108,7 +110,9 @@ func registerMetrics(registry prometheus.Registerer, getSample func() *sample) {
 	addCounter("log_syncs_total", "Batches written to the Raft log.", func(s *sample) uint64 { return s.LogSyncCount })
 	addCounter("log_bytes_total", "Bytes written to the Raft log.", func(s *sample) uint64 { return s.LogWrittenBytes })
 	addCounter("flushes_total", "Flushes of the write-back buffers.", func(s *sample) uint64 { return s.FlushCount })
-	addCounter("dropped_reads_total", "Scans and archive reads dropped or refused under overload.", func(s *sample) uint64 { return s.DroppedReadCount })
+	addCounter("dropped_reads_total", "Reads that needed the disk, and were dropped or refused under overload.", func(s *sample) uint64 { return s.DroppedReadCount })
+	addCounter("pages_total", "Statement pages read from hot ranges.", func(s *sample) uint64 { return s.accounts.PageCount })
+	addCounter("page_file_reads_total", "File reads for statement pages, on hot and cold ranges.", func(s *sample) uint64 { return s.accounts.PageFileReadCount })
 	addCounter("elections_total", "Elections won.", func(s *sample) uint64 { return s.ElectionCount })
 	addCounter("snapshots_total", "Snapshots sent and installed.", func(s *sample) uint64 { return s.SnapshotCount })
 	addCounter("archived_rows_total", "Rows copied to cold ranges.", func(s *sample) uint64 { return s.archive.CopiedRowCount })

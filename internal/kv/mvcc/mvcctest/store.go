@@ -10,10 +10,12 @@ import (
 	"reflect"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/codec"
@@ -28,14 +30,18 @@ import (
 type Store struct {
 	// GetTime is the clock of the state machines. The default always returns zero.
 	GetTime func() time.Duration
+	// While PostponesReads is set, detached reads wait for RunPostponedReads. While RefusesReads is set, refusable ones are refused.
+	PostponesReads, RefusesReads bool
 
-	t            testing.TB
-	engine       *storage.Engine
-	cache        *mvcc.Cache
-	hosts        []*host
-	lastTicket   int
-	queue        []queuedWrite
-	lastSequence uint64
+	t              testing.TB
+	engine         *storage.Engine
+	cache          *mvcc.Cache
+	hosts          []*host
+	lastTicket     int
+	queue          []queuedWrite
+	lastSequence   uint64
+	postponedReads []func()
+	fileReadCount  *atomic.Int64
 }
 
 // host implements multiraft.Host.
@@ -62,10 +68,35 @@ func (h *host) CompleteRead(ticket multiraft.ReadTicket, result []byte) {
 	done(bytes.Clone(result))
 }
 
-func (h *host) DetachRead(ticket multiraft.ReadTicket, rows *storage.Snapshot, compute func() []byte) {
-	defer rows.Close()
-	h.CompleteRead(ticket, compute())
+func (h *host) DetachRead(ticket multiraft.ReadTicket, read multiraft.DetachedRead) {
+	if h.store.RefusesReads && read.Refusal != nil {
+		read.Compute = func() []byte { return read.Refusal }
+	}
+	complete := func() {
+		defer read.Rows.Close()
+		h.CompleteRead(ticket, read.Compute())
+	}
+	if h.store.PostponesReads {
+		h.store.postponedReads = append(h.store.postponedReads, complete)
+	} else {
+		complete()
+	}
 }
+
+// RunPostponedReads completes them, the newest first, and returns their number.
+func (s *Store) RunPostponedReads() (count int) {
+	for _, complete := range slices.Backward(s.postponedReads) {
+		complete()
+	}
+	count, s.postponedReads = len(s.postponedReads), nil
+	return count
+}
+
+// CountFileReads returns the number of all file reads so far.
+func (s *Store) CountFileReads() int64 { return s.fileReadCount.Load() }
+
+// GetCache returns the account cache.
+func (s *Store) GetCache() *mvcc.Cache { return s.cache }
 
 // getTicketNumber exposes the integer field of a ticket, which only multiraft can set otherwise.
 func getTicketNumber(ticket *multiraft.ReadTicket) *int {
@@ -74,13 +105,20 @@ func getTicketNumber(ticket *multiraft.ReadTicket) *int {
 
 // NewStore returns an empty store whose account cache has cacheBytes.
 func NewStore(t testing.TB, cacheBytes int64) *Store {
+	fileReadCount := new(atomic.Int64)
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			fileReadCount.Add(1)
+		}
+		return nil
+	}))
 	engine, err := storage.Open(storage.Options{
-		FS: vfs.NewMem(), Directory: "data", CacheBytes: 256 << 20, IsDeterministic: true,
+		FS: files, Directory: "data", CacheBytes: 256 << 20, IsDeterministic: true,
 		Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { panic(err) },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	store := &Store{GetTime: func() time.Duration { return 0 }, t: t, engine: engine, cache: mvcc.NewCache(cacheBytes)}
+	store := &Store{GetTime: func() time.Duration { return 0 }, t: t, engine: engine, cache: mvcc.NewCache(cacheBytes), fileReadCount: fileReadCount}
 	for _, table := range []keyspace.Table{keyspace.TableAccount, keyspace.TableEvidence, keyspace.TableRequest, keyspace.TableJournal} {
 		store.hosts = append(store.hosts, store.openHost(table.GetStartKey(), table.GetEndKey(), engine.OpenRange(table.GetStartKey(), table.GetEndKey()), nil))
 	}

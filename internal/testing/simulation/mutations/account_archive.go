@@ -15,8 +15,8 @@ func init() {
 		},
 		{
 			"account_miss_ignores_frozen_period", "internal/kv/mvcc", "node_kill,cluster_kill",
-			"needsMore && offset <= t.periods.Active-t.periods.PurgedCount",
-			"needsMore && (offset == 0 || high != maxTimestamp && offset <= t.periods.Active-t.periods.PurgedCount)",
+			"needsMore && offset <= s.periods.Active-s.periods.PurgedCount",
+			"needsMore && (offset == 0 || high != maxTimestamp && offset <= s.periods.Active-s.periods.PurgedCount)",
 		},
 		{
 			"account_past_balance_is_retained", "internal/kv/mvcc", "",
@@ -30,8 +30,8 @@ func init() {
 		},
 		{
 			"account_statement_overlaps_archive", "internal/kv/mvcc", "",
-			"next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp-1); read.isFirst",
-			"next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp); read.isFirst",
+			"next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp-1); p.isFirst",
+			"next.ArchivedHigh = min(next.ArchivedHigh, entry.CommitTimestamp); p.isFirst",
 		},
 		{
 			"account_statement_ends_in_archive", "internal/kv/mvcc", "",

@@ -10,8 +10,8 @@ func init() {
 		},
 		{
 			"cached_page_hides_new_entries", "internal/kv/mvcc", "",
-			"page.sequenceNumber == newestNumber",
-			"page.sequenceNumber != 0",
+			"hasReachedPage := page.sequenceNumber == newestNumber",
+			"hasReachedPage := page.sequenceNumber != 0",
 		},
 		{
 			"speculation_ignores_oracle", "internal/kv/txn", "",

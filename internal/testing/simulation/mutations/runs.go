@@ -21,8 +21,8 @@ func init() {
 		},
 		{
 			"run_read_ignores_newest_timestamp", storage, "^TestEngineMatchesModel$",
-			"if added.key = lowestKey; c.isReverse {",
-			"if added.key = highestKey; c.isReverse {",
+			"if s.key = lowestKey; s.isReverse {",
+			"if s.key = highestKey; s.isReverse {",
 		},
 		{
 			"damage_omits_start_of_page", storage, "^TestDamageCoversEachRowOfTheExcisedPages$",
