@@ -106,8 +106,13 @@ func (s *Statement) WriteCamt053(output io.Writer) error {
 	if err := cmp.Or(openingErr, closingErr); err != nil {
 		return err
 	}
-	// Importers drop a statement whose ID they know, so the same period has the same ID.
-	statementID := hashText(fmt.Sprint(s.AccountID, " ", s.Period.First.UTC(), " ", s.Period.Last.UTC()))
+	// Readers drop a statement whose ID they know, so the ID changes exactly if the content does. An import can add to
+	// an ended period. Entries are only appended, so the last one identifies all.
+	lastTransferID, err := s.readLastTransferID()
+	if err != nil {
+		return err
+	}
+	statementID := hashText(fmt.Sprint(s.AccountID, " ", s.Period.First.UTC(), " ", s.Period.Last.UTC(), " ", s.OpeningBalance, " ", lastTransferID))
 	if _, err := io.WriteString(output, xml.Header); err != nil {
 		return err
 	}
@@ -115,7 +120,7 @@ func (s *Statement) WriteCamt053(output io.Writer) error {
 	encoder.Indent("", "  ")
 	// Readers round a fraction to their own precision, which would move the last instant of a day to the next.
 	createTime, from, to := s.CreateTime.Truncate(time.Second), s.Period.First.Truncate(time.Second), s.Period.Last.Truncate(time.Second)
-	err := encoder.Encode(camtDocument{
+	err = encoder.Encode(camtDocument{
 		MessageID: hashText(fmt.Sprint(statementID, s.CreateTime)), CreateTime: createTime,
 		Statement: camtStatement{
 			ID: statementID, CreateTime: createTime, From: from, To: to, Account: s.convertAccount(s.AccountID),

@@ -32,6 +32,8 @@ type Statement struct {
 	OpeningBalance, ClosingBalance int64
 	// Entries reads the entries a page at a time, oldest first. An error is its last element.
 	Entries iter.Seq2[Entry, error]
+	// readLastTransferID returns the transfer ID of the last of Entries, or 0.
+	readLastTransferID func() (uint64, error)
 }
 
 // Entry is an entry of the API.
@@ -90,6 +92,7 @@ func Read(ctx context.Context, api kaldenv1.LedgerClient, accountID string, peri
 	}
 	s.OpeningBalance, s.ClosingBalance = start.getBalance(account), end.getBalance(account)
 	s.Entries = r.iterateEntries(start.timestamp, end.timestamp-1)
+	s.readLastTransferID = func() (uint64, error) { return r.readLastTransferID(start.timestamp, end.timestamp-1) }
 	return s, nil
 }
 
@@ -132,6 +135,17 @@ func (r *reader) readNextEntry(timestamp uint64) (Entry, error) {
 		return Entry{}, err
 	}
 	return r.convertEntry(page.Entries[0]), nil
+}
+
+func (r *reader) readLastTransferID(minTimestamp, maxTimestamp uint64) (uint64, error) {
+	if minTimestamp > maxTimestamp {
+		return 0, nil
+	}
+	page, err := r.api.ListEntries(r.ctx, &kaldenv1.ListEntriesRequest{Id: r.accountID, PageSize: 1, Descending: true, MinTimestamp: minTimestamp, MaxTimestamp: maxTimestamp})
+	if err != nil || len(page.Entries) == 0 {
+		return 0, err
+	}
+	return page.Entries[0].TransferId, nil
 }
 
 // boundary separates the entries that committed before timestamp from the others. It needs none of the former,

@@ -6,8 +6,10 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"encoding/xml"
+	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -345,4 +347,25 @@ func TestPageSizeRecoversAfterAnOutage(t *testing.T) {
 	require.NoError(t, s.WriteCSV(io.Discard))
 	require.Negative(t, api.failureCount)
 	require.EqualValues(t, ledger.MaxPageSize, api.pageSize)
+}
+
+func TestCamt053IDChangesExactlyWithTheContent(t *testing.T) {
+	api := &mockLedger{currency: "EUR"}
+	readID := func(from, to string) string {
+		document := captureOutput(t, readStatement(t, api, from, to, "UTC").WriteCamt053)
+		return string(regexp.MustCompile(`<Stmt>\s*<Id>(\w+)<`).FindSubmatch(document)[1])
+	}
+	var januaryIDs, februaryIDs []string
+	// The last two entries leave the closing balance of January unchanged.
+	for index, amounts := range [][]int64{nil, {100}, {5, -5}} {
+		for offset, amount := range amounts {
+			api.addEntry(fmt.Sprintf("2027-01-05T10:0%d:0%dZ", index, offset), &kaldenv1.Entry{Amount: amount, OriginalTime: "2019-01-20T00:00:00Z"})
+		}
+		januaryIDs, februaryIDs = append(januaryIDs, readID("2019-01-01", "2019-01-31")), append(februaryIDs, readID("2019-02-01", "2019-02-28"))
+	}
+	require.Len(t, slices.Compact(slices.Clone(januaryIDs)), 3)
+	require.NotEqual(t, februaryIDs[0], februaryIDs[1], "the opening balance has changed")
+	require.Equal(t, februaryIDs[1], februaryIDs[2])
+	api.addEntry("2027-01-05T11:00:00Z", &kaldenv1.Entry{Amount: 1, OriginalTime: "2019-02-20T00:00:00Z"})
+	require.Equal(t, januaryIDs[2], readID("2019-01-01", "2019-01-31"))
 }
