@@ -41,6 +41,7 @@ func TestParseRecordNamesTheMalformedField(t *testing.T) {
 		"index=1, previous_id=0":         slices.Concat(taggedHeader, []byte{0x80, 0, 5, 1, 0}, valid[35:], []byte{4, 8: 7}),
 		"none is positive":               slices.Concat(taggedHeader, []byte{0x80, 0, 3, 1, 0, 0}, valid[35:], []byte{4, 8: 7}),
 		"updated_amount=1 is not valid":  slices.Concat(taggedHeader, []byte{0x80, 0, 8, 1, 0}, valid[35:]),
+		`source_id="a" is not valid`:     slices.Concat(taggedHeader, []byte{0x80, 0, 11, 1, 'a', 0}, valid[35:]),
 		"type=99 is not supported":       append([]byte{1, 99}, valid[2:]...),
 		"1 trailing bytes":               append(bytes.Clone(valid), 1, 0),
 		"options=0 is outside":           append(bytes.Clone(valid), 0),

@@ -14,12 +14,13 @@ const (
 	tagUpdatedAmount
 	tagBlockedAmount
 	tagUpdateReference
+	tagSourceID
 )
 
 // taggedFields holds the tagged fields of a record until its body is decoded.
 type taggedFields struct {
-	ownerID, externalID, updateReference string
-	reversal                             reversalFields
+	ownerID, externalID, updateReference, sourceID string
+	reversal                                       reversalFields
 	// blockedAmount is 1 above AccountUpdate.BlockedAmount, because a field cannot be zero.
 	updatedAmount, blockedAmount uint64
 }
@@ -35,6 +36,7 @@ func (d *decoder) readTaggedFields(recordType RecordType) (values taggedFields) 
 		values.ownerID = fields.ReadString(tagOwnerID)
 	case TypeTransfer:
 		values.externalID, values.reversal, values.updatedAmount = fields.ReadString(tagExternalID), readReversalFields(&fields), fields.ReadUint(tagUpdatedAmount)
+		values.sourceID = fields.ReadString(tagSourceID)
 	case TypeHold:
 		values.externalID = fields.ReadString(tagExternalID)
 	case TypeVoid, TypeExpiry, TypeHoldUpdate:

@@ -32,6 +32,8 @@ type Transfer struct {
 	Capture *Capture `json:"capture,omitempty"`
 	// ExternalID identifies the payment in another system, and need not be unique. It excludes Reverses.
 	ExternalID string `json:"external_id,omitempty"`
+	// SourceID is the permanent ID of an imported transfer in the other ledger. It requires OriginalTime.
+	SourceID string `json:"source_id,omitempty"`
 }
 
 // ListCounterparties returns the other account of each posting that names accountID, in order and without
@@ -87,7 +89,7 @@ func (t *Transfer) AppendBody(buffer []byte) []byte {
 	if t.Capture != nil {
 		fields = t.Capture.addFields(fields)
 	}
-	buffer = binary.AppendUvarint(fields.FinishBlock(), uint64(len(t.Postings)))
+	buffer = binary.AppendUvarint(fields.AddString(tagSourceID, t.SourceID).FinishBlock(), uint64(len(t.Postings)))
 	for index := range t.Postings {
 		buffer = t.Postings[index].appendTo(buffer)
 	}
@@ -121,6 +123,9 @@ func readTransfer(input *decoder, fields taggedFields) Transfer {
 	}
 	if fields.updatedAmount != 0 && transfer.Capture == nil {
 		input.setError("updated_amount=%d is not valid in a transfer that is no capture", fields.updatedAmount)
+	}
+	if transfer.SourceID = fields.sourceID; transfer.SourceID != "" && transfer.OriginalTime == "" {
+		input.setError("source_id=%q is not valid in a transfer without original_time", transfer.SourceID)
 	}
 	transfer.Reversal = input.decodeReversal(fields.reversal, transfer.Reverses)
 	return transfer

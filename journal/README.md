@@ -395,6 +395,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A renumbered file with another time zone was posted twice](import-other-format-and-ids.md)
 - [A rerun with another time zone posted rows twice](import-other-time-zone.md)
 - [An import found an overflow only after it had written](import-overflow-of-existing-balance.md)
+- [An import decides by permanent IDs](import-permanent-ids.md)
 - [A transfer whose posting had only nulls opened an account](import-posting-of-nulls.md)
 - [An import reported a refusal for a transfer that had committed](import-refusal-after-commit.md)
 - [A rerun accepted a file without its last committed row](import-removed-row.md)

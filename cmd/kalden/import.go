@@ -32,7 +32,7 @@ func newImportCommand() *cobra.Command {
 			return fmt.Errorf("date-order=%q must be dmy or mdy", order)
 		}
 		var progress stageProgress
-		options.Ledger, options.Import, options.Admin, options.OnProgress = cluster.Ledger, cluster.Import, cluster.Admin, progress.showProgress
+		options.Ledger, options.Import, options.OnProgress = cluster.Ledger, cluster.Import, progress.showProgress
 		report, err := importer.Run(command.Context(), args[0], options)
 		if progress.finishStage(); err != nil {
 			return err
@@ -56,11 +56,11 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.DateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2019")
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-columns", nil, "`NAMES` of columns to skip")
 	flags.BoolVar(&options.AllowOverdrawn, "allow-overdrawn", false, "accept balances below their account's overdraft limit")
-	flags.BoolVar(&options.AllowEqualRows, "allow-equal-rows", false, "post rows that equal earlier ones of the file or of another import once more (needs --import-id)")
-	flags.BoolVar(&options.AllowRecurringRows, "allow-recurring-rows", false, "post rows that only their time tells apart from a row of another import, such as a standing order (needs --import-id)")
+	flags.BoolVar(&options.AllowEqualRows, "allow-equal-rows", false, "post rows that equal earlier ones of the file, or that have no ID and the time of another import's entry (needs --import-id)")
+	flags.BoolVar(&options.AllowRecurringRows, "allow-recurring-rows", false, "post rows that no permanent id or external_id tells apart from the rows of another import (needs --import-id)")
 	flags.BoolVar(&options.JoinRows, "join-rows", false, "consecutive rows with the same id are the postings of one transfer")
-	flags.BoolVar(&options.AllowRepeatedIDs, "allow-repeated-ids", false, "accept separate transfers with the same id")
-	flags.BoolVar(&options.AllowRepeatedExternalIDs, "allow-repeated-external-ids", false, "accept a row with the external_id, accounts and amount of an earlier one, of the file or the ledger")
+	flags.BoolVar(&options.AllowRepeatedIDs, "allow-repeated-ids", false, "accept separate transfers with the same id, and store no id")
+	flags.BoolVar(&options.AllowRepeatedExternalIDs, "allow-repeated-external-ids", false, "accept a row with the external_id and accounts of an earlier one, of the file or the ledger")
 	flags.StringVar(&options.ImportID, "import-id", "", "name under which the ledger remembers the rows (default: a hash of the first transfer)")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", time.Minute, "how long to repeat a call during an outage")
 	return command

@@ -50,13 +50,13 @@ func TestImportSeesAnotherImportBetweenItsChecksAndWrites(t *testing.T) {
 		return prepareImport(importID, interceptedImport{api.Import, beforeWrite}, rows...)(nil)
 	}
 	formatRow := func(amount, day string) string {
-		return ",EUR,,bank,shop," + amount + ",2019-03-" + day + "T00:00:00Z,"
+		return amount + ",EUR,,bank,shop," + amount + ",2019-03-" + day + "T00:00:00Z,"
 	}
 
 	err := runImport("", prepareImport("", api.Import, formatRow("1", "01")), formatRow("2", "01"), formatRow("1", "01"))
-	require.ErrorContains(t, err, "already has an entry at this time")
+	require.ErrorContains(t, err, `another file has imported id="1"`)
 	err = runImport("copy", prepareImport("", api.Import, formatRow("10", "02")), formatRow("10", "02"))
-	require.ErrorContains(t, err, "another file has imported this row")
+	require.ErrorContains(t, err, `another file has imported id="10"`)
 	require.NoError(t, runImport("distinct", prepareImport("", api.Import, formatRow("100", "03")), formatRow("1000", "03")))
 	err = runImport("rejected-condition", func(request *kaldenv1.ImportTransfersRequest) error {
 		if len(request.EntryCounts) > 0 {
@@ -84,7 +84,7 @@ func TestConcurrentImportsWithEqualRowsPostAnExternalIDOnce(t *testing.T) {
 	path := writeTemporaryFile(t, strings.Replace(importHeader, "reference", "external_id", 1)+"bank,EUR,true,,,,,\nshop,EUR,,,,,,\n,EUR,,bank,shop,1,2019-03-01T00:00:00Z,E2E-1")
 	runImport := func(importID string, client kaldenv1.ImportClient) error {
 		_, err := importer.Run(t.Context(), path, importer.Options{
-			Ledger: api.Ledger, Import: client, Admin: api.Admin, ImportID: importID, AllowEqualRows: true, RetryTimeout: time.Minute, OnProgress: func(string, int64, int64) {},
+			Ledger: api.Ledger, Import: client, ImportID: importID, AllowEqualRows: true, RetryTimeout: time.Minute, OnProgress: func(string, int64, int64) {},
 		})
 		return err
 	}

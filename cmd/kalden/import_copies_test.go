@@ -16,82 +16,142 @@ import (
 	"github.com/kalden/kalden/internal/operations/importer"
 )
 
-func TestImportRefusesARowThatOnlyItsTimeTellsApart(t *testing.T) {
+func TestImportAcceptsOnlyARowThatAPermanentIDShowsToBeNew(t *testing.T) {
 	t.Parallel()
 	api := devclustertest.OpenClient(t, devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}))
+	const repeatedID, repeatedExternalID, needsWaiver = "another file has imported id=", "the same accounts and external_id", "set --allow-recurring-rows and --import-id"
+	waiver, longID := importer.Options{AllowRecurringRows: true}, strings.Repeat("x", 200)
 	for index, test := range []struct {
-		// Each row is ID:AMOUNT:EXTERNAL_ID:VALUE_DATE:REFERENCE. Those of later are a month later.
-		earlier, later string
-		options        importer.Options
-		isRefused      bool
+		// Each row is ID:AMOUNT:EXTERNAL_ID:REFERENCE:PAYEE. | starts the next file, a month later. Only the last has options.
+		files         string
+		options       importer.Options
+		expectedFault string
 	}{
-		{earlier: "T-2:5:::", later: "T-2:5:::", isRefused: true},
-		{earlier: "T-2:5:::", later: "T-2:5:::", options: importer.Options{ImportID: "march"}, isRefused: true},
-		{earlier: "1:7::: 2:5:::Rent 3:8:::", later: "4:9::: 5:5:::RENT", isRefused: true},
-		{earlier: "1:5:::Rent 1:6:::Rent", later: "1:6:::Rent", isRefused: true},
-		{earlier: "1:5:::Rent 1:6:::Rent", later: "1:11:::Rent", isRefused: true},
-		{earlier: "1:5:::Rent", later: "1:5:::Rent 1:6:::Rent", isRefused: true},
-		{earlier: "1:11:::Rent", later: "1:5:::Rent 1:6:::Rent", isRefused: true},
-		{earlier: "1:5::2019-01-02:", later: "1:5::2019-02-01:", isRefused: true},
-		{earlier: "1:5:E1:2019-01-02:Rent", later: "1:5:::", isRefused: true},
-		{earlier: "1:5:::", later: "1:5:E1:2019-01-02:Rent", isRefused: true},
-		{earlier: "1:5:::NOTPROVIDED", later: "1:5:::Rent", isRefused: true},
-		{earlier: "1:5:::2.01903E+15", later: "1:5:::2019030100012345", isRefused: true},
-		{earlier: "1:5:E1::Rent", later: "1:5:NOTPROVIDED:2019-01-02:Rent", isRefused: true},
-		{earlier: "1:5:E1::Rent", later: "1:5:E1::Rent", options: importer.Options{AllowRepeatedExternalIDs: true}, isRefused: true},
-		{earlier: "1:5:E1::Rent", later: "1:5:E1::Rent", options: importer.Options{ImportID: "rent", AllowRecurringRows: true}, isRefused: true},
-		{earlier: "1:5:::Rent", later: "2:5:::Rent", options: importer.Options{AllowRecurringRows: true}, isRefused: true},
-		{earlier: "1:5:::Rent", later: "2:5:::Rent", options: importer.Options{ImportID: "standing-order", AllowRecurringRows: true}},
-		{earlier: "1:5:E1::Rent", later: "1:6:E1::Rent", isRefused: true},
-		{earlier: "1:5:::Rent", later: "1:6:::Rent"},
-		{earlier: "1:5:::January", later: "1:5:::February"},
-		{earlier: "1:5::2019-01-01:Rent", later: "1:5::2019-02-01:Rent"},
-		{earlier: "1:5:E1::Rent", later: "1:5:E2::Rent"},
-		// Each field of the later row occurs in an earlier one.
-		{earlier: "1:5:E1::Rent 2:5::2019-01-01:Fee", later: "3:5:E2:2019-02-01:Rent 4:6:E3:2019-01-01:Fee"},
+		{files: "T-1:5::Fare:shop | T-2:5::Fare:shop | T-3:5::Fare:shop"},
+		{files: "T-2:5::Salary:shop | T-2:5::Wages:shop", expectedFault: repeatedID},
+		{files: "T-2:5:E1::shop | t-2:6:E2::shop", expectedFault: repeatedID},
+		{files: "T-2:5:::shop | T-2:5:::other", expectedFault: repeatedID},
+		{files: "1:7:::shop 002:5:::shop | 3:8:::shop | 4:9:::shop 2:5:::shop", expectedFault: repeatedID},
+		{files: "1:5:::shop 1:6:::shop | 1:11:::shop", expectedFault: repeatedID},
+		{files: "1:5:::shop | 1:5:::shop", options: waiver, expectedFault: repeatedID},
+		{files: "1:5:::shop | 1:5:::shop", options: importer.Options{AllowEqualRows: true}, expectedFault: repeatedID},
+		{files: longID + "a:5:::shop | " + longID + "b:5:::shop"},
+		{files: longID + "a:5:::shop | " + longID + "A:6:::shop", expectedFault: repeatedID},
+
+		{files: ":5:E1::shop | :5:E2::shop"},
+		{files: ":5:E1::shop | 2:5:E2::shop"},
+		{files: "1:5:E1::shop | :5:E1::other"},
+		{files: "1:5:E1::shop | 2:6:E1::shop", expectedFault: repeatedExternalID},
+		{files: ":5:E1::shop | :5:E1::shop", options: waiver, expectedFault: repeatedExternalID},
+		{files: "1:5:E1::shop | 2:5:E1::shop", options: importer.Options{AllowRepeatedExternalIDs: true}},
+
+		{files: ":5::January:shop | :6::February:shop", expectedFault: needsWaiver},
+		{files: ":5::January:shop | :6::February:other", expectedFault: needsWaiver},
+		{files: "1:5:::shop | :6:::shop", expectedFault: needsWaiver},
+		{files: "1:5:::shop | 2:6:::shop :7:::shop", expectedFault: needsWaiver},
+		{files: "1:5:::shop :6:::shop 3:7:::shop | 4:8:::shop", expectedFault: needsWaiver},
+		{files: "1:5:::shop | :5:E1::shop", expectedFault: needsWaiver},
+		{files: ":5:E1::shop | 1:5:::shop", expectedFault: needsWaiver},
+		{files: "NULL:5:::shop | 2:5:::shop", expectedFault: needsWaiver},
+		{files: "1:5:::shop | 2.01903E+15:5:::shop", expectedFault: needsWaiver},
+		{files: ":5:E1::shop | :5:NOTPROVIDED::shop", expectedFault: needsWaiver},
+		{files: "1:5:::shop | 1:5:::shop", options: importer.Options{AllowRepeatedIDs: true}, expectedFault: needsWaiver},
+		{files: ":5:E1::shop | :5:E1::shop", options: importer.Options{AllowRepeatedExternalIDs: true}, expectedFault: needsWaiver},
+		{files: ":5:::shop | :5:::shop", options: waiver},
+		{files: ":5:::shop | 1:5:::shop", options: waiver},
+		{files: "1:5:::shop | 1:5:::shop", options: importer.Options{AllowRepeatedIDs: true, AllowRecurringRows: true}},
 	} {
-		debitID, creditID := fmt.Sprint("bank-", index), fmt.Sprint("shop-", index)
-		runImport := func(rows string, month int, options importer.Options) error {
-			content := fmt.Sprintf("id,amount,external_id,value_date,reference,debit_account_id,credit_account_id,original_time,currency,allow_negative\n%s,,,,,,,,EUR,true\n%s,,,,,,,,EUR,\n", debitID, creditID)
-			for row := range strings.FieldsSeq(rows) {
-				content += fmt.Sprintf("%s,%s,%s,2019-%02d-28T00:00:00Z,EUR,\n", strings.ReplaceAll(row, ":", ","), debitID, creditID, month)
+		bankID, files := fmt.Sprint("bank-", index), strings.Split(test.files, "|")
+		runImport := func(fileIndex int, options importer.Options) error {
+			content := "id,amount,external_id,reference,credit_account_id,debit_account_id,original_time,currency,allow_negative\n" +
+				fmt.Sprintf("bank-%[1]d,,,,,,,EUR,true\nshop-%[1]d,,,,,,,EUR,\nother-%[1]d,,,,,,,EUR,\n", index)
+			for row := range strings.FieldsSeq(files[fileIndex]) {
+				content += fmt.Sprintf("%s-%d,%s,2019-%02d-28T00:00:00Z,EUR,\n", strings.ReplaceAll(row, ":", ","), index, bankID, fileIndex+1)
 			}
-			options.Ledger, options.Import, options.Admin, options.JoinRows = api.Ledger, api.Import, api.Admin, true
+			options.Ledger, options.Import, options.JoinRows = api.Ledger, api.Import, true
 			options.RetryTimeout, options.OnProgress = time.Minute, func(string, int64, int64) {}
+			if options.AllowRecurringRows || options.AllowEqualRows {
+				options.ImportID = bankID
+			}
 			_, err := importer.Run(t.Context(), writeTemporaryFile(t, content), options)
 			return err
 		}
 		readBalance := func() int64 {
-			credited, err := api.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{Id: creditID})
+			bank, err := api.Ledger.GetAccount(t.Context(), &kaldenv1.GetAccountRequest{Id: bankID})
 			require.NoError(t, err)
-			return credited.Balance
+			return bank.Balance
 		}
-		require.NoError(t, runImport(test.earlier, 1, importer.Options{}))
-		balance, err := readBalance(), runImport(test.later, 2, test.options)
-		if test.isRefused {
-			require.ErrorContains(t, err, "--allow-re", "%+v", test)
+		for fileIndex := range len(files) - 1 {
+			require.NoError(t, runImport(fileIndex, importer.Options{}), test.files)
+		}
+		balance, err := readBalance(), runImport(len(files)-1, test.options)
+		if test.expectedFault != "" {
+			require.ErrorContains(t, err, test.expectedFault, test.files)
 		} else {
-			require.NoError(t, err, "%+v", test)
+			require.NoError(t, err, test.files)
 		}
-		require.Equal(t, test.isRefused, readBalance() == balance, "%+v", test)
+		require.Equal(t, test.expectedFault != "", readBalance() == balance, test.files)
 	}
 }
 
-func TestResumedImportTellsItsOwnRecurringRowsFromThoseOfAnotherFile(t *testing.T) {
+func TestWaivedImportCannotShareASecondWithAnother(t *testing.T) {
 	t.Parallel()
 	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
-	buildArgs := func(rows string, flags ...string) []string {
-		return append([]string{"import", clusterFlag, "--time-zone=UTC", writeTemporaryFile(t, importHeader+"bank,EUR,true,,,,,\nshop,EUR,,,,,,\n"+rows)}, flags...)
+	buildArgs := func(importID, flag string, fractions ...string) []string {
+		content := importHeader + "bank,EUR,true,,,,,\nshop,EUR,,,,,,\n"
+		for _, fraction := range fractions {
+			content += ",EUR,,bank,shop,1,2019-03-01T14:30:" + fraction + "Z,\n"
+		}
+		return []string{"import", clusterFlag, "--import-id=" + importID, flag, writeTemporaryFile(t, content)}
 	}
-	const rents = ",EUR,,bank,shop,100,2019-02-01,Rent\n,EUR,,bank,shop,100,2019-03-01,Rent\n"
-	runKalden(t, buildArgs(",EUR,,bank,shop,1,2019-01-01,Fee\n")...)
-	idFlag := "--import-id=" + runKaldenJSON(t, buildArgs(rents[:len(rents)/2])...)["import_id"].(string)
-	runKalden(t, buildArgs(rents)...)
-	const extended = rents + ",EUR,,bank,shop,1,2019-04-01,Fee\n"
-	requireKaldenFailure(t, "set --allow-recurring-rows and "+idFlag, buildArgs(extended)...)
-	runKalden(t, buildArgs(extended, "--allow-recurring-rows", idFlag)...)
-	runKalden(t, buildArgs(extended)...)
-	require.Equal(t, "202", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+	const waiver, refusal = "--allow-recurring-rows", "already has an entry at this time from another import"
+	runKalden(t, buildArgs("first", waiver, "00.7")...)
+	requireKaldenFailure(t, refusal, buildArgs("second", waiver, "00.7")...)
+	requireKaldenFailure(t, refusal, buildArgs("second", waiver, "00.8")...)
+	// The entries of the import itself do not count, and do not hide those of another.
+	runKalden(t, buildArgs("second", waiver, "01")...)
+	runKalden(t, buildArgs("second", waiver, "01", "01")...)
+	runKalden(t, buildArgs("third", "--allow-equal-rows", "01")...)
+	runKalden(t, buildArgs("second", "--allow-equal-rows", "01", "01", "01")...)
+	requireKaldenFailure(t, refusal, buildArgs("second", waiver, "01", "01", "01", "01")...)
+	require.Equal(t, "5", runKaldenJSON(t, "account", "show", clusterFlag, "shop")["balance"])
+}
+
+func TestImportContinuesOneThatStoredNoIDs(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1})
+	clusterFlag := "--cluster=" + cluster.GetClusterFile()
+	buildArgs := func(ids string, flags ...string) []string {
+		content := importHeader + "bank,EUR,true,,,,,\nshop,EUR,,,,,,\n"
+		for id := range strings.FieldsSeq(ids) {
+			content += id + ",EUR,,bank,shop,1,2019-03-01T00:00:00Z," + id + "\n"
+		}
+		return append([]string{"import", clusterFlag, writeTemporaryFile(t, content)}, flags...)
+	}
+	runKalden(t, buildArgs("a b", "--allow-repeated-ids")...)
+	runKalden(t, buildArgs("a b c")...)
+	runKalden(t, buildArgs("a b c d", "--allow-repeated-ids")...)
+	require.EqualValues(t, 4, runKaldenJSON(t, buildArgs("a b c d e")...)["existing_transfer_count"])
+	requireKaldenFailure(t, "line 6: an earlier run has imported another transfer", buildArgs("a b x d e")...)
+	requireKaldenFailure(t, "some of them have no id", buildArgs("f")...)
+
+	api := devclustertest.OpenClient(t, cluster)
+	page, err := api.Ledger.ListEntries(t.Context(), &kaldenv1.ListEntriesRequest{Id: "shop"})
+	require.NoError(t, err)
+	var sourceIDs []string
+	for _, entry := range page.Entries {
+		transfer, err := api.Ledger.GetTransfer(t.Context(), &kaldenv1.GetTransferRequest{TransferId: entry.TransferId})
+		require.NoError(t, err)
+		require.Equal(t, entry.SourceId, transfer.SourceId)
+		sourceIDs = append(sourceIDs, entry.SourceId)
+	}
+	require.Equal(t, []string{"", "", "c", "", "e"}, sourceIDs)
+	runKalden(t, "audit", clusterFlag)
+
+	_, err = api.Import.ImportTransfers(t.Context(), &kaldenv1.ImportTransfersRequest{ImportId: "invalid", Transfers: []*kaldenv1.ImportedTransfer{{
+		Postings: []*kaldenv1.Posting{{DebitAccountId: "bank", CreditAccountId: "shop", Amount: 1, Currency: "EUR"}}, OriginalTime: "2019-03-02T00:00:00Z", SourceId: "a\nb",
+	}}})
+	require.ErrorContains(t, err, `transfers[0].source_id="a\nb"`)
 }
 
 func TestImportStoresNoRoundedIDAndNoSecondHeader(t *testing.T) {
@@ -116,22 +176,4 @@ func TestImportStoresNoRoundedIDAndNoSecondHeader(t *testing.T) {
 	}}})
 	require.NoError(t, err)
 	runKalden(t, buildArgs(transfers+"shop,bank,1,EUR,2019-03-02T00:00:00Z,E2E-2\n", "--import-id=earlier")...)
-}
-
-func TestImportComparesTheNetAmountOfBothAccounts(t *testing.T) {
-	t.Parallel()
-	clusterFlag := "--cluster=" + devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}).GetClusterFile()
-	buildArgs := func(rows string) []string {
-		const accounts = "bank,EUR,true,,,,,\nalice,EUR,true,,,,,\nshop,EUR,,,,,,\nfees,EUR,,,,,,\n"
-		return []string{"import", clusterFlag, "--time-zone=UTC", "--join-rows", writeTemporaryFile(t, importHeader+accounts+rows)}
-	}
-	formatOrder := func(id, date, reference string) string {
-		return fmt.Sprintf("%[1]s,EUR,,alice,shop,100,%[2]s,%[3]s\n%[1]s,EUR,,alice,shop,200,%[2]s,%[3]s\n%[1]s,EUR,,alice,fees,5,%[2]s,%[3]s\n", id, date, reference)
-	}
-	runKalden(t, buildArgs(strings.Repeat(",EUR,,bank,shop,1,2019-01-01,\n", 5)+formatOrder("1", "2019-02-01", "Order 1"))...)
-	requireKaldenFailure(t, "line 6: another file has imported this row", buildArgs("2,EUR,,alice,shop,300,2019-02-02,Order 1")...)
-	// A committed row is in the statements of alice and of fees, and counts once.
-	first := formatOrder("3", "2019-03-01", "Subscription")
-	runKalden(t, buildArgs(first)...)
-	runKalden(t, buildArgs(first+formatOrder("4", "2019-04-01", "Subscription"))...)
 }

@@ -26,7 +26,7 @@ func TestImportRefusesTheExternalIDOfAnEarlierFile(t *testing.T) {
 	runImport := func(allowsRepetition bool, rows ...string) error {
 		content := "id,external_id,debit_account_id,credit_account_id,amount,currency,original_time\n" + strings.Join(rows, "")
 		options := importer.Options{
-			Ledger: api.Ledger, Import: api.Import, Admin: api.Admin, Format: importer.Format{JoinRows: true}, RetryTimeout: time.Minute, OnProgress: func(string, int64, int64) {},
+			Ledger: api.Ledger, Import: api.Import, Format: importer.Format{JoinRows: true}, RetryTimeout: time.Minute, OnProgress: func(string, int64, int64) {},
 		}
 		if allowsRepetition {
 			options.AllowRepeatedExternalIDs, options.AllowRecurringRows, options.ImportID = true, true, "standing-order"

@@ -93,7 +93,7 @@ func TestImportResumesInOrder(t *testing.T) {
 	requireKaldenFailure(t, "line 7: an earlier run has imported another transfer", "import", clusterFlag, writeTemporaryFile(t, strings.Replace(history, "row 3\n", "changed\n", 1)))
 	requireKaldenFailure(t, "already has a later entry", "import", clusterFlag, path, "--import-id=again")
 	lastRow := history[strings.LastIndex(history, ",EUR,"):]
-	requireKaldenFailure(t, "already has an entry at this time", "import", clusterFlag, writeTemporaryFile(t, importHeader+lastRow))
+	requireKaldenFailure(t, "has entries of another import", "import", clusterFlag, writeTemporaryFile(t, importHeader+lastRow))
 	runKalden(t, "transfer", clusterFlag, "bank", "shop", "1", "EUR")
 	require.Contains(t, runKalden(t, "import", clusterFlag, path), "Imported 0 accounts and 0 transfers")
 	requireKaldenFailure(t, "which was not imported", "import", clusterFlag, writeTemporaryFile(t, buildHistory(transferCount+1)))

@@ -151,6 +151,7 @@ func newTransferShowCommand() *cobra.Command {
 				}
 				fmt.Fprintf(output, "Reference\t%q\n", transfer.Reference)
 				printIfSet(output, "External ID", transfer.ExternalId)
+				printIfSet(output, "Source ID", transfer.SourceId)
 				printIfSet(output, "Value date", transfer.ValueDate)
 				printIfSet(output, "Original time", transfer.OriginalTime)
 				printIfSet(output, "Forced", transfer.Force)

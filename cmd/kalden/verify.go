@@ -248,6 +248,7 @@ func printRecordBody(output io.Writer, record *evidence.Record) {
 		}
 		fmt.Fprintf(output, "Value date\t%q\nReference\t%q\n", transfer.ValueDate, transfer.Reference)
 		printQuotedIfSet(output, "External ID", transfer.ExternalID)
+		printQuotedIfSet(output, "Source ID", transfer.SourceID)
 		printIfSet(output, "Forced", transfer.Force)
 		printIfSet(output, "Reverses", transfer.Reverses)
 		printIfSet(output, "Left to reverse", formatAmounts(transfer.GetReversal().Remaining))

@@ -429,6 +429,7 @@ type SealedRecord struct {
 	OriginalTime string `protobuf:"bytes,14,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
 	Reverses     uint64 `protobuf:"varint,15,opt,name=reverses,proto3" json:"reverses,omitempty"`
 	ExternalId   string `protobuf:"bytes,25,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	SourceId     string `protobuf:"bytes,26,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	// Set for a hold, without a request key.
 	Hold *CreateHoldRequest `protobuf:"bytes,16,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Set for a capture, a hold update, a void and an expiry.
@@ -583,6 +584,13 @@ func (x *SealedRecord) GetReverses() uint64 {
 func (x *SealedRecord) GetExternalId() string {
 	if x != nil {
 		return x.ExternalId
+	}
+	return ""
+}
+
+func (x *SealedRecord) GetSourceId() string {
+	if x != nil {
+		return x.SourceId
 	}
 	return ""
 }
@@ -2566,7 +2574,7 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1f\n" +
 	"\vleaves_only\x18\x03 \x01(\bR\n" +
 	"leavesOnly\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xa3\x06\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xc0\x06\n" +
 	"\fSealedRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\fR\x04leaf\x12\x12\n" +
@@ -2587,7 +2595,8 @@ const file_kalden_v1_evidence_proto_rawDesc = "" +
 	"\roriginal_time\x18\x0e \x01(\tR\foriginalTime\x12\x1a\n" +
 	"\breverses\x18\x0f \x01(\x04R\breverses\x12\x1f\n" +
 	"\vexternal_id\x18\x19 \x01(\tR\n" +
-	"externalId\x120\n" +
+	"externalId\x12\x1b\n" +
+	"\tsource_id\x18\x1a \x01(\tR\bsourceId\x120\n" +
 	"\x04hold\x18\x10 \x01(\v2\x1c.kalden.v1.CreateHoldRequestR\x04hold\x126\n" +
 	"\vhold_change\x18\x11 \x01(\v2\x15.kalden.v1.HoldChangeR\n" +
 	"holdChange\x127\n" +

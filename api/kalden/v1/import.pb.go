@@ -31,7 +31,10 @@ type ImportedTransfer struct {
 	// When the other ledger posted it, in RFC 3339. Required.
 	OriginalTime string `protobuf:"bytes,4,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
 	// As in TransferRequest.
-	ExternalId    string `protobuf:"bytes,5,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	ExternalId string `protobuf:"bytes,5,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	// Optional: the permanent ID of the transfer in the other ledger. Up to 128 bytes of UTF-8 without control characters.
+	// It is signed, and entries show it. The call does not check that it is unique; `kalden import` does.
+	SourceId      string `protobuf:"bytes,6,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +100,13 @@ func (x *ImportedTransfer) GetOriginalTime() string {
 func (x *ImportedTransfer) GetExternalId() string {
 	if x != nil {
 		return x.ExternalId
+	}
+	return ""
+}
+
+func (x *ImportedTransfer) GetSourceId() string {
+	if x != nil {
+		return x.SourceId
 	}
 	return ""
 }
@@ -244,7 +254,7 @@ var File_kalden_v1_import_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_import_proto_rawDesc = "" +
 	"\n" +
-	"\x16kalden/v1/import.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x16kalden/v1/ledger.proto\"\xc5\x01\n" +
+	"\x16kalden/v1/import.proto\x12\tkalden.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x16kalden/v1/ledger.proto\"\xe2\x01\n" +
 	"\x10ImportedTransfer\x12.\n" +
 	"\bpostings\x18\x01 \x03(\v2\x12.kalden.v1.PostingR\bpostings\x12\x1d\n" +
 	"\n" +
@@ -252,7 +262,8 @@ const file_kalden_v1_import_proto_rawDesc = "" +
 	"\treference\x18\x03 \x01(\tR\treference\x12#\n" +
 	"\roriginal_time\x18\x04 \x01(\tR\foriginalTime\x12\x1f\n" +
 	"\vexternal_id\x18\x05 \x01(\tR\n" +
-	"externalId\"\xd7\x01\n" +
+	"externalId\x12\x1b\n" +
+	"\tsource_id\x18\x06 \x01(\tR\bsourceId\"\xd7\x01\n" +
 	"\x16ImportTransfersRequest\x12\x1b\n" +
 	"\timport_id\x18\x01 \x01(\tR\bimportId\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +

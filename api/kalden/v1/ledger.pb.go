@@ -1216,8 +1216,10 @@ type Entry struct {
 	// For a capture, its hold; otherwise 0.
 	HoldId uint64 `protobuf:"varint,11,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	// For an imported transfer, when another ledger posted it, in the format of commit_time; otherwise empty.
-	OriginalTime  string `protobuf:"bytes,12,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
-	ExternalId    string `protobuf:"bytes,13,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	OriginalTime string `protobuf:"bytes,12,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	ExternalId   string `protobuf:"bytes,13,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	// As in ImportedTransfer.
+	SourceId      string `protobuf:"bytes,14,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1341,13 @@ func (x *Entry) GetOriginalTime() string {
 func (x *Entry) GetExternalId() string {
 	if x != nil {
 		return x.ExternalId
+	}
+	return ""
+}
+
+func (x *Entry) GetSourceId() string {
+	if x != nil {
+		return x.SourceId
 	}
 	return ""
 }
@@ -2526,8 +2535,10 @@ type Transfer struct {
 	HoldId uint64 `protobuf:"varint,10,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	Force  bool   `protobuf:"varint,11,opt,name=force,proto3" json:"force,omitempty"`
 	// For an imported transfer, in RFC 3339, in UTC with nine fractional digits; otherwise empty.
-	OriginalTime  string `protobuf:"bytes,12,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
-	ExternalId    string `protobuf:"bytes,15,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	OriginalTime string `protobuf:"bytes,12,opt,name=original_time,json=originalTime,proto3" json:"original_time,omitempty"`
+	ExternalId   string `protobuf:"bytes,15,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	// As in ImportedTransfer.
+	SourceId      string `protobuf:"bytes,16,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2663,6 +2674,13 @@ func (x *Transfer) GetOriginalTime() string {
 func (x *Transfer) GetExternalId() string {
 	if x != nil {
 		return x.ExternalId
+	}
+	return ""
+}
+
+func (x *Transfer) GetSourceId() string {
+	if x != nil {
+		return x.SourceId
 	}
 	return ""
 }
@@ -3790,7 +3808,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x02to\x18\b \x01(\tR\x02to\x12\x1b\n" +
 	"\ttime_zone\x18\t \x01(\tR\btimeZone\x12!\n" +
 	"\famounts_only\x18\n" +
-	" \x01(\bR\vamountsOnly\"\xc1\x03\n" +
+	" \x01(\bR\vamountsOnly\"\xde\x03\n" +
 	"\x05Entry\x12'\n" +
 	"\x0fsequence_number\x18\x01 \x01(\x04R\x0esequenceNumber\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -3809,7 +3827,8 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\ahold_id\x18\v \x01(\x04R\x06holdId\x12#\n" +
 	"\roriginal_time\x18\f \x01(\tR\foriginalTime\x12\x1f\n" +
 	"\vexternal_id\x18\r \x01(\tR\n" +
-	"externalId\"\x87\x01\n" +
+	"externalId\x12\x1b\n" +
+	"\tsource_id\x18\x0e \x01(\tR\bsourceId\"\x87\x01\n" +
 	"\x13ListEntriesResponse\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.kalden.v1.EntryR\aentries\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1c\n" +
@@ -3922,7 +3941,7 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"requestKey\"5\n" +
 	"\x12GetTransferRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
-	"transferId\"\x8f\x04\n" +
+	"transferId\"\xac\x04\n" +
 	"\bTransfer\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x12.\n" +
@@ -3944,7 +3963,8 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x05force\x18\v \x01(\bR\x05force\x12#\n" +
 	"\roriginal_time\x18\f \x01(\tR\foriginalTime\x12\x1f\n" +
 	"\vexternal_id\x18\x0f \x01(\tR\n" +
-	"externalId\"5\n" +
+	"externalId\x12\x1b\n" +
+	"\tsource_id\x18\x10 \x01(\tR\bsourceId\"5\n" +
 	"\x12GetEvidenceRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\"\x99\x03\n" +

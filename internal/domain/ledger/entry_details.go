@@ -24,10 +24,13 @@ const (
 	detailsHasReverses
 	detailsHasHoldID
 	detailsHasExternalID
-	// detailsUnknownFlags are free for further fields.
-	detailsUnknownFlags = 0x40
-	detailsHasFlags     = 0x80
+	// detailsHasMoreFlags is a field that consists of a uvarint of further flags, and their fields in flag order.
+	detailsHasMoreFlags
+	detailsHasFlags
 )
+
+// The further flags.
+const detailsHasSourceID = 1
 
 // packedAlphabet covers account numbers, dates and times.
 const packedAlphabet = "0123456789-:._TZ"
@@ -60,7 +63,7 @@ func setDetails(adds []txn.Add, buffer []byte, transfer *evidence.Transfer) {
 // appendDetails appends nothing beyond maxDetailsTextSize.
 func appendDetails(buffer []byte, accountID string, transfer *evidence.Transfer) []byte {
 	counterpartyIDs := transfer.AppendCounterparties(make([]string, 0, 4), accountID)
-	textSize := len(transfer.Reference) + len(transfer.ValueDate) + len(transfer.OriginalTime) + len(transfer.ExternalID)
+	textSize := len(transfer.Reference) + len(transfer.ValueDate) + len(transfer.OriginalTime) + len(transfer.ExternalID) + len(transfer.SourceID)
 	for _, counterpartyID := range counterpartyIDs {
 		textSize += len(counterpartyID)
 	}
@@ -93,6 +96,9 @@ func appendOptionalDetails(buffer []byte, transfer *evidence.Transfer) []byte {
 	}
 	if transfer.ExternalID != "" {
 		buffer, flags = appendText(buffer, transfer.ExternalID), flags|detailsHasExternalID
+	}
+	if transfer.SourceID != "" {
+		buffer, flags = appendText(append(buffer, detailsHasSourceID), transfer.SourceID), flags|detailsHasMoreFlags
 	}
 	if buffer[flagOffset] = flags | detailsHasFlags; flags == 0 {
 		return buffer[:flagOffset]
@@ -151,9 +157,6 @@ func (d *detailsDecoder) decodeDetails(entry *kaldenv1.Entry, accountID string, 
 
 func (d *detailsDecoder) readOptionalDetails(entry *kaldenv1.Entry, reader *codec.Reader) {
 	flags := reader.ReadUint8()
-	if flags&detailsUnknownFlags != 0 {
-		reader.Fail()
-	}
 	if flags&detailsHasReference != 0 {
 		entry.Reference = d.readText(reader, "")
 	}
@@ -171,6 +174,12 @@ func (d *detailsDecoder) readOptionalDetails(entry *kaldenv1.Entry, reader *code
 	}
 	if flags&detailsHasExternalID != 0 {
 		entry.ExternalId = d.readText(reader, "")
+	}
+	if flags&detailsHasMoreFlags != 0 {
+		if reader.ReadUvarint() != detailsHasSourceID {
+			reader.Fail()
+		}
+		entry.SourceId = d.readText(reader, "")
 	}
 }
 
@@ -217,7 +226,7 @@ func putDigits(digits []byte, value uint64) {
 // copyDetails is decodeDetails for an entry without stored details. A substring would keep the whole record in memory.
 func copyDetails(entry *kaldenv1.Entry, accountID string, transfer *evidence.Transfer) {
 	entry.Reference, entry.ValueDate, entry.OriginalTime = strings.Clone(transfer.Reference), strings.Clone(transfer.ValueDate), strings.Clone(transfer.OriginalTime)
-	entry.ExternalId = strings.Clone(transfer.ExternalID)
+	entry.ExternalId, entry.SourceId = strings.Clone(transfer.ExternalID), strings.Clone(transfer.SourceID)
 	entry.Reverses, entry.HoldId, entry.CounterpartyAccountIds = transfer.Reverses, getHoldID(transfer), transfer.ListCounterparties(accountID)
 	for index, counterpartyID := range entry.CounterpartyAccountIds {
 		entry.CounterpartyAccountIds[index] = strings.Clone(counterpartyID)

@@ -19,6 +19,7 @@ func TestStoredDetailsEqualThoseOfTheRecord(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		transfer := &evidence.Transfer{
 			Reference: texts.Draw(t, "reference"), ValueDate: texts.Draw(t, "value_date"), OriginalTime: texts.Draw(t, "original_time"), Reverses: rapid.Uint64().Draw(t, "reverses"),
+			ExternalID: texts.Draw(t, "external_id"), SourceID: texts.Draw(t, "source_id"),
 			Capture: &evidence.Capture{HoldChange: evidence.HoldChange{HoldID: rapid.Uint64().Draw(t, "hold_id")}},
 		}
 		ids := rapid.SliceOfNDistinct(accountIDs, 2, MaxPostingCount+1, rapid.ID).Draw(t, "account_ids")
@@ -30,7 +31,7 @@ func TestStoredDetailsEqualThoseOfTheRecord(t *testing.T) {
 		for _, add := range adds {
 			var expected, decoded kaldenv1.Entry
 			copyDetails(&expected, add.AccountID, transfer)
-			if len(strings.Join(expected.CounterpartyAccountIds, "")+expected.Reference+expected.ValueDate+expected.OriginalTime) > maxDetailsTextSize {
+			if len(strings.Join(expected.CounterpartyAccountIds, "")+expected.Reference+expected.ValueDate+expected.OriginalTime+expected.ExternalId+expected.SourceId) > maxDetailsTextSize {
 				require.Empty(t, add.Details)
 				continue
 			}

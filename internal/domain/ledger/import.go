@@ -5,10 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/versions"
 )
 
 // MaxImportPostingCount is the largest number of postings in one call of an import.
@@ -84,7 +86,7 @@ func (c *importCall) prepareTransfers(caller string) error {
 		if transfer.GetOriginalTime() == "" {
 			return newFieldError("transfers[%d].original_time is required", index)
 		}
-		call, err := prepareTransfer(caller, convertImportedTransfer(request.ImportId, transfer))
+		call, err := prepareTransfer(caller, convertImportedTransfer(request.ImportId, transfer), transfer.SourceId)
 		if err == nil {
 			err = checkNetting(call.transaction.Adds)
 		}
@@ -151,6 +153,12 @@ func (c *importCall) limitSequenceNumbers() error {
 
 // Start implements Call.
 func (c *importCall) Start(ledger *Ledger, deadline time.Duration, done func()) {
+	hasSourceID := slices.ContainsFunc(c.calls, func(call *transferCall) bool { return call.body.SourceID != "" })
+	if err := ledger.transactions.RequireVersion(versions.SourceIDs); err != nil && hasSourceID && !c.request.CompareOnly {
+		c.calls[0].result = txn.Result{Outcome: txn.OutcomeNotAttempted, Err: fmt.Errorf("source_id: %w", err)}
+		done()
+		return
+	}
 	var firstErr error
 	pendingCount, failedIndex := len(c.calls), len(c.calls)
 	for index, call := range c.calls {

@@ -169,7 +169,7 @@ func convertTransfer(stored *storedTransfer) *kaldenv1.Transfer {
 		TransferId: stored.record.TransferID, Postings: convertPostings(body.Postings), Reference: body.Reference, ValueDate: body.ValueDate,
 		CommitTimestamp: stored.commitTimestamp, CommitTime: FormatTimestamp(stored.commitTimestamp), Identity: stored.record.Caller,
 		Reverses: body.Reverses, ReversedBy: stored.reversals.lastID, Force: body.Force, OriginalTime: body.OriginalTime,
-		ExternalId: body.ExternalID, PreviousReversalId: body.GetReversal().PreviousID, ReversedAmounts: stored.listReversedAmounts(),
+		ExternalId: body.ExternalID, SourceId: body.SourceID, PreviousReversalId: body.GetReversal().PreviousID, ReversedAmounts: stored.listReversedAmounts(),
 	}
 	if body.Capture != nil {
 		transfer.HoldId = body.Capture.HoldID

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ func NewTransferCall(caller string, request *kaldenv1.TransferRequest) Call[*kal
 
 // NewPrivilegedTransferCall is NewTransferCall for a caller who is allowed request.Force and request.OriginalTime.
 func NewPrivilegedTransferCall(caller string, request *kaldenv1.TransferRequest) Call[*kaldenv1.TransferResult] {
-	call, err := prepareTransfer(caller, request)
+	call, err := prepareTransfer(caller, request, "")
 	if err != nil {
 		return newInvalidCall(caller, request.GetRequestKey(), err)
 	}
@@ -43,8 +44,8 @@ func NewPrivilegedTransferCall(caller string, request *kaldenv1.TransferRequest)
 	return call
 }
 
-func prepareTransfer(caller string, request *kaldenv1.TransferRequest) (*transferCall, error) {
-	if err := validateTransfer(request); err != nil {
+func prepareTransfer(caller string, request *kaldenv1.TransferRequest, sourceID string) (*transferCall, error) {
+	if err := cmp.Or(validateTransfer(request), ValidateSourceID(sourceID)); err != nil {
 		return nil, err
 	}
 	originalTime, err := NormalizeOriginalTime(request.OriginalTime)
@@ -57,7 +58,7 @@ func prepareTransfer(caller string, request *kaldenv1.TransferRequest) (*transfe
 		postings = append(postings, convertPosting(posting))
 	}
 	call.body = evidence.Transfer{Postings: postings, ValueDate: request.ValueDate, Reference: request.Reference, Force: request.Force, OriginalTime: originalTime}
-	call.body.ExternalID = request.ExternalId
+	call.body.ExternalID, call.body.SourceID = request.ExternalId, sourceID
 	call.transaction.Adds, _ = planTransfer(call.addBuffer[:], call.detailsBuffer[:], &call.body)
 	call.prepareTransaction(call, caller, evidence.ComputeRequestDigest(caller, request.RequestKey), ComputeTransferFingerprint(&call.body))
 	return call, nil

@@ -31,6 +31,7 @@ const (
 	maxRequestKeyLength = 128
 	maxReferenceLength  = 140
 	maxExternalIDLength = 35
+	maxSourceIDSize     = 128
 	minCurrencyLength   = 3
 	maxCurrencyLength   = 12
 	// maxQuotedLength bounds the bytes of a rejected value that an error message repeats.
@@ -196,6 +197,14 @@ func ValidateExternalID(externalID string) error {
 	}
 	if length := utf8.RuneCountInString(externalID); length > maxExternalIDLength {
 		return newFieldError("external_id=%s has %d characters, expected at most %d", quoteValue(externalID), length, maxExternalIDLength)
+	}
+	return nil
+}
+
+// ValidateSourceID returns an InvalidArgument error unless sourceID is empty or valid in an imported transfer.
+func ValidateSourceID(sourceID string) error {
+	if len(sourceID) > maxSourceIDSize || !utf8.ValidString(sourceID) || strings.ContainsFunc(sourceID, unicode.IsControl) {
+		return newFieldError("source_id=%s must be at most %d bytes of UTF-8 without control characters", quoteValue(sourceID), maxSourceIDSize)
 	}
 	return nil
 }

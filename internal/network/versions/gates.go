@@ -10,3 +10,5 @@ package versions
 
 // RefusableReads covers mvcc.MarkRefusable and mvcc.StatusOverloaded.
 const RefusableReads Version = 6
+// SourceIDs covers the source ID of an imported transfer, in its record and in the details of its entries.
+const SourceIDs Version = 6

@@ -17,20 +17,20 @@ import (
 
 // detailsFact is the part of a fact that only factDetails has.
 type detailsFact struct {
-	counterpartyIDs, reference, valueDate, originalTime, externalID string
-	reverses, holdID                                                uint64
+	counterpartyIDs, reference, valueDate, originalTime, externalID, sourceID string
+	reverses, holdID                                                          uint64
 }
 
 func newStoredDetailsFact(entry *kaldenv1.AuditEntry) fact {
 	stored := entry.Details
 	return fact{kind: factDetails, accountID: entry.AccountId, transferID: entry.TransferId, details: detailsFact{
-		strings.Join(stored.CounterpartyAccountIds, " "), stored.Reference, stored.ValueDate, stored.OriginalTime, stored.ExternalId, stored.Reverses, stored.HoldId,
+		strings.Join(stored.CounterpartyAccountIds, " "), stored.Reference, stored.ValueDate, stored.OriginalTime, stored.ExternalId, stored.SourceId, stored.Reverses, stored.HoldId,
 	}}
 }
 
 func newExpectedDetailsFact(leaf *evidence.Leaf, accountID string) fact {
 	transfer := &leaf.Transfer
-	details := detailsFact{strings.Join(transfer.ListCounterparties(accountID), " "), transfer.Reference, transfer.ValueDate, transfer.OriginalTime, transfer.ExternalID, transfer.Reverses, 0}
+	details := detailsFact{strings.Join(transfer.ListCounterparties(accountID), " "), transfer.Reference, transfer.ValueDate, transfer.OriginalTime, transfer.ExternalID, transfer.SourceID, transfer.Reverses, 0}
 	if transfer.Capture != nil {
 		details.holdID = transfer.Capture.HoldID
 	}
@@ -38,8 +38,8 @@ func newExpectedDetailsFact(leaf *evidence.Leaf, accountID string) fact {
 }
 
 func (d detailsFact) String() string {
-	return fmt.Sprintf("counterparty_account_ids=%q reference=%q value_date=%q original_time=%q reverses=%d hold_id=%d external_id=%q",
-		d.counterpartyIDs, d.reference, d.valueDate, d.originalTime, d.reverses, d.holdID, d.externalID)
+	return fmt.Sprintf("counterparty_account_ids=%q reference=%q value_date=%q original_time=%q reverses=%d hold_id=%d external_id=%q source_id=%q",
+		d.counterpartyIDs, d.reference, d.valueDate, d.originalTime, d.reverses, d.holdID, d.externalID, d.sourceID)
 }
 
 // detailsTable is the set of entries that store details, which a record does not show. Those from minTransferID on are

@@ -39,15 +39,19 @@ type account struct {
 	// highestChange and highestLine are the same for credits. skipCommittedLines limits them to the new rows.
 	change, lowestChange, highestChange int64
 	lowestLine, highestLine             int
-	// The last entry that an earlier run has imported is at committedLine, and at committedIndex of the import.
-	committedLine, committedIndex int
+	// The last entry that an earlier run has imported is at committedLine.
+	committedLine                 int
 	exists, isDebited, isCredited bool
 	// entryCount covers the entries that the checks have seen, and those that this run has posted since.
 	entryCount uint64
-	// committedEntryCount covers the entries up to committedLine.
-	committedEntryCount uint64
-	// sameTimeEntry, if not nil, is the last entry, from which collectLaterEntries must list.
-	sameTimeEntry *kaldenv1.Entry
+	// committedEntryCount covers the entries up to committedLine, and committedKindCounts divides it by their IDs.
+	// committedSecondCount covers those in the second of committedTime, which is that of the last.
+	committedEntryCount, committedSecondCount uint64
+	committedKindCounts                       [idKindsCount]uint64
+	committedTime                             string
+	// hasOtherKinds and hasOtherEntryInFirstSecond describe the entries of other imports. The second is that of firstTime.
+	hasOtherKinds              [idKindsCount]bool
+	hasOtherEntryInFirstSecond bool
 }
 
 func (i *importer) getAccount(id, currency string) (*account, error) {
@@ -124,10 +128,7 @@ func (i *importer) addTransfer(next record) error {
 	if i.report.TransferCount++; i.report.TransferCount == 1 {
 		i.firstTransfer, i.report.ImportID = next, cmp.Or(i.ImportID, next.listImportIDs()[0])
 	}
-	i.lastTransferLine = next.line
-	if next.transfer.ExternalId != "" {
-		i.externalIDLine = cmp.Or(i.externalIDLine, next.line)
-	}
+	i.lastTransferLine, i.hasIDs = next.line, i.hasIDs || i.getIDKinds(next.transfer.SourceId, next.transfer.ExternalId) != 0
 	i.hasInvalidValueYear = i.hasInvalidValueYear || ledger.ValidateValueYear(body.ValueDate) != nil
 	i.hasRoundedID = i.hasRoundedID || checkRounding(columnExternalID, next.transfer.ExternalId) != nil
 	entries, err := body.ComputeEntries(make([]evidence.Entry, 0, 2))
@@ -172,11 +173,8 @@ func (i *importer) checkLedger(ctx context.Context) error {
 		if err == nil {
 			err = i.checkAccounts(ctx)
 		}
-		if err == nil {
-			err = i.checkLaterTransfers(ctx)
-		}
 		if err == nil && len(i.faults) == 0 {
-			err = i.checkStoredCopies(ctx)
+			err = i.checkOtherImports(ctx)
 		}
 		if err != nil || len(i.faults) == 0 {
 			return err
@@ -231,14 +229,10 @@ func (i *importer) skipCommittedLines(ctx context.Context) error {
 func (i *importer) checkAccounts(ctx context.Context) error {
 	readers, readerCtx := errgroup.WithContext(ctx)
 	accounts, openingLimit := make(chan *account, accountReaderCount), semaphore.NewWeighted(maxOpeningCallCount)
-	window := newEntryWindow()
 	for range min(accountReaderCount, len(i.accounts)) {
 		readers.Go(func() error {
 			for checked := range accounts {
 				err := i.retryCall(readerCtx, func(ctx context.Context) error { return i.checkAccount(ctx, checked, openingLimit) })
-				if err == nil {
-					err = i.collectLaterEntries(readerCtx, checked, window)
-				}
 				if err != nil {
 					return fmt.Errorf("read account %q: %w", checked.id, err)
 				}
@@ -284,12 +278,6 @@ func (i *importer) checkAccount(ctx context.Context, checked *account, openingLi
 		}
 	}
 	checked.entryCount = lastEntry.GetSequenceNumber()
-	allowsSameTime := false
-	if lastEntry.GetOriginalTime() == ledger.FormatTime(checked.firstTime) {
-		if allowsSameTime, err = i.allowsSameTime(ctx, checked, lastEntry); err != nil {
-			return err
-		}
-	}
 	fault := checked.checkSettings(existing)
 	// A closed account refuses every opening, so its time cannot be compared.
 	if fault == nil && checked.exists && existing.Status != kaldenv1.Account_CLOSED && checked.opening.GetOriginalTime()+checked.opening.GetOwnerId() != "" {
@@ -298,15 +286,13 @@ func (i *importer) checkAccount(ctx context.Context, checked *account, openingLi
 		}
 	}
 	if fault == nil && hasNewTransfers {
-		fault = cmp.Or(checked.checkHistory(existing, lastEntry, allowsSameTime), checked.checkOverflow(existing.GetBalance()))
+		fault = cmp.Or(checked.checkHistory(existing, lastEntry), checked.checkOverflow(existing.GetBalance()))
 	}
 	if fault == nil && hasNewTransfers && !i.AllowOverdrawn {
 		fault = checked.checkFunds(existing)
 	}
 	if fault != nil {
 		i.addFault(fault)
-	} else if !i.AllowEqualRows && isSameSecond(lastEntry.GetOriginalTime(), ledger.FormatTime(checked.firstTime)) {
-		checked.sameTimeEntry = lastEntry
 	}
 	return nil
 }
@@ -349,7 +335,7 @@ func (i *importer) checkOpeningTime(ctx context.Context, checked *account, limit
 }
 
 // checkHistory refuses transfers that cannot follow lastEntry, which is nil if the account has none.
-func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.Entry, allowsSameTime bool) *LineError {
+func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.Entry) *LineError {
 	switch accountStatus := existing.GetStatus(); {
 	case accountStatus == kaldenv1.Account_FROZEN || accountStatus == kaldenv1.Account_CLOSED:
 		return newLineError(a.lastLine, "account %q has status=%s", a.id, accountStatus)
@@ -358,8 +344,6 @@ func (a *account) checkHistory(existing *kaldenv1.Account, lastEntry *kaldenv1.E
 		return newLineError(a.lastLine, "account %q has transfer_id=%d, which was not imported; history must precede all other transfers", a.id, lastEntry.TransferId)
 	case lastEntry.OriginalTime > ledger.FormatTime(a.firstTime):
 		return newLineError(a.firstLine, "account %q already has a later entry, with original_time=%s; another file may have had these rows", a.id, lastEntry.OriginalTime)
-	case lastEntry.OriginalTime == ledger.FormatTime(a.firstTime) && !allowsSameTime:
-		return newLineError(a.firstLine, "account %q already has an entry at this time from another file; if this row is not a copy of it, import only the new rows, under a new --import-id", a.id)
 	}
 	return nil
 }

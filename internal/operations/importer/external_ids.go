@@ -20,11 +20,11 @@ func normalizeExternalID(externalID string) string {
 
 // listExternalIDHashes covers each of listAccountPairs and the external ID, if transfer has one. It omits the amount,
 // because another export may split or sum a payment in another way.
-func listExternalIDHashes(transfer *kaldenv1.ImportedTransfer) (hashes []entryHash) {
+func listExternalIDHashes(transfer *kaldenv1.ImportedTransfer) (hashes []idHash) {
 	if externalID := normalizeExternalID(transfer.ExternalId); externalID != "" {
 		for _, posting := range listAccountPairs(transfer) {
 			hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", posting.DebitAccountId, posting.CreditAccountId, externalID))
-			hashes = append(hashes, entryHash(hash[:]))
+			hashes = append(hashes, idHash(hash[:]))
 		}
 	}
 	return hashes

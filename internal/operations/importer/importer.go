@@ -27,19 +27,17 @@ type Options struct {
 	Format
 	Ledger kaldenv1.LedgerClient
 	Import kaldenv1.ImportClient
-	// Admin is needed only for a file with external IDs.
-	Admin kaldenv1.AdminClient
 	// ImportID names the import. If it is empty, the file's first transfer determines it.
 	ImportID string
 	// IsDryRun ends the run before its first write.
 	IsDryRun bool
 	// AllowOverdrawn accepts a history in which a balance falls below its account's limit.
 	AllowOverdrawn bool
-	// AllowEqualRows accepts rows that equal earlier rows of the file, or another import's entries of the same time. It needs ImportID.
+	// AllowEqualRows accepts rows that equal earlier rows of the file, and extends AllowRecurringRows to the second of another import's last entry. It needs ImportID.
 	AllowEqualRows bool
-	// AllowRecurringRows accepts rows that only their time tells apart from an entry of another import. It needs ImportID. AllowEqualRows implies it.
+	// AllowRecurringRows accepts rows that no permanent ID tells apart from an entry of another import. It needs ImportID. AllowEqualRows implies it.
 	AllowRecurringRows bool
-	// AllowRepeatedIDs accepts separate transfers with the same id.
+	// AllowRepeatedIDs accepts separate transfers with the same id. The ledger then stores no id.
 	AllowRepeatedIDs bool
 	// AllowRepeatedExternalIDs accepts a posting with the external ID, accounts and amount of an earlier one, of the file or the ledger.
 	AllowRepeatedExternalIDs bool
@@ -70,14 +68,11 @@ type importer struct {
 	hasInvalidValueYear, hasRoundedID bool
 	// accountPairs has a posting's debit and credit account, at least once for each account and side.
 	accountPairs [][2]*account
-	// externalIDLine is that of the first transfer with an external ID, or 0.
-	externalIDLine int
-	// mutex guards faults and laterEntries.
+	// hasIDs is set if a transfer of the file has any of idKinds.
+	hasIDs bool
+	// mutex guards faults.
 	mutex  sync.Mutex
 	faults []*LineError
-	// laterEntries has the transfer IDs of the entries that a new row may repeat: those with the time of their
-	// account's first new row, and then those of any time.
-	laterEntries map[entryHash][]uint64
 	// conflictingRequest is the write that needs new checks, because they may have missed an entry, or nil.
 	conflictingRequest *kaldenv1.ImportTransfersRequest
 }
@@ -126,9 +121,9 @@ func Run(ctx context.Context, path string, options Options) (Report, error) {
 
 // runChecks returns an importer that is ready to write, unless there is an error. Its report is valid in either case.
 func runChecks(ctx context.Context, input *source, options Options) (*importer, error) {
-	i := &importer{Options: options, source: input, accounts: map[string]*account{}, laterEntries: map[entryHash][]uint64{}}
+	i := &importer{Options: options, source: input, accounts: map[string]*account{}}
 	i.report.ImportID = options.ImportID
-	for _, check := range []func(context.Context) error{i.checkFile, i.selectIdentity, i.checkIdentity, i.checkLedger, i.checkValueYears, i.checkEnd, i.checkOtherFormats, i.checkPermissions} {
+	for _, check := range []func(context.Context) error{i.checkFile, i.selectIdentity, i.checkIdentity, i.checkLedger, i.checkValueYears, i.checkEnd, i.checkPermissions} {
 		if err := cmp.Or(check(ctx), ctx.Err()); err != nil || len(i.faults) > 0 {
 			return i, errors.Join(i.joinFaults(), err)
 		}
@@ -171,6 +166,9 @@ func (i *importer) readRecords(ctx context.Context, stage string, visit func(rec
 		defer close(chunks)
 		var chunk []record
 		err = i.source.readRecords(func(byteCount int64) { i.OnProgress(stage, byteCount, i.source.info.Size()) }, func(next record) bool {
+			if next.transfer != nil && !i.AllowRepeatedIDs {
+				next.transfer.SourceId = next.getSourceID()
+			}
 			if chunk = append(chunk, next); len(chunk) == chunkSize {
 				chunks <- chunk
 				chunk = make([]record, 0, chunkSize)

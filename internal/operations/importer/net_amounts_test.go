@@ -46,18 +46,6 @@ func TestNetAmountRevealsACopyInTheFile(t *testing.T) {
 	}
 }
 
-func TestHashOfANetAmountIgnoresTheOrderOfPostings(t *testing.T) {
-	newPosting := func(creditAccountID string, amount int64) *kaldenv1.Posting {
-		return &kaldenv1.Posting{DebitAccountId: "alice", CreditAccountId: creditAccountID, Amount: amount}
-	}
-	hashNetAmount := func(postings ...*kaldenv1.Posting) entryHash {
-		return hashEntries(&kaldenv1.ImportedTransfer{Postings: postings})["alice"][0]
-	}
-	expected := hashNetAmount(newPosting("shop", 100), newPosting("fees", 5))
-	require.Equal(t, expected, hashNetAmount(newPosting("fees", 6), newPosting("shop", 99)))
-	require.NotEqual(t, expected, hashNetAmount(newPosting("taxes", 6), newPosting("shop", 99)))
-}
-
 func TestBatchHasOneAccountPairPerPosting(t *testing.T) {
 	batch := &kaldenv1.ImportedTransfer{}
 	for index := range 128 {

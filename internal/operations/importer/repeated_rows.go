@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/domain/ledger"
 )
 
 // keyKind is what two transfers with an equal rowKey have in common. It is the key's last byte, and a line reports its lowest.
@@ -55,6 +56,19 @@ func (r *record) encodeContent(posting *kaldenv1.Posting) []byte {
 }
 
 func (r *record) hasUsableID() bool { return r.id != "" && !ambiguousIDPattern.MatchString(r.id) }
+
+// getSourceID returns what the ledger stores of the id of r: nothing of a placeholder, and a hash of one that it would refuse.
+// The ID is normalized, so that a file resumes after a spreadsheet has saved it in another spelling.
+func (r *record) getSourceID() string {
+	if !r.hasUsableID() {
+		return ""
+	}
+	sourceID := cmp.Or(strings.TrimPrefix(normalizeText(r.id), "0"), "0")
+	if ledger.ValidateSourceID(sourceID) != nil {
+		return fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(sourceID)))
+	}
+	return sourceID
+}
 
 // computeExportGroup returns a number that the transfers of one export share, unless only some of them have an id.
 // Those count as two exports, because JSON Lines, or CSV without its header, concatenate without a visible boundary.

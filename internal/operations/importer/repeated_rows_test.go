@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
 const transferHeader = "id,debit_account_id,credit_account_id,amount,currency,original_time"
@@ -115,13 +113,6 @@ func TestSpellingOfAReferenceHidesNoOverlap(t *testing.T) {
 	}{{"Salary", "SALARY", true}, {"000123", "123", true}, {"Geb\u00fchr", "Gebu\u0308hr", true}, {"Invoice 1", "Invoice 2", false}} {
 		_, faults := checkContent(t, fmt.Sprintf(export+export, test.reference, test.otherReference), Options{})
 		require.Equal(t, test.isCopy, faults != nil, "%+v: %v", test, faults)
-		hashEntry := func(reference string) entryHash {
-			postings := []*kaldenv1.Posting{{DebitAccountId: "bank", CreditAccountId: "alice", Amount: 1}}
-			transfer := &kaldenv1.ImportedTransfer{Postings: postings, Reference: reference}
-			return labelHashes(hashEntries(transfer)["alice"], listSameTimeLabels(transfer))[0]
-		}
-		isEqualEntry := hashEntry(test.reference) == hashEntry(test.otherReference)
-		require.Equal(t, test.isCopy, isEqualEntry, "%+v", test)
 	}
 }
 

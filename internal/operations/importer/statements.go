@@ -43,8 +43,6 @@ func (w *entryWindow) resizePages(pageSize int32, factor float64) {
 type statementScan struct {
 	accountID  string
 	entryCount uint64
-	// maxTimestamp is 0 for the present.
-	maxTimestamp uint64
 	// selectEntry reports whether visitTransfer needs the transfer of entry, and whether the scan continues.
 	selectEntry   func(entry *kaldenv1.Entry) (isSelected, hasMore bool)
 	visitTransfer func(transferID uint64, transfer *kaldenv1.ImportedTransfer)
@@ -52,7 +50,7 @@ type statementScan struct {
 
 // scanStatement retries each call alone. It calls the functions of scan on its own goroutine.
 func (i *importer) scanStatement(ctx context.Context, window *entryWindow, scan statementScan) (err error) {
-	request := &kaldenv1.ListEntriesRequest{Id: scan.accountID, Descending: true, MaxTimestamp: scan.maxTimestamp}
+	request := &kaldenv1.ListEntriesRequest{Id: scan.accountID, Descending: true}
 	for hasMore := true; hasMore && err == nil; {
 		hasMore, err = i.scanPage(ctx, window, scan, request)
 	}
@@ -96,9 +94,7 @@ func (i *importer) scanPage(ctx context.Context, window *entryWindow, scan state
 		window.resizePages(request.PageSize, 2)
 	}
 	for index, transfer := range transfers {
-		scan.visitTransfer(transferIDs[index], &kaldenv1.ImportedTransfer{
-			Postings: transfer.Postings, Reference: transfer.Reference, ValueDate: transfer.ValueDate, OriginalTime: transfer.OriginalTime, ExternalId: transfer.ExternalId,
-		})
+		scan.visitTransfer(transferIDs[index], &kaldenv1.ImportedTransfer{Postings: transfer.Postings, ExternalId: transfer.ExternalId})
 	}
 	return hasMore && request.PageToken != "", nil
 }

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 	"sync"
 	"testing"
@@ -55,7 +56,7 @@ func (l *slowLedger) ListEntries(ctx context.Context, request *kaldenv1.ListEntr
 	offset, _ := strconv.Atoi(request.PageToken)
 	page := &kaldenv1.ListEntriesResponse{}
 	for ; offset < slowLinkEntryCount && len(page.Entries) < int(request.PageSize); offset++ {
-		page.Entries = append(page.Entries, &kaldenv1.Entry{SequenceNumber: uint64(slowLinkEntryCount - offset), OriginalTime: ledger.FormatTime(slowLinkTime)})
+		page.Entries = append(page.Entries, &kaldenv1.Entry{SequenceNumber: uint64(slowLinkEntryCount - offset), OriginalTime: ledger.FormatTime(slowLinkTime), ExternalId: "E1"})
 	}
 	if offset < slowLinkEntryCount {
 		page.NextPageToken = strconv.Itoa(offset)
@@ -75,14 +76,19 @@ func TestSecondFileResumesOnASlowLink(t *testing.T) {
 		// That is 250 bytes at 500 kbit/s.
 		service := &slowLedger{itemDuration: 4 * time.Millisecond}
 		i := &importer{
-			Options:      Options{Ledger: service, ImportID: "day", RetryTimeout: time.Minute, OnProgress: func(string, int64, int64) {}},
-			accounts:     map[string]*account{},
-			laterEntries: map[entryHash][]uint64{},
+			Options:  Options{Ledger: service, ImportID: "day", RetryTimeout: time.Minute, OnProgress: func(string, int64, int64) {}},
+			accounts: map[string]*account{},
 		}
-		for index := range 10 {
-			i.accounts[strconv.Itoa(index)] = &account{firstTime: slowLinkTime, committedEntryCount: 3, committedLine: 3, lastLine: 4}
+		content := transferHeader + ",external_id\n"
+		for index := range 5 {
+			content += fmt.Sprintf(",payer-%[1]d,payee-%[1]d,1,EUR,1999-03-02T00:00:00Z,E1\n", index)
 		}
-		require.NoError(t, i.checkAccounts(t.Context()))
+		i.source = openSource(t, content, Format{})
+		require.NoError(t, i.checkFile(t.Context()))
+		for _, checked := range i.accounts {
+			checked.entryCount = slowLinkEntryCount
+		}
+		require.NoError(t, i.checkOtherImports(t.Context()))
 		require.Zero(t, service.timeoutCount)
 		require.Equal(t, 10*slowLinkEntryCount, service.transferCount)
 	})

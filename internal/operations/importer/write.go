@@ -100,6 +100,15 @@ func (i *importer) openBatch(ctx context.Context, accounts []*account) error {
 type batch struct {
 	request *kaldenv1.ImportTransfersRequest
 	lines   []int
+	// otherSourceIDs has what each transfer would store under the other value of AllowRepeatedIDs.
+	// An earlier run may have had that value, or been of a release that stored no id.
+	otherSourceIDs []string
+}
+
+func (b *batch) swapSourceIDs() {
+	for index, transfer := range b.request.Transfers {
+		transfer.SourceId, b.otherSourceIDs[index] = b.otherSourceIDs[index], transfer.SourceId
+	}
 }
 
 // readBatches calls visit for the transfers from startIndex on, until it returns false.
@@ -120,6 +129,11 @@ func (i *importer) readBatches(ctx context.Context, stage string, startIndex int
 			current = &batch{request: &kaldenv1.ImportTransfersRequest{ImportId: i.report.ImportID, StartIndex: uint64(index - 1)}}
 		}
 		current.request.Transfers, current.lines = append(current.request.Transfers, next.transfer), append(current.lines, next.line)
+		otherSourceID := ""
+		if i.AllowRepeatedIDs {
+			otherSourceID = next.getSourceID()
+		}
+		current.otherSourceIDs = append(current.otherSourceIDs, otherSourceID)
 		return needsMore
 	})
 	if err == nil && needsMore && current != nil {
@@ -133,7 +147,7 @@ var errUncommitted = errors.New("the transfer has not committed")
 
 // callImport makes a write conditional on the entries that the checks have seen.
 func (i *importer) callImport(ctx context.Context, request *kaldenv1.ImportTransfersRequest) (*kaldenv1.ImportTransfersResponse, error) {
-	if request.CompareOnly || i.AllowEqualRows && !i.checksExternalIDs() {
+	if request.CompareOnly || i.AllowEqualRows && !i.hasIDs {
 		return i.Import.ImportTransfers(ctx, request)
 	}
 	conditional := &kaldenv1.ImportTransfersRequest{ImportId: request.ImportId, StartIndex: request.StartIndex, Transfers: request.Transfers}
@@ -153,14 +167,27 @@ func (i *importer) callImport(ctx context.Context, request *kaldenv1.ImportTrans
 	return response, err
 }
 
-// sendBatch makes one call, and removes the transfers that have committed from b.
-func (i *importer) sendBatch(ctx context.Context, b *batch) error {
+// advanceBatch makes one call, and removes the transfers that have committed from b.
+func (i *importer) advanceBatch(ctx context.Context, b *batch) (*kaldenv1.ImportTransfersResponse, error) {
 	response, err := i.callImport(ctx, b.request)
+	count := response.GetCommittedCount()
+	b.request.StartIndex += uint64(count)
+	b.request.Transfers, b.lines, b.otherSourceIDs = b.request.Transfers[count:], b.lines[count:], b.otherSourceIDs[count:]
+	return response, err
+}
+
+// sendBatch removes the transfers that have committed from b. A comparison leaves each with the source ID that it has in the ledger.
+func (i *importer) sendBatch(ctx context.Context, b *batch) error {
+	response, err := i.advanceBatch(ctx, b)
+	for hasProgress := true; hasProgress && b.request.CompareOnly && response.GetFailure().GetReason() == kaldenv1.Reason_REQUEST_KEY_REUSED; {
+		b.swapSourceIDs()
+		response, err = i.advanceBatch(ctx, b)
+		hasProgress = response.GetCommittedCount() > 0
+	}
 	if err != nil {
 		return err
 	}
-	count, failure := response.CommittedCount, response.Failure
-	b.request.StartIndex, b.request.Transfers, b.lines = b.request.StartIndex+uint64(count), b.request.Transfers[count:], b.lines[count:]
+	failure := response.Failure
 	switch {
 	case failure == nil:
 		return nil
@@ -183,8 +210,7 @@ func (i *importer) compareTransfers(ctx context.Context) error {
 		for _, posting := range transfer.Postings {
 			for _, changed := range [...]*account{i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]} {
 				if changed.committedLine != line {
-					changed.committedLine, changed.committedIndex = line, i.report.ExistingTransferCount
-					changed.committedEntryCount++
+					changed.addCommittedEntry(line, i.getIDKinds(transfer.SourceId, transfer.ExternalId), transfer.OriginalTime)
 				}
 			}
 		}

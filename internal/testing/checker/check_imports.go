@@ -26,7 +26,7 @@ func (c *checker) planImported(row uint32, isAltered bool, caller string) plan {
 		Header: evidence.Header{Caller: caller, RequestDigest: imported.RequestDigest},
 		Type:   evidence.TypeTransfer, Transfer: convertTransfer(transfer.Postings, "", transfer.Reference),
 	}
-	p.record.Transfer.Force, p.record.Transfer.OriginalTime = true, transfer.OriginalTime
+	p.record.Transfer.Force, p.record.Transfer.OriginalTime, p.record.Transfer.SourceID = true, transfer.OriginalTime, transfer.SourceId
 	return p
 }
 

@@ -38,7 +38,7 @@ type entryModel struct {
 func hashExpectedDetails(leaf *Leaf, transfer *evidence.Transfer, account uint32) uint64 {
 	entry := &kaldenv1.Entry{
 		CommitTime: time.Unix(0, int64(leaf.CommitTimestamp)).UTC().Format("2006-01-02T15:04:05.000000000Z"), Reference: transfer.Reference, ValueDate: transfer.ValueDate,
-		OriginalTime: transfer.OriginalTime, ExternalId: transfer.ExternalID, Reverses: transfer.Reverses, CounterpartyAccountIds: transfer.ListCounterparties(formatAccountID(account)),
+		OriginalTime: transfer.OriginalTime, ExternalId: transfer.ExternalID, SourceId: transfer.SourceID, Reverses: transfer.Reverses, CounterpartyAccountIds: transfer.ListCounterparties(formatAccountID(account)),
 	}
 	if transfer.Capture != nil {
 		entry.HoldId = transfer.Capture.HoldID

@@ -50,6 +50,7 @@ func (h *History) buildImportedTransfer(row uint32, isAltered bool) (Posting, *k
 	}
 	return posting, &kaldenv1.ImportedTransfer{
 		Postings: formatPostings([]Posting{posting}), Reference: fmt.Sprintf(importReferenceFormat, row), OriginalTime: operation.formatOriginalTime(),
+		SourceId: h.formatExternalID(row),
 	}
 }
 

@@ -140,7 +140,7 @@ func getHashPrefix(hash [32]byte) uint64 { return binary.BigEndian.Uint64(hash[:
 // hashDetails covers the fields that a statement takes from the record of entry.
 func hashDetails(entry *kaldenv1.Entry) uint64 {
 	encoded := binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, 256), entry.Reverses), entry.HoldId)
-	for _, text := range append([]string{entry.CommitTime, entry.Reference, entry.ValueDate, entry.OriginalTime, entry.ExternalId}, entry.CounterpartyAccountIds...) {
+	for _, text := range append([]string{entry.CommitTime, entry.Reference, entry.ValueDate, entry.OriginalTime, entry.ExternalId, entry.SourceId}, entry.CounterpartyAccountIds...) {
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(text))), text...)
 	}
 	return xxhash.Sum64(encoded)

@@ -31,7 +31,7 @@ type Options struct {
 	// HasHiddenRetries means that Environment.Send can repeat a request, so that a call can be told
 	// that its own outcome is a replay.
 	HasHiddenRetries bool
-	// HasSearchFields gives each account an owner ID, and most transfers an external ID.
+	// HasSearchFields gives each account an owner ID, and most transfers an external ID or, if imported, a source ID.
 	HasSearchFields bool
 	// SearchRate is the fraction of reads beside which a search starts, up to maxSearchCallCount pages.
 	SearchRate float64

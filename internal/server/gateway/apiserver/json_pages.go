@@ -37,5 +37,6 @@ func appendJSONEntry(buffer []byte, entry *kaldenv1.Entry) []byte {
 	buffer = strconv.AppendUint(append(buffer, `","hold_id":"`...), entry.HoldId, 10)
 	buffer = appendJSONString(append(buffer, `","original_time":`...), entry.OriginalTime)
 	buffer = appendJSONString(append(buffer, `,"external_id":`...), entry.ExternalId)
+	buffer = appendJSONString(append(buffer, `,"source_id":`...), entry.SourceId)
 	return append(buffer, '}')
 }

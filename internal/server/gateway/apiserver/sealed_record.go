@@ -14,6 +14,7 @@ func decodeSealedRecord(record *kaldenv1.SealedRecord) error {
 	record.Type, record.TransferId, record.CommitTimestamp = leaf.Type.String(), leaf.TransferID, leaf.CommitTimestamp
 	record.KeyId, record.Caller, record.RequestDigest = leaf.KeyID.String(), leaf.Caller, leaf.RequestDigest[:]
 	record.ValueDate, record.Reference, record.ExternalId = leaf.Transfer.ValueDate, leaf.Transfer.Reference, leaf.Transfer.ExternalID
+	record.SourceId = leaf.Transfer.SourceID
 	for _, posting := range leaf.Transfer.Postings {
 		record.Postings = append(record.Postings, &kaldenv1.Posting{
 			DebitAccountId: posting.DebitAccountID, CreditAccountId: posting.CreditAccountID, Amount: posting.Amount, Currency: posting.Currency,
