@@ -115,9 +115,6 @@ func (r rangeRecovery) newSteps(cluster *client.Client, lostNames []string) (*re
 			options.URLs = []string{url}
 			return r.askGateway(options, request)
 		},
-		GetRange: func(request *kaldenv1.GetRangeRequest) (*kaldenv1.RangeInfo, error) {
-			return cluster.Admin.GetRange(r.command.Context(), request)
-		},
 		HandleReport: func(report *kaldenv1.RecoverRangesResponse) error {
 			for _, warning := range report.Warnings {
 				fmt.Fprintln(standardError, "WARNING: "+warning)

@@ -13,7 +13,7 @@ import (
 const maxDecidedCount = 512
 
 func (t *accountTable) observeWrite(w *write) {
-	if w.code.hasTrait(decidesLock) && !w.isMalformed {
+	if w.code.hasTrait(decidesLock) && !w.isMalformed && !t.fence.mayRejectQueued(w.StartTimestamp) {
 		t.resolveLock(w, t.decideLock)
 	}
 }

@@ -159,12 +159,17 @@ func (t *evidenceTable) commitGroup(key []byte, reader *codec.Reader) Status {
 		t.prefetchLock(member.start)
 	}
 	t.prefetchLockedState(commits[0].start)
+	status := StatusOK
 	for _, member := range commits[:count] {
-		if held := t.findSecondaryLock(keyspace.AppendEvidenceKey(memberKey[:0], key[1], member.start), member.start); held != nil {
+		switch held := t.findSecondaryLock(keyspace.AppendEvidenceKey(memberKey[:0], key[1], member.start), member.start); {
+		case held == nil:
+		case t.fence.rejectsOutcome(member.start):
+			status = StatusIncomplete
+		default:
 			t.resolveEvidenceLock(held, member.commit)
 		}
 	}
-	return StatusOK
+	return status
 }
 
 func (t *evidenceTable) resolveEvidenceLock(held *lock, commit uint64) {

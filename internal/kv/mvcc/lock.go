@@ -173,6 +173,9 @@ func (m *Machine) resolveLock(w *write, resolve func(held *lock, commit uint64))
 		return StatusMalformed
 	}
 	if held := m.findSecondaryLock(w.key, w.StartTimestamp); held != nil {
+		if w.commit > w.StartTimestamp && m.fence.rejectsOutcome(w.StartTimestamp) {
+			return StatusIncomplete
+		}
 		resolve(held, w.commit)
 	}
 	return StatusOK

@@ -22,6 +22,8 @@ const formatVersion = 1
 const (
 	tagMissingHistory tagged.Tag = iota + 1
 	tagWatermarks
+	// tagFence needs versions.AttemptFence.
+	tagFence
 )
 
 // Machine is the state machine of one range. It implements multiraft.StateMachine. It holds what all
@@ -43,7 +45,7 @@ type Machine struct {
 	// id separates this machine's cache slots from those of rows that a snapshot has replaced.
 	id uint64
 
-	// The next six fields form the Save state.
+	// The next seven fields form the Save state.
 
 	// lastArrival is the arrival number of the newest lock ever created.
 	lastArrival uint64
@@ -57,6 +59,7 @@ type Machine struct {
 	// periods is the zero value unless the table is an archivedTable. A cold range saves its coverage instead.
 	periods Periods
 	missing MissingHistory
+	fence   attemptFence
 
 	locks  lockList
 	index  hashIndex[lock]
@@ -121,6 +124,7 @@ func (m *Machine) readState(state []byte) (hasLocks bool, archiveState, watermar
 		}
 		fields := reader.BeginFields()
 		m.missing, watermarks = decodeMissingHistory(fields.ReadString(tagMissingHistory), m.span), fields.ReadString(tagWatermarks)
+		m.fence.timestamp = fields.ReadUint(tagFence)
 		reader.EndFields(&fields)
 		m.lastArrival, m.closedBound, m.highestEvidence = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 		m.highestUncommitted = reader.ReadUvarint()
@@ -146,7 +150,7 @@ func (m *Machine) Save() []byte {
 	if cold, isCold := m.table.(*archiveTable); isCold {
 		fields = fields.AddBytes(tagWatermarks, cold.watermarks.appendTo(nil))
 	}
-	state := codec.AppendUvarint(fields.FinishBlock(), m.lastArrival)
+	state := codec.AppendUvarint(fields.AddUint(tagFence, m.fence.timestamp).FinishBlock(), m.lastArrival)
 	state = codec.AppendUvarint(codec.AppendUvarint(state, m.closedBound), m.highestEvidence)
 	return m.appendArchiveState(codec.AppendBool(codec.AppendUvarint(state, m.highestUncommitted), m.index.count > 0))
 }
@@ -204,7 +208,15 @@ func (m *Machine) executeWrite(w *write, result []byte) []byte {
 		return m.attachHistory(w.key, w.arguments, result)
 	case w.code.hasTrait(changesPeriods):
 		return m.applyPassStep(w.code, w.key, w.arguments, result)
+	case w.code == codeRaiseFence:
+		return m.raiseFence(w.arguments, result)
+	case w.code == codeWithToken:
+		return m.applyWithToken(w, result)
 	}
+	return m.applyTableWrite(w, result)
+}
+
+func (m *Machine) applyTableWrite(w *write, result []byte) []byte {
 	m.load.observeKey(w.key)
 	result = m.table.applyWrite(w, result)
 	if len(m.readyReads) > 0 {

@@ -50,7 +50,7 @@ const (
 	StatusFrozen
 	StatusNotEmpty
 	StatusOutOfOrder
-	// StatusIncomplete means that the range is being recovered. Nothing was changed.
+	// StatusIncomplete means that the range is being recovered, or that a recovery has fenced the attempt. Nothing of that attempt was changed.
 	StatusIncomplete
 	// StatusMissingHistory means that a read may need rows that are not attached yet. It has a payload for DecodeMissingBound.
 	StatusMissingHistory

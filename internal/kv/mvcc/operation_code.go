@@ -60,6 +60,8 @@ const (
 	codeScanIndex
 	codeProbeKeyIndex
 	codeReadKeyIndex
+	codeRaiseFence
+	codeWithToken
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -172,6 +174,8 @@ var operationDescriptions = [256]operationDescription{
 	codeScanIndex:            {"scan_index", classRead, inJournals, 0},
 	codeProbeKeyIndex:        {"probe_key_index", classRead, inRequests, 0},
 	codeReadKeyIndex:         {"read_key_index", classRead, inRequests, 0},
+	codeRaiseFence:           {"raise_fence", classWrite, inAccounts | inEvidence | inRequests, 0},
+	codeWithToken:            {"with_token", classWrite, inAccounts | inEvidence, 0},
 }
 
 func (c code) String() string { return operationDescriptions[c].name }

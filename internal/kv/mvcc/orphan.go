@@ -43,6 +43,8 @@ type Orphan struct {
 	IsReservation bool
 	// MayCommit means that the owner is alive and the lock is young, so its primary must only be read.
 	MayCommit bool
+	// FencingToken, unless it is zero, is the token with which an outcome that is read from now on passes the fence.
+	FencingToken uint64
 	// SpillWrite, if set, is a write to Key that spills its account or continues its numbering. No primary is checked.
 	SpillWrite []byte
 }
@@ -79,7 +81,7 @@ func (m *Machine) CollectOrphans(orphans []Orphan, maxCount int, now time.Durati
 		case held.kind == lockSpill || len(orphans) >= maxCount || now < held.retryAt:
 		case isOld || slices.Contains(deadOwners, held.Owner):
 			held.retryAt, held.checkCount = now+policy.RetryInterval, min(held.checkCount+1, 2)
-			orphan := Orphan{Attempt: held.Attempt, IsReservation: isReservation}
+			orphan := Orphan{Attempt: held.Attempt, IsReservation: isReservation, FencingToken: m.fence.getToken(held.StartTimestamp)}
 			if held.kind != lockPrimary {
 				orphan.Key = bytes.Clone(held.key)
 			}
@@ -87,7 +89,7 @@ func (m *Machine) CollectOrphans(orphans []Orphan, maxCount int, now time.Durati
 		case age >= policy.BlockerAgeLimit && len(held.reads) > 0 && !held.wasPrimaryRead && held.kind != lockPrimary:
 			// A delayed copy of a prewrite leaves a lock that its owner never resolves.
 			held.wasPrimaryRead = true
-			orphans = append(orphans, Orphan{Attempt: held.Attempt, Key: bytes.Clone(held.key), MayCommit: true})
+			orphans = append(orphans, Orphan{Attempt: held.Attempt, Key: bytes.Clone(held.key), MayCommit: true, FencingToken: m.fence.getToken(held.StartTimestamp)})
 		}
 	}
 	if len(orphans) == firstIndex && visitedCount >= minLongSearchLockCount {

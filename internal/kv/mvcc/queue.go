@@ -56,6 +56,7 @@ func (q *writeQueue) getNewestPrewrite() *queuedPrewrite {
 func (m *Machine) ObserveQueued(operation []byte, sequence uint64) {
 	w := &m.parsed
 	if w.parseOperation(operation); !w.code.hasTrait(takesLock) {
+		m.fence.observeQueued(w)
 		m.table.observeWrite(w)
 		m.completeReadyReads()
 		return

@@ -61,7 +61,7 @@ type Survey struct {
 	// PrimaryLocks has the oldest locks of a request range, and EvidenceLock that of the surveyed evidence key, or nil.
 	PrimaryLocks []Attempt
 	EvidenceLock *SurveyedLock
-	// AccountLocks has the locks of the accounts and cells, in the result of AppendLockSurvey. An earlier release omits them, and ListsAccountLocks.
+	// AccountLocks has the locks of the accounts and cells, if the source is lockSurveySource.
 	AccountLocks      []KeyLock `json:",omitempty"`
 	ListsAccountLocks bool      `json:",omitempty"`
 	// The archive must have the period PurgedID of a hot range, and FrozenID below Cursor.
@@ -89,13 +89,8 @@ type KeyLock struct {
 	Key []byte
 }
 
-// lockSurveySource is the TraceSource of AppendLockSurvey.
+// lockSurveySource is the TraceSource of the survey with which a gateway of cluster version 5 finds the locks that it must roll back.
 const lockSurveySource = 1
-
-// AppendLockSurvey is AppendSurvey with Survey.AccountLocks.
-func AppendLockSurvey(buffer, key []byte) []byte {
-	return append(beginOperation(buffer, codeSurvey, key), lockSurveySource)
-}
 
 // AppendSurvey encodes a read of the Survey of the range that contains key. It yields StatusOK with JSON.
 // endKey applies only to a cold range or an account range.

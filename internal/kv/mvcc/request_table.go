@@ -116,7 +116,7 @@ func (t *requestTable) prewriteRequest(w *write, result []byte) []byte {
 	if attempt.StartTimestamp <= stored.StartTimestamp {
 		return appendStatus(result, StatusRolledBack)
 	}
-	if attempt.StartTimestamp <= t.periods.PurgedBound {
+	if attempt.StartTimestamp <= t.periods.PurgedBound || t.fence.containsAttempt(attempt.StartTimestamp) {
 		return appendStatus(result, StatusRolledBack)
 	}
 	t.createLock(lockContent{Attempt: attempt, kind: lockPrimary}, key, fingerprint, nil)
@@ -199,7 +199,7 @@ func (t *requestTable) cancelRequest(key []byte, operationCode code, reader *cod
 		if timestamp <= t.periods.PurgedBound {
 			return t.appendProvisional(result, StatusArchived) // An earlier copy may have been applied.
 		}
-		if timestamp <= rejectedBound || checkedID < t.periods.GetPurgedID() {
+		if timestamp <= rejectedBound || t.fence.containsAttempt(timestamp) || checkedID < t.periods.GetPurgedID() {
 			return appendStatus(result, StatusRejected)
 		}
 		stored = Request{State: RequestCancelled, StartTimestamp: timestamp, Timestamp: timestamp}

@@ -72,6 +72,9 @@ func (t *evidenceTable) recordUncommitted(key []byte, reader *codec.Reader) Stat
 	if request, err := DecodeUncommitted(key, row); err != nil || request.State <= RequestCommitted || request.StartTimestamp != start {
 		return StatusMalformed
 	}
+	if t.fence.rejectsOutcome(start) {
+		return StatusIncomplete
+	}
 	t.storeEvidenceRow(key, start, row)
 	if held := t.findSecondaryLock(key, start); held != nil {
 		t.removeLock(held)

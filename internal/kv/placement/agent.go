@@ -29,6 +29,7 @@ type LocalStore interface {
 	ListStoppedRanges() []protocol.Descriptor
 	ListWaitingRanges() []*protocol.Descriptor
 	ListSilentPeers() []string
+	ListAbandonedStores() []protocol.StoreID
 	IsTrusted() bool
 	NeedsRangeList() bool
 	ConfirmRanges(rangeIDs []protocol.RangeID)
@@ -134,7 +135,7 @@ func (a *Agent) OpenStateMachine(host multiraft.Host, state []byte) multiraft.St
 func (a *Agent) Start(store LocalStore) {
 	a.store, a.startTime = store, uint64(a.loop.GetWallTime().UnixNano())
 	a.node = Node{Name: a.options.Name, Rack: a.options.Rack, Machine: a.options.Machine, Address: a.options.Address, Store: store.GetID()}
-	a.ranges.store = store.GetID()
+	a.ranges.store, a.listAbandonedStores = store.GetID(), store.ListAbandonedStores
 	a.loop.Post(a.handleTick)
 }
 

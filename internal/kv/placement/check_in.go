@@ -190,14 +190,17 @@ func (l *leader) updateSeeds() {
 
 // raiseVersion proposes the highest version that all members support. A member that is down counts with
 // its last description, and a node that has none prevents the raise. No member holds it below versions.Oldest,
-// because such a process cannot connect to this one.
+// because such a process cannot connect to this one. A store that a range recovery has excluded never returns, so it does not count.
 func (l *leader) raiseVersion() {
 	header := l.processes.header
 	if header.Version >= versions.Latest || !l.directory.isComplete() {
 		return
 	}
-	version := versions.Latest
-	for _, process := range l.listProcesses(l.getClusterState()) {
+	version, state := versions.Latest, *l.getClusterState()
+	if l.listAbandonedStores != nil {
+		state.stores = slices.DeleteFunc(slices.Clone(state.stores), func(store *storeState) bool { return slices.Contains(l.listAbandonedStores(), store.Store) })
+	}
+	for _, process := range l.listProcesses(&state) {
 		version = min(version, process.Version)
 	}
 	if version = max(version, versions.Oldest); version > header.Version {

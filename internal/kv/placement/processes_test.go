@@ -60,6 +60,18 @@ func TestClusterVersionAwaitsEveryMember(t *testing.T) {
 	require.Len(t, m.executeRead(request{Action: actionListProcesses}).Processes.Processes, 4)
 }
 
+func TestExcludedStoreDoesNotHoldTheClusterVersion(t *testing.T) {
+	m := newModel(t, makeNodes(4, 3), 1)
+	m.checkIn(Process{Name: "node-4", Version: versions.Latest - 1})
+	for _, node := range m.nodes[:3] {
+		m.checkIn(Process{Name: node.Name, Version: versions.Latest})
+	}
+	m.nodes[3].isDown = true
+	require.Equal(t, versions.Latest-1, m.getClusterVersion())
+	m.machine.listAbandonedStores = func() []protocol.StoreID { return []protocol.StoreID{m.nodes[3].Store} }
+	require.Equal(t, versions.Latest, m.getClusterVersion())
+}
+
 func TestDecommissioningKeepsASeedOfProcessesThatCannotLearnOthers(t *testing.T) {
 	m := newModel(t, makeNodes(6, 3), 1)
 	seeds := []string{"node-1:7400", "node-2:7400"}

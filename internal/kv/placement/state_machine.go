@@ -37,6 +37,8 @@ type environment struct {
 	// processID and checkAddress are those of AgentOptions.
 	processID    uint64
 	checkAddress func(address string, processID uint64) error
+	// listAbandonedStores is that of LocalStore. It is nil until Agent.Start.
+	listAbandonedStores func() []protocol.StoreID
 }
 
 // newClient returns a Client whose deadline is timeout, scaled by the timing, from now.

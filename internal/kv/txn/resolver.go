@@ -102,7 +102,7 @@ func (r *Resolver) resolveOrphans(stateMachine multiraft.StateMachine) {
 		}
 		resolveLock := func(request *mvcc.Request) {
 			if orphan.Key != nil {
-				r.sender.Send(protocol.KindWrite, r.loop.Now()+r.policy.RetryInterval, newResolution(orphan.Key, &orphan.Attempt, request))
+				r.sender.Send(protocol.KindWrite, r.loop.Now()+r.policy.RetryInterval, newResolution(orphan.Key, &orphan.Attempt, request, orphan.FencingToken))
 			}
 		}
 		if orphan.MayCommit {
@@ -168,12 +168,16 @@ func readFinalPrimary(sender protocol.Sender, deadline time.Duration, checked *m
 }
 
 // newResolution returns the write that resolves the secondary lock of holder on key, given the row of its primary.
-func newResolution(key []byte, holder *mvcc.Attempt, request *mvcc.Request) protocol.Operation {
+// fencingToken is that of mvcc.Orphan.
+func newResolution(key []byte, holder *mvcc.Attempt, request *mvcc.Request, fencingToken uint64) protocol.Operation {
 	resolution := &protocol.EncodedOperation{Key: key, Done: func([]byte, error) {}}
 	if keyspace.GetTable(key) == keyspace.TableEvidence && request.State > mvcc.RequestCommitted && request.StartTimestamp == holder.StartTimestamp {
 		resolution.Payload = mvcc.AppendRecordUncommitted(nil, key, &UncommittedRequest{Digest: holder.Primary, Request: *request})
 	} else {
 		resolution.Payload = mvcc.AppendResolveLock(newOperationBuffer(key), key, holder.StartTimestamp, getCommitTimestamp(request, holder.StartTimestamp))
+	}
+	if fencingToken != 0 {
+		resolution.Payload = mvcc.AppendWithToken(nil, fencingToken, resolution.Payload)
 	}
 	return resolution
 }

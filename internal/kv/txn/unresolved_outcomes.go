@@ -89,7 +89,7 @@ func (r *recentRecords) keepUnresolved(startTimestamp uint64, pending pendingRes
 
 // trackResolution returns the write that resolves the evidence lock of holder, given the row of its primary.
 func (r *recentRecords) trackResolution(key []byte, holder *mvcc.Attempt, request *mvcc.Request) protocol.Operation {
-	resolution, start := newResolution(key, holder, request), holder.StartTimestamp
+	resolution, start := newResolution(key, holder, request, 0), holder.StartTimestamp
 	if !request.State.IsFinal() || request.StartTimestamp != start {
 		return resolution
 	}

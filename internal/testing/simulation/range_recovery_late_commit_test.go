@@ -43,17 +43,11 @@ func TestDelayedCommitOfSecondaryAppliesNoPartOfATransfer(t *testing.T) {
 			}
 			report, err := c.runCommandOnce(command)
 			require.Len(t, report.UndecidedAttempts, 1)
-			expectedCount := int64(0)
-			if !test.followsRelease {
-				require.ErrorContains(t, err, "has arrived since the replay; repeat the command")
-				_, err = c.runCommand()
-				expectedCount++
-			}
 			require.NoError(t, err)
 			c.World.RunFor(recoveryDuration)
-			require.Equal(t, 100*expectedCount, c.readPayee().Balance)
-			require.Equal(t, -100*expectedCount, callGateway[*kaldenv1.Account](t, c.run, &kaldenv1.GetAccountRequest{Id: "payer"}).Balance)
-			require.EqualValues(t, expectedCount, c.requireValidLog().TransferCount)
+			require.Zero(t, c.readPayee().Balance)
+			c.requireZeroBalanceSum()
+			require.Zero(t, c.requireValidLog().TransferCount)
 		})
 	}
 }

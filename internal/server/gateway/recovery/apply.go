@@ -26,9 +26,8 @@ type planApplier struct {
 
 func (a *planApplier) applyPlan() error {
 	return runPhases(
-		a.checkPendingRollbacks,
+		a.checkEarlierRollbacks,
 		a.discardStateRows, a.restartArchiveRepair, a.storeDecisions, a.verifyRollbacks, func() error { return a.verifyRanges(a.ranges.listRanges(keyspace.TableRequest)) },
-		a.removeUnrecordedLocks,
 		// From here on no source can add an outcome: the accounts could not take one before those that they have.
 		func() error { return a.markReplayed(a.ranges.listDecidingRanges()) },
 		a.replayCommits, a.restoreJournal, func() error { return a.markReplayed(a.ranges) },
@@ -97,7 +96,7 @@ func (a *planApplier) storeDecisions() error {
 func (a *planApplier) storeOutcome(verdict *decision.Verdict) (err error) {
 	decided := &outcome{mvcc.UncommittedRequest{Digest: verdict.Digest, Request: verdict.Outcome}, verdict.Stored}
 	if verdict.IsLocked {
-		_, err = a.executeOperation(protocol.KindWrite, a.encodeResolution(decided))
+		_, err = a.executeOperation(protocol.KindWrite, a.encodeResolution(decided, a.scope.bound))
 	} else {
 		err = a.addEvidenceStep(decided.getAttemptRow())
 	}

@@ -37,7 +37,7 @@ func (c *factCollector) supplyCertificateCopies() (hasSupplied bool, _ error) {
 			}
 		}
 	}
-	_, err := (&outcomeSupplier{c.rangeClient, c.scope.journal, c.scope.certainTimestamp}).supplyOutcomes(outcomes)
+	_, err := (&outcomeSupplier{c.rangeClient, c.scope.journal, c.scope.certainTimestamp, c.scope.bound}).supplyOutcomes(outcomes)
 	return len(outcomes) > 0, err
 }
 

@@ -42,17 +42,11 @@ type Command struct {
 	ForcesExclusion, ExpectsLoss bool
 	// SendStep executes request on the gateway at url, or on any if that is empty.
 	SendStep func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error)
-	// GetRange makes that call of the admin API on any gateway.
-	GetRange func(*kaldenv1.GetRangeRequest) (*kaldenv1.RangeInfo, error)
 	// HandleReport is called before the release, after which no step could compute the report again.
 	HandleReport  func(*kaldenv1.RecoverRangesResponse) error
 	PrintProgress func(message string)
 
 	sources sources
-	// upgradedURL, unless it is empty, replaces anyGateway, because another gateway runs an earlier release.
-	upgradedURL string
-	// lacksUpgradedGateway is set if every gateway that has answered runs an earlier release, which ignores sources.RolledBackIDs.
-	lacksUpgradedGateway bool
 }
 
 // CheckPlan returns the ranges that Run would recover, or the refusal that would precede its first exclusion. It changes nothing.
@@ -107,6 +101,9 @@ func (c *Command) collectSources() (*kaldenv1.RecoverRangesResponse, error) {
 	}
 	var heads []*sealer.Head
 	for _, state := range c.sources.Gateways {
+		if state.EvictedTimestamps == nil {
+			return nil, fmt.Errorf("%w: gateway %s runs a release before d6ad2008, which omits checks of this command; stop the cluster, and start it with this release", ErrRefused, state.Name)
+		}
 		heads = append(heads, state.Journal.Head)
 	}
 	if err := c.Backup.checkSigners(heads); err != nil {
@@ -190,7 +187,6 @@ func (c *Command) Run() error {
 	if err != nil {
 		return err
 	}
-	incomplete := report.Ranges
 	report.Ranges = started.Ranges
 	if err := cmp.Or(c.HandleReport(report), c.checkReport(report)); err != nil {
 		return err
@@ -199,9 +195,6 @@ func (c *Command) Run() error {
 		if undecided.AssumedOutcome == kaldenv1.Outcome_OUTCOME_UNSPECIFIED {
 			c.sources.RolledBackIDs = append(c.sources.RolledBackIDs, undecided.TransferId)
 		}
-	}
-	if err := c.checkReleasingGateway(incomplete); err != nil {
-		return err
 	}
 	c.PrintProgress("Each range serves once it has a second replica. Start another node if only one is left.")
 	_, err = c.sendStep(anyGateway, &kaldenv1.RecoverRangesRequest{Step: kaldenv1.RecoverRangesRequest_RELEASE})
@@ -218,7 +211,7 @@ func mayLackSettings(recovered *kaldenv1.RecoveredRange) bool {
 
 func (c *Command) sendStep(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
 	request.Sources = protocol.EncodeJSON(c.sources)
-	return c.SendStep(cmp.Or(url, c.upgradedURL), request)
+	return c.SendStep(url, request)
 }
 
 func (c *Command) supplyOutcomes(started *kaldenv1.RecoverRangesResponse) error {
@@ -254,7 +247,7 @@ func (c *Command) askGateways(step kaldenv1.RecoverRangesRequest_Step, urlsByNam
 	}
 	delete(namesByURL, "")
 	var states []*gatewayState
-	var silent, urls []string
+	var silent []string
 	for _, url := range slices.Sorted(maps.Keys(namesByURL)) {
 		state := new(gatewayState)
 		response, err := c.sendStep(url, &kaldenv1.RecoverRangesRequest{Step: step})
@@ -267,29 +260,11 @@ func (c *Command) askGateways(step kaldenv1.RecoverRangesRequest_Step, urlsByNam
 			c.PrintProgress(fmt.Sprintf("The newest records of gateway %s are not available: %v", namesByURL[url], err))
 			silent = append(silent, namesByURL[url])
 		} else {
-			states, urls = append(states, state), append(urls, url)
+			states = append(states, state)
 		}
 	}
 	c.sources.Gateways, c.sources.SilentGateways = states, silent
-	if step == kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY {
-		c.chooseGateway(urls)
-	}
 	return nil
-}
-
-// chooseGateway keeps the steps from a gateway of an earlier release, which ignores the newer fields of sources and omits their checks.
-// urls corresponds to sources.Gateways.
-func (c *Command) chooseGateway(urls []string) {
-	if c.upgradedURL, c.lacksUpgradedGateway = anyGateway, false; !slices.ContainsFunc(c.sources.Gateways, (*gatewayState).runsEarlierRelease) {
-		return
-	}
-	if index := slices.IndexFunc(c.sources.Gateways, func(state *gatewayState) bool { return !state.runsEarlierRelease() }); index >= 0 {
-		c.upgradedURL = urls[index]
-		return
-	}
-	c.lacksUpgradedGateway = true
-	c.PrintProgress("WARNING: every gateway that answers runs an earlier release. It finds missing records only after the exclusion, " +
-		"and the command stops for the upgrade of one gateway if an attempt may have to be rolled back.")
 }
 
 func (c *Command) supplyBackup(minTimestamp uint64) error {

@@ -50,10 +50,6 @@ func (c *Command) previewReplay() (report *kaldenv1.RecoverRangesResponse, err e
 			return nil, err
 		}
 	}
-	if index := slices.IndexFunc(c.sources.Gateways, (*gatewayState).runsEarlierRelease); index >= 0 && len(report.MissingRecords) > 0 {
-		reasons = append(reasons, fmt.Sprintf("a survivor lacks records, and gateway %s runs an earlier release, which does not tell whether it has them", c.sources.Gateways[index].Name))
-		report.MissingRecords = nil
-	}
 	const advice = "start one of the lost nodes, or add a source: each gateway, and --backup; if that is impossible, add --" + ExclusionFlag
 	if report.MissingRecordCount = uint64(len(report.MissingRecords)); report.MissingRecordCount > 0 {
 		report.LossReasons = nil

@@ -14,9 +14,9 @@
 //     and a request row confirms nothing (lacksEvidence, isRowDoubtful).
 //  3. Coverage. A gateway that is silent, has restarted or has been removed covers no attempt of that time (coverage.go).
 //  4. Order. No decision is stored before all are made and checked, and their loss is accepted (replay.go).
-//     Until then the replay writes only copies of evidence rows and rollback marks (facts.go).
+//     Until then the replay writes only fences, copies of evidence rows and rollback marks (facts.go).
 //  5. Finality. Once the decisions are stored, no source adds an outcome (requireStoredOutcome), and no attempt
-//     that they roll back can commit (verifyRollbacks).
+//     that they roll back can commit, not even a single lock (verifyRollbacks, fence.go).
 //  6. Log. The recovered log has the root hash of every checkpoint that a source has (log_check.go).
 //  7. Derivation. Request rows and entries are read back and compared with the evidence table before their range
 //     serves or raises its coverage (verification.go).

@@ -35,7 +35,7 @@ type factCollector struct {
 	revocationTimestamps map[evidence.KeyID]uint64
 }
 
-// collectFacts writes only copies of evidence rows and of archived rows, and rollback marks, so a repetition may add sources.
+// collectFacts writes only fences, copies of evidence rows and of archived rows, and rollback marks, so a repetition may add sources.
 func (c *factCollector) collectFacts() (replayScope, *decision.Facts, error) {
 	c.attempts, c.expectedStarts = map[uint64]*decision.Attempt{}, map[uint64]struct{}{}
 	c.recentKeyChanges, c.revocationTimestamps = map[evidence.KeyID]*evidence.KeyChange{}, map[evidence.KeyID]uint64{}
@@ -44,7 +44,7 @@ func (c *factCollector) collectFacts() (replayScope, *decision.Facts, error) {
 	facts.LacksChainHistory = map[decision.ChainPrefix]bool{}
 	if err := runPhases(
 		func() error { return c.addSuppliedGateways(&c.sources) },
-		c.chooseScope, c.checkTails, c.copyLostRequestRows, c.collectUnanswered, c.collectAttempts, c.matchEvidence,
+		c.chooseScope, c.fenceAttempts, c.checkTails, c.copyLostRequestRows, c.collectUnanswered, c.collectAttempts, c.matchEvidence,
 		func() (err error) {
 			facts.MemoryGaps, err = c.findMemoryGaps()
 			return err

@@ -170,9 +170,6 @@ func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descript
 		return nil
 	}
 	err := cmp.Or(p.requireNoConflict(), f.checkBackup(p))
-	if err == nil && !f.hasForced {
-		err = f.checkUnlistedLocks(p)
-	}
 	if err != nil || f.omitsSources {
 		return err
 	}

@@ -90,10 +90,15 @@ func (c *rangeClient) addEvidenceStep(row mvcc.AttemptRow) error {
 	return c.flushSteps(maxStepBytes, target)
 }
 
-func (c *rangeClient) encodeResolution(resolved *outcome) []byte {
+// encodeResolution returns the write of resolved to its evidence lock. fencingToken is a timestamp of the current step, so a later replay's fence rejects it.
+func (c *rangeClient) encodeResolution(resolved *outcome, fencingToken uint64) []byte {
 	key := c.transactions.GetEvidenceKey(resolved.StartTimestamp)
-	if resolved.State == mvcc.RequestCommitted {
-		return mvcc.AppendResolveLock(nil, key, resolved.StartTimestamp, resolved.Timestamp)
+	write := mvcc.AppendResolveLock(nil, key, resolved.StartTimestamp, resolved.Timestamp)
+	if resolved.State != mvcc.RequestCommitted {
+		write = mvcc.AppendRecordUncommitted(nil, key, &resolved.UncommittedRequest)
 	}
-	return mvcc.AppendRecordUncommitted(nil, key, &resolved.UncommittedRequest)
+	if !c.canFenceAttempts() {
+		return write
+	}
+	return mvcc.AppendWithToken(nil, fencingToken, write)
 }

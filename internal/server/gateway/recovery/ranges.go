@@ -68,6 +68,15 @@ func (s rangeSet) listRanges(table keyspace.Table) []*incompleteRange {
 	return slices.DeleteFunc(slices.Clone(s), func(r *incompleteRange) bool { return !r.isInTable(table) })
 }
 
+// coversTable reports whether every range of table is incomplete.
+func (s rangeSet) coversTable(table keyspace.Table) bool {
+	key := table.GetStartKey()
+	for target := s.findRange(key); target != nil && target.isInTable(table); target = s.findRange(key) {
+		key = target.EndKey
+	}
+	return keyspace.GetTable(key) != table
+}
+
 // findTail returns the last range of a tail if that is incomplete, or nil.
 func (s rangeSet) findTail(tailIndex int) *incompleteRange {
 	return s.findRange(keyspace.AppendEvidenceKey(nil, byte(tailIndex), math.MaxUint64))

@@ -15,8 +15,9 @@ func (r *recoveryRequest) releaseRanges() error {
 	if err := r.loadRanges(protocol.StageReplayed); err != nil {
 		return err
 	}
-	if err := r.removeRolledBackLocks(); err != nil {
-		return err
+	// A gateway of an earlier release has replayed, and left the locks of its rollbacks to this step.
+	if len(r.sources.RolledBackIDs) > 0 && !r.client.canFenceAttempts() {
+		return errUnfenced
 	}
 	for _, target := range r.client.ranges {
 		if err := r.client.waitForSecondVoter(target); err != nil {

@@ -31,6 +31,9 @@ func (r *recoveryRequest) replayOutcomes(request *kaldenv1.RecoverRangesRequest)
 		return &kaldenv1.RecoverRangesResponse{IsCompleted: true}, r.checkUninformedGateways(request.LostNodes, nil)
 	}
 	report, err := r.replayLoadedRanges(request)
+	if errors.Is(err, errUnfenced) && r.client.waitForFenceVersion() {
+		return r.replayOutcomes(request)
+	}
 	if errors.Is(err, ErrRefused) || err == nil && !report.IsCompleted {
 		if changeErr := r.client.requireUnchangedRanges(); changeErr != nil {
 			return nil, changeErr
@@ -90,6 +93,9 @@ func (r *outcomeReconciler) reconcileOutcomes() (*kaldenv1.RecoverRangesResponse
 	report := (&reportBuilder{ranges: r.client.ranges, scope: r.scope, plan: plan, missing: missing}).buildReport(r.request)
 	if !report.IsCompleted {
 		return report, nil
+	}
+	if err := r.requireFence(plan); err != nil {
+		return nil, err
 	}
 	report.Warnings = r.warnings
 	return report, (&planApplier{rangeClient: r.client, scope: r.scope, plan: plan, attachment: attachment, hasLoss: report.LossId != ""}).applyPlan()

@@ -38,6 +38,8 @@ type replayScope struct {
 	outcomeCount uint64
 	// isDecided reports that an earlier replay has stored its decisions.
 	isDecided bool
+	// isFenced reports that only this recovery, and resolvers that ask the recovered ranges, can store an outcome of an attempt up to bound.
+	isFenced bool
 }
 
 func (s *replayScope) mayLackRequests() bool { return s.requestWindow.High > 0 }

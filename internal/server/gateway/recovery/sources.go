@@ -35,7 +35,7 @@ type sources struct {
 	SampledTransferIDs []uint64
 	// SampledUncommittedStarts is the same for the start timestamps of its refusals, cancellations and undecided attempts.
 	SampledUncommittedStarts []uint64
-	// RolledBackIDs has the undecided attempts that the replay has left without an outcome. Only the release gets it.
+	// RolledBackIDs has the undecided attempts that the replay has left without an outcome. Only the release gets it. A gateway of cluster version 5 removes their locks then.
 	RolledBackIDs []uint64
 	// NeedsPreview adds the result of previewReplay to a plan.
 	NeedsPreview bool
@@ -59,7 +59,7 @@ type gatewayState struct {
 
 	// FoundTransferIDs has those of sources.SoughtTransferIDs whose records the gateway has.
 	FoundTransferIDs []uint64
-	// EvictedTimestamps is that of txn.RecentOutcomes. A gateway of an earlier release sets it only with the other fields.
+	// EvictedTimestamps is that of txn.RecentOutcomes. A gateway before release d6ad2008 sets it only with the other fields.
 	EvictedTimestamps []uint64
 	// The other fields are set once the gateway has supplied its outcomes. FirstTimestamp is that of txn.RecentOutcomes.
 	FirstTimestamp uint64
@@ -83,9 +83,6 @@ type gatewayState struct {
 	// ExclusionError tells why the gateway has not saved the excluded stores.
 	ExclusionError string
 }
-
-// runsEarlierRelease requires the result of the step DESCRIBE_GATEWAY.
-func (g *gatewayState) runsEarlierRelease() bool { return g.EvictedTimestamps == nil }
 
 // BackupState describes a backup whose checkpoint has been verified.
 type BackupState struct {

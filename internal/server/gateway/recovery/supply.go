@@ -30,6 +30,7 @@ type outcomeSupplier struct {
 	journal journalView
 	// certainTimestamp is the result of findCertainTimestamp.
 	certainTimestamp uint64
+	fencingToken     uint64
 }
 
 // prepareSupply also returns a fresh timestamp.
@@ -43,7 +44,7 @@ func (r *recoveryRequest) prepareSupply() (*outcomeSupplier, uint64, error) {
 		return nil, 0, err
 	}
 	certainTimestamp, err := r.client.findCertainTimestamp(now)
-	return &outcomeSupplier{r.client, journal, certainTimestamp}, now, err
+	return &outcomeSupplier{r.client, journal, certainTimestamp, now}, now, err
 }
 
 func (r *recoveryRequest) supplyBackup(request *kaldenv1.RecoverRangesRequest) error {
@@ -239,7 +240,7 @@ func (s *outcomeSupplier) resolveLocks(outcomes []*outcome, unrecorded []mvcc.Un
 		case survey.EvidenceLock == nil:
 			unrecorded = append(unrecorded, next.UncommittedRequest)
 		default:
-			writes = append(writes, s.encodeResolution(next))
+			writes = append(writes, s.encodeResolution(next, s.fencingToken))
 		}
 	}
 	_, err = s.executeOperations(protocol.KindWrite, writes)
