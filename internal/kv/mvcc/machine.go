@@ -202,8 +202,8 @@ func (m *Machine) executeWrite(w *write, result []byte) []byte {
 		return appendStatus(result, StatusIncomplete)
 	case w.isMalformed || !w.code.belongsTo(classWrite, m.tableID):
 		return appendStatus(result, StatusMalformed)
-	case w.code == codeReplay:
-		return m.applyReplay(w.arguments, result)
+	case w.code == codeReplay, w.code == codeReplayInStage:
+		return m.applyReplay(w.code, w.arguments, result)
 	case w.code == codeAttachHistory:
 		return m.attachHistory(w.key, w.arguments, result)
 	case w.code.hasTrait(changesPeriods):

@@ -62,6 +62,7 @@ const (
 	codeReadKeyIndex
 	codeRaiseFence
 	codeWithToken
+	codeReplayInStage
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -176,6 +177,7 @@ var operationDescriptions = [256]operationDescription{
 	codeReadKeyIndex:         {"read_key_index", classRead, inRequests, 0},
 	codeRaiseFence:           {"raise_fence", classWrite, inAccounts | inEvidence | inRequests, 0},
 	codeWithToken:            {"with_token", classWrite, inAccounts | inEvidence, 0},
+	codeReplayInStage:        {"replay_in_stage", classWrite, inAllTables, 0},
 }
 
 func (c code) String() string { return operationDescriptions[c].name }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/replication/storage"
 )
 
@@ -19,6 +20,11 @@ const (
 // It yields StatusOK, StatusRejected for any other range, or the status and key of the step that has failed.
 func AppendReplay(buffer, key []byte, epoch uint64, steps []byte) []byte {
 	return append(codec.AppendUvarint(beginOperation(buffer, codeReplay, key), epoch), steps...)
+}
+
+// AppendReplayInStage is AppendReplay for a range that must also be in stage, so that no other replay has finished it since. It needs versions.ReplayStage.
+func AppendReplayInStage(buffer, key []byte, epoch uint64, stage protocol.RecoveryStage, steps []byte) []byte {
+	return append(codec.AppendUvarint(codec.AppendUvarint(beginOperation(buffer, codeReplayInStage, key), epoch), uint64(stage)), steps...)
 }
 
 func appendStep(steps []byte, kind byte, key []byte, commit uint64, value []byte, previous Row) []byte {
@@ -61,9 +67,10 @@ func GetCommittedRowKey(key []byte, commit uint64) []byte {
 	return keyspace.AppendDescending(keyspace.AppendArchiveKey(nil, key), commit)
 }
 
-func (m *Machine) applyReplay(arguments, result []byte) []byte {
+func (m *Machine) applyReplay(operationCode code, arguments, result []byte) []byte {
 	reader, descriptor := codec.NewReader(arguments), m.host.GetDescriptor()
-	if reader.ReadUvarint() != descriptor.Epoch || !descriptor.IsIncomplete() {
+	if reader.ReadUvarint() != descriptor.Epoch || !descriptor.IsIncomplete() ||
+		operationCode == codeReplayInStage && reader.ReadUvarint() != uint64(descriptor.Recovery.Stage) {
 		return appendStatus(result, StatusRejected)
 	}
 	// An outcome describes the account of a single prewrite.

@@ -14,3 +14,6 @@ const RefusableReads Version = 6
 const SourceIDs Version = 6
 // AttemptFence covers the fence of a range recovery: its write, its field of a range's state, and the writes with a fencing token.
 const AttemptFence Version = 6
+
+// ReplayStage covers the write of a range recovery's replay that names the stage of the range.
+const ReplayStage Version = 6

@@ -102,7 +102,11 @@ func checkReleaseDuringReplay(t *testing.T, secondState mvcc.RequestState, isOve
 		c.World.RunFor(time.Millisecond)
 		process.SetPaused(true)
 	}
-	require.NoError(t, c.replayErr)
+	if isOvertaken {
+		require.ErrorContains(t, c.replayErr, "another recovery has changed")
+	} else {
+		require.NoError(t, c.replayErr)
+	}
 	c.releaseRanges()
 	c.Gateways[0].Process.SetPaused(false)
 	c.World.RunFor(recoveryDuration)
@@ -112,6 +116,11 @@ func checkReleaseDuringReplay(t *testing.T, secondState mvcc.RequestState, isOve
 func TestReleaseDuringRepeatedReplayKeepsCommitOfRepeatedKey(t *testing.T) {
 	t.Run("cancelled", func(t *testing.T) { checkReleaseDuringReplay(t, mvcc.RequestCancelled, false) })
 	t.Run("committed", func(t *testing.T) { checkReleaseDuringReplay(t, mvcc.RequestCommitted, false) })
+}
+
+func TestOvertakenReplayKeepsCommitOfRepeatedKey(t *testing.T) {
+	t.Run("cancelled", func(t *testing.T) { checkReleaseDuringReplay(t, mvcc.RequestCancelled, true) })
+	t.Run("committed", func(t *testing.T) { checkReleaseDuringReplay(t, mvcc.RequestCommitted, true) })
 }
 
 // The replay waits for 2 s, and then reads and writes for some milliseconds.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/server/gateway/recovery"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
@@ -48,11 +47,5 @@ func TestKnownBugSurvivorWithoutHistoryAndAPeriodIsRefused(t *testing.T) {
 func TestKnownBugRecoveryWithoutSurvivorNamesFirstCommitOfRepeatedKey(t *testing.T) {
 	knownbug.ExpectFailure(t, "a range recovery without a survivor gives a repeated key its first commit, although a restore from a snapshot has kept another outcome", `the key names another transfer`, func(t *testing.T) {
 		checkLaterCommitOfRestoredKey(t, keyspace.GetArchiveStartKey())
-	})
-}
-
-func TestKnownBugOvertakenReplayChangesOutcomeOfRepeatedKey(t *testing.T) {
-	knownbug.ExpectFailure(t, "a replay that another has overtaken gives a repeated key its last outcome, and a release keeps that", `the key names another transfer`, func(t *testing.T) {
-		checkReleaseDuringReplay(t, mvcc.RequestCommitted, true)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -227,11 +228,19 @@ const maxStepBytes = 256 << 10
 func (c *rangeClient) flushSteps(minBytes int, ranges ...*incompleteRange) error {
 	for _, r := range ranges {
 		if len(r.steps) > minBytes {
-			if _, err := c.executeOperation(protocol.KindWrite, mvcc.AppendReplay(nil, r.StartKey, r.Epoch, r.steps)); err != nil {
+			if _, err := c.executeOperation(protocol.KindWrite, c.encodeSteps(r)); err != nil {
 				return err
 			}
 			r.steps = r.steps[:0]
 		}
 	}
 	return nil
+}
+
+// encodeSteps names the stage, because addOrDeferStep has relied on it.
+func (c *rangeClient) encodeSteps(r *incompleteRange) []byte {
+	if c.transactions.RequireVersion(versions.ReplayStage) != nil {
+		return mvcc.AppendReplay(nil, r.StartKey, r.Epoch, r.steps)
+	}
+	return mvcc.AppendReplayInStage(nil, r.StartKey, r.Epoch, r.Recovery.Stage, r.steps)
 }
