@@ -503,6 +503,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 ## Range recovery
 
+- [A range recovery fences attempts with one timestamp and a fencing token](attempt-fence.md)
 - [`accept-data-loss` reported that every range serves while some had no leader](accept-data-loss-denies-waiting-ranges.md)
 - [An interrupted `accept-data-loss` could not be repeated beside a stopped gateway](accept-data-loss-not-repeatable.md)
 - [`accept-data-loss` rejected the address of an awaited node](accept-data-loss-rejects-address.md)
