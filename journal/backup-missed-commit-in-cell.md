@@ -16,7 +16,11 @@ A later review, by a model, found that a read without an answer counted as an ab
 
 The gateway also gave that commit up after 5 s, so after a longer outage of the evidence range only the request range had the commit timestamp. It now retries, up to 1,024 commits a second, until that range has answered.
 
-**Remains.** Those retries are in memory, and at most 262,144 for the gateway's loop and for each of its up to four shards. They end if the gateway stops during that outage (`TestKnownBugCrashDropsTheCommitOfAReplacedHoldVersion`).
+Those retries were in memory, and ended if the gateway stopped during that outage.
+
+**Final fix.** From cluster version 6 on, the commit of the next version keeps the timestamps of the replaced one in a row beside the cell. No message has to reach the tail, and the queue of retries is deleted.
+The row is archived, because an outage can outlast a period. It takes about 45 bytes before compression, and only a hold that changes twice has one. The gateway passes the timestamp, so no replica reads the cell again.
+A list inside the cell would have grown without a bound, and a field in the next record would have changed the evidence format.
 
 | Rejected | Reason |
 |---|---|
@@ -24,6 +28,6 @@ The gateway also gave that commit up after 5 s, so after a longer outage of the 
 | Commit the cell only after the evidence | The hold would stay locked for as long as the request range is down. |
 | Replace the version only after the evidence range has confirmed its commit | Built, and run in the simulation. It leaves no such gap, but the void during the outage did not take effect, and the funds stayed held. No hold whose latest version belongs to an unavailable tail could be settled, even if that commit had arrived long before. Each further change of a hold would also wait for one more write. |
 
-**Cost.** Up to three reads per undecided attempt with a cell, in each round while sealing is stalled. One lazy write per change of a hold that follows another within a minute, and else one read. Up to about 15 MiB for the loop and for each shard, so 75 MiB in a gateway, during the outage of a tail.
+**Cost.** Up to five reads per undecided attempt with a cell, in each round while sealing is stalled.
 
-**Tests.** `TestUndecidedAttemptIsDecidedByItsCell`, `TestNextChangeOfAHoldKeepsTheCommitThatItReplaces`, `TestReplacedVersionOfAHoldGetsItsEvidence`.
+**Tests.** `TestUndecidedAttemptIsDecidedByItsCell`, `TestNextChangeOfAHoldKeepsTheCommitThatItReplaces`, `TestReplacedVersionOfAHoldKeepsItsCommit`.

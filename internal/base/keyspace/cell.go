@@ -1,5 +1,7 @@
 package keyspace
 
+import "encoding/binary"
+
 // A cell key has the form of an account key, so storage and the archive treat both alike. In place of the
 // hash it has its shard and three zero bytes. Its "ID" is two numbers in base 128, whose digits have the
 // high bit set, so it is never that of an account.
@@ -62,4 +64,15 @@ func ParseCellKey(key []byte) (id CellID, isValid bool) {
 		id.RecordID = id.RecordID<<7 | uint64(key[accountPrefixSize+cellDigitCount+index]&0x7f)
 	}
 	return id, string(key) == string(AppendCellKey(make([]byte, 0, CellKeySize), id))
+}
+
+// AppendReplacedVersionKey appends the key of the row that keeps the commit timestamp of a replaced version of the cell with cellKey.
+func AppendReplacedVersionKey(buffer, cellKey []byte, startTimestamp uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, cellKey...), startTimestamp)
+}
+
+// IsReplacedVersionKey reports whether key is a result of AppendReplacedVersionKey.
+func IsReplacedVersionKey(key []byte) bool {
+	_, isCell := ParseCellKey(key[:min(len(key), CellKeySize)])
+	return isCell && len(key) == CellKeySize+8
 }

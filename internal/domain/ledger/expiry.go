@@ -256,11 +256,11 @@ func (e *expirer) startExpiry(row *txn.CellRow, now uint64) {
 		e.Logger.Error("cannot expire a hold", "error", err)
 		return
 	}
+	drafted := draft{record: hold.newRelease(evidence.TypeExpiry)}
 	if sealedTimestamp, _, _ := e.GetSealedState(); hold.commitTimestamp > sealedTimestamp {
-		e.ledger.transactions.ForwardCommit(hold.version, hold.commitTimestamp)
+		drafted.replacedCommit = hold.commitTimestamp
 	}
-	record := hold.newRelease(evidence.TypeExpiry)
-	write := newRecordWrite("", evidence.ComputeExpiryDigest(hold.id.RecordID), computeFingerprint(record), draft{record: record})
+	write := newRecordWrite("", evidence.ComputeExpiryDigest(hold.id.RecordID), computeFingerprint(drafted.record), drafted)
 	write.transaction.StartFloor, write.transaction.FailsIfRepeated = now, true
 	e.runningCount++
 	startTime, dueTimestamp := e.loop.Now(), row.ID.DueTimestamp

@@ -120,13 +120,7 @@ func readHoldToChange(client *txn.Client, holdID uint64, isOptimistic bool, dead
 		if firstErr != nil || initial == nil {
 			done(nil, false, firstErr)
 		} else if isDue := timestamp >= initial.id.DueTimestamp; isDue || !isOptimistic {
-			initial.readLatestVersion(client, deadline, func(latest *storedHold, err error) {
-				// The read of the record has shown that the first version has its evidence.
-				if latest != nil && latest.State == holdPending && latest.version != holdID {
-					client.ForwardCommit(latest.version, latest.commitTimestamp)
-				}
-				done(latest, isDue, err)
-			})
+			initial.readLatestVersion(client, deadline, func(latest *storedHold, err error) { done(latest, isDue, err) })
 		} else {
 			done(initial, false, nil)
 		}
@@ -175,6 +169,10 @@ func newHoldDrafter(holdID uint64, isFinal bool, draftPending func(*storedHold) 
 				refusal.Reason = reasonHoldVoided
 			case hold.State == holdPending && !isDue:
 				drafted, refusal.MinStartTimestamp = draftPending(hold), hold.id.DueTimestamp
+				// The read of the record has shown that the first version has its evidence.
+				if hold.version != holdID {
+					drafted.replacedCommit = hold.commitTimestamp
+				}
 			}
 			drafted.refusal = cmp.Or(drafted.refusal, refusal)
 			done(drafted, err)

@@ -26,6 +26,8 @@ type draft struct {
 	refusal *txn.Refusal
 	// absenceBound is that of the read which found no cell.
 	absenceBound uint64
+	// replacedCommit is mvcc.CellWrite.ReplacedCommit. It may be zero if the evidence table has that commit.
+	replacedCommit uint64
 }
 
 // drafter reads what a record depends on. It runs again after each conflict.
@@ -42,7 +44,7 @@ func newRecordWrite(caller string, digest txn.Digest, fingerprint Fingerprint, d
 	if transaction := &write.transaction; drafted.record != nil {
 		writes := planWrites(drafted.record)
 		if transaction.Adds, transaction.Cell = writes.Adds, writes.Cell; writes.Cell != nil {
-			writes.Cell.AbsenceBound = drafted.absenceBound
+			writes.Cell.AbsenceBound, writes.Cell.ReplacedCommit = drafted.absenceBound, drafted.replacedCommit
 		}
 	}
 	write.transaction.Refusal = drafted.refusal

@@ -83,7 +83,7 @@ func getArchivedTimestamp(hotKey, row []byte) (timestamp uint64, isValid bool) {
 		request, err := DecodeRequest(row)
 		return request.Timestamp, err == nil && request.State.IsFinal()
 	}
-	if _, isCell := keyspace.ParseCellKey(hotKey); isCell {
+	if _, isCell := keyspace.ParseCellKey(hotKey); isCell || keyspace.IsReplacedVersionKey(hotKey) {
 		cell, err := DecodeCell(row)
 		return cell.CommitTimestamp, err == nil && cell.IsFinal
 	}

@@ -11,6 +11,8 @@ import (
 
 // A cell is a row of the account table that transactions change by compare-and-set, under an exclusive lock.
 // An open one is in storage.ColumnRetained. A final one never changes, and is archived with its period.
+// So is the row of a replaced version, which has only its timestamps. A backup or a range recovery needs those if the version's evidence lock
+// has missed its commit, and its request row is lost.
 
 // Cell is the latest version of a cell. The zero value is an absent one.
 type Cell struct {
@@ -26,14 +28,21 @@ type CellWrite struct {
 	ExpectedVersion uint64
 	// AbsenceBound applies to an absent cell: no version of it has committed at or below this timestamp.
 	AbsenceBound uint64
-	IsFinal      bool
-	Value        []byte
+	// ReplacedCommit, unless it is zero, is the CommitTimestamp of ExpectedVersion, which then gets a row of its own. It needs versions.ReplacedCellVersions.
+	ReplacedCommit uint64
+	IsFinal        bool
+	Value          []byte
 }
 
 // AppendPrewriteCell encodes the write that locks a cell. It yields StatusOK, or StatusRejected if the cell
 // is locked, has another version, or may have one in the archive.
 func AppendPrewriteCell(buffer, key []byte, attempt *Attempt, write *CellWrite) []byte {
-	buffer = codec.AppendUint64(attempt.appendTo(beginOperation(buffer, codePrewriteCell, key)), write.ExpectedVersion)
+	if write.ReplacedCommit == 0 {
+		buffer = attempt.appendTo(beginOperation(buffer, codePrewriteCell, key))
+	} else {
+		buffer = codec.AppendUint64(attempt.appendTo(beginOperation(buffer, codePrewriteNextVersion, key)), write.ReplacedCommit)
+	}
+	buffer = codec.AppendUint64(buffer, write.ExpectedVersion)
 	return append(codec.AppendBool(codec.AppendUvarint(buffer, write.AbsenceBound), write.IsFinal), write.Value...)
 }
 
@@ -59,7 +68,7 @@ func DecodeCell(row []byte) (Cell, error) {
 
 func (t *accountTable) applyCellWrite(w *write) Status {
 	switch _, isValid := keyspace.ParseCellKey(w.key); {
-	case isValid && w.code == codePrewriteCell:
+	case isValid && (w.code == codePrewriteCell || w.code == codePrewriteNextVersion):
 		return t.prewriteCell(w)
 	case isValid && w.code == codeResolveLock:
 		return t.resolveLock(w, t.resolveCellLock)
@@ -71,8 +80,12 @@ func (t *accountTable) applyCellWrite(w *write) Status {
 // prewriteCell rejects a delayed copy after the commit like any other write of an old version.
 func (t *accountTable) prewriteCell(w *write) Status {
 	key, attempt, reader := w.key, w.Attempt, codec.NewReader(w.arguments)
+	var replacedCommit uint64
+	if w.code == codePrewriteNextVersion {
+		replacedCommit = readTimestamp(&reader)
+	}
 	expectedVersion, absenceBound, value := reader.ReadUint64(), reader.ReadUvarint(), reader.ReadRest()
-	if reader.Err() != nil || len(value) == 0 {
+	if reader.Err() != nil || len(value) == 0 || replacedCommit != 0 && (expectedVersion == 0 || replacedCommit <= expectedVersion) {
 		return StatusMalformed
 	}
 	t.cellOutcomeEndCount = t.load.operationCount + cellOutcomeOperationCount
@@ -85,7 +98,7 @@ func (t *accountTable) prewriteCell(w *write) Status {
 	if !t.isKnownToSucceed && !t.hasCellVersion(key, expectedVersion, absenceBound) {
 		return StatusRejected
 	}
-	content := lockContent{Attempt: attempt, kind: lockCell, priority: expectedVersion}
+	content := lockContent{Attempt: attempt, kind: lockCell, priority: expectedVersion, amount: int64(replacedCommit)}
 	t.createLock(content, key, value, nil)
 	return StatusOK
 }
@@ -102,7 +115,7 @@ func appendCellRow(buffer []byte, start, commit uint64, value []byte) []byte {
 	return append(codec.AppendUvarint(codec.AppendUint64(buffer, start), commit-start), value...)
 }
 
-// resolveCellLock relies on the lock's value being the end of the row, and its priority the version that it replaces.
+// resolveCellLock relies on the lock's value being the end of the row, its priority the version that it replaces, and its amount ReplacedCommit.
 func (t *accountTable) resolveCellLock(held *lock, commit uint64) {
 	if commit > held.StartTimestamp {
 		t.valueBuffer = appendCellRow(t.valueBuffer[:0], held.StartTimestamp, commit, held.value)
@@ -110,6 +123,11 @@ func (t *accountTable) resolveCellLock(held *lock, commit uint64) {
 			t.rows.Set(storage.ColumnRetained, held.key, t.valueBuffer)
 		} else if t.setPeriodRow(held.key, t.valueBuffer); held.priority != 0 {
 			t.rows.Delete(storage.ColumnRetained, held.key)
+		}
+		if held.amount != 0 {
+			t.keyBuffer = keyspace.AppendReplacedVersionKey(t.keyBuffer[:0], held.key, held.priority)
+			t.valueBuffer = codec.AppendBool(appendCellRow(t.valueBuffer[:0], held.priority, uint64(held.amount), nil), true)
+			t.setPeriodRow(t.keyBuffer, t.valueBuffer)
 		}
 	}
 	t.removeLock(held)
@@ -190,7 +208,7 @@ func (t *accountTable) scanCells(scan Scan, result []byte) []byte {
 
 // addCell ignores the timestamps of the scan, because a cell has only its latest version.
 func (s *scanner) addCell(key, row []byte) {
-	if keyspace.IsInCellShard(key) {
+	if keyspace.IsInCellShard(key) && len(key) == keyspace.CellKeySize {
 		s.addRow(s.MaxTimestamp, key, row)
 	}
 }

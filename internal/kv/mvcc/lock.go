@@ -44,7 +44,7 @@ type lockContent struct {
 	Attempt
 	kind    lockKind
 	arrival uint64
-	// amount is the change of an Add or reservation, or the minimum of a Put.
+	// amount is the change of an Add or reservation, the minimum of a Put, or the ReplacedCommit of a cell.
 	amount   int64
 	priority uint64
 	// numberingBound is the highest commit timestamp among the account's entries that wait for this

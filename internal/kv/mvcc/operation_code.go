@@ -63,6 +63,7 @@ const (
 	codeRaiseFence
 	codeWithToken
 	codeReplayInStage
+	codePrewriteNextVersion
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -177,6 +178,7 @@ var operationDescriptions = [256]operationDescription{
 	codeReadKeyIndex:         {"read_key_index", classRead, inRequests, 0},
 	codeRaiseFence:           {"raise_fence", classWrite, inAccounts | inEvidence | inRequests, 0},
 	codeWithToken:            {"with_token", classWrite, inAccounts | inEvidence, 0},
+	codePrewriteNextVersion:  {"prewrite_next_version", classWrite, inAccounts, takesLock},
 	codeReplayInStage:        {"replay_in_stage", classWrite, inAllTables, 0},
 }
 

@@ -30,7 +30,7 @@ var fieldsByCode = [256]writeFields{
 	codePrewriteRequest: fieldStart | fieldOwner,
 
 	codePrewriteAdd: attemptFields | fieldAmount, codePrewriteModified: attemptFields | fieldAmount, codePrewriteAddFormat1: attemptFields | fieldAmount,
-	codePrewritePut: attemptFields, codePrewriteCell: attemptFields, codePrewriteEvidence: attemptFields,
+	codePrewritePut: attemptFields, codePrewriteCell: attemptFields, codePrewriteNextVersion: attemptFields, codePrewriteEvidence: attemptFields,
 
 	codeCommitRequest: resolutionFields, codeCommitInChain: resolutionFields, codeRefuseRequest: resolutionFields,
 	codeResolveLock: resolutionFields, codeReleaseDebit: resolutionFields, codeDropReservation: resolutionFields,

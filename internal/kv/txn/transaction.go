@@ -57,6 +57,7 @@ type Transaction struct {
 // Handler.Finish.
 func (c *Coordinator) Execute(transaction *Transaction) {
 	transaction.client, transaction.startFloor = c, transaction.StartFloor
+	c.forwardReplacedCommit(transaction.Cell)
 	transaction.startAttempt(&transaction.first)
 }
 

@@ -17,3 +17,6 @@ const AttemptFence Version = 6
 
 // ReplayStage covers the write of a range recovery's replay that names the stage of the range.
 const ReplayStage Version = 6
+
+// ReplacedCellVersions covers the prewrite of a cell that keeps the commit timestamp of the version that it replaces, and that row.
+const ReplacedCellVersions Version = 6

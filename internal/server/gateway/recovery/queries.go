@@ -62,8 +62,11 @@ func (c *rangeClient) inspectSecondaries(record *evidence.Record, low, high uint
 				commit = trace.Timestamp
 			}
 		}
-		coldKey := keyspace.AppendArchiveKey(nil, key)
-		err = cmp.Or(c.visitTraces(key, getNextKey(key), low, findCommit), c.visitTraces(coldKey, getNextKey(coldKey), low, findCommit))
+		replacedKey := keyspace.AppendReplacedVersionKey(nil, key, start)
+		// A version moves in this order.
+		for _, key := range [][]byte{key, replacedKey, keyspace.AppendArchiveKey(nil, key), keyspace.AppendArchiveKey(nil, replacedKey)} {
+			err = cmp.Or(err, c.visitTraces(key, getNextKey(key), low, findCommit))
+		}
 	}
 	for index := 0; index < len(writes.Adds) && commit == 0 && err == nil; index++ {
 		id := txn.LockID{StartTimestamp: start, AccountID: writes.Adds[index].AccountID}
