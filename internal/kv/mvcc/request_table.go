@@ -116,7 +116,10 @@ func (t *requestTable) prewriteRequest(w *write, result []byte) []byte {
 	if attempt.StartTimestamp <= stored.StartTimestamp {
 		return appendStatus(result, StatusRolledBack)
 	}
-	if attempt.StartTimestamp <= t.periods.PurgedBound || t.fence.containsAttempt(attempt.StartTimestamp) {
+	if attempt.StartTimestamp <= t.periods.PurgedBound {
+		return appendStatus(result, StatusRolledBack)
+	}
+	if t.fence.containsAttempt(attempt.StartTimestamp) {
 		return appendStatus(result, StatusRolledBack)
 	}
 	t.createLock(lockContent{Attempt: attempt, kind: lockPrimary}, key, fingerprint, nil)

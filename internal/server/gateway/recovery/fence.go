@@ -69,7 +69,7 @@ func (r *outcomeReconciler) requireFence(plan *decision.Plan) error {
 
 // waitForFenceVersion reports whether the cluster reaches versions.AttemptFence in time. It does after the exclusion if only the lost nodes had an earlier release.
 func (c *rangeClient) waitForFenceVersion() bool {
-	for endTime := c.getDeadline(retryTimeout); !c.canFenceAttempts() && c.gateway.Loop.Now() < endTime; {
+	for endTime := c.getDeadline(2 * operationTimeout); !c.canFenceAttempts() && c.gateway.Loop.Now() < endTime; {
 		c.sleepScaled(retryInterval)
 	}
 	return c.canFenceAttempts()

@@ -46,6 +46,7 @@ func init() {
 		{"majority_of_answers_suffices", quorum, "TestSixVotersLoseNothingWithRackOnImages", "answered.availableCount-maxImageCount", "answered.availableCount"},
 		{"rebooted_survivor_is_trusted", recovery, "TestRebootedSurvivorOfSix", " && replica.IsTrusted", ""},
 		{"reads_of_complete_ranges_show_no_commit", recovery, "TestUnansweredCommitIsPartOfTheLoss", " || s.hasIncompleteArchive()) &&", ") &&"},
+		{"recovery_raises_no_fence", recovery, "TestDelayedPrewriteAndCommitApplyNoPart", "mvcc.AppendRaiseFence(nil, key, c.scope.bound)", "mvcc.AppendRaiseFence(nil, key, 1)"},
 		{"two_survivors_are_lossless", recovery, "TestRebootedSurvivorOfSix", " || !lost.CoversEveryQuorum(isTrusted, isTrusted)", " || !slices.ContainsFunc(lost.Replicas, isTrusted)"},
 		{
 			"lossless_force_drops_uncommitted_entries", multiraft, "TestThreeTrustedSurvivorsOfSix",
