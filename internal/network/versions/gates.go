@@ -10,8 +10,10 @@ package versions
 
 // RefusableReads covers mvcc.MarkRefusable and mvcc.StatusOverloaded.
 const RefusableReads Version = 6
+
 // SourceIDs covers the source ID of an imported transfer, in its record and in the details of its entries.
 const SourceIDs Version = 6
+
 // AttemptFence covers the fence of a range recovery: its write, its field of a range's state, and the writes with a fencing token.
 const AttemptFence Version = 6
 
