@@ -47,5 +47,8 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	buffer := data.MaterializeToBuffer(messageBuffers)
 	defer buffer.Free()
 	message.Reset() // UnmarshalVT merges, and a retry decodes into the message of the previous attempt.
+	if response, hasPages := value.(*StreamReadsResponse); hasPages {
+		return response.decodeResults(buffer.ReadOnlyData())
+	}
 	return message.UnmarshalVT(buffer.ReadOnlyData())
 }
