@@ -23,6 +23,8 @@ type destination struct {
 type outbox struct {
 	destination
 	body []byte
+	// deferrableBytes of body are messages that may wait for the next frame.
+	deferrableBytes int
 	// isHeartbeat makes the frame leave even if its messages are held.
 	isHeartbeat bool
 	// next is the following part of the same frame.
@@ -47,6 +49,8 @@ type frameSender struct {
 	store        *Store
 	frames       []outgoingFrame
 	frameIndexes map[destination]int
+	// deferred has the messages that precede those of the next frame to each peer.
+	deferred map[*liveness.Peer][]byte
 }
 
 // getOutbox returns the outbox to append to.
@@ -89,6 +93,7 @@ func getDestination(peer *liveness.Peer) destination { return destination{peer.A
 // and must not get the responses to its predecessor. The header of a frame covers only the time in the network.
 func (f *frameSender) dropMessages(peer *liveness.Peer) {
 	s := f.store
+	delete(f.deferred, peer)
 	for index := range s.shards {
 		s.shards[index].outboxes.dropMessages(peer)
 		dropResponses(s.shards[index].synced, peer)
@@ -99,10 +104,16 @@ func (f *frameSender) dropMessages(peer *liveness.Peer) {
 	}
 }
 
+// takeBody empties the outbox. The result is valid until its next message.
+func (o *outbox) takeBody() (body []byte) {
+	body, o.body, o.deferrableBytes = o.body, o.body[:0], 0
+	return body
+}
+
 func (o *outboxSet) dropMessages(peer *liveness.Peer) {
 	for _, box := range o.boxes[:o.usedCount] {
 		if box.peer == peer {
-			box.body = box.body[:0]
+			box.takeBody()
 		}
 	}
 }
@@ -115,7 +126,10 @@ func (f *frameSender) sendHeartbeat(peer *liveness.Peer) {
 // sendMessage sends a message of any kind but messageRaft.
 func (f *frameSender) sendMessage(peer *liveness.Peer, header envelope, body []byte) {
 	box := f.getOutbox(header.rangeID, getDestination(peer))
-	box.body = codec.AppendBytes(header.appendTo(box.body), body)
+	offset := len(box.body)
+	if box.body = codec.AppendBytes(header.appendTo(box.body), body); header.kind == messageOutcomes {
+		box.deferrableBytes += len(box.body) - offset
+	}
 }
 
 func (f *frameSender) sendResponse(request *clientRequest, response *protocol.Response) {
@@ -138,6 +152,9 @@ func (f *frameSender) sendOutboxes() {
 				continue
 			}
 			frameIndex, found := f.frameIndexes[box.destination]
+			if !found && f.deferMessages(box) {
+				continue
+			}
 			if !found || f.frames[frameIndex].byteCount >= maxFrameBytes {
 				f.frameIndexes[box.destination] = len(f.frames)
 				f.frames = append(f.frames, outgoingFrame{box, box, len(box.body)})
@@ -146,9 +163,6 @@ func (f *frameSender) sendOutboxes() {
 			frame := &f.frames[frameIndex]
 			frame.last.next, frame.last, frame.byteCount = box, box, frame.byteCount+len(box.body)
 		}
-	}
-	if len(f.frames) == 0 {
-		return
 	}
 	for _, frame := range f.frames {
 		f.sendFrame(frame)
@@ -168,8 +182,27 @@ func (f *frameSender) holdMessages(shardIndex int, box *outbox) bool {
 		return false
 	}
 	held := w.getStartBatch().parts[shardIndex].outboxes.getOutbox(box.destination)
-	held.body, box.body = append(held.body, box.body...), box.body[:0]
+	held.body = append(held.body, box.takeBody()...)
 	return true
+}
+
+// deferMessages keeps a box that has only outcomes for the next frame to its peer, and reports whether it has. That is at the latest a heartbeat.
+// A follower loses no time: it learns that an entry is committed from such a frame.
+func (f *frameSender) deferMessages(box *outbox) bool {
+	if box.isHeartbeat || box.deferrableBytes == 0 || box.deferrableBytes < len(box.body) || len(f.deferred[box.peer])+len(box.body) >= maxFrameBytes {
+		return false
+	}
+	f.deferred[box.peer] = append(f.deferred[box.peer], box.takeBody()...)
+	return true
+}
+
+// takeDeferredMessages has the exception of holdMessages. The result is valid until the next call of deferMessages.
+func (f *frameSender) takeDeferredMessages(peer *liveness.Peer) (body []byte) {
+	if body = f.deferred[peer]; len(body) == 0 || f.store.logWriter.observedCounters.HasUnsyncedStart(peer.Store) {
+		return nil
+	}
+	f.deferred[peer] = body[:0]
+	return body
 }
 
 // sendFrame drops the frame while the disk is stalled. Peers and gateways then see the store as
@@ -179,12 +212,14 @@ func (f *frameSender) sendFrame(frame outgoingFrame) {
 	if s.isDiskStalled() {
 		return
 	}
-	data, to := make([]byte, 0, 1+liveness.HeaderSize+frame.byteCount), frame.first.destination
+	deferred := f.takeDeferredMessages(frame.first.peer)
+	data, to := make([]byte, 0, 1+liveness.HeaderSize+len(deferred)+frame.byteCount), frame.first.destination
 	if to.peer == nil {
 		data = append(data, protocol.FrameResponse)
 	} else {
 		data = s.monitor.AppendHeader(append(data, protocol.FramePeer), to.peer)
 	}
+	data = append(data, deferred...)
 	for box := frame.first; box != nil; box = box.next {
 		data = append(data, box.body...)
 	}

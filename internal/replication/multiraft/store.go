@@ -141,7 +141,7 @@ func newStore(options Options) *Store {
 	}
 	s.scheduler = scheduler{store: s, deferStep: eventloop.NewTrigger(options.Loop, s.scheduler.runStep)}
 	s.logWriter = logWriter{store: s, observedCounters: liveness.NewObservedCounters(), open: &logBatch{sequence: 1}, writing: &logBatch{}}
-	s.frameSender = frameSender{store: s, frameIndexes: make(map[destination]int)}
+	s.frameSender = frameSender{store: s, frameIndexes: make(map[destination]int), deferred: make(map[*liveness.Peer][]byte)}
 	s.ticker.store, s.handshake.store, s.requestRouter.store, s.peerRouter.store, s.executor.store = s, s, s, s, s
 	s.peerRouter.removals = make(map[protocol.RangeID]removal)
 	s.diskWatchdog.FS = options.FS
