@@ -16,6 +16,8 @@ const flushTickCount = 600
 const (
 	minBacklogLimitBytes = 16 << 20
 	backlogShareCount    = 256
+	// The backlog is measured at each tick, and after backlogSampleBytes of new entries: leaders can resend more than the limit within one tick.
+	backlogSampleBytes = minBacklogLimitBytes / 8
 )
 
 // flusher writes the buffers of all dirty replicas to storage, and runs the jobs that replace or
@@ -33,8 +35,8 @@ type flusher struct {
 	bufferedBytes     int
 	unflushedLogBytes int
 	lastTick          int
-	// backlogBytes estimates the unapplied entries of all replicas at the last tick, and heldOutcomeBytes is the size of their outcomes.
-	backlogBytes, heldOutcomeBytes int
+	// backlogBytes estimates the unapplied entries of all replicas, and heldOutcomeBytes is the size of their outcomes. unmeasuredBytes were appended since.
+	backlogBytes, heldOutcomeBytes, unmeasuredBytes int
 	// earlyBytes advances the next flush at random. Replicas apply the same entries, and would
 	// otherwise all flush and compact at once, leaving no fast quorum.
 	earlyBytes int
@@ -124,7 +126,7 @@ func (f *flusher) isApplyBehind(r *replica) bool {
 }
 
 func (f *flusher) measureBacklog() {
-	f.backlogBytes, f.heldOutcomeBytes = 0, 0
+	f.backlogBytes, f.heldOutcomeBytes, f.unmeasuredBytes = 0, 0, 0
 	for _, r := range f.store.replicas {
 		f.heldOutcomeBytes += r.applier.heldOutcomeBytes
 		if len(r.applier.committed) > 0 {

@@ -62,6 +62,9 @@ func (s *Store) getShard(rangeID protocol.RangeID) *shard { return &s.shards[get
 func (s *Store) hasManyReplicas() bool { return len(s.replicas) >= minParallelReplicaCount }
 
 func (f *flusher) countShardBytes(h *shard) {
+	if f.unmeasuredBytes += h.logBytes; f.unmeasuredBytes >= backlogSampleBytes {
+		f.measureBacklog()
+	}
 	f.bufferedBytes += h.bufferedBytes
 	f.unflushedLogBytes += h.logBytes
 	h.bufferedBytes, h.logBytes = 0, 0
