@@ -64,6 +64,9 @@ type outcomeLog struct {
 	// queues is indexed by the tail index minus unknownTailIndex.
 	queues                  []recentQueue
 	byteCount, maxByteCount int
+	// uncopied is the next result of TakeUncopiedOutcomes.
+	uncopied []byte
+	isCopied bool
 }
 
 func newRecentRecords() recentRecords {
@@ -102,7 +105,9 @@ func (r *outcomeLog) addOutcome(tailIndex int, kind byte, startTimestamp, timest
 		queue.chunks = append(queue.chunks, recentChunk{content: content})
 	}
 	last := &queue.chunks[len(queue.chunks)-1]
+	offset := len(last.content)
 	last.content = appendOutcome(last.content, kind, startTimestamp, timestamp, value)
+	r.addUncopied(kind, last.content[offset:])
 	last.maxTimestamp = max(last.maxTimestamp, timestamp)
 }
 

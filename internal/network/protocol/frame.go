@@ -29,6 +29,8 @@ const (
 	// FrameActionCopies carries pending administrative actions between gateways and nodes, and the addresses of their holders. Package adminlog defines its contents.
 	// Release b2df62df drops it.
 	FrameActionCopies byte = 13
+	// FrameOutcomeCopy carries a gateway's newest outcomes to a node, or its answer. Package outcomecopy defines its contents.
+	FrameOutcomeCopy byte = 14
 )
 
 // Kind tells a node how to execute the operations of a request.

@@ -54,6 +54,8 @@ type RecoveryQuery struct {
 	ForceCommands []ForceCommand `json:"force_commands,omitempty"`
 	// EmptyRanges are created after AbandonedStores, each by its only member. They must be incomplete.
 	EmptyRanges []*Descriptor `json:"empty_ranges,omitempty"`
+	// MinOutcomeChunk, unless it is zero, asks for RecoveryAnswer.CopiedOutcomes.
+	MinOutcomeChunk uint64 `json:"min_outcome_chunk,omitempty"`
 	// Survey asks for the fields of RecoveryAnswer from Store on.
 	Survey *ReplicaSurvey `json:"survey,omitempty"`
 }
@@ -68,6 +70,10 @@ type RecoveryAnswer struct {
 	Names map[string]string `json:"names,omitempty"`
 	// Registry is the placement.Registry of that replica.
 	Registry json.RawMessage `json:"registry,omitempty"`
+	// LastOutcomeChunk is the result of the node's outcomecopy.Holder.GetLastNumber, and the next two are those of ReadChunk.
+	LastOutcomeChunk uint64 `json:"last_outcome_chunk,omitempty"`
+	OutcomeChunk     uint64 `json:"outcome_chunk,omitempty"`
+	CopiedOutcomes   []byte `json:"copied_outcomes,omitempty"`
 
 	Store           StoreID           `json:"store,omitempty"`
 	AbandonedStores []StoreID         `json:"abandoned_stores,omitempty"`

@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/keyindex"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/kv/outcomecopy"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -104,7 +105,9 @@ type Node struct {
 	resolver *txn.Resolver
 	agent    *placement.Agent
 	// actionCopies holds the administrative actions that cannot commit yet.
-	actionCopies *adminlog.CopyHolder
+	actionCopies  *adminlog.CopyHolder
+	outcomeCopies outcomecopy.Holder
+	logger        *slog.Logger
 	// hasUnverifiedIndex is set while the archive repair is known not to have verified the key indexes.
 	hasUnverifiedIndex bool
 }
@@ -115,7 +118,7 @@ func Open(options Options) (*Node, error) {
 	if !slices.Contains(seeds, options.Address) {
 		seeds = append(slices.Clip(seeds), options.Address)
 	}
-	n := &Node{seeds: options.Seeds, Version: cmp.Or(options.Version, versions.NewTracker(versions.Latest))}
+	n := &Node{seeds: options.Seeds, logger: options.Logger, Version: cmp.Or(options.Version, versions.NewTracker(versions.Latest))}
 	n.network = forwarding.New(forwarding.Options{
 		Loop: options.Loop, Direct: options.Network, Timing: options.Timing, Address: options.Address, Forwarders: options.Forwarders,
 		ShouldForward: n.shouldForward, OnFrame: n.dispatchFrame, OnDisconnect: n.handleLostRequests,
@@ -244,6 +247,8 @@ func (n *Node) dispatchFrame(peer string, frame []byte) {
 		n.KeyIndex.HandleFrame(peer, frame)
 	case frame[0] == protocol.FrameActionCopies:
 		n.actionCopies.HandleFrame(peer, frame)
+	case frame[0] == protocol.FrameOutcomeCopy && !transport.IsNode(peer):
+		n.holdOutcomeCopy(peer, frame)
 	case frame[0] == protocol.FrameHealth:
 		n.Health.HandleFrame(peer, frame)
 	default:

@@ -18,6 +18,7 @@ import (
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/domain/search"
 	"github.com/kalden/kalden/internal/kv/oracle"
+	"github.com/kalden/kalden/internal/kv/outcomecopy"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/router"
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -101,6 +102,7 @@ type Core struct {
 
 	counterObserver *liveness.GatewayCounterObserver
 	actionRecorder  *adminlog.Recorder
+	outcomeSender   *outcomecopy.Sender
 	// localNode shares the gateway's machine. It is the zero value if none is known.
 	localNode placement.Node
 }
@@ -136,6 +138,9 @@ func New(options Options) *Core {
 		VerifyTailCount: func(client *txn.Client, deadline time.Duration, done func(error)) {
 			core.Sealer.VerifyTailCount(client, deadline, done)
 		},
+	})
+	core.outcomeSender = outcomecopy.NewSender(outcomecopy.SenderOptions{
+		Loop: loop, Network: options.Network, Timing: timing, GatewayName: options.RecordSigner.GetCertificate().Name, TakeOutcomes: core.Transactions.TakeUncopiedOutcomes,
 	})
 	core.Sealer = sealer.Start(sealer.Options{
 		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions, Oracle: core.Oracle,
@@ -206,6 +211,8 @@ func (c *Core) HandleFrame(peer string, frame []byte) {
 		c.Health.HandleFrame(peer, frame)
 	case protocol.FrameRecovery:
 		c.Recovery.handleFrame(peer, frame)
+	case protocol.FrameOutcomeCopy:
+		c.outcomeSender.HandleFrame(frame)
 	case protocol.FrameActionCopies:
 		if c.actionRecorder != nil {
 			c.actionRecorder.HandleFrame(peer, frame)

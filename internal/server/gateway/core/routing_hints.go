@@ -32,7 +32,10 @@ type RoutingHints struct {
 // ObserveColocations takes an answer of placement to the gateway with name. One that omits the gateway changes nothing.
 func (c *Core) ObserveColocations(name string, colocations []placement.Colocation) {
 	if index := slices.IndexFunc(colocations, func(listed placement.Colocation) bool { return listed.Gateway == name }); index >= 0 {
-		c.localNode = colocations[index].Node
+		isFirst := c.localNode.Address == ""
+		if c.localNode = colocations[index].Node; isFirst {
+			eventloop.Spawn(c.Loop, c.maintainOutcomeHolders)
+		}
 	}
 }
 

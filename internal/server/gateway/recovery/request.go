@@ -24,6 +24,8 @@ type recoveryRequest struct {
 	sources  sources
 	// excludedStores is set by loadRanges, and is then not nil.
 	excludedStores []protocol.StoreID
+	// survey is that of loadRanges.
+	survey *clusterSurvey
 }
 
 // RunStep executes request.
@@ -38,7 +40,9 @@ func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, req
 	case kaldenv1.RecoverRangesRequest_PLAN:
 		return r.planRecovery(request.LostNodes)
 	case kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY:
-		return &kaldenv1.RecoverRangesResponse{GatewayState: protocol.EncodeJSON(describeMemory(logic, r.sources.SoughtTransferIDs))}, nil
+		state := describeMemory(logic, r.sources.SoughtTransferIDs)
+		err := r.surveyor.findCopiedRecords(state, r.sources.SoughtTransferIDs)
+		return &kaldenv1.RecoverRangesResponse{GatewayState: protocol.EncodeJSON(state)}, err
 	case kaldenv1.RecoverRangesRequest_START:
 		return r.startRecovery(request.LostNodes)
 	case kaldenv1.RecoverRangesRequest_SUPPLY:
@@ -60,7 +64,7 @@ func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, req
 func (r *recoveryRequest) loadRanges(minStage protocol.RecoveryStage) error {
 	survey := r.surveyor.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}})
 	r.client.gateway.Recovery.ExcludeStores(survey.abandoned)
-	r.excludedStores = append([]protocol.StoreID{}, survey.abandoned...)
+	r.survey, r.excludedStores = survey, append([]protocol.StoreID{}, survey.abandoned...)
 	// The only replica of a range may not have answered the survey.
 	keys := slices.Clone(r.sources.RangeKeys)
 	for _, replica := range survey.replicas {

@@ -124,12 +124,16 @@ func describeGateway(gateway *core.Core) *gatewayState {
 func describeMemory(gateway *core.Core, soughtTransferIDs []uint64) *gatewayState {
 	state, recent := describeGateway(gateway), gateway.Transactions.ListRecentOutcomes()
 	state.EvictedTimestamps = recent.EvictedTimestamps[:]
-	for _, row := range slices.Concat(recent.Committed, recent.Unanswered) {
+	state.addFoundRecords(slices.Concat(recent.Committed, recent.Unanswered), soughtTransferIDs)
+	return state
+}
+
+func (g *gatewayState) addFoundRecords(rows []mvcc.Evidence, soughtTransferIDs []uint64) {
+	for _, row := range rows {
 		if _, isSought := slices.BinarySearch(soughtTransferIDs, row.StartTimestamp); isSought {
-			state.FoundTransferIDs = append(state.FoundTransferIDs, row.StartTimestamp)
+			g.FoundTransferIDs = append(g.FoundTransferIDs, row.StartTimestamp)
 		}
 	}
-	return state
 }
 
 // listSilentGateways adds the registered gateways, and those of expectedNames, that have not described their memory.

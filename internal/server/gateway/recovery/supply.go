@@ -105,7 +105,10 @@ func (r *recoveryRequest) supplyRecentOutcomes() (*gatewayState, error) {
 	if err := supplier.describeUnanswered(state, recent.Unanswered, r.sources.Gateways); err != nil {
 		return nil, err
 	}
-	return state, supplier.supplyGatewayMemory(state, recent)
+	if err := supplier.supplyGatewayMemory(state, recent); err != nil {
+		return state, err
+	}
+	return state, r.surveyor.visitCopiedOutcomes(r.survey, supplier.supplyCopiedOutcomes)
 }
 
 // distrustArchiveRepair keeps this gateway from relying on the key indexes if the survivor of the journal may have missed a part of that repair.
@@ -254,7 +257,7 @@ func (s *outcomeSupplier) requireStoredOutcome(supplied *outcome) error {
 		return err
 	}
 	return fmt.Errorf("%w: an earlier run has completed the ranges without the outcome of transfer_id=%d, which this source has; "+
-		"restore a backup, or give that outcome up: repeat the command without this backup, or after a restart of this gateway by SIGKILL", ErrRefused, supplied.StartTimestamp)
+		"restore a backup, or give that outcome up: repeat the command without this backup, or after a restart by SIGKILL of this gateway and of any node with a copy of its outcome", ErrRefused, supplied.StartTimestamp)
 }
 
 func decodeOutcomes(request *kaldenv1.RecoverRangesRequest, now uint64) (outcomes []outcome, err error) {

@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/kv/outcomecopy"
+	"github.com/kalden/kalden/internal/kv/placement"
+)
+
+// startColocatedLossTest has the first gateway beside a victim, and a survivor of the ranges with keys that has missed all later calls.
+func startColocatedLossTest(t *testing.T, keys ...[]byte) *rangeLossTest {
+	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 2)
+	c.separateRanges(keys...)
+	c.postTransfer("kept", 1)
+	c.World.RunFor(2 * time.Second) // The moves reach the directory.
+	local, g := c.victims[0], c.Gateways[0]
+	g.Process.Post(func() {
+		g.ObserveColocations(g.name, []placement.Colocation{{Gateway: g.name, Node: placement.Node{Address: local.Address, Store: local.GetLocation().Store}}})
+	})
+	c.World.RunFor(time.Second)
+	c.killNode(c.survivor, true)
+	return c
+}
+
+// loseDisksAndGateway lets the first gateway fail soon after its last answer, and restarts it.
+func (c *rangeLossTest) loseDisksAndGateway() {
+	c.World.RunFor(2 * outcomecopy.SendInterval)
+	c.Gateways[0].Process.Kill(false)
+	c.loseDisks()
+	c.startGateway(c.Gateways[0])
+}
+
+func TestCopySuppliesTheRecordsOfAGatewayThatFailsWithTheTail(t *testing.T) {
+	c := startColocatedLossTest(t, keyspace.TableEvidence.GetStartKey())
+	c.postTransfer("lost", 5)
+	c.loseDisksAndGateway()
+	c.requireRecoveryWithoutFlag(6)
+}
+
+func TestCopySuppliesOutcomesThatLeftNoOtherTrace(t *testing.T) {
+	c := startColocatedLossTest(t, keyspace.TableRequest.GetStartKey(), keyspace.TableEvidence.GetStartKey(), keyspace.TableAccount.GetStartKey())
+	paid := c.postTransfer("lost", 7)
+	refused := callGateway[*kaldenv1.TransferResult](t, c.run, newFinalTransfer("refused", "payer", "absent", 1))
+	require.Equal(t, kaldenv1.Outcome_REFUSED, refused.Outcome)
+	c.loseDisksAndGateway()
+	c.requireRecovery(true) // The copy does not show that it is complete.
+	require.EqualValues(t, 8, c.readPayee().Balance)
+	require.Equal(t, paid.TransferId, callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.GetRequestRequest{RequestKey: "lost"}).TransferId)
+	require.Equal(t, refused.Reason, callGateway[*kaldenv1.TransferResult](t, c.run, &kaldenv1.GetRequestRequest{RequestKey: "refused"}).Reason)
+}
+
+func TestRecordIsMissingOnceTheHolderOfItsCopyHasRestarted(t *testing.T) {
+	c := startColocatedLossTest(t, keyspace.TableEvidence.GetStartKey())
+	paid := c.postTransfer("lost", 7)
+	c.World.RunFor(time.Second)
+	c.loseDisksAndGateway()
+	for _, n := range c.Nodes {
+		if n != c.survivor && !slices.Contains(c.victims, n) {
+			c.killNode(n, true)
+			c.startNode(n)
+			c.World.RunFor(2 * time.Second)
+		}
+	}
+	report, err := c.runCommand()
+	require.ErrorContains(t, err, "lack their signed record")
+	require.Equal(t, paid.TransferId, report.MissingRecords[0].TransferId)
+}
