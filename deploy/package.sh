@@ -27,6 +27,7 @@ GOOS='' GOARCH='' go build -buildvcs=true -trimpath -ldflags=-w -o "$host_binary
 install -D -m 644 -t "$prefix/lib/systemd/system" deploy/systemd/*.service
 install -D -m 644 deploy/systemd/sysusers.conf "$prefix/lib/sysusers.d/kalden.conf"
 install -D -m 644 -t "$prefix/share/kalden/prometheus" deploy/prometheus/{alerts,prometheus}.yml
+install -D -m 644 -t "$prefix/share/kalden/grafana" deploy/grafana/latency.json
 install -D -m 644 -t "$prefix/share/kalden" deploy/s3-backup-policy.json
 for page in docs/README.md docs/*/*.{md,png}; do
 	install -D -m 644 "$page" "$prefix/share/doc/kalden/${page#docs/}"

@@ -156,6 +156,14 @@ func runBench(command *cobra.Command, clusterPath string, settings benchSettings
 		return err
 	}
 	defer cluster.Close()
+	gateways, err := openGatewayClients(clusterPath, settings.timeout)
+	for _, gateway := range gateways {
+		defer gateway.Close()
+		settings.options.Gateways = append(settings.options.Gateways, gateway.Admin)
+	}
+	if err != nil {
+		return err
+	}
 	progress := &stageProgress{}
 	defer progress.finishStage()
 	settings.options.OnProgress = progress.showProgress
@@ -194,6 +202,24 @@ func runBench(command *cobra.Command, clusterPath string, settings benchSettings
 	result.IsVerified = err == nil
 	progress.finishStage()
 	return errors.Join(printResult(command, result, result.printText), err)
+}
+
+// openGatewayClients returns a client for each gateway of the cluster file. The caller must close them, also after an error.
+func openGatewayClients(clusterPath string, timeout time.Duration) (gateways []*client.Client, err error) {
+	options, err := client.LoadOptions(clusterPath)
+	if err != nil {
+		return nil, err
+	}
+	options.Timeout, options.MaxAttempts = timeout, 1
+	for _, url := range options.URLs {
+		options.URLs = []string{url}
+		gateway, err := client.New(options)
+		if err != nil {
+			return gateways, err
+		}
+		gateways = append(gateways, gateway)
+	}
+	return gateways, nil
 }
 
 // prepareBenchmark is workload.Prepare with the evidence key of the cluster file.

@@ -54,6 +54,7 @@ func (r *benchResult) printText(output io.Writer) {
 	if r.FeedLag != nil {
 		fmt.Fprintf(output, "Backup lag\t%s\nIndex lag\t%s\nFeed lag\t%s\n", formatLag(r.BackupLag), formatLag(r.IndexLag), formatLag(r.FeedLag))
 	}
+	printObservation(output, &r.Observation)
 	fmt.Fprintf(output, "Sustained\t%t\nErrors\t%d\n", r.IsSustained, r.ErrorCount)
 	if r.FirstError != "" {
 		fmt.Fprintf(output, "First error\t%s\n", r.FirstError)
@@ -75,5 +76,31 @@ func (r *benchResult) printText(output io.Writer) {
 	if v := r.Verification; v != nil {
 		fmt.Fprintf(output, "Checked\t%d balances, %d statement entries, the evidence of %d of %d committed transfers, %d unknown outcomes\n",
 			v.BalanceCount, v.EntryCount, v.EvidenceCount, v.CommittedCount, v.SettledCount)
+	}
+}
+
+func printObservation(output io.Writer, observed *workload.Observation) {
+	if observed.ArchivePeriodCount != nil {
+		fmt.Fprintf(output, "Archive periods\t%d or more in each account range\n", *observed.ArchivePeriodCount)
+	}
+	if observed.DiskReadsPerPage != nil {
+		fmt.Fprintf(output, "Disk reads\t%.2f per page\n", *observed.DiskReadsPerPage)
+	}
+	if floor := observed.Floor; floor != nil {
+		fmt.Fprintf(output, "Floor\tp50 %.1f ms, p99 %.1f ms, of %d probes; %d failed\n", floor.P50, floor.P99, floor.SampleCount, floor.ErrorCount)
+	}
+	for _, call := range slices.Backward(slices.Sorted(maps.Keys(observed.Phases))) {
+		phases := observed.Phases[call]
+		fmt.Fprintf(output, "Phases of a %s\t%-23s   %s\n", call, "p50, p90, p99 in ms", "the same in the slowest 1%")
+		for _, phase := range phases.Steps {
+			all, slowest := phase.Quantiles, phase.Slowest
+			fmt.Fprintf(output, "  %s\t%7.2f %7.2f %7.2f   %7.2f %7.2f %7.2f\n", phase.Name, all.P50, all.P90, all.P99, slowest.P50, slowest.P90, slowest.P99)
+		}
+		for _, wait := range phases.SlowestWaits {
+			fmt.Fprintf(output, "  waited for\t%s in %s: %.0f%% of the slowest 1%%\n", wait.Machine, wait.Step, 100*wait.Share)
+		}
+	}
+	for _, problem := range observed.Problems {
+		fmt.Fprintf(output, "Not observed\t%s\n", problem)
 	}
 }

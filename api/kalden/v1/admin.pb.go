@@ -3148,13 +3148,16 @@ const file_kalden_v1_admin_proto_rawDesc = "" +
 	"\bcan_stop\x18\x02 \x01(\bR\acanStop\x120\n" +
 	"\x14blocking_range_count\x18\x03 \x01(\rR\x12blockingRangeCount\x12=\n" +
 	"\x0fblocking_ranges\x18\x04 \x03(\v2\x14.kalden.v1.RangeInfoR\x0eblockingRanges\x12.\n" +
-	"\x13has_disjoint_ranges\x18\x05 \x01(\bR\x11hasDisjointRanges2\xcb\x11\n" +
+	"\x13has_disjoint_ranges\x18\x05 \x01(\bR\x11hasDisjointRanges2\x8f\x13\n" +
 	"\x05Admin\x12V\n" +
 	"\tGetStatus\x12\x1b.kalden.v1.GetStatusRequest\x1a\x18.kalden.v1.ClusterStatus\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12W\n" +
 	"\vGetOverview\x12\x1d.kalden.v1.GetOverviewRequest\x1a\x13.kalden.v1.Overview\"\x14\x82\xd3\xe4\x93\x02\x0e\x12\f/v1/overview\x12i\n" +
 	"\rLookUpRequest\x12\x1f.kalden.v1.LookUpRequestRequest\x1a\x19.kalden.v1.TransferResult\"\x1c\x82\xd3\xe4\x93\x02\x16\x12\x14/v1/requests:look-up\x12v\n" +
-	"\x10ListSlowRequests\x12\".kalden.v1.ListSlowRequestsRequest\x1a#.kalden.v1.ListSlowRequestsResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/slow-requests\x12[\n" +
+	"\x10ListSlowRequests\x12\".kalden.v1.ListSlowRequestsRequest\x1a#.kalden.v1.ListSlowRequestsResponse\"\x19\x82\xd3\xe4\x93\x02\x13\x12\x11/v1/slow-requests\x12d\n" +
+	"\x0eGetCallProfile\x12 .kalden.v1.GetCallProfileRequest\x1a\x16.kalden.v1.CallProfile\"\x18\x82\xd3\xe4\x93\x02\x12\x12\x10/v1/call-profile\x12\\\n" +
+	"\n" +
+	"ProbeFloor\x12\x1c.kalden.v1.ProbeFloorRequest\x1a\x1d.kalden.v1.ProbeFloorResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/floor\x12[\n" +
 	"\tStepClock\x12\x1b.kalden.v1.StepClockRequest\x1a\x16.kalden.v1.LedgerClock\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/clock:step\x12\x8a\x01\n" +
 	"\x14SetEvidenceTailCount\x12&.kalden.v1.SetEvidenceTailCountRequest\x1a'.kalden.v1.SetEvidenceTailCountResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/evidence:set-tails\x12i\n" +
 	"\vPreferRacks\x12\x1d.kalden.v1.PreferRacksRequest\x1a\x1e.kalden.v1.PreferRacksResponse\"\x1b\x82\xd3\xe4\x93\x02\x15:\x01*\"\x10/v1/racks:prefer\x12]\n" +
@@ -3241,15 +3244,19 @@ var file_kalden_v1_admin_proto_goTypes = []any{
 	(*ProcessDifference)(nil),            // 45: kalden.v1.ProcessDifference
 	(Outcome)(0),                         // 46: kalden.v1.Outcome
 	(*ListSlowRequestsRequest)(nil),      // 47: kalden.v1.ListSlowRequestsRequest
-	(*StepClockRequest)(nil),             // 48: kalden.v1.StepClockRequest
-	(*RemoveGatewayRequest)(nil),         // 49: kalden.v1.RemoveGatewayRequest
-	(*ListProcessesRequest)(nil),         // 50: kalden.v1.ListProcessesRequest
-	(*RecoverRangesRequest)(nil),         // 51: kalden.v1.RecoverRangesRequest
-	(*TransferResult)(nil),               // 52: kalden.v1.TransferResult
-	(*ListSlowRequestsResponse)(nil),     // 53: kalden.v1.ListSlowRequestsResponse
-	(*RemoveGatewayResponse)(nil),        // 54: kalden.v1.RemoveGatewayResponse
-	(*ListProcessesResponse)(nil),        // 55: kalden.v1.ListProcessesResponse
-	(*RecoverRangesResponse)(nil),        // 56: kalden.v1.RecoverRangesResponse
+	(*GetCallProfileRequest)(nil),        // 48: kalden.v1.GetCallProfileRequest
+	(*ProbeFloorRequest)(nil),            // 49: kalden.v1.ProbeFloorRequest
+	(*StepClockRequest)(nil),             // 50: kalden.v1.StepClockRequest
+	(*RemoveGatewayRequest)(nil),         // 51: kalden.v1.RemoveGatewayRequest
+	(*ListProcessesRequest)(nil),         // 52: kalden.v1.ListProcessesRequest
+	(*RecoverRangesRequest)(nil),         // 53: kalden.v1.RecoverRangesRequest
+	(*TransferResult)(nil),               // 54: kalden.v1.TransferResult
+	(*ListSlowRequestsResponse)(nil),     // 55: kalden.v1.ListSlowRequestsResponse
+	(*CallProfile)(nil),                  // 56: kalden.v1.CallProfile
+	(*ProbeFloorResponse)(nil),           // 57: kalden.v1.ProbeFloorResponse
+	(*RemoveGatewayResponse)(nil),        // 58: kalden.v1.RemoveGatewayResponse
+	(*ListProcessesResponse)(nil),        // 59: kalden.v1.ListProcessesResponse
+	(*RecoverRangesResponse)(nil),        // 60: kalden.v1.RecoverRangesResponse
 }
 var file_kalden_v1_admin_proto_depIdxs = []int32{
 	41, // 0: kalden.v1.ClusterStatus.diagnosis:type_name -> kalden.v1.Diagnosis
@@ -3292,46 +3299,50 @@ var file_kalden_v1_admin_proto_depIdxs = []int32{
 	16, // 37: kalden.v1.Admin.GetOverview:input_type -> kalden.v1.GetOverviewRequest
 	23, // 38: kalden.v1.Admin.LookUpRequest:input_type -> kalden.v1.LookUpRequestRequest
 	47, // 39: kalden.v1.Admin.ListSlowRequests:input_type -> kalden.v1.ListSlowRequestsRequest
-	48, // 40: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
-	0,  // 41: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
-	2,  // 42: kalden.v1.Admin.PreferRacks:input_type -> kalden.v1.PreferRacksRequest
-	27, // 43: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
-	29, // 44: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
-	30, // 45: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
-	32, // 46: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
-	36, // 47: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
-	33, // 48: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
-	49, // 49: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
-	50, // 50: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
-	39, // 51: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	39, // 52: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
-	11, // 53: kalden.v1.Admin.TrustDisks:input_type -> kalden.v1.TrustDisksRequest
-	14, // 54: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
-	51, // 55: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
-	39, // 56: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
-	5,  // 57: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
-	17, // 58: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
-	52, // 59: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
-	53, // 60: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
-	42, // 61: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
-	1,  // 62: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
-	3,  // 63: kalden.v1.Admin.PreferRacks:output_type -> kalden.v1.PreferRacksResponse
-	28, // 64: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
-	26, // 65: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
-	31, // 66: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
-	26, // 67: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
-	37, // 68: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
-	34, // 69: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
-	54, // 70: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
-	55, // 71: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
-	40, // 72: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	40, // 73: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
-	12, // 74: kalden.v1.Admin.TrustDisks:output_type -> kalden.v1.TrustDisksResponse
-	15, // 75: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
-	56, // 76: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
-	40, // 77: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
-	57, // [57:78] is the sub-list for method output_type
-	36, // [36:57] is the sub-list for method input_type
+	48, // 40: kalden.v1.Admin.GetCallProfile:input_type -> kalden.v1.GetCallProfileRequest
+	49, // 41: kalden.v1.Admin.ProbeFloor:input_type -> kalden.v1.ProbeFloorRequest
+	50, // 42: kalden.v1.Admin.StepClock:input_type -> kalden.v1.StepClockRequest
+	0,  // 43: kalden.v1.Admin.SetEvidenceTailCount:input_type -> kalden.v1.SetEvidenceTailCountRequest
+	2,  // 44: kalden.v1.Admin.PreferRacks:input_type -> kalden.v1.PreferRacksRequest
+	27, // 45: kalden.v1.Admin.ListRanges:input_type -> kalden.v1.ListRangesRequest
+	29, // 46: kalden.v1.Admin.GetRange:input_type -> kalden.v1.GetRangeRequest
+	30, // 47: kalden.v1.Admin.SplitRange:input_type -> kalden.v1.SplitRangeRequest
+	32, // 48: kalden.v1.Admin.TransferLeader:input_type -> kalden.v1.TransferLeaderRequest
+	36, // 49: kalden.v1.Admin.ListNodes:input_type -> kalden.v1.ListNodesRequest
+	33, // 50: kalden.v1.Admin.ListGateways:input_type -> kalden.v1.ListGatewaysRequest
+	51, // 51: kalden.v1.Admin.RemoveGateway:input_type -> kalden.v1.RemoveGatewayRequest
+	52, // 52: kalden.v1.Admin.ListProcesses:input_type -> kalden.v1.ListProcessesRequest
+	39, // 53: kalden.v1.Admin.DrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	39, // 54: kalden.v1.Admin.DecommissionNodes:input_type -> kalden.v1.ChangeNodesRequest
+	11, // 55: kalden.v1.Admin.TrustDisks:input_type -> kalden.v1.TrustDisksRequest
+	14, // 56: kalden.v1.Admin.AcceptDataLoss:input_type -> kalden.v1.AcceptDataLossRequest
+	53, // 57: kalden.v1.Admin.RecoverRanges:input_type -> kalden.v1.RecoverRangesRequest
+	39, // 58: kalden.v1.Admin.UndrainNodes:input_type -> kalden.v1.ChangeNodesRequest
+	5,  // 59: kalden.v1.Admin.GetStatus:output_type -> kalden.v1.ClusterStatus
+	17, // 60: kalden.v1.Admin.GetOverview:output_type -> kalden.v1.Overview
+	54, // 61: kalden.v1.Admin.LookUpRequest:output_type -> kalden.v1.TransferResult
+	55, // 62: kalden.v1.Admin.ListSlowRequests:output_type -> kalden.v1.ListSlowRequestsResponse
+	56, // 63: kalden.v1.Admin.GetCallProfile:output_type -> kalden.v1.CallProfile
+	57, // 64: kalden.v1.Admin.ProbeFloor:output_type -> kalden.v1.ProbeFloorResponse
+	42, // 65: kalden.v1.Admin.StepClock:output_type -> kalden.v1.LedgerClock
+	1,  // 66: kalden.v1.Admin.SetEvidenceTailCount:output_type -> kalden.v1.SetEvidenceTailCountResponse
+	3,  // 67: kalden.v1.Admin.PreferRacks:output_type -> kalden.v1.PreferRacksResponse
+	28, // 68: kalden.v1.Admin.ListRanges:output_type -> kalden.v1.ListRangesResponse
+	26, // 69: kalden.v1.Admin.GetRange:output_type -> kalden.v1.RangeInfo
+	31, // 70: kalden.v1.Admin.SplitRange:output_type -> kalden.v1.SplitRangeResponse
+	26, // 71: kalden.v1.Admin.TransferLeader:output_type -> kalden.v1.RangeInfo
+	37, // 72: kalden.v1.Admin.ListNodes:output_type -> kalden.v1.ListNodesResponse
+	34, // 73: kalden.v1.Admin.ListGateways:output_type -> kalden.v1.ListGatewaysResponse
+	58, // 74: kalden.v1.Admin.RemoveGateway:output_type -> kalden.v1.RemoveGatewayResponse
+	59, // 75: kalden.v1.Admin.ListProcesses:output_type -> kalden.v1.ListProcessesResponse
+	40, // 76: kalden.v1.Admin.DrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	40, // 77: kalden.v1.Admin.DecommissionNodes:output_type -> kalden.v1.ChangeNodesResponse
+	12, // 78: kalden.v1.Admin.TrustDisks:output_type -> kalden.v1.TrustDisksResponse
+	15, // 79: kalden.v1.Admin.AcceptDataLoss:output_type -> kalden.v1.AcceptDataLossResponse
+	60, // 80: kalden.v1.Admin.RecoverRanges:output_type -> kalden.v1.RecoverRangesResponse
+	40, // 81: kalden.v1.Admin.UndrainNodes:output_type -> kalden.v1.ChangeNodesResponse
+	59, // [59:82] is the sub-list for method output_type
+	36, // [36:59] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
 	36, // [36:36] is the sub-list for extension extendee
 	0,  // [0:36] is the sub-list for field type_name

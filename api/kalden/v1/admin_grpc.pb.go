@@ -23,6 +23,8 @@ const (
 	Admin_GetOverview_FullMethodName          = "/kalden.v1.Admin/GetOverview"
 	Admin_LookUpRequest_FullMethodName        = "/kalden.v1.Admin/LookUpRequest"
 	Admin_ListSlowRequests_FullMethodName     = "/kalden.v1.Admin/ListSlowRequests"
+	Admin_GetCallProfile_FullMethodName       = "/kalden.v1.Admin/GetCallProfile"
+	Admin_ProbeFloor_FullMethodName           = "/kalden.v1.Admin/ProbeFloor"
 	Admin_StepClock_FullMethodName            = "/kalden.v1.Admin/StepClock"
 	Admin_SetEvidenceTailCount_FullMethodName = "/kalden.v1.Admin/SetEvidenceTailCount"
 	Admin_PreferRacks_FullMethodName          = "/kalden.v1.Admin/PreferRacks"
@@ -56,6 +58,10 @@ type AdminClient interface {
 	LookUpRequest(ctx context.Context, in *LookUpRequestRequest, opts ...grpc.CallOption) (*TransferResult, error)
 	// Returns the recent slow calls of the gateway that answers, and their causes. It needs the role monitor.
 	ListSlowRequests(ctx context.Context, in *ListSlowRequestsRequest, opts ...grpc.CallOption) (*ListSlowRequestsResponse, error)
+	// Returns histograms of the phases of the transfers and statement pages of the gateway that answers. It needs the role monitor.
+	GetCallProfile(ctx context.Context, in *GetCallProfileRequest, opts ...grpc.CallOption) (*CallProfile, error)
+	// Times five bare round trips with the fan-out and quorums of a transfer, from the gateway that answers. It needs the role monitor.
+	ProbeFloor(ctx context.Context, in *ProbeFloorRequest, opts ...grpc.CallOption) (*ProbeFloorResponse, error)
 	// Sets the ledger clock to the wall time that a majority of the oracle's voters agrees on. It is
 	// refused unless that is within two minutes of current_time.
 	StepClock(ctx context.Context, in *StepClockRequest, opts ...grpc.CallOption) (*LedgerClock, error)
@@ -142,6 +148,26 @@ func (c *adminClient) ListSlowRequests(ctx context.Context, in *ListSlowRequests
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSlowRequestsResponse)
 	err := c.cc.Invoke(ctx, Admin_ListSlowRequests_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetCallProfile(ctx context.Context, in *GetCallProfileRequest, opts ...grpc.CallOption) (*CallProfile, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CallProfile)
+	err := c.cc.Invoke(ctx, Admin_GetCallProfile_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ProbeFloor(ctx context.Context, in *ProbeFloorRequest, opts ...grpc.CallOption) (*ProbeFloorResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbeFloorResponse)
+	err := c.cc.Invoke(ctx, Admin_ProbeFloor_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -332,6 +358,10 @@ type AdminServer interface {
 	LookUpRequest(context.Context, *LookUpRequestRequest) (*TransferResult, error)
 	// Returns the recent slow calls of the gateway that answers, and their causes. It needs the role monitor.
 	ListSlowRequests(context.Context, *ListSlowRequestsRequest) (*ListSlowRequestsResponse, error)
+	// Returns histograms of the phases of the transfers and statement pages of the gateway that answers. It needs the role monitor.
+	GetCallProfile(context.Context, *GetCallProfileRequest) (*CallProfile, error)
+	// Times five bare round trips with the fan-out and quorums of a transfer, from the gateway that answers. It needs the role monitor.
+	ProbeFloor(context.Context, *ProbeFloorRequest) (*ProbeFloorResponse, error)
 	// Sets the ledger clock to the wall time that a majority of the oracle's voters agrees on. It is
 	// refused unless that is within two minutes of current_time.
 	StepClock(context.Context, *StepClockRequest) (*LedgerClock, error)
@@ -395,6 +425,12 @@ func (UnimplementedAdminServer) LookUpRequest(context.Context, *LookUpRequestReq
 }
 func (UnimplementedAdminServer) ListSlowRequests(context.Context, *ListSlowRequestsRequest) (*ListSlowRequestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSlowRequests not implemented")
+}
+func (UnimplementedAdminServer) GetCallProfile(context.Context, *GetCallProfileRequest) (*CallProfile, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetCallProfile not implemented")
+}
+func (UnimplementedAdminServer) ProbeFloor(context.Context, *ProbeFloorRequest) (*ProbeFloorResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbeFloor not implemented")
 }
 func (UnimplementedAdminServer) StepClock(context.Context, *StepClockRequest) (*LedgerClock, error) {
 	return nil, status.Error(codes.Unimplemented, "method StepClock not implemented")
@@ -536,6 +572,42 @@ func _Admin_ListSlowRequests_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ListSlowRequests(ctx, req.(*ListSlowRequestsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetCallProfile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetCallProfileRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetCallProfile(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetCallProfile_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetCallProfile(ctx, req.(*GetCallProfileRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ProbeFloor_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeFloorRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ProbeFloor(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ProbeFloor_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ProbeFloor(ctx, req.(*ProbeFloorRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -868,6 +940,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSlowRequests",
 			Handler:    _Admin_ListSlowRequests_Handler,
+		},
+		{
+			MethodName: "GetCallProfile",
+			Handler:    _Admin_GetCallProfile_Handler,
+		},
+		{
+			MethodName: "ProbeFloor",
+			Handler:    _Admin_ProbeFloor_Handler,
 		},
 		{
 			MethodName: "StepClock",

@@ -287,6 +287,459 @@ func (x *SlowStep) GetNode() string {
 	return ""
 }
 
+type GetCallProfileRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also asks every live node for its counters.
+	IncludesNodes bool `protobuf:"varint,1,opt,name=includes_nodes,json=includesNodes,proto3" json:"includes_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCallProfileRequest) Reset() {
+	*x = GetCallProfileRequest{}
+	mi := &file_kalden_v1_trace_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCallProfileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCallProfileRequest) ProtoMessage() {}
+
+func (x *GetCallProfileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_trace_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCallProfileRequest.ProtoReflect.Descriptor instead.
+func (*GetCallProfileRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_trace_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetCallProfileRequest) GetIncludesNodes() bool {
+	if x != nil {
+		return x.IncludesNodes
+	}
+	return false
+}
+
+// Counts the online transfers and statement pages of one gateway since its start. Subtract an earlier profile to get an interval.
+type CallProfile struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// As in GatewayInfo. Profiles with different start times cannot be subtracted.
+	StartTime uint64 `protobuf:"varint,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// The exclusive upper bound of each bucket. The last bucket has all longer durations too.
+	BucketBoundsMs []float64 `protobuf:"fixed64,3,rep,packed,name=bucket_bounds_ms,json=bucketBoundsMs,proto3" json:"bucket_bounds_ms,omitempty"`
+	// The phases of a call are in order, and end with "total". Their names can change between releases.
+	Phases        []*PhaseHistogram    `protobuf:"bytes,4,rep,name=phases,proto3" json:"phases,omitempty"`
+	LongestPhases []*LongestPhaseCount `protobuf:"bytes,5,rep,name=longest_phases,json=longestPhases,proto3" json:"longest_phases,omitempty"`
+	// With includes_nodes: the nodes that are not decommissioned.
+	Nodes         []*NodeCounters `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallProfile) Reset() {
+	*x = CallProfile{}
+	mi := &file_kalden_v1_trace_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallProfile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallProfile) ProtoMessage() {}
+
+func (x *CallProfile) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_trace_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallProfile.ProtoReflect.Descriptor instead.
+func (*CallProfile) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_trace_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CallProfile) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *CallProfile) GetStartTime() uint64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *CallProfile) GetBucketBoundsMs() []float64 {
+	if x != nil {
+		return x.BucketBoundsMs
+	}
+	return nil
+}
+
+func (x *CallProfile) GetPhases() []*PhaseHistogram {
+	if x != nil {
+		return x.Phases
+	}
+	return nil
+}
+
+func (x *CallProfile) GetLongestPhases() []*LongestPhaseCount {
+	if x != nil {
+		return x.LongestPhases
+	}
+	return nil
+}
+
+func (x *CallProfile) GetNodes() []*NodeCounters {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// The durations of one phase, among the calls whose whole latency is in one bucket.
+type PhaseHistogram struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "transfer" or "page".
+	Call          string `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	LatencyBucket uint32 `protobuf:"varint,2,opt,name=latency_bucket,json=latencyBucket,proto3" json:"latency_bucket,omitempty"`
+	Phase         string `protobuf:"bytes,3,opt,name=phase,proto3" json:"phase,omitempty"`
+	// By bucket, without trailing zeros.
+	Counts        []uint64 `protobuf:"varint,4,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PhaseHistogram) Reset() {
+	*x = PhaseHistogram{}
+	mi := &file_kalden_v1_trace_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PhaseHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PhaseHistogram) ProtoMessage() {}
+
+func (x *PhaseHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_trace_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PhaseHistogram.ProtoReflect.Descriptor instead.
+func (*PhaseHistogram) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_trace_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PhaseHistogram) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *PhaseHistogram) GetLatencyBucket() uint32 {
+	if x != nil {
+		return x.LatencyBucket
+	}
+	return 0
+}
+
+func (x *PhaseHistogram) GetPhase() string {
+	if x != nil {
+		return x.Phase
+	}
+	return ""
+}
+
+func (x *PhaseHistogram) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+// The number of calls of one latency bucket that spent more time in this phase than in any other.
+type LongestPhaseCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Call          string                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	LatencyBucket uint32                 `protobuf:"varint,2,opt,name=latency_bucket,json=latencyBucket,proto3" json:"latency_bucket,omitempty"`
+	Phase         string                 `protobuf:"bytes,3,opt,name=phase,proto3" json:"phase,omitempty"`
+	// The node whose response ended the phase. Empty after a timeout, or if the phase needs no node.
+	Node          string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Count         uint64 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongestPhaseCount) Reset() {
+	*x = LongestPhaseCount{}
+	mi := &file_kalden_v1_trace_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongestPhaseCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongestPhaseCount) ProtoMessage() {}
+
+func (x *LongestPhaseCount) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_trace_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongestPhaseCount.ProtoReflect.Descriptor instead.
+func (*LongestPhaseCount) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_trace_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LongestPhaseCount) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *LongestPhaseCount) GetLatencyBucket() uint32 {
+	if x != nil {
+		return x.LatencyBucket
+	}
+	return 0
+}
+
+func (x *LongestPhaseCount) GetPhase() string {
+	if x != nil {
+		return x.Phase
+	}
+	return ""
+}
+
+func (x *LongestPhaseCount) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LongestPhaseCount) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type NodeCounters struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Why the other fields are unknown, or empty.
+	Problem string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Changes when the node restarts, and its counters with it.
+	ProcessId uint64 `protobuf:"varint,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The file reads that statement pages have caused.
+	PageFileReadCount uint64 `protobuf:"varint,4,opt,name=page_file_read_count,json=pageFileReadCount,proto3" json:"page_file_read_count,omitempty"`
+	// The number of archived periods of each account range that the node leads.
+	ArchivedPeriodCounts []uint64 `protobuf:"varint,5,rep,packed,name=archived_period_counts,json=archivedPeriodCounts,proto3" json:"archived_period_counts,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *NodeCounters) Reset() {
+	*x = NodeCounters{}
+	mi := &file_kalden_v1_trace_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeCounters) ProtoMessage() {}
+
+func (x *NodeCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_trace_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeCounters.ProtoReflect.Descriptor instead.
+func (*NodeCounters) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_trace_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NodeCounters) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeCounters) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *NodeCounters) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *NodeCounters) GetPageFileReadCount() uint64 {
+	if x != nil {
+		return x.PageFileReadCount
+	}
+	return 0
+}
+
+func (x *NodeCounters) GetArchivedPeriodCounts() []uint64 {
+	if x != nil {
+		return x.ArchivedPeriodCounts
+	}
+	return nil
+}
+
+type ProbeFloorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeFloorRequest) Reset() {
+	*x = ProbeFloorRequest{}
+	mi := &file_kalden_v1_trace_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeFloorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeFloorRequest) ProtoMessage() {}
+
+func (x *ProbeFloorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_trace_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeFloorRequest.ProtoReflect.Descriptor instead.
+func (*ProbeFloorRequest) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_trace_proto_rawDescGZIP(), []int{9}
+}
+
+type ProbeFloorResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The five round trips, as the gateway has timed them.
+	DurationMs float64 `protobuf:"fixed64,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// Set if that includes a new connection. Such a probe only prepares the next ones.
+	HasDialed     bool `protobuf:"varint,2,opt,name=has_dialed,json=hasDialed,proto3" json:"has_dialed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeFloorResponse) Reset() {
+	*x = ProbeFloorResponse{}
+	mi := &file_kalden_v1_trace_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeFloorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeFloorResponse) ProtoMessage() {}
+
+func (x *ProbeFloorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kalden_v1_trace_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeFloorResponse.ProtoReflect.Descriptor instead.
+func (*ProbeFloorResponse) Descriptor() ([]byte, []int) {
+	return file_kalden_v1_trace_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ProbeFloorResponse) GetDurationMs() float64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *ProbeFloorResponse) GetHasDialed() bool {
+	if x != nil {
+		return x.HasDialed
+	}
+	return false
+}
+
 var File_kalden_v1_trace_proto protoreflect.FileDescriptor
 
 const file_kalden_v1_trace_proto_rawDesc = "" +
@@ -312,7 +765,41 @@ const file_kalden_v1_trace_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x01R\n" +
 	"durationMs\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\tR\x04nodeBH\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\">\n" +
+	"\x15GetCallProfileRequest\x12%\n" +
+	"\x0eincludes_nodes\x18\x01 \x01(\bR\rincludesNodes\"\x97\x02\n" +
+	"\vCallProfile\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\x04R\tstartTime\x12(\n" +
+	"\x10bucket_bounds_ms\x18\x03 \x03(\x01R\x0ebucketBoundsMs\x121\n" +
+	"\x06phases\x18\x04 \x03(\v2\x19.kalden.v1.PhaseHistogramR\x06phases\x12C\n" +
+	"\x0elongest_phases\x18\x05 \x03(\v2\x1c.kalden.v1.LongestPhaseCountR\rlongestPhases\x12-\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x17.kalden.v1.NodeCountersR\x05nodes\"y\n" +
+	"\x0ePhaseHistogram\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\tR\x04call\x12%\n" +
+	"\x0elatency_bucket\x18\x02 \x01(\rR\rlatencyBucket\x12\x14\n" +
+	"\x05phase\x18\x03 \x01(\tR\x05phase\x12\x16\n" +
+	"\x06counts\x18\x04 \x03(\x04R\x06counts\"\x8e\x01\n" +
+	"\x11LongestPhaseCount\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\tR\x04call\x12%\n" +
+	"\x0elatency_bucket\x18\x02 \x01(\rR\rlatencyBucket\x12\x14\n" +
+	"\x05phase\x18\x03 \x01(\tR\x05phase\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\x04R\x05count\"\xc2\x01\n" +
+	"\fNodeCounters\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x03 \x01(\x04R\tprocessId\x12/\n" +
+	"\x14page_file_read_count\x18\x04 \x01(\x04R\x11pageFileReadCount\x124\n" +
+	"\x16archived_period_counts\x18\x05 \x03(\x04R\x14archivedPeriodCounts\"\x13\n" +
+	"\x11ProbeFloorRequest\"T\n" +
+	"\x12ProbeFloorResponse\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\x01R\n" +
+	"durationMs\x12\x1d\n" +
+	"\n" +
+	"has_dialed\x18\x02 \x01(\bR\thasDialedBH\n" +
 	"\x13io.github.kalden.v1P\x01Z/github.com/kalden/kalden/api/kalden/v1;kaldenv1b\x06proto3"
 
 var (
@@ -327,21 +814,31 @@ func file_kalden_v1_trace_proto_rawDescGZIP() []byte {
 	return file_kalden_v1_trace_proto_rawDescData
 }
 
-var file_kalden_v1_trace_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_kalden_v1_trace_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_kalden_v1_trace_proto_goTypes = []any{
 	(*ListSlowRequestsRequest)(nil),  // 0: kalden.v1.ListSlowRequestsRequest
 	(*ListSlowRequestsResponse)(nil), // 1: kalden.v1.ListSlowRequestsResponse
 	(*SlowEvent)(nil),                // 2: kalden.v1.SlowEvent
 	(*SlowStep)(nil),                 // 3: kalden.v1.SlowStep
+	(*GetCallProfileRequest)(nil),    // 4: kalden.v1.GetCallProfileRequest
+	(*CallProfile)(nil),              // 5: kalden.v1.CallProfile
+	(*PhaseHistogram)(nil),           // 6: kalden.v1.PhaseHistogram
+	(*LongestPhaseCount)(nil),        // 7: kalden.v1.LongestPhaseCount
+	(*NodeCounters)(nil),             // 8: kalden.v1.NodeCounters
+	(*ProbeFloorRequest)(nil),        // 9: kalden.v1.ProbeFloorRequest
+	(*ProbeFloorResponse)(nil),       // 10: kalden.v1.ProbeFloorResponse
 }
 var file_kalden_v1_trace_proto_depIdxs = []int32{
 	2, // 0: kalden.v1.ListSlowRequestsResponse.events:type_name -> kalden.v1.SlowEvent
 	3, // 1: kalden.v1.SlowEvent.steps:type_name -> kalden.v1.SlowStep
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 2: kalden.v1.CallProfile.phases:type_name -> kalden.v1.PhaseHistogram
+	7, // 3: kalden.v1.CallProfile.longest_phases:type_name -> kalden.v1.LongestPhaseCount
+	8, // 4: kalden.v1.CallProfile.nodes:type_name -> kalden.v1.NodeCounters
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_kalden_v1_trace_proto_init() }
@@ -355,7 +852,7 @@ func file_kalden_v1_trace_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kalden_v1_trace_proto_rawDesc), len(file_kalden_v1_trace_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

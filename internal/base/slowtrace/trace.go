@@ -1,11 +1,12 @@
-// Package slowtrace keeps a bounded record of the recent slow calls of a gateway, and of their causes.
-// A fast call costs no allocation and no read of the clock. All methods run on the event loop.
+// Package slowtrace keeps a bounded record of the recent slow calls of a gateway and of their causes, and histograms of the phases of all calls.
+// A fast call costs no allocation. All methods run on the event loop, unless they say otherwise.
 package slowtrace
 
 import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -66,9 +67,10 @@ type mergeKey struct {
 // Trace holds the events. The zero value is empty.
 type Trace struct {
 	// now and sourceID describe the response or timeout that is being handled.
-	now       time.Duration
-	sourceID  NodeID
-	addresses []string
+	now      time.Duration
+	sourceID NodeID
+	// addresses is only appended to.
+	addresses atomic.Pointer[[]string]
 
 	eventsByKind [kindCount][]*Event
 	// mergeable holds the events that ended in the interval before mergeEndTime.
@@ -81,18 +83,20 @@ type NodeID uint16
 
 // RegisterNode returns a new ID for address, or zero if all IDs are in use.
 func (t *Trace) RegisterNode(address string) NodeID {
-	if len(t.addresses) == math.MaxUint16 {
+	addresses := *cmp.Or(t.addresses.Load(), new([]string))
+	if len(addresses) == math.MaxUint16 {
 		return 0
 	}
-	t.addresses = append(t.addresses, address)
-	return NodeID(len(t.addresses))
+	t.addresses.Store(new(append(addresses, address)))
+	return NodeID(len(addresses) + 1)
 }
 
-func (t *Trace) getAddress(id NodeID) string {
+// GetAddress returns the address of id, or "" for zero. Any goroutine may call it.
+func (t *Trace) GetAddress(id NodeID) string {
 	if id == 0 {
 		return ""
 	}
-	return t.addresses[id-1]
+	return (*t.addresses.Load())[id-1]
 }
 
 // SetSource sets the time and the node to which the steps that end from now on are attributed.
@@ -105,7 +109,7 @@ func (t *Trace) GetSourceTime() time.Duration { return t.now }
 func (t *Trace) GetSourceID() NodeID { return t.sourceID }
 
 // GetSourceAddress returns the address of the node of the latest SetSource.
-func (t *Trace) GetSourceAddress() string { return t.getAddress(t.sourceID) }
+func (t *Trace) GetSourceAddress() string { return t.GetAddress(t.sourceID) }
 
 // RecordEvent adds an event that has just ended. describe fills in Detail and Steps, and is called
 // only if the event is kept.

@@ -14,6 +14,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/codec"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
@@ -30,7 +31,7 @@ func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.Lis
 	if err != nil {
 		return &rejectedCall[*kaldenv1.ListEntriesResponse]{err: err}
 	}
-	return &statementCall{selection: &query, queryCall: queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]{
+	call := &statementCall{selection: &query, queryCall: queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]{
 		query: func(client *txn.Client, deadline time.Duration, done func(txn.StatementPage, error)) {
 			if request.AmountsOnly {
 				client.ReadStatement(query, deadline, done)
@@ -50,6 +51,8 @@ func NewListEntriesCall(request *kaldenv1.ListEntriesRequest) Call[*kaldenv1.Lis
 			return convertStatementPage(request, page)
 		},
 	}}
+	query.Timeline = &call.timeline
+	return call
 }
 
 // RecordReader is a Call whose result grows with the size of the records and details that it has read.
@@ -63,7 +66,11 @@ type RecordReader interface {
 type statementCall struct {
 	queryCall[txn.StatementPage, *kaldenv1.ListEntriesResponse]
 	selection *txn.StatementQuery
+	timeline  slowtrace.Timeline
 }
+
+// GetTimeline returns the phases of a finished call.
+func (c *statementCall) GetTimeline() *slowtrace.Timeline { return &c.timeline }
 
 // SetIdentity implements RecordReader.
 func (c *statementCall) SetIdentity(identity string) { c.selection.Identity = identity }

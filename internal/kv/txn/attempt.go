@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
@@ -227,6 +228,7 @@ func (a *attempt) isAnyRangeUnavailable() bool {
 }
 
 func (a *attempt) handlePrimaryPrewrite(answer reply) {
+	a.endLock(slowtrace.PhaseRequestLock)
 	a.primaryStatus = answer.status
 	if answer.status != mvcc.StatusOK {
 		request, err := decodeRequest(answer)
@@ -239,6 +241,7 @@ func (a *attempt) handlePrimaryPrewrite(answer reply) {
 }
 
 func (a *attempt) handleSecondaryPrewrite(row *secondary, answer reply) {
+	a.endLock(row.getLockPhase())
 	if row.state = secondaryLocked; answer.status == mvcc.StatusOK && mvcc.MaySpendBlockedAmount(answer.payload) {
 		answer = row.rejectBlockedDebit()
 	}

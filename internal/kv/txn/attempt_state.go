@@ -69,3 +69,17 @@ func (s attemptState) getPhase() slowtrace.Phase {
 		return slowtrace.PhaseConflict
 	}
 }
+
+// endLock records the answer to a prewrite as a part of slowtrace.PhaseLocks.
+func (a *attempt) endLock(part slowtrace.Phase) {
+	if a.state == statePrewriting {
+		a.transaction.Timeline.EndLock(a.getOptions().Trace, part)
+	}
+}
+
+func (s *secondary) getLockPhase() slowtrace.Phase {
+	if s == s.attempt.getEvidenceRow() {
+		return slowtrace.PhaseEvidenceLock
+	}
+	return slowtrace.PhaseAccountLocks
+}

@@ -173,7 +173,11 @@ func (j *signingJob) prewriteEvidence() {
 	for index := range j.groups {
 		j.groups[index].sendPrewrite()
 	}
+	now := j.client.options.Loop.Now()
 	for index, signed := range j.attempts {
+		if signed.state == statePrewriting {
+			signed.transaction.Timeline.EndSigning(now)
+		}
 		if signed.evidence.record = j.records[index]; signed.evidence.group == nil {
 			signed.getEvidenceRow().sendPrewrite()
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
 	"github.com/kalden/kalden/internal/network/protocol"
@@ -31,8 +32,9 @@ func (c *Reader) ReadStatement(query StatementQuery, deadline time.Duration, don
 	r.read = entriesRead{
 		low: query.MinTimestamp, high: cmp.Or(query.MaxTimestamp, mvcc.LatestTimestamp),
 		isDescending: query.IsDescending, limit: query.Limit + 1, done: r.finishPage,
-		includesDetails: query.IncludesDetails,
+		includesDetails: query.IncludesDetails, timeline: query.Timeline,
 	}
+	query.Timeline.StartPhases(c.options.Loop.Now())
 	r.read.call.prepareCall(c, query.AccountID, deadline, &r.read)
 	if query.IsRefusable {
 		r.read.call.allowRefusal()
@@ -54,6 +56,7 @@ type statementRead struct {
 
 // HandleTimestamp implements oracle.Waiter.
 func (r *statementRead) HandleTimestamp(timestamp uint64, err error) {
+	r.read.endPhase(slowtrace.PhaseReadTimestamp)
 	if r.query.Timestamp = timestamp; err != nil || r.read.low > min(r.read.high, timestamp) {
 		r.finishPage(nil, err)
 	} else {
@@ -101,6 +104,12 @@ type entriesRead struct {
 	limit   int
 	entries []Entry
 	done    func([]Entry, error)
+	// timeline may be nil.
+	timeline *slowtrace.Timeline
+}
+
+func (r *entriesRead) endPhase(phase slowtrace.Phase) {
+	r.timeline.EndPhase(r.call.client.options.Trace, phase)
 }
 
 func (r *entriesRead) buildOperation(accountKey []byte, timestamp uint64) (key, operation []byte) {
@@ -145,6 +154,7 @@ func (r *entriesRead) addEntries(answer reply) (next mvcc.Continuation, needsMor
 }
 
 func (r *entriesRead) handleReply(answer reply) {
+	r.endPhase(slowtrace.PhaseHotRead)
 	switch next, needsMore := r.addEntries(answer); {
 	case needsMore && next.PurgedID > 0:
 		r.readArchivedEntries(next)
@@ -157,6 +167,7 @@ func (r *entriesRead) handleReply(answer reply) {
 func (r *entriesRead) readArchivedEntries(hot mvcc.Continuation) {
 	key, read := r.buildRead(keyspace.AppendArchiveKey(nil, r.call.accountKey), hot.ArchivedLow, hot.ArchivedHigh)
 	archived := newArchiveRead(key, read, hot.PurgedID, func(answer reply) {
+		r.endPhase(slowtrace.PhaseArchiveRead)
 		switch cold, needsMore := r.addEntries(answer); {
 		case !needsMore:
 		case cold.ResumeTimestamp == 0:

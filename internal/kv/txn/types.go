@@ -20,6 +20,7 @@ package txn
 import (
 	"errors"
 
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 )
 
@@ -198,6 +199,8 @@ type StatementQuery struct {
 	Limit int
 	// Identity selects the queue in which the page waits to read its evidence.
 	Identity string
+	// Timeline, if set, receives the phases of the read.
+	Timeline *slowtrace.Timeline
 }
 
 // StatementPage is the result of a StatementQuery.

@@ -67,6 +67,9 @@ func (n *TLSNetwork) openConnection(ctx context.Context, socket net.Conn, dialed
 	if err == nil {
 		err = n.performHandshake(link, dialedAddress)
 	}
+	if err == nil && link.isProbe() {
+		return link
+	}
 	if err == nil && n.watcher != nil {
 		err = link.detachSocket()
 	}

@@ -49,6 +49,8 @@ func (n *TLSNetwork) performHandshake(link *connection, dialedAddress string) er
 		config := n.tlsConfig.Clone()
 		config.ServerName = host
 		link.secured = tls.Client(link.socket, config)
+	} else if n.serveProbe != nil {
+		link.secured = tls.Server(link.socket, addProbeProtocol(n.tlsConfig))
 	} else {
 		link.secured = tls.Server(link.socket, n.tlsConfig)
 	}
@@ -62,7 +64,9 @@ func (n *TLSNetwork) performHandshake(link *connection, dialedAddress string) er
 	if link.isOutbound && identity != dialedAddress {
 		return fmt.Errorf("certificate belongs to %q, expected the node with advertised address %q", identity, dialedAddress)
 	}
-	link.identity = identity
+	if link.identity = identity; link.isProbe() {
+		return nil
+	}
 	if link.peerVersion, err = exchangeHello(link.secured, n.options.Version); err != nil {
 		return err
 	}

@@ -110,7 +110,10 @@ func (n *TLSNetwork) serveInbound(accepted *inbound.Connection) {
 	if link.process == probeProcessID {
 		return
 	}
-	accepted.RecordUse(link.identity)
+	if accepted.RecordUse(link.identity); link.isProbe() {
+		n.serveProbe(link.secured)
+		return
+	}
 	if n.isContested(link) && n.refuseDuplicate(link) {
 		return
 	}

@@ -80,6 +80,8 @@ type TLSNetwork struct {
 	// watcher is the loop, if that can read sockets itself.
 	watcher    socketWatcher
 	lookUpHost func(ctx context.Context, host string) ([]string, error)
+	// serveProbe is nil without SetProbeServer.
+	serveProbe func(net.Conn)
 
 	// mutex guards the fields below and those of every peer. ctx, cancel and handler are set once, by Run,
 	// before any goroutine starts.

@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/base/ballast"
 	"github.com/kalden/kalden/internal/domain/archiverepair"
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/probe"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/apiserver"
@@ -98,7 +99,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	server := apiserver.New(apiserver.Options{
 		Settings: settings, Credentials: clientCredentials, Loop: loop, Core: logic,
 		Registry:       monitoring.NewRegistry(map[string]*tls.Config{"cluster": clusterTLS, "api": apiTLS}),
-		ActionRecorder: recorder,
+		ActionRecorder: recorder, Probes: probe.NewClient(network.DialProbe, logic.Timing),
 	})
 
 	// The loop and the network outlive ctx, until the API has drained.

@@ -19,6 +19,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/base/logqueue"
 	"github.com/kalden/kalden/internal/base/slowtrace"
+	"github.com/kalden/kalden/internal/network/probe"
 	"github.com/kalden/kalden/internal/network/transport"
 	"github.com/kalden/kalden/internal/replication/multiraft"
 	"github.com/kalden/kalden/internal/replication/storage"
@@ -120,6 +121,9 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if err != nil {
 		return errors.Join(fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err), listener.Close())
 	}
+	network.SetProbeServer(probe.NewServer(probe.NewClient(network.DialProbe, options.Timing), func(ctx context.Context) (probe.Statistics, error) {
+		return node.collectStatistics(ctx, loop, options.ProcessID)
+	}))
 	describe = addRepairAttributes(describe, options)
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()

@@ -64,6 +64,8 @@ func (f *fixture) testRoles(t *testing.T) {
 		{"/v1/transfers:import", `{}`, "import and force"},
 		{"/v1/cosigning/checkpoint", "", config.RoleWitness},
 		{"/v1/overview", "", config.RoleMonitor},
+		{"/v1/call-profile", "", config.RoleMonitor},
+		{"/v1/floor", "", config.RoleMonitor},
 		{"/v1/requests:look-up?identity=admin&request_key=roles-1", "", config.RoleMonitor},
 		{"/v1/nodes:undrain", `{}`, config.RoleAdmin},
 		{"/debug/pprof/", "", config.RoleAdmin},

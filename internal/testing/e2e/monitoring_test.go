@@ -55,7 +55,7 @@ func (f *fixture) testMetrics(t *testing.T) {
 		return len(getMetricValues(t, exposition, "kalden_cluster_sealing_lag_seconds")) > 0 &&
 			getMetricValues(t, exposition, "kalden_node_ready")[0] == 1 && getMetricValues(t, exposition, "kalden_node_disk_size_bytes")[0] > 0
 	})
-	for _, path := range []string{"../../../deploy/prometheus/alerts.yml", "../../../docs/operations/operations.md"} {
+	for _, path := range []string{"../../../deploy/prometheus/alerts.yml", "../../../deploy/grafana/latency.json", "../../../docs/operations/operations.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		names := regexp.MustCompile(`\bkalden(_[a-z]+)+\b`).FindAllString(string(content), -1)

@@ -93,9 +93,11 @@ func (p *readerProgress) summarizeLag(commits []position, stopTime time.Time) *L
 		durations = append(durations, max(readTime.Sub(commit.time), 0))
 	}
 	slices.Sort(durations)
-	getPercentile := func(percent int) float64 {
-		return convertToMilliseconds(durations[divideRoundingUp(len(durations)*percent, 100)-1])
-	}
-	lag.P50, lag.P99, lag.Max = getPercentile(50), getPercentile(99), getPercentile(100)
+	lag.P50, lag.P99, lag.Max = getPercentile(durations, 50), getPercentile(durations, 99), getPercentile(durations, 100)
 	return lag
+}
+
+// getPercentile returns the milliseconds at the nearest rank of sorted, which must not be empty.
+func getPercentile(sorted []time.Duration, percent int) float64 {
+	return convertToMilliseconds(sorted[divideRoundingUp(len(sorted)*percent, 100)-1])
 }

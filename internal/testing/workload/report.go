@@ -40,6 +40,7 @@ type Report struct {
 	BackupLag *Lag `json:"backup_lag_ms,omitempty"`
 	IndexLag  *Lag `json:"index_lag_ms,omitempty"`
 	FeedLag   *Lag `json:"feed_lag_ms,omitempty"`
+	Observation
 	// Calls has the latencies by Kind. The keys of calls on the merchant have the prefix "merchant_".
 	Calls map[string]Latency `json:"calls"`
 	// The longest time in which no transfer, or none of the merchant, was acknowledged.

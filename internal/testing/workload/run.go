@@ -159,6 +159,8 @@ type run struct {
 	isStopped                   atomic.Bool
 	// logReaders is nil without Options.HasLogReaders.
 	logReaders *logReaders
+	// gateways are those of Options.
+	gateways []kaldenv1.AdminClient
 }
 
 // Run sends load, waits for every result, and settles the unknown outcomes.
@@ -179,7 +181,7 @@ func (b *Benchmark) runLoad(ctx context.Context, load Load, stopOnFailure bool) 
 		threadCount := min(minThreadCount+int(load.Rate*float64(1+b.mix.readsPerTransfer)/callsPerScheduler), runtime.GOMAXPROCS(0))
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threadCount))
 	}
-	r := &run{client: b.client, mix: b.mix, accounts: b.accounts, history: b.history, load: load}
+	r := &run{client: b.client, mix: b.mix, accounts: b.accounts, history: b.history, load: load, gateways: b.options.Gateways}
 	if b.options.HasLogReaders {
 		var err error
 		if r.logReaders, err = startLogReaders(ctx, b.client, b.history); err != nil {
@@ -230,6 +232,7 @@ func (r *run) executeLoad(ctx context.Context, stopOnFailure bool, onProgress fu
 		schedulers.Go(func() { g.runSchedule(index, len(generators)) })
 	}
 
+	observer := startObserver(ctx, r.gateways, r.startTime.Add(r.load.getMeasurementStart()), r.load.Rate)
 	stage := fmt.Sprintf("sending %.0f transfers/s", r.load.Rate)
 	// waitUntil supervises the run until offset, and then reads the resources used so far.
 	waitUntil := func(offset time.Duration) (usage resourceUsage, err error) {
@@ -248,6 +251,7 @@ func (r *run) executeLoad(ctx context.Context, stopOnFailure bool, onProgress fu
 	}
 	startUsage, startErr := waitUntil(r.load.getMeasurementStart())
 	endUsage, endErr := waitUntil(r.load.getEnd())
+	observed := observer.finishObservation(ctx)
 	schedulers.Wait()
 
 	total := newStatistics()
@@ -258,7 +262,9 @@ func (r *run) executeLoad(ctx context.Context, stopOnFailure bool, onProgress fu
 	if err := errors.Join(ctx.Err(), startErr, endErr); err != nil {
 		return nil, err
 	}
-	return r.buildReport(&total, startUsage, endUsage), nil
+	report := r.buildReport(&total, startUsage, endUsage)
+	report.Observation = observed
+	return report, nil
 }
 
 // hasFailed reports whether more than 1% of the transfers that the run measures are late already.

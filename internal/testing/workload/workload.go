@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 )
 
@@ -67,6 +68,8 @@ type Options struct {
 	// SharedMerchant is the ID of a merchant account that other benchmarks use too. Empty gives
 	// this benchmark its own.
 	SharedMerchant string
+	// Gateways, if set, has one client for each gateway of the cluster. Each run then reports their phases, the floor and the nodes' disk reads.
+	Gateways []kaldenv1.AdminClient
 	// EvidenceKey is the public evidence root key.
 	EvidenceKey ed25519.PublicKey
 	// EvidenceSampleSize is the most transfers whose evidence Verify checks. They are a uniform

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/config"
@@ -23,6 +24,8 @@ var Roles = map[string]config.Role{
 	kaldenv1.Admin_GetOverview_FullMethodName:          config.RoleMonitor,
 	kaldenv1.Admin_LookUpRequest_FullMethodName:        config.RoleMonitor,
 	kaldenv1.Admin_ListSlowRequests_FullMethodName:     config.RoleMonitor,
+	kaldenv1.Admin_GetCallProfile_FullMethodName:       config.RoleMonitor,
+	kaldenv1.Admin_ProbeFloor_FullMethodName:           config.RoleMonitor,
 	kaldenv1.Admin_StepClock_FullMethodName:            config.RoleAdmin,
 	kaldenv1.Admin_SetEvidenceTailCount_FullMethodName: config.RoleAdmin,
 	kaldenv1.Admin_PreferRacks_FullMethodName:          config.RoleAdmin,
@@ -48,6 +51,8 @@ type API interface {
 	ReadRequest(ctx context.Context, identity, requestKey string) (*kaldenv1.TransferResult, error)
 	// ReadTransferStatistics counts the transfers that this gateway has answered.
 	ReadTransferStatistics() ([]*kaldenv1.OutcomeStatistics, error)
+	// CopyCallProfile returns the phases of those transfers, and of the statement pages.
+	CopyCallProfile() *slowtrace.Histograms
 	// ListIdentities returns the client identities that can post transfers, in order.
 	ListIdentities() []string
 }
@@ -58,6 +63,7 @@ type Service struct {
 	core     *core.Core
 	settings *config.Gateway
 	api      API
+	floor    floorProber
 	// checkReadiness is that of StartAnnouncements.
 	checkReadiness func() error
 	// startTime is that of placement.Gateway.

@@ -13,14 +13,12 @@ import (
 // ListSlowRequests returns the trace of this gateway. It needs no node.
 func (s *Service) ListSlowRequests(ctx context.Context, request *kaldenv1.ListSlowRequestsRequest) (*kaldenv1.ListSlowRequestsResponse, error) {
 	var loopStartTime time.Time
-	namesByAddress := map[string]string{}
+	var namesByAddress map[string]string
 	events, err := runAdminTask(ctx, s, func(client placement.Client) ([]slowtrace.Event, error) {
 		events := s.core.Router.GetTrace().ListEvents(time.Duration(request.MinDurationMs) * time.Millisecond)
 		loopStartTime = s.core.Loop.GetWallTime().Add(-s.core.Loop.Now())
 		_, _ = s.loadNodes(client.WithTimeout(core.OptionalCallTimeout)) // Addresses stand in for names.
-		for _, node := range s.nodesByStore {
-			namesByAddress[node.Address] = node.Name
-		}
+		namesByAddress = s.mapNodeNames()
 		return events, nil
 	})
 	if err != nil {

@@ -62,8 +62,8 @@ type Job[I Item] struct {
 	// IsAbandoned reports whether the caller has left. No further item is then started.
 	IsAbandoned func() bool
 	// ArrivalTime is when the gateway received the job, on the scale of Loop.Now.
-	ArrivalTime time.Duration
-	minDeadline time.Duration
+	ArrivalTime                 time.Duration
+	submissionTime, minDeadline time.Duration
 	// waitingCost is the cost of the whole job until its first item starts, and then zero.
 	waitingCost int
 	// usedCost is the cost started in the current turn.
@@ -76,8 +76,8 @@ type Job[I Item] struct {
 // its backlog here instead of in the cluster. A job that has begun is refused only at its deadline.
 // The flow with the least work in flight starts next, which gives backlogged flows equal throughput.
 type Queue[I Item] struct {
-	// OnSlowItem, if set, is called before Job.Finish for a started item that took slowtrace.MinCallDuration or longer.
-	OnSlowItem func(ended I, arrivalTime, startTime, endTime time.Duration)
+	// OnItemEnd, if set, is called before Job.Finish for each started item.
+	OnItemEnd func(ended I, isBulk bool, times slowtrace.CallTimes)
 	// IsImmediateResult, if set, reports that the item which is ending has waited for nothing, although Job.Start has returned.
 	IsImmediateResult func() bool
 
@@ -176,7 +176,7 @@ func (q *Queue[I]) SubmitJob(submitted *Job[I]) {
 		q.share.classifyFlows()
 	}
 	owner.updateRefusal()
-	submitted.minDeadline = math.MaxInt64
+	submitted.submissionTime, submitted.minDeadline = q.loop.Now(), math.MaxInt64
 	for _, queued := range submitted.Items {
 		submitted.waitingCost += queued.GetCost()
 		submitted.minDeadline = min(submitted.minDeadline, queued.GetDeadline())
@@ -276,8 +276,8 @@ func (q *Queue[I]) startItem(owner *flow[I], job *Job[I], started I, startTime t
 	job.Start(started, func() {
 		q.addStartedCost(owner, -cost, startTick, isActive && q.tick-startTick < stallTickCount)
 		q.recordCompletion(started, startTick, startTime, heavyCost, isActive)
-		if q.completionTime-job.ArrivalTime >= slowtrace.MinCallDuration && q.OnSlowItem != nil {
-			q.OnSlowItem(started, job.ArrivalTime, startTime, q.completionTime)
+		if q.OnItemEnd != nil {
+			q.OnItemEnd(started, owner.IsBulk, slowtrace.CallTimes{Arrival: job.ArrivalTime, Submission: job.submissionTime, Start: startTime, End: q.completionTime})
 		}
 		job.Finish(started, nil)
 	})

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
@@ -50,6 +51,8 @@ type item struct {
 	cost int
 	// isCancellation marks the one ledger.Query that writes.
 	isCancellation bool
+	// isPage is set for a statement page.
+	isPage bool
 	// isBulk is set for a transfer of a stream whose client has marked it, and by runBulkTask.
 	isBulk bool
 	// keyHash is set for a read of one account.
@@ -65,6 +68,9 @@ type item struct {
 	reservedBytes, resultBytes int
 	// excessBytes is reserved in addition, for a result above its estimate.
 	excessBytes int
+	// timeline and times are set from sealTimeline until profileCalls.
+	timeline *slowtrace.Timeline
+	times    slowtrace.CallTimes
 }
 
 // GetCost implements admission.Item.
@@ -110,7 +116,7 @@ func (i *item) setRequest(identity string, request any) {
 			i.keyHash = hashKey(request.AccountIds[0])
 		}
 	case *kaldenv1.ListEntriesRequest:
-		i.call, i.keyHash = ledger.NewListEntriesCall(request), hashKey(request.GetId())
+		i.call, i.keyHash, i.isPage = ledger.NewListEntriesCall(request), hashKey(request.GetId()), true
 		if reader, isValid := i.call.(ledger.RecordReader); isValid {
 			reader.SetIdentity(identity)
 		}
@@ -229,6 +235,9 @@ func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item]
 	s.cohorts.ScheduleCalls(cost, func() { queue.SubmitJob(submitted) })
 	select {
 	case <-finished:
+		for index := range items {
+			s.profileCalls([]*item{&items[index]})
+		}
 	case <-ctx.Done():
 	case <-s.drainExpired:
 	}

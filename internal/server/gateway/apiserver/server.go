@@ -16,7 +16,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/base/slowtrace"
 	"github.com/kalden/kalden/internal/domain/adminlog"
+	"github.com/kalden/kalden/internal/network/probe"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admin"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
@@ -52,6 +54,7 @@ type Server struct {
 	roles       map[string]config.Role
 	denials     *authentication.DenialLog
 	metrics     *metrics
+	profile     slowtrace.Profile
 	memory      *admission.MemoryBudget
 	pacer       *pacing.Pacer
 	cohorts     *core.CohortScheduler
@@ -89,6 +92,7 @@ type Options struct {
 	Core *core.Core
 	// ActionRecorder runs on Loop.
 	ActionRecorder *adminlog.Recorder
+	Probes         *probe.Client
 }
 
 // New returns a Server. Call it before the loop runs.
@@ -105,6 +109,7 @@ func New(options Options) *Server {
 	}
 	s.credentialsFile = options.Settings.CredentialsFile
 	s.admin = admin.NewService(s.core, options.Settings, s)
+	s.admin.SetProbeClient(options.Probes, options.Registry)
 	s.actions = newActionInterceptor(s.core, options.ActionRecorder, options.Registry)
 	s.admin.StartAnnouncements(s.checkReadiness)
 	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), admissionPeers{s.core.Health, s.admin})
@@ -115,6 +120,7 @@ func New(options Options) *Server {
 	core.AdaptBatchInterval(options.Loop, getOnlineCost)
 	eventloop.Repeat(options.Loop, admission.TickInterval, func() { options.Loop.ShareProcessor(s.pacer.SampleLoad(admission.TickInterval)) })
 	s.startTracing(options.Loop)
+	options.Registry.MustRegister(profileCollector{s})
 	s.publishReadiness(options.Registry)
 	s.publishRoutingHints(options.Loop, options.Registry)
 	s.publishStateRootMetric(options.Registry)

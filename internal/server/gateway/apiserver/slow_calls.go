@@ -9,11 +9,20 @@ import (
 
 // startTracing adds slow calls and the pauses of loop to the router's trace.
 func (s *Server) startTracing(loop *eventloop.Runner) {
-	s.writes.OnSlowItem, s.reads.OnSlowItem = s.traceSlowCall, s.traceSlowCall
+	s.writes.OnItemEnd, s.reads.OnItemEnd = s.traceCall, s.traceCall
 	loop.ReportPauses(func(pause eventloop.Pause) {
 		event := slowtrace.Event{Kind: slowtrace.KindPause, StartTime: pause.StartTime, Duration: pause.Duration}
 		s.core.Router.GetTrace().RecordEvent(event, func(event *slowtrace.Event) { event.Detail = pause.String() })
 	})
+}
+
+func (s *Server) traceCall(ended *item, isBulk bool, times slowtrace.CallTimes) {
+	if !isBulk {
+		ended.sealTimeline(times)
+	}
+	if times.End-times.Arrival >= slowtrace.MinCallDuration {
+		s.traceSlowCall(ended, times.Arrival, times.Start, times.End)
+	}
 }
 
 // traceSlowCall records no account or request key, because the role monitor reads the trace.
@@ -21,7 +30,7 @@ func (s *Server) traceSlowCall(ended *item, arrivalTime, startTime, endTime time
 	trace := s.core.Router.GetTrace()
 	trace.RecordEvent(slowtrace.Event{Kind: slowtrace.KindCall, StartTime: arrivalTime, Duration: endTime - arrivalTime}, func(event *slowtrace.Event) {
 		event.Steps = []slowtrace.Step{{Name: "admission", Duration: startTime - arrivalTime}}
-		if write, isWrite := ended.call.(interface{ GetTimeline() *slowtrace.Timeline }); isWrite {
+		if write, isWrite := ended.call.(timedCall); isWrite && !ended.isPage {
 			event.Detail, event.Steps = "write", append(event.Steps, write.GetTimeline().ListSteps(trace)...)
 		} else {
 			event.Detail, event.Steps = "query", append(event.Steps, slowtrace.Step{Name: "query", Duration: endTime - startTime, Address: trace.GetSourceAddress()})

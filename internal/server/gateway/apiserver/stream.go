@@ -175,6 +175,7 @@ func (t *itemStream) encodeBatch(batch []*item) error {
 		if err != nil {
 			return err
 		}
+		t.server.profileCalls(batch[:count])
 		// The items of a message share an allocation, which lives until the last one has finished.
 		for _, answered := range batch[:count] {
 			answered.call, answered.err, answered.requestKey = nil, nil, ""
