@@ -47,18 +47,20 @@ func (n *TLSNetwork) isContested(link *connection) bool {
 	return remote != nil && remote.current != nil && remote.process != link.process
 }
 
-// probeProcess returns the ID of the process that answers at address.
-func probeProcess(ctx context.Context, address string, config *tls.Config, tracker *versions.Tracker) (processID, error) {
+// probeProcess returns the ID and the latest wire version of the process that answers at address.
+func probeProcess(ctx context.Context, address string, config *tls.Config, tracker *versions.Tracker) (processID, versions.Version, error) {
 	socket, err := dialNode(ctx, address, config)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	if _, err := exchangeHello(socket, tracker); err != nil {
-		return 0, err
+	peerVersion, err := exchangeHello(socket, tracker)
+	if err != nil {
+		return 0, 0, err
 	}
-	return exchangeProcessIDs(socket, probeProcessID)
+	owner, err := exchangeProcessIDs(socket, probeProcessID)
+	return owner, peerVersion, err
 }
 
 // GetProcessID returns the value by which CheckAddress recognizes this process. It is not zero.
@@ -68,7 +70,7 @@ func (n *TLSNetwork) GetProcessID() uint64 { return uint64(n.process) }
 func (n *TLSNetwork) CheckAddress(ctx context.Context, address string, expected uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout+n.options.Timing.Apply(handshakeTimeout))
 	defer cancel()
-	owner, err := probeProcess(ctx, address, n.tlsConfig, n.options.Version)
+	owner, _, err := probeProcess(ctx, address, n.tlsConfig, n.options.Version)
 	if err == nil && uint64(owner) != expected {
 		return ErrDuplicateProcess
 	}
@@ -80,7 +82,7 @@ func (n *TLSNetwork) CheckAddress(ctx context.Context, address string, expected 
 func (n *TLSNetwork) refuseDuplicate(link *connection) bool {
 	ctx, cancel := context.WithTimeout(link.ctx, n.options.Timing.Apply(connectTimeout))
 	defer cancel()
-	if owner, err := probeProcess(ctx, link.identity, n.tlsConfig, n.options.Version); err != nil || owner == link.process {
+	if owner, _, err := probeProcess(ctx, link.identity, n.tlsConfig, n.options.Version); err != nil || owner == link.process {
 		return false
 	}
 	n.refuseConnection(link, fmt.Errorf("%w at address=%q", ErrDuplicateProcess, link.identity))

@@ -11,7 +11,8 @@ import (
 
 const helloMagic = "kalden"
 
-var errIncompatiblePeer = errors.New("incompatible releases")
+// ErrIncompatiblePeer reports that two processes share no wire version that the cluster may use.
+var ErrIncompatiblePeer = errors.New("incompatible releases")
 
 var errOutdatedPeer = errors.New("the cluster version has risen above the peer's wire version: upgrade the peer")
 
@@ -45,7 +46,7 @@ func readHello(stream io.Reader) (hello, error) {
 		return hello{}, fmt.Errorf("peer sent hello=%q, which is not the node protocol", start[:])
 	}
 	if latest < versions.Negotiation {
-		return hello{}, fmt.Errorf("%w: peer has wire version=%d, which cannot run beside version=%d of this binary: stop all processes, and upgrade the peer", errIncompatiblePeer, latest, versions.Latest)
+		return hello{}, fmt.Errorf("%w: peer has wire version=%d, which cannot run beside version=%d of this binary: stop all processes, and upgrade the peer", ErrIncompatiblePeer, latest, versions.Latest)
 	}
 	var rest [2]versions.Version
 	if err := binary.Read(stream, binary.BigEndian, &rest); err != nil {
@@ -70,7 +71,7 @@ func negotiateVersion(own, peer hello) error {
 		return nil
 	}
 	return fmt.Errorf("%w: peer supports wire versions %d to %d and this binary %d to %d, but the cluster has version=%d: %s",
-		errIncompatiblePeer, peer.oldest, peer.latest, own.oldest, own.latest, version, remedy)
+		ErrIncompatiblePeer, peer.oldest, peer.latest, own.oldest, own.latest, version, remedy)
 }
 
 // exchangeHello returns the peer's latest version. tracker learns the peer's cluster version, also if that

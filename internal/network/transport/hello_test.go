@@ -106,7 +106,8 @@ func TestOnlyARunningClusterOfAnotherVersionIsRefused(t *testing.T) {
 	oldAddress, node := startOldNode(t, issuer), issuer.newNode(t, listenLoopback(t)).startNetwork(t)
 	require.NoError(t, closed.Close())
 	checkCluster := func(addresses ...string) error {
-		return CheckRunningCluster(t.Context(), append(addresses, closed.Addr().String()), issuer.newConfig(t, GatewayUnit, "first"), protocol.Timing{})
+		_, err := ProbeCluster(t.Context(), append(addresses, closed.Addr().String()), issuer.newConfig(t, GatewayUnit, "first"), protocol.Timing{})
+		return err
 	}
 	require.NoError(t, checkCluster())
 	require.NoError(t, checkCluster(node.name))

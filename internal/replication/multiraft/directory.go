@@ -96,6 +96,12 @@ func (d dataDirectory) writeOrigin(hasRows bool) error {
 	return d.writeFile(nil, newDirectoryName)
 }
 
+// HasCurrentFormat reports whether directory has the marker of FormatVersion.
+func HasCurrentFormat(fs vfs.FS, directory string) bool {
+	_, err := fs.Stat(fs.PathJoin(directory, formatPrefix+strconv.Itoa(FormatVersion)))
+	return err == nil
+}
+
 // ReadOrigin reports whether directory is known to have reached storage format 4 or above under a release after b2df62df,
 // as a new one or by an upgrade.
 func ReadOrigin(fs vfs.FS, directory string) (isNew, isUpgraded bool) {

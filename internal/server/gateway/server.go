@@ -57,7 +57,8 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	}
 	credentialChanges.delayPendingEntries(savedActions)
 	clientCredentials.ObserveVersions(credentialChanges.addVersion)
-	if err := member.CheckRunningCluster(ctx, clusterTLS); err != nil {
+	identity := transport.Options{Name: settings.Name, IsGateway: true, ServerGeneration: settings.ServerGeneration}
+	if err := member.CheckRunningCluster(ctx, clusterTLS, identity, false); err != nil {
 		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.ListenAddress)

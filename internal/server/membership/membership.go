@@ -61,12 +61,21 @@ func Open(settings *config.Process) (*Member, error) {
 }
 
 // CheckRunningCluster fails if this binary cannot join the processes that run. It must precede every change of a file, so
-// that the previous binary can start again. A saved version that Open has accepted makes it unnecessary to ask the seeds.
-func (m *Member) CheckRunningCluster(ctx context.Context, clusterTLS *tls.Config) error {
-	if m.saved.ClusterVersion >= versions.Oldest {
+// that the previous binary can start again. identity has the fields of transport.Options that name this process. isConverted
+// means that this release has changed the files before. A saved version that Open has accepted can make it unnecessary to ask the seeds.
+func (m *Member) CheckRunningCluster(ctx context.Context, clusterTLS *tls.Config, identity transport.Options, isConverted bool) error {
+	if saved := m.saved.ClusterVersion; saved > placement.Format4Version || saved >= versions.Oldest && isConverted {
 		return nil
 	}
-	if err := transport.CheckRunningCluster(ctx, m.listSeeds(), clusterTLS, m.settings.GetTiming()); err != nil {
+	// A seed of this release has passed the same check.
+	seedVersion, err := transport.ProbeCluster(ctx, m.listSeeds(), clusterTLS, m.settings.GetTiming())
+	if m.saved.ClusterVersion >= versions.Oldest && errors.Is(err, transport.ErrIncompatiblePeer) {
+		return nil // Those seeds have missed the upgrade.
+	}
+	if err == nil && seedVersion == placement.Format4Version {
+		err = m.checkPeerReleases(ctx, clusterTLS, identity)
+	}
+	if err != nil {
 		return fmt.Errorf("cannot join the running cluster, and no file was changed: %w", err)
 	}
 	return nil

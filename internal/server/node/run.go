@@ -63,7 +63,7 @@ func Run(ctx context.Context, settings *config.Node, overrides ...func(*Options)
 	if err := errors.Join(memberErr, describeErr); err != nil {
 		return err
 	}
-	if err := member.CheckRunningCluster(ctx, tlsConfig); err != nil {
+	if err := member.CheckRunningCluster(ctx, tlsConfig, transport.Options{Name: settings.Address}, multiraft.HasCurrentFormat(vfs.Default, settings.DataDirectory)); err != nil {
 		return err
 	}
 	lock, err := lockDataDirectory(ctx, settings, tlsConfig)

@@ -1,7 +1,8 @@
 """Builds earlier releases from the history of the repository in KALDEN_SOURCE. As a program, it builds all that the scripts use."""
 import os, subprocess, tempfile
 
-PREVIOUS_COMMIT = "9867983"
+# PREVIOUS_COMMIT is the only release that can run beside this one, and PREVIOUS_VERSION is its cluster version.
+PREVIOUS_COMMIT, PREVIOUS_VERSION = "d6ad2008", 5
 
 
 def build_previous_binary():
@@ -24,5 +25,5 @@ def build_release(commit):
 
 
 if __name__ == "__main__":
-    for commit in ("bfd9a3f", "0ed8e51", PREVIOUS_COMMIT, "b2df62df"):
+    for commit in ("bfd9a3f", "0ed8e51", "9867983", "b2df62df", PREVIOUS_COMMIT):
         build_release(commit)
