@@ -28,16 +28,6 @@ func TestKnownBugCancellationOfTheFirstReleaseThatNoIndexHasIsNew(t *testing.T) 
 	})
 }
 
-func TestKnownBugGatewayUpgradedFirstRepairsALedgerThatBeganWithARefusal(t *testing.T) {
-	knownbug.ExpectFailure(t, "only the entries of a transfer show its cluster version", `the gateway posts nothing`, func(t *testing.T) {
-		f := startFixtureAfter(t, func(f *fixture) { f.postTransfer("refused") }, func(*fixture) {})
-		// That is the list of a placement leader of b2df62df, whichever release has created the cluster.
-		f.isEvidenceHeld, f.processes = true, newProcessList(newNode(), newNode(), newNode())
-		f.startRepair(f.gateway, false)
-		require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome, "the gateway posts nothing")
-	})
-}
-
 func TestKnownBugReviewTrustsAKeyIndexBeforeItsCheck(t *testing.T) {
 	knownbug.ExpectFailure(t, "a review posts before it has checked the key indexes", `the key has paid again`, func(t *testing.T) {
 		f := startFixture(t, func(*fixture) {})

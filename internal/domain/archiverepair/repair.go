@@ -127,8 +127,6 @@ type repairer struct {
 	appliedVersion uint64
 	// hasEnded is set once runSteps has returned.
 	hasEnded bool
-	// lacksEarlierOutcomes is set once hasEarlierOutcomes has returned false.
-	lacksEarlierOutcomes bool
 	// savedState is the content of Options.SaveState, and hasState is set once a head or placement has given a state.
 	savedState txn.ArchiveState
 	hasState   bool
@@ -225,20 +223,6 @@ func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
 	}
 	if readErr != nil {
 		return true, readErr
-	}
-	if current.Stage == "" && hasEarlierRelease && !current.IsPrecautionary {
-		if !r.lacksEarlierOutcomes {
-			hasEarlierOutcomes, err := r.hasEarlierOutcomes()
-			if err != nil {
-				return true, err
-			}
-			r.lacksEarlierOutcomes = !hasEarlierOutcomes
-		}
-		// An upgraded placement leader decides whether a repair begins.
-		if r.lacksEarlierOutcomes {
-			r.setState(txn.ArchiveUnderReview)
-			return true, nil
-		}
 	}
 	isNewlyTrusted := r.TrustsArchive && current.IsPrecautionary && !current.IsTrusted
 	current.IsTrusted = current.IsTrusted || isNewlyTrusted

@@ -75,18 +75,12 @@ func newFixture(t *testing.T) *fixture {
 
 // startFixture calls addOutcomes before the rows are lost.
 func startFixture(t *testing.T, addOutcomes func(*fixture)) *fixture {
-	return startFixtureAfter(t, func(*fixture) {}, addOutcomes)
-}
-
-// startFixtureAfter also calls addFirstOutcomes before any other request key is used.
-func startFixtureAfter(t *testing.T, addFirstOutcomes, addOutcomes func(*fixture)) *fixture {
 	f := &fixture{Cluster: testcluster.Start(t, 1), t: t, savedState: txn.ArchiveUnknown, processes: newProcessList(newNode(placement.ClipsMasksAttribute))}
 	f.gateway = f.Gateways[0]
 	for _, id := range []string{"bank", "alice"} {
 		_, err := testcluster.RunCall(f.gateway, ledger.NewOpenAccountCall("test", &kaldenv1.OpenAccountRequest{Id: id, Currency: "EUR", AllowNegative: true}))
 		require.NoError(t, err)
 	}
-	addFirstOutcomes(f)
 	cancelled, err := testcluster.RunCall(f.gateway, ledger.NewCancelRequestCall("test", &kaldenv1.CancelRequestRequest{RequestKey: "cancelled"}))
 	require.NoError(t, err)
 	f.outcomes = map[string]*kaldenv1.TransferResult{"committed": f.postTransfer("committed"), "refused": f.postTransfer("refused"), "cancelled": cancelled}
@@ -358,8 +352,7 @@ func (f *fixture) cancelWithoutCopy(requestKey string) {
 
 func TestRepairCompletesOnlyWithoutANodeThatDeletesRows(t *testing.T) {
 	t.Parallel()
-	// A first transfer would show cluster version 5, and a later one can have a start timestamp below that of a cancellation.
-	f := startFixtureAfter(t, func(f *fixture) { f.postTransfer("refused") }, func(*fixture) {})
+	f := startFixture(t, func(*fixture) {})
 	f.processes = newProcessList(newNode(placement.ClipsMasksAttribute), newNode())
 	f.startRepair(f.gateway, false)
 	f.World.RunFor(10 * time.Second)
@@ -449,19 +442,6 @@ func TestAnotherGatewayContinuesTheRepair(t *testing.T) {
 	require.NotZero(t, f.readWholeStatus().RequiredCoverage)
 	f.awaitCompletion()
 	f.requireReplays()
-}
-
-func TestGatewayUpgradedFirstBeginsNoRepairIfTheFirstTransferHasVersion5(t *testing.T) {
-	t.Parallel()
-	f := startFixtureAfter(t, func(f *fixture) { require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("first").Outcome) }, func(*fixture) {})
-	// That is the list of a placement leader of b2df62df, whichever release has created the cluster.
-	f.isEvidenceHeld, f.processes = true, newProcessList(newNode(), newNode(), newNode())
-	f.startRepair(f.gateway, false)
-	require.Equal(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("new").Outcome)
-	f.requireNoPayment()
-	f.processes.InitialVersion = placement.Format4Version
-	f.World.RunFor(time.Second)
-	require.Equal(t, txn.ArchiveRepairStatus{IsComplete: true}, f.readStatus())
 }
 
 func TestFailedReadOfTheHeadIsNoAbsentRepair(t *testing.T) {
