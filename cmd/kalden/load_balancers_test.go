@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -66,14 +65,6 @@ func startLoadBalancer(t *testing.T, c *serverCluster, program, content string) 
 	clusterFile = filepath.Join(directory, "cluster.json")
 	require.NoError(t, config.WriteJSON(clusterFile, cluster, config.SecretMode))
 	return clusterFile
-}
-
-func newHTTPClient(t *testing.T, clusterFile string) (*http.Client, *config.Cluster) {
-	cluster, err := config.LoadCluster(clusterFile)
-	require.NoError(t, err)
-	authorities, err := config.LoadCertificatePool(cluster.CAFile)
-	require.NoError(t, err)
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}, cluster
 }
 
 // requireLongURLsDisableNoGateway requests redirects whose header is too large for nginx.

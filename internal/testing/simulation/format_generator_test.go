@@ -62,6 +62,21 @@ func (g *fixtureGenerator) runAdmin(body func(placement.Client) error) {
 	}))
 }
 
+// ageLedger adds two evidence tails, and posts until each hot range has archived and purged a period.
+func (g *fixtureGenerator) ageLedger() {
+	require.NoError(g.t, runTask(g.run, stageTimeout, func(target *Gateway, admin placement.Client) error { return target.SetTailCount(admin, 3) }))
+	for range 3 {
+		g.postTransfers(20)
+		g.World.RunFor(3 * time.Second)
+	}
+	require.True(g.t, g.World.RunUntil(stageTimeout, g.isFirstPeriodPurged))
+	g.visitReplicas(func(_ *Node, status protocol.RangeStatus) {
+		if keyspace.GetTable(status.Descriptor.StartKey) == keyspace.TableAccount {
+			require.Len(g.t, status.Descriptor.Replicas, len(g.Nodes))
+		}
+	})
+}
+
 // writeExport requires all signature schemes, and full as well as partial tiles.
 func (g *fixtureGenerator) writeExport(directory string) {
 	schemes := map[evidence.Scheme]bool{}
@@ -105,7 +120,7 @@ func (g *fixtureGenerator) leaveOrphanLocks() {
 }
 
 // archiveStores returns a ZIP archive of what the nodes have synced. It is compressed as a whole,
-// because the three replicas are nearly equal.
+// because the replicas are nearly equal.
 func (g *fixtureGenerator) archiveStores() []byte {
 	var content bytes.Buffer
 	archive := zip.NewWriter(&content)
@@ -135,7 +150,7 @@ func (g *fixtureGenerator) archiveStores() []byte {
 func TestCurrentStorageFormat(t *testing.T) {
 	directory := cmp.Or(*fixtureOutputDirectory, filepath.Join(t.TempDir(), "fixture"))
 	require.NoError(t, os.Mkdir(directory, 0o750))
-	g := &fixtureGenerator{run: newFixtureRun(t, 1), t: t}
+	g := &fixtureGenerator{run: newAgedFixtureRun(t, 1), t: t}
 	g.AddGateway()
 	g.AddGateway()
 	require.NoError(t, g.WaitUntilReady(stageTimeout))
@@ -152,6 +167,7 @@ func TestCurrentStorageFormat(t *testing.T) {
 			return err
 		})
 	}
+	g.ageLedger()
 	g.postTransfers(60)
 	g.writeExport(filepath.Join(directory, fixtureExportPath))
 	g.postTransfers(8)
@@ -166,5 +182,5 @@ func TestCurrentStorageFormat(t *testing.T) {
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 	}
-	checkFixture(t, directory)
+	checkFixture(t, newAgedFixtureRun(t, 2), directory)
 }

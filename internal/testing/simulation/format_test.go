@@ -23,8 +23,10 @@ import (
 	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/evidence/verifier"
 	"github.com/kalden/kalden/internal/domain/ledger"
+	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/network/versions"
 	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -78,10 +80,20 @@ func buildFixtureTransfer(index int) *kaldenv1.TransferRequest {
 
 // newFixtureRun returns a cluster whose nodes have not read their disks yet.
 func newFixtureRun(t *testing.T, seed uint64) *run {
-	r, err := newRun(simworld.New(seed), Scenario{
-		Cluster: ClusterOptions{NodeCount: 3, MemoryBytes: 2 << 20, Bootstrap: placement.BootstrapOptions{RangesPerTable: 2}},
-		Latency: 300 * time.Microsecond, PreserveOrder: true,
-	}, nil)
+	return newFixtureRunWith(t, seed, ClusterOptions{NodeCount: 3})
+}
+
+// newAgedFixtureRun is newFixtureRun for the fixtures from storage format 4 on, which have six voters and archived periods.
+func newAgedFixtureRun(t *testing.T, seed uint64) *run {
+	return newFixtureRunWith(t, seed, ClusterOptions{
+		NodeCount: quorum.MaxVoterCount, Placement: placement.Settings{HotVoterCount: quorum.MaxVoterCount},
+		Archive: archive.Settings{PeriodDuration: 2 * time.Second, PurgeDelay: 200 * time.Millisecond},
+	})
+}
+
+func newFixtureRunWith(t *testing.T, seed uint64, options ClusterOptions) *run {
+	options.MemoryBytes, options.Bootstrap.RangesPerTable = 2<<20, 2
+	r, err := newRun(simworld.New(seed), Scenario{Cluster: options, Latency: 300 * time.Microsecond, PreserveOrder: true}, nil)
 	require.NoError(t, err)
 	closeAfterTest(t, r)
 	return r
@@ -131,11 +143,11 @@ func loadFixtureStores(t *testing.T, r *run, archivePath string) {
 	defer decoder.Close()
 	uncompressed, err := decoder.DecodeAll(compressed, nil)
 	require.NoError(t, err)
-	archive, err := zip.NewReader(bytes.NewReader(uncompressed), int64(len(uncompressed)))
+	stores, err := zip.NewReader(bytes.NewReader(uncompressed), int64(len(uncompressed)))
 	require.NoError(t, err)
 	for _, n := range r.Nodes {
 		n.disk = newDisk()
-		files, err := fs.Sub(archive, n.Name)
+		files, err := fs.Sub(stores, n.Name)
 		require.NoError(t, err)
 		require.NoError(t, fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
 			require.NoError(t, err)
@@ -149,14 +161,15 @@ func loadFixtureStores(t *testing.T, r *run, archivePath string) {
 	}
 }
 
-func TestStorageFormat1(t *testing.T) { checkFixture(t, "testdata/format-1") }
+func TestStorageFormat1(t *testing.T) { checkFixture(t, newFixtureRun(t, 2), "testdata/format-1") }
 
-func TestStorageFormat2(t *testing.T) { checkFixture(t, "testdata/format-2") }
+func TestStorageFormat2(t *testing.T) { checkFixture(t, newFixtureRun(t, 2), "testdata/format-2") }
 
-func TestStorageFormat3(t *testing.T) { checkFixture(t, "testdata/format-3") }
+func TestStorageFormat3(t *testing.T) { checkFixture(t, newFixtureRun(t, 2), "testdata/format-3") }
 
-func checkFixture(t *testing.T, directory string) {
-	r := newFixtureRun(t, 2)
+func TestStorageFormat4(t *testing.T) { checkFixture(t, newAgedFixtureRun(t, 2), "testdata/format-4") }
+
+func checkFixture(t *testing.T, r *run, directory string) {
 	loadFixtureStores(t, r, filepath.Join(directory, fixtureStoresFile))
 	checkFixtureCluster(t, r, directory)
 }
