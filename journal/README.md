@@ -779,6 +779,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [`init remove` of a gateway failed before and during an upgrade](gateway-removal-fails-during-upgrade.md)
 - [A server that dies during the upgrade needs an upgrade of its peers, and an acceptance (open)](node-dies-during-upgrade.md)
 - [Wire version 4 is the oldest](oldest-wire-version-4.md)
+- [Only d6ad2008 runs beside this release](oldest-wire-version-5.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [A replaced node could not run the previous release](server-generation-blocked-rollback.md)
 - [A server that was replaced during the upgrade took its name back](server-replaced-during-upgrade.md)
