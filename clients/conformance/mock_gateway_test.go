@@ -56,6 +56,10 @@ type mockGateway struct {
 	acceptsAllRemaining bool
 	lastReversal        atomic.Pointer[kaldenv1.ReverseTransferRequest]
 	uploadDelay         time.Duration
+	// Each stream sends routingHint in its first response only. While isSilent, StreamTransfers sends nothing.
+	routingHint  *kaldenv1.RoutingHint
+	isSilent     atomic.Bool
+	answersReads bool
 }
 
 func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServer) error {
@@ -79,7 +83,7 @@ func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 			}
 		}
 	}()
-	for resultCount := 0; ; {
+	for resultCount, hint := 0, g.routingHint; ; hint = nil {
 		response := &kaldenv1.StreamTransfersResponse{IsGatewayUnready: g.isUnready || g.isUnreadyAfterItem && g.itemCount.Load() > 0, GatewayRank: g.rank, AcceptsAllRemaining: g.acceptsAllRemaining}
 		select {
 		case <-time.After(50 * time.Millisecond):
@@ -96,6 +100,9 @@ func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 				resultCount++
 				response.Results = []*kaldenv1.TransferItemResult{{ItemId: item.ItemId, Result: reaction}}
 			}
+		}
+		if response.RoutingHint = hint; g.isSilent.Load() && stream.Context().Err() == nil {
+			continue
 		}
 		if err := stream.Send(response); err != nil {
 			return err

@@ -83,6 +83,9 @@ func TestTransientItemErrorsOfAnAccountBatchAreRetried(t *testing.T) {
 // StreamReads sends heartbeats, without which a client makes no unary call. It answers GetHold, reads nothing after
 // a ListEntries or ReadBalances, as a gateway does behind large results, and denies any other read.
 func (g *mockGateway) StreamReads(stream kaldenv1.Ledger_StreamReadsServer) error {
+	if g.answersReads {
+		return g.answerReads(stream)
+	}
 	items := make(chan *kaldenv1.ReadItem, maxPendingCalls)
 	go func() {
 		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {

@@ -11,6 +11,8 @@ export interface Request {
   body: Uint8Array;
   /** The body of a reversal without amounts for a gateway without acceptsAllRemaining. */
   bodyWithoutAllRemaining?: Uint8Array;
+  /** The request key or account ID of an item that follows routing hints. */
+  routingKey?: string;
   unaryMethod?: { path: string; decode: (bytes: Buffer) => unknown };
 }
 

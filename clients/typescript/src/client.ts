@@ -21,6 +21,7 @@ import { ProofsDefinition } from "./generated/kalden/v1/proofs.js";
 import { SearchDefinition } from "./generated/kalden/v1/search.js";
 import { getLimits, loadOptions, type Options } from "./options.js";
 import { convertFailure, createTransferProtocol, READ_PROTOCOL } from "./protocol.js";
+import { getRoutingKey } from "./routing.js";
 
 const MAX_ONLINE_POSTING_COUNT = 128;
 const MAX_ONLINE_ROW_COUNT = 128;
@@ -73,6 +74,7 @@ function submitMessage(dispatcher: Dispatcher, codec: Codec, message: object, ti
       throw new TypeError(`timeoutMs=${inspect(timeoutMs)} must be a number`);
     }
     request = unaryMethod ? { body: encodeRequest(codec, message), unaryMethod } : encodeItem(codec, message);
+    request.routingKey = unaryMethod ? undefined : getRoutingKey(message, codec === TransferItem);
     const maxBytes = unaryMethod ? MAX_REQUEST_BYTES : MAX_ITEM_BYTES;
     if (request.body.length > maxBytes) {
       throw new RangeError(`the request has ${request.body.length} bytes, expected at most ${maxBytes}`);
@@ -117,7 +119,7 @@ export class Client {
     this.#transfers = new Dispatcher(createGateways(), createTransferProtocol(false), limits);
     this.#bulkTransfers = new Dispatcher(createGateways(), createTransferProtocol(true), limits);
     this.#reads = new Dispatcher(createGateways(), READ_PROTOCOL, limits);
-    this.#bulkReads = new Dispatcher(createGateways(), READ_PROTOCOL, limits);
+    this.#bulkReads = new Dispatcher(createGateways(), { ...READ_PROTOCOL, followsHints: false }, limits);
     this.ledger = this.#bindService(LedgerDefinition);
     this.evidence = this.#bindService(EvidenceDefinition);
     this.feed = this.#bindService(FeedDefinition);

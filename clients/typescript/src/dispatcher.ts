@@ -7,6 +7,7 @@ import type { Gateway } from "./gateway.js";
 import type { BatchOpenAccountsResponse } from "./generated/kalden/v1/ledger.js";
 import type { Limits } from "./options.js";
 import type { Protocol } from "./protocol.js";
+import { sendRoutedCalls } from "./routing.js";
 import { Stream, TICK_MS } from "./stream.js";
 
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
@@ -68,13 +69,14 @@ export class Dispatcher {
 
   #sendQueuedCalls(): void {
     const now = performance.now();
-    const calls = (this.#queuedCalls = this.#queuedCalls.filter((call) => call.deadline > now));
-    const [best, second] = this.#streams.filter((stream) => stream.lastResponse)
+    this.#queuedCalls = this.#queuedCalls.filter((call) => call.deadline > now);
+    const openStreams = this.#streams.filter((stream) => stream.lastResponse)
       .sort((left, right) => getRank(left) - getRank(right) || left.callsByItemId.size - right.callsByItemId.size);
-    if (!best || calls.length === 0) {
+    const [best, second] = openStreams;
+    if (!best || this.#queuedCalls.length === 0) {
       return;
     }
-    this.#queuedCalls = [];
+    const calls = sendRoutedCalls(this.#queuedCalls.splice(0), openStreams.filter((stream) => getRank(stream) === getRank(best)), this.protocol.isWriting, now);
     // Equally loaded gateways take turns.
     this.#streams = [...this.#streams.filter((stream) => stream !== best), best];
     const isRepeatedAtBest = (call: Call): boolean => second !== undefined && (second.isReady || !best.isReady) && call.lastStream === best;
@@ -92,6 +94,9 @@ export class Dispatcher {
       this.#pendingCalls.delete(call);
       call.resolve(attempt.response);
       return;
+    }
+    if (attempt.code === status.RESOURCE_EXHAUSTED) {
+      call.lastStream?.pauseRouting();
     }
     call.isAmbiguous ||= attempt.isAmbiguous;
     call.lastFailure = attempt;

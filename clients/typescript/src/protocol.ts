@@ -15,6 +15,8 @@ export interface Protocol {
   header: Uint8Array;
   /** Whether an item without a result may have had an effect. */
   isWriting: boolean;
+  /** Bulk work follows no routing hints. */
+  followsHints: boolean;
   decode: (bytes: Buffer) => StreamResponse;
   classifyResult(result: StreamResponse["results"][number], isAmbiguous: boolean): Attempt;
 }
@@ -31,6 +33,7 @@ export function createTransferProtocol(isBulk: boolean): Protocol {
     path: "/kalden.v1.Ledger/StreamTransfers",
     header: StreamTransfersRequest.encode({ items: [], isBulk }).finish(),
     isWriting: true,
+    followsHints: !isBulk,
     decode: (bytes) => StreamTransfersResponse.decode(bytes),
     classifyResult({ result = TransferResult.create() }: TransferItemResult, isAmbiguous: boolean): Attempt {
       // Gateways can differ in roles and validation, so only the outcome of another body disproves an earlier attempt.
@@ -46,6 +49,7 @@ export const READ_PROTOCOL: Protocol = {
   path: "/kalden.v1.Ledger/StreamReads",
   header: new Uint8Array(),
   isWriting: false,
+  followsHints: true,
   decode: (bytes) => StreamReadsResponse.decode(bytes),
   classifyResult(result: ReadItemResult): Attempt {
     const response: unknown = Object.values(result).find((value) => typeof value === "object");

@@ -4,7 +4,7 @@ import { type ClientDuplexStream, type ClientUnaryCall, status, type StatusObjec
 import type { Attempt, Call } from "./call.js";
 import type { Failure } from "./error.js";
 import type { Gateway } from "./gateway.js";
-import type { StreamTransfersResponse } from "./generated/kalden/v1/ledger.js";
+import type { RoutingHint, StreamTransfersResponse } from "./generated/kalden/v1/ledger.js";
 import type { Protocol, StreamResponse } from "./protocol.js";
 import { SendWindow } from "./send-window.js";
 import { UploadProbe } from "./upload-probe.js";
@@ -12,6 +12,8 @@ import { UploadProbe } from "./upload-probe.js";
 export const TICK_MS = 20;
 const REOPEN_DELAY_MS = 100;
 const MIN_OPEN_TIMEOUT_MS = 2000;
+/** After an overload refusal, the routing hint is ignored for this long. */
+const ROUTING_PAUSE_MS = 500;
 const MAX_MESSAGE_ITEM_COUNT = 1000;
 const MAX_MESSAGE_BYTES = 1 << 20;
 /** A gateway admits 1,024 calls on a connection, and the stream must still open. */
@@ -73,6 +75,8 @@ export class Stream {
   readonly #unsentItems = new Map<number, Call>();
   readonly #uploadProbe: UploadProbe;
   #window!: SendWindow;
+  #routingHint?: RoutingHint;
+  #routingPauseEndTime = 0;
   /** How long #unsentItems has not been empty. It counts ticks. */
   #backlogMs = 0;
   /** How long the link still counts as slow. */
@@ -115,6 +119,16 @@ export class Stream {
   /** Whether the stream is open, and would send an item at once. A write stays pending while the gateway does not read the stream. */
   get canSendItem(): boolean {
     return this.lastResponse !== undefined && this.#window.freeBytes > 0 && this.#rpc?.writableLength === 0;
+  }
+
+  /** It is undefined while the gateway is unready, overloaded, or has been silent for half of the timeout. */
+  get usableHint(): RoutingHint | undefined {
+    const isUsable = this.protocol.followsHints && this.isReady && this.#responseTime >= this.#routingPauseEndTime && this.#silenceMs <= this.silenceTimeoutMs / 2;
+    return isUsable ? this.#routingHint : undefined;
+  }
+
+  pauseRouting(): void {
+    this.#routingPauseEndTime = performance.now() + ROUTING_PAUSE_MS;
   }
 
   get hasSlowLink(): boolean {
@@ -172,7 +186,7 @@ export class Stream {
     // A closed client ends with CANCELLED, and must start none of the waiting calls.
     const endsUnaryCalls = code === status.CANCELLED || (!isRejected && !this.#keepsUnaryCalls);
     const failure = { code: isRejected ? code : status.UNAVAILABLE, message: `gateway ${this.gateway.url}: ${details}`, isAmbiguous: false };
-    this.#rpc = this.lastResponse = undefined;
+    this.#rpc = this.lastResponse = this.#routingHint = undefined;
     this.#silenceMs = this.#stuckMs = this.#backlogMs = this.#lateEndItemId = 0;
     this.#stallTimeoutMs = Infinity;
     this.failure = failure;
@@ -212,6 +226,7 @@ export class Stream {
       this.#openTime = this.#responseTime;
     }
     this.lastResponse = response;
+    this.#routingHint = response.routingHint ?? this.#routingHint;
     this.failure = undefined;
     this.#silenceMs = 0;
     this.#window.recordResponse(Number(response.receivedBytes));

@@ -32,6 +32,7 @@ final class Dispatcher {
   private static final Status CLOSED = Status.CANCELLED.withDescription("the client is closed");
 
   private final ScheduledExecutorService executor;
+  private final boolean isWriting;
   private final Semaphore callLimit;
   private final Status overloaded;
   private final List<Stream<?, ?>> streams = new ArrayList<>();
@@ -44,6 +45,7 @@ final class Dispatcher {
 
   Dispatcher(Protocol<?, ?> protocol, Options options, ScheduledExecutorService executor) throws IOException {
     this.executor = executor;
+    isWriting = protocol.isWriting();
     callLimit = new Semaphore(options.maxPendingCalls);
     overloaded = Status.RESOURCE_EXHAUSTED.withDescription("the client has maxPendingCalls=" + options.maxPendingCalls + " unfinished calls");
     // Streams of one connection share its flow control, so each has its own.
@@ -110,6 +112,7 @@ final class Dispatcher {
     if (openStreams.isEmpty() || queuedCalls.isEmpty()) {
       return;
     }
+    Routing.sendRoutedCalls(queuedCalls, openStreams, isWriting, nowNanos);
     Stream<?, ?> best = openStreams.get(0);
     // Equally loaded gateways take turns.
     streams.remove(best);
@@ -126,6 +129,9 @@ final class Dispatcher {
       tokenCount = Math.min(tokenCount + 1, MAX_TOKEN_COUNT);
       finishCall(call, attempt);
       return;
+    }
+    if (attempt.status().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
+      call.lastStream.pauseRouting();
     }
     call.isAmbiguous |= attempt.isAmbiguous();
     call.lastStatus = attempt.status();

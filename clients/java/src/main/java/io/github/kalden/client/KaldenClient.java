@@ -54,8 +54,8 @@ public final class KaldenClient implements AutoCloseable {
     defaultTimeout = options.timeout;
     transfers = new Dispatcher(new TransferProtocol(false), options, executor);
     bulkTransfers = new Dispatcher(new TransferProtocol(true), options, executor);
-    reads = new Dispatcher(new ReadProtocol(), options, executor);
-    bulkReads = new Dispatcher(new ReadProtocol(), options, executor);
+    reads = new Dispatcher(new ReadProtocol(false), options, executor);
+    bulkReads = new Dispatcher(new ReadProtocol(true), options, executor);
   }
 
   /** Posts a transfer. The future never fails: the outcome says what happened. */

@@ -3,6 +3,7 @@ package io.github.kalden.client;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.github.kalden.v1.RoutingHint;
 import io.grpc.MethodDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ interface Protocol<RequestT extends Message, ResponseT> {
   int getRank(ResponseT response);
 
   long getReceivedBytes(ResponseT response);
+
+  /** Returns null unless response has a new hint that the stream follows. Bulk work follows none. */
+  RoutingHint getRoutingHint(ResponseT response);
 
   /** Returns the fields of item by the type of their request. */
   static Map<Descriptor, FieldDescriptor> indexRequestFields(Descriptor item) {

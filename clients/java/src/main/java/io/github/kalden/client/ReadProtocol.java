@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import io.github.kalden.v1.LedgerGrpc;
 import io.github.kalden.v1.ReadItem;
 import io.github.kalden.v1.ReadItemResult;
+import io.github.kalden.v1.RoutingHint;
 import io.github.kalden.v1.StreamReadsRequest;
 import io.github.kalden.v1.StreamReadsResponse;
 import io.grpc.MethodDescriptor;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The protocol of StreamReads. */
-final class ReadProtocol implements Protocol<StreamReadsRequest, StreamReadsResponse> {
+record ReadProtocol(boolean isBulk) implements Protocol<StreamReadsRequest, StreamReadsResponse> {
   static final Map<Descriptor, FieldDescriptor> FIELDS = Protocol.indexRequestFields(ReadItem.getDescriptor());
   private static final OneofDescriptor RESPONSE = ReadItemResult.getDescriptor().getOneofs().get(0);
 
@@ -54,6 +55,11 @@ final class ReadProtocol implements Protocol<StreamReadsRequest, StreamReadsResp
   @Override
   public long getReceivedBytes(StreamReadsResponse response) {
     return response.getReceivedBytes();
+  }
+
+  @Override
+  public RoutingHint getRoutingHint(StreamReadsResponse response) {
+    return response.hasRoutingHint() && !isBulk ? response.getRoutingHint() : null;
   }
 
   private static Attempt classifyResult(ReadItemResult result) {

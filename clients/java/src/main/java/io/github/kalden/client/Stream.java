@@ -2,6 +2,7 @@ package io.github.kalden.client;
 
 import com.google.protobuf.Message;
 import io.github.kalden.v1.AdminGrpc;
+import io.github.kalden.v1.RoutingHint;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -50,6 +52,8 @@ final class Stream<RequestT extends Message, ResponseT> {
   private static final long MAX_LATE_RESULT_NANOS = TimeUnit.SECONDS.toNanos(1);
   /** The client's thread decodes at most this many responses of one stream before its other tasks run. */
   private static final int MAX_REQUESTED_MESSAGE_COUNT = 4;
+  /** After an overload refusal, the routing hint is ignored for this long. */
+  private static final long ROUTING_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long NO_TIMEOUT = Long.MAX_VALUE;
   private static final Pattern RESET_PATTERN = Pattern.compile("RST_STREAM closed stream|Received Rst Stream");
 
@@ -80,6 +84,8 @@ final class Stream<RequestT extends Message, ResponseT> {
   private ClientCall<RequestT, ResponseT> rpc;
   /** It is null until the first heartbeat, before which the stream takes no call. */
   private ResponseT lastResponse;
+  private RoutingHint routingHint = RoutingHint.getDefaultInstance();
+  private long routingPauseEndNanos = System.nanoTime();
   private Status failure = Status.OK;
   private long nextItemId;
   /** The items from this ID on were started after the newest result had arrived. */
@@ -122,6 +128,15 @@ final class Stream<RequestT extends Message, ResponseT> {
 
   int getRank() {
     return protocol.getRank(lastResponse);
+  }
+
+  /** Returns an empty hint while the gateway is unready, overloaded, or has been silent for half of the timeout. */
+  RoutingHint getUsableHint() {
+    return isReady() && responseNanos - routingPauseEndNanos >= 0 && silenceMs <= silenceTimeoutMs / 2 ? routingHint : RoutingHint.getDefaultInstance();
+  }
+
+  void pauseRouting() {
+    routingPauseEndNanos = System.nanoTime() + ROUTING_PAUSE_NANOS;
   }
 
   int countCalls() {
@@ -202,6 +217,7 @@ final class Stream<RequestT extends Message, ResponseT> {
       openNanos = responseNanos;
     }
     lastResponse = response;
+    routingHint = Objects.requireNonNullElse(protocol.getRoutingHint(response), routingHint);
     failure = Status.OK;
     silenceMs = 0;
     window.recordResponse(protocol.getReceivedBytes(response));
@@ -242,6 +258,7 @@ final class Stream<RequestT extends Message, ResponseT> {
     }
     rpc = null;
     lastResponse = null;
+    routingHint = RoutingHint.getDefaultInstance();
     window = new SendWindow(silenceTimeoutMs);
     silenceMs = 0;
     stuckMs = 0;

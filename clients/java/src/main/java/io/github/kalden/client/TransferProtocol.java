@@ -7,6 +7,7 @@ import io.github.kalden.v1.LedgerGrpc;
 import io.github.kalden.v1.Outcome;
 import io.github.kalden.v1.Reason;
 import io.github.kalden.v1.ReverseTransferRequest;
+import io.github.kalden.v1.RoutingHint;
 import io.github.kalden.v1.StreamTransfersRequest;
 import io.github.kalden.v1.StreamTransfersResponse;
 import io.github.kalden.v1.TransferItem;
@@ -66,6 +67,11 @@ record TransferProtocol(boolean isBulk) implements Protocol<StreamTransfersReque
   @Override
   public long getReceivedBytes(StreamTransfersResponse response) {
     return response.getReceivedBytes();
+  }
+
+  @Override
+  public RoutingHint getRoutingHint(StreamTransfersResponse response) {
+    return response.hasRoutingHint() && !isBulk ? response.getRoutingHint() : null;
   }
 
   private static Attempt classifyResult(TransferResult result, boolean isAmbiguous) {
