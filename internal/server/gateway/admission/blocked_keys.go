@@ -2,13 +2,13 @@ package admission
 
 const (
 	keyBucketCount = 4096
-	// With less than minBlockedCost in flight, a key takes too little of the window to matter.
-	minBlockedCost = minWindowCost / 8
+	// With less than minBlockedCost in flight, a key takes too little of the limit to matter.
+	minBlockedCost = minLimitCost / 8
 )
 
 // keyBucket tracks the started items of the keys that have one hash value. If much work on a key has
-// stalled, such as the reads of an account behind a lock, further items on it count as stalled from
-// their start. They are started all the same, so a hash collision fails no call.
+// stalled, such as the reads of an account behind a lock, further items on it do not count against
+// the limit of their flow. They are started all the same, so a hash collision fails no call.
 type keyBucket struct {
 	inFlightCost int32
 	// progressTick is when an item last ended before its deadline, or the bucket was last empty.

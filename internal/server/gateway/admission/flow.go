@@ -7,16 +7,12 @@ import (
 )
 
 const (
-	// A flow is overloaded once it has not been empty for overloadTickCount ticks and a job has
-	// meanwhile waited too long, and until it has refused nothing for recoveryTickCount ticks.
-	overloadTickCount = 40
-	recoveryTickCount = 20
-	// A job may wait long enough to outlast a failover, and longer if it is bulk or the window is still growing
-	// towards a new load, but only briefly under overload.
-	maxWaitTickCount           = 15
-	maxGrowingWaitTickCount    = 40
-	maxOverloadedWaitTickCount = 2
-	// Under overload, jobs are refused on arrival while more than this fraction of the window waits.
+	// A job may wait long enough to outlast a failover, and longer if it is bulk or its limit is still growing, but only briefly under overload.
+	maxWaitTickCount, maxGrowingWaitTickCount, maxOverloadedWaitTickCount = 20, 40, 2
+	// A flow is dropping for droppingTickCount ticks after a job has waited too long. It is overloaded if, meanwhile, it
+	// has not been empty for overloadTickCount ticks.
+	droppingTickCount, overloadTickCount = 10, 40
+	// Under overload, jobs are refused on arrival while more than this fraction of the limit waits.
 	overloadedQueueDivisor = 6
 	// A bulk flow needs throughput rather than short waits, and its capacity comes in bursts. Under overload
 	// it keeps its wait, and up to maxWaitingBulkCost.
@@ -32,119 +28,116 @@ const (
 	// A flow is present for twice its longest recent gap between jobs, plus minPresentTickCount ticks.
 	// That gap shrinks by one tick in each gapDecayTickCount.
 	minPresentTickCount, gapDecayTickCount = 2, 10
+	// meanTimeoutJobCount is about the number of jobs that flow.meanTimeout covers.
+	meanTimeoutJobCount = 16
 )
 
-// Class selects a flow.
-type Class struct {
-	Identity string
-	// IsBulk marks large calls, which use only the capacity that online calls leave.
-	IsBulk bool
-}
-
-// flow is the work of one Class in one Queue. Waiting times and refusals are decided per flow, so
-// the backlog of one causes no refusal in another.
+// flow is the queue and the work in flight of one Class. Waiting times and refusals are decided per flow, so the backlog of
+// one causes no refusal in another. As in CoDel with adaptive LIFO, it absorbs bursts in order, but serves a standing queue newest first.
 type flow[I Item] struct {
 	Class
-	queue *Queue[I]
-	jobs  []*Job[I]
+	scheduler *Scheduler[I]
+	pool      *pool
+	// currentJob has the turn, and jobs has the others, the oldest first.
+	currentJob *Job[I]
+	jobs       []*Job[I]
 	// queuedCost counts all queued items, and waitingCost those of jobs that have not begun.
 	queuedCost, waitingCost int
-	// inFlightCost counts all started items, and active those that have not stalled.
-	inFlightCost int
-	active       slidingSum
+	// blockedCost counts the started items of blocked keys, inFlightCost the others, and active those of them that have not stalled.
+	blockedCost, inFlightCost int
+	active                    slidingSum
+	// limitCost bounds inFlightCost, and probeCost more may start in this tick. headroom is the factor that has determined limitCost.
+	limitCost, probeCost int
+	headroom             float64
+	meter                delayMeter
+	meanTimeout          time.Duration
+	demand               demand
 	// isRefusing is true while arriving jobs are refused, and hasBacklog while jobs wait.
-	isRefusing, hasBacklog, hasLastingSurge atomic.Bool
-	// isYielding means that the flow is limited to its part of the yield window.
-	isYielding bool
-	// isHeavy means that the flow yields, is about to, or fills the window. Latency beside it is no baseline.
-	isHeavy bool
-	// usualCost is the mean of active while the flow had no backlog. An online flow that yields keeps twice that,
-	// or else yielding could keep it overloaded at its usual load.
-	usualCost int
-	// backlogTickCount rises at each tick with a backlog, and falls at each other.
-	backlogTickCount int
-	maxGapTickCount  int
-	arrivals         arrivalRate
-	surge            readSurge
+	isRefusing, hasBacklog atomic.Bool
+	// isYielding means that the flow is limited to its part of the yield window. Latency beside a flow with isHeavy is no baseline.
+	isYielding, isHeavy  bool
+	isBusy, isOverloaded bool
+	maxGapTickCount      int
 
-	lastArrivalTick, lastEmptyTick, lastRefusalTick int
-	overloadEndTick, backlogEndTick                 int
+	lastArrivalTick, lastServedTick, lastEmptyTick, lastBacklogTick, droppingEndTick, lateEndTick int
 }
 
-func (f *flow[I]) isOverloaded() bool { return f.queue.tick < f.overloadEndTick }
+func (f *flow[I]) hasJobs() bool { return f.queuedCost > 0 }
 
-func (f *flow[I]) isFillingWindow() bool {
-	return f.active.total > max(minWindowCost, f.queue.window.getCost()/2)
-}
+func (f *flow[I]) isDropping() bool { return f.scheduler.tick < f.droppingEndTick }
 
-// isExcessive reports whether the flow has a lasting backlog, here or in the cluster. A caller that waits for its results may never be refused.
-func (f *flow[I]) isExcessive() bool { return f.isOverloaded() || f.queue.tick < f.backlogEndTick }
-
-// isLimitedByYield reports whether the yield window applies to the flow's next item.
-func (f *flow[I]) isLimitedByYield() bool {
-	return f.isYielding && (f.IsBulk || f.active.total >= f.getEntitledCost())
-}
-
-// getEntitledCost returns the work in flight that an online flow keeps while it yields.
-func (f *flow[I]) getEntitledCost() int {
-	if f.isSurging() {
-		return max(f.usualCost, f.surge.trialCost)
-	}
-	if f.queue.share.yield.isProbing {
-		return 2 * f.usualCost
-	}
-	return max(f.queue.unyieldingCost, 2*f.usualCost)
-}
+func (f *flow[I]) isNewestFirst() bool { return f.isDropping() && !f.Kind.IsBulk() }
 
 // isPresent reports whether the flow has work, or is expected to get more soon.
 func (f *flow[I]) isPresent() bool {
-	return len(f.jobs) > 0 || f.active.total > 0 || f.queue.tick-f.lastArrivalTick <= 2*f.maxGapTickCount+minPresentTickCount
+	return f.hasJobs() || f.active.total > 0 || f.scheduler.tick-f.lastArrivalTick <= 2*f.maxGapTickCount+minPresentTickCount
 }
 
 func (f *flow[I]) isIdle() bool {
-	return len(f.jobs) == 0 && f.inFlightCost == 0 && f.queue.tick-f.lastArrivalTick > idleTickCount
+	return !f.isBusy && f.scheduler.tick-f.lastArrivalTick > idleTickCount
 }
 
+// hasWaitedTooLong spares a job that has begun, unless newer ones may overtake it for good.
 func (f *flow[I]) hasWaitedTooLong(waiting *Job[I], now time.Duration) bool {
-	q, tickCount := f.queue, maxWaitTickCount
-	if f.isOverloaded() && !f.IsBulk {
+	tickCount := maxWaitTickCount
+	if f.isOverloaded && !f.Kind.IsBulk() {
 		tickCount = maxOverloadedWaitTickCount
-	} else if q.window.isGrowing || f.IsBulk {
+	} else if f.Kind.IsBulk() || f.meter.isUnqueued() && f.isBeingServed() && !f.isYielding {
 		tickCount = maxGrowingWaitTickCount
 	}
-	return waiting.waitingCost > 0 && now-waiting.ArrivalTime > time.Duration(tickCount)*q.tickInterval
+	return (waiting.waitingCost > 0 || f.isNewestFirst()) && now-waiting.waitStartTime > time.Duration(tickCount)*f.scheduler.tickInterval
+}
+
+// getNextJob gives a job the turn if none has it. The flow must have jobs.
+func (f *flow[I]) getNextJob() *Job[I] {
+	if last := len(f.jobs) - 1; f.currentJob == nil && f.isNewestFirst() {
+		f.currentJob, f.jobs[last], f.jobs = f.jobs[last], nil, f.jobs[:last]
+	} else if f.currentJob == nil {
+		f.currentJob, f.jobs[0], f.jobs = f.jobs[0], nil, f.jobs[1:]
+	}
+	return f.currentJob
 }
 
 // takeNextItem starts or refuses at least one queued item.
 func (f *flow[I]) takeNextItem(now time.Duration) {
-	head := f.jobs[0]
-	if f.hasWaitedTooLong(head, now) {
-		f.refuseJob(head)
+	job := f.getNextJob()
+	if job.waitingCost > 0 && f.hasWaitedTooLong(job, now) {
+		f.dropJob(job)
 	} else {
-		next := head.Items[0]
-		head.Items = head.Items[1:]
-		if f.endWaiting(head); now >= next.GetDeadline() || head.IsAbandoned() {
-			f.refuseItem(head, next, ErrQueueDeadline)
+		next := job.Items[0]
+		job.Items = job.Items[1:]
+		if f.endWaiting(job); job.IsAbandoned() {
+			f.refuseItem(job, next, ErrQueueDeadline)
+		} else if f.isTooLate(job, next, now) {
+			f.dropItem(job, next)
 		} else {
-			head.usedCost += next.GetCost()
+			job.usedCost += next.GetCost()
 			f.addQueuedCost(-next.GetCost())
-			f.queue.startItem(f, head, next, now)
+			f.scheduler.startItem(f, job, next, now)
 		}
 	}
-	if len(head.Items) > 0 && head.usedCost < turnCost {
+	if len(job.Items) > 0 && job.usedCost < turnCost {
 		return
 	}
-	f.jobs[0] = nil
-	f.jobs = f.jobs[1:]
-	if len(head.Items) > 0 {
-		head.usedCost = 0
-		f.jobs = append(f.jobs, head)
+	if f.currentJob = nil; len(job.Items) > 0 {
+		job.usedCost, job.waitStartTime = 0, now
+		f.jobs = append(f.jobs, job)
 	}
 }
 
+// isTooLate reports whether the item would take its locks only to roll them back. An item that has most of its timeout
+// left always starts, because the limit keeps latency below that timeout, and its result keeps the measurement current.
+func (f *flow[I]) isTooLate(job *Job[I], next I, now time.Duration) bool {
+	remaining := next.GetDeadline() - now
+	return remaining <= 0 || remaining < 3*(now-job.ArrivalTime) && remaining.Seconds() < lateLatencyFactor*f.meter.meanLatency && f.inFlightCost > 0
+}
+
+// An item needs up to lateLatencyFactor times the mean latency.
+const lateLatencyFactor = 1.5
+
 func (f *flow[I]) addQueuedCost(cost int) {
-	f.queue.queuedCost += cost
-	f.queue.excessCost += max(f.queuedCost+cost, maxFlowQueuedCost) - max(f.queuedCost, maxFlowQueuedCost)
+	f.pool.queuedCost += cost
+	f.pool.excessCost += max(f.queuedCost+cost, maxFlowQueuedCost) - max(f.queuedCost, maxFlowQueuedCost)
 	f.queuedCost += cost
 }
 
@@ -158,79 +151,84 @@ func (f *flow[I]) refuseItem(owner *Job[I], refused I, refusal error) {
 	owner.Finish(refused, refusal)
 }
 
-func (f *flow[I]) refuseJob(refused *Job[I]) {
-	for _, queued := range refused.Items {
-		f.refuseItem(refused, queued, ErrOverloaded)
+func (f *flow[I]) dropItem(owner *Job[I], dropped I) {
+	f.droppingEndTick = f.scheduler.tick + droppingTickCount
+	f.refuseItem(owner, dropped, ErrQueueDeadline)
+}
+
+func (f *flow[I]) dropJob(dropped *Job[I]) {
+	f.droppingEndTick = f.scheduler.tick + droppingTickCount
+	for _, queued := range dropped.Items {
+		f.refuseItem(dropped, queued, ErrOverloaded)
 	}
-	refused.Items = nil
-	f.endWaiting(refused)
-	if f.lastRefusalTick = f.queue.tick; f.isOverloaded() {
-		f.overloadEndTick = f.queue.tick + recoveryTickCount
-	}
+	dropped.Items = nil
+	f.endWaiting(dropped)
 }
 
 // updateRefusal decides whether arriving jobs are refused. Call it once nothing more can start.
 func (f *flow[I]) updateRefusal() {
-	q := f.queue
-	if len(f.jobs) == 0 {
-		f.lastEmptyTick = q.tick
+	tick := f.scheduler.tick
+	if f.hasJobs() {
+		f.lastBacklogTick = tick
+	} else {
+		f.lastEmptyTick = tick
 	}
-	maxWaitingCost := q.window.getCost() / overloadedQueueDivisor
-	if f.IsBulk {
+	maxWaitingCost := f.limitCost / overloadedQueueDivisor
+	if f.Kind.IsBulk() {
 		maxWaitingCost = maxWaitingBulkCost
 	}
-	isShedding := f.isOverloaded() && f.waitingCost > maxWaitingCost
-	if isShedding {
-		f.overloadEndTick = q.tick + recoveryTickCount
+	isRefusing := f.isOverloaded && f.waitingCost > maxWaitingCost ||
+		exceedsShare(f.queuedCost, max(MaxQueuedCost-f.pool.queuedCost+f.pool.excessCost, minFreeQueuedCost))
+	if isRefusing {
+		f.droppingEndTick = tick + droppingTickCount
 	}
-	storeChange(&f.isRefusing, isShedding || exceedsShare(f.queuedCost, max(MaxQueuedCost-q.queuedCost+q.excessCost, minFreeQueuedCost)))
-	storeChange(&f.hasBacklog, len(f.jobs) > 0)
-}
-
-// storeChange leaves an unchanged flag in the caches of its readers.
-func storeChange(flag *atomic.Bool, value bool) {
-	if flag.Load() != value {
-		flag.Store(value)
+	// An unchanged flag stays in the caches of its readers.
+	if wasRefusing := f.isRefusing.Load(); isRefusing && !wasRefusing {
+		f.isRefusing.Store(true)
+		f.scheduler.refusingCount.Add(1)
+	} else if wasRefusing && !isRefusing {
+		f.isRefusing.Store(false)
+		f.scheduler.refusingCount.Add(-1)
+	}
+	if f.hasBacklog.Load() != f.hasJobs() {
+		f.hasBacklog.Store(f.hasJobs())
 	}
 }
 
 // beginTick refuses the work that has waited too long, is about to expire, or has lost its caller.
 func (f *flow[I]) beginTick(now time.Duration) {
-	q := f.queue
-	if q.tick-f.lastEmptyTick > overloadTickCount && f.lastRefusalTick > f.lastEmptyTick {
-		f.overloadEndTick = q.tick + recoveryTickCount
+	s := f.scheduler
+	f.active.beginTick(s.tick)
+	f.updateRefusal()
+	f.isOverloaded = f.isDropping() && (f.isOverloaded || s.tick-f.lastEmptyTick > overloadTickCount)
+	if f.probeCost = 0; s.tick-f.lastServedTick >= stallTickCount {
+		f.probeCost = stallProbeCost
 	}
-	if len(f.jobs) > 0 || f.isFillingWindow() && q.latency.mean > q.latency.target {
-		if f.backlogTickCount = min(f.backlogTickCount+1, overloadTickCount); f.backlogTickCount == overloadTickCount && !q.window.isGrowing {
-			f.backlogEndTick = q.tick + recoveryTickCount
-		}
-	} else if f.backlogTickCount = max(f.backlogTickCount-1, 0); !f.isExcessive() && !f.isSurging() && !f.hasGrown() {
-		f.usualCost += (f.active.total - f.usualCost) / historyTickCount
-	}
-	f.advanceSurge(now)
-	if q.tick%gapDecayTickCount == 0 {
+	if f.updateDemand(); s.tick%gapDecayTickCount == 0 {
 		f.maxGapTickCount = max(f.maxGapTickCount-1, 0)
 	}
-	nextTickTime := now + q.tickInterval
-	f.jobs = slices.DeleteFunc(f.jobs, func(waiting *Job[I]) bool {
-		if f.hasWaitedTooLong(waiting, now) {
-			f.refuseJob(waiting)
-		} else if isAbandoned := waiting.IsAbandoned(); isAbandoned || nextTickTime >= waiting.minDeadline {
-			waiting.Items = slices.DeleteFunc(waiting.Items, func(queued I) bool {
-				isEnding := isAbandoned || nextTickTime >= queued.GetDeadline()
-				if isEnding {
-					f.refuseItem(waiting, queued, ErrQueueDeadline)
-				}
-				return isEnding
-			})
-		}
-		if len(waiting.Items) == 0 {
-			// Callers with short deadlines never wait too long, but a job that ends unstarted shows the same.
-			if waiting.waitingCost > 0 {
-				f.lastRefusalTick = q.tick
+	if f.currentJob != nil && f.expireJob(f.currentJob, now) {
+		f.currentJob = nil
+	}
+	f.jobs = slices.DeleteFunc(f.jobs, func(waiting *Job[I]) bool { return f.expireJob(waiting, now) })
+}
+
+// expireJob reports whether waiting has no item left.
+func (f *flow[I]) expireJob(waiting *Job[I], now time.Duration) bool {
+	nextTickTime := now + f.scheduler.tickInterval
+	if f.hasWaitedTooLong(waiting, now) {
+		f.dropJob(waiting)
+	} else if isAbandoned := waiting.IsAbandoned(); isAbandoned || nextTickTime >= waiting.minDeadline {
+		waiting.Items = slices.DeleteFunc(waiting.Items, func(queued I) bool {
+			isEnding := isAbandoned || nextTickTime >= queued.GetDeadline()
+			if isEnding {
+				f.dropItem(waiting, queued)
 			}
-			f.endWaiting(waiting)
-		}
-		return len(waiting.Items) == 0
-	})
+			return isEnding
+		})
+	}
+	if len(waiting.Items) == 0 {
+		f.endWaiting(waiting)
+	}
+	return len(waiting.Items) == 0
 }

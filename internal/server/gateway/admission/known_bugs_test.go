@@ -12,9 +12,9 @@ import (
 )
 
 // measureBackupLag offers three times the capacity for 10 s, with two reads per transfer, and returns the count of
-// committed transfers that the backup has not read. Unless usesAdmission is set, its pages bypass the queue.
-func measureBackupLag(t *testing.T, transferCapacity int, usesAdmission bool) int {
-	// The backup's writer reads maxPendingCount pages at once. The API server submits each as a bulk read of pageCost,
+// committed transfers that the backup has not read.
+func measureBackupLag(t *testing.T, transferCapacity int) int {
+	// The backup's writer reads maxPendingCount pages at once. The API server submits each as a read of pageCost,
 	// and the sealer needs one round trip for its transfer IDs and two for its records.
 	const maxPendingCount, recordsPerPage, pageCost, roundTripsPerPage = 16, 1024, 32, 3
 	const stepDuration = 5 * time.Millisecond
@@ -31,7 +31,7 @@ func measureBackupLag(t *testing.T, transferCapacity int, usesAdmission bool) in
 	submitPage := func() {
 		page := &item{cost: pageCost, deadline: m.loop.Now() + time.Minute}
 		job := &Job[*item]{
-			Class: Class{Identity: "backup", IsBulk: true}, Items: []*item{page}, ArrivalTime: m.loop.Now(), IsAbandoned: func() bool { return false },
+			Class: Class{Identity: "backup", Kind: KindLog}, Items: []*item{page}, ArrivalTime: m.loop.Now(), IsAbandoned: func() bool { return false },
 			Start: func(started *item, done func()) { readPage(started, roundTripsPerPage, done) },
 			Finish: func(_ *item, refusal error) {
 				if pendingCount--; refusal == nil {
@@ -39,11 +39,7 @@ func measureBackupLag(t *testing.T, transferCapacity int, usesAdmission bool) in
 				}
 			},
 		}
-		if usesAdmission {
-			m.reads.queue.SubmitJob(job)
-		} else {
-			job.Start(page, func() { job.Finish(page, nil) })
-		}
+		m.queue.SubmitJob(job)
 	}
 	offerLoad := func(transferRate int, duration time.Duration) int {
 		for range duration / stepDuration {
@@ -59,9 +55,8 @@ func measureBackupLag(t *testing.T, transferCapacity int, usesAdmission bool) in
 }
 
 func TestKnownBugBackupFallsBehindInAnOverload(t *testing.T) {
-	knownbug.ExpectFailure(t, "in an overload, admission control delays the reads of the backup, so its lag grows", `the backup lags by over 2 s of transfers`, func(t *testing.T) {
+	knownbug.ExpectFailure(t, "in an overload, the reads of the backup wait behind the transfers in the nodes, so its lag grows", `the backup lags by over 2 s of transfers`, func(t *testing.T) {
 		const transferCapacity = 25_000
-		require.Less(t, measureBackupLag(t, transferCapacity, false), transferCapacity, "the lag without admission control")
-		require.Less(t, measureBackupLag(t, transferCapacity, true), 2*transferCapacity, "the backup lags by over 2 s of transfers")
+		require.Less(t, measureBackupLag(t, transferCapacity), 2*transferCapacity, "the backup lags by over 2 s of transfers")
 	})
 }

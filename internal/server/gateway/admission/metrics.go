@@ -11,8 +11,13 @@ import (
 
 const queueSampleInterval = 250 * time.Millisecond
 
-// PublishMetrics publishes the state of q from its loop.
-func (q *Queue[I]) PublishMetrics(registry prometheus.Registerer, name string) {
+// PublishMetrics publishes the state of s from its loop.
+func (s *Scheduler[I]) PublishMetrics(registry prometheus.Registerer) {
+	s.publishPool(registry, "writes", &s.writes)
+	s.publishPool(registry, "reads", &s.reads)
+}
+
+func (s *Scheduler[I]) publishPool(registry prometheus.Registerer, name string, published *pool) {
 	newGauge := func(suffix, help string) prometheus.Gauge {
 		return promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 			Name: "kalden_gateway_admission_" + suffix, Help: help, ConstLabels: prometheus.Labels{"queue": name},
@@ -20,17 +25,23 @@ func (q *Queue[I]) PublishMetrics(registry prometheus.Registerer, name string) {
 	}
 	queued := newGauge("queued", "Work waiting for admission; a simple transfer or read counts 1.")
 	inFlight := newGauge("in_flight", "Work started and not finished, stalled work included.")
-	stalled := newGauge("stalled", "Work in flight for more than twice the target latency.")
-	window := newGauge("window", "The current limit of work in flight.")
-	surges := promauto.With(registry).NewCounter(prometheus.CounterOpts{
-		Name: "kalden_gateway_admission_surges_total", Help: "How often the online reads of an identity began to yield to transfers.", ConstLabels: prometheus.Labels{"queue": name},
-	})
-	eventloop.Repeat(q.loop, queueSampleInterval, func() {
-		surges.Add(float64(q.surgeCount))
-		q.surgeCount = 0
-		queued.Set(float64(q.queuedCost))
-		inFlight.Set(float64(q.inFlightCost))
-		stalled.Set(float64(q.inFlightCost - q.active.total))
-		window.Set(float64(q.window.getCost()))
+	stalled := newGauge("stalled", "Work in flight for more than 500 ms, or behind such work on the same account.")
+	window := newGauge("window", "The sum of the limits of work in flight, over identities and kinds of call.")
+	yielding := newGauge("yielding", "The number of identities' online kinds of call that exceed the capacity, and yield to others.")
+	eventloop.Repeat(s.loop, queueSampleInterval, func() {
+		var activeCost, limitCost, yieldingCount int
+		for _, current := range s.flows {
+			if current.pool != published {
+				continue
+			}
+			if activeCost, limitCost = activeCost+current.active.total, limitCost+current.limitCost; current.isYielding && !current.Kind.IsBulk() {
+				yieldingCount++
+			}
+		}
+		queued.Set(float64(published.queuedCost))
+		inFlight.Set(float64(published.inFlightCost))
+		stalled.Set(float64(published.inFlightCost - activeCost))
+		window.Set(float64(max(limitCost, minLimitCost)))
+		yielding.Set(float64(yieldingCount))
 	})
 }

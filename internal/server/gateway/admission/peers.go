@@ -12,8 +12,8 @@ type Peers interface {
 	GetPeerTransferRate() int
 }
 
-// onlineBit is set in the mask of a gateway with any online flow. The other bits are a Bloom filter of
-// the identities that are not overloaded on it.
+// onlineBit is set in the mask of a gateway with any protected flow. The other bits are a Bloom filter of
+// the identities that have no excessive demand on it.
 const onlineBit = 1 << 63
 
 func getIdentityMask(identity string) uint64 {

@@ -35,7 +35,7 @@ func TestBulkWorkUsesWhatOnlineCallsLeave(t *testing.T) {
 			m.offerLoad(2_000, time.Second)
 			usualP99 := m.getP99()
 			m.resetResults()
-			bulk, submittedCount := m.addClient(Class{Identity: bulkIdentity, IsBulk: true}), 0
+			bulk, submittedCount := m.addClient(Class{Identity: bulkIdentity, Kind: KindBulkWrite}), 0
 			m.offerLoadBeside(2_000, 8*time.Second, func() {
 				if submittedCount-len(bulk.latencies) < 20_000 {
 					bulk.submitItems(10_000)
@@ -124,8 +124,8 @@ func TestStepFromIdleCausesNoRefusal(t *testing.T) {
 	}
 }
 
-func TestLargestWindowFollowsTheProcessorCount(t *testing.T) {
-	m := newModelWithProcessors(t, 400_000, 8)
+func TestHighRateAtAHighLatencyCausesNoRefusal(t *testing.T) {
+	m := newAdmissionModel(t, 400_000)
 	m.latency = 80 * time.Millisecond
 	m.offerLoad(200_000, 3*time.Second)
 	m.requireDrained(t)
@@ -159,25 +159,26 @@ func (m *admissionModel) repeatJobs(jobCost, pendingCost int) func() {
 func (m *admissionModel) addGateway(class Class) *admissionModel {
 	m.peer = m.addClient(class)
 	m.peer.peer = m
-	m.peer.queue, _ = NewQueues[*item](m.loop, protocol.Timing{}, 2, m.peer)
+	m.peer.queue = NewScheduler[*item](m.loop, protocol.Timing{}, m.peer)
 	return m.peer
 }
 
 func TestHeavyWorkYieldsOnAnyGateway(t *testing.T) {
 	const capacity, onlineRate = 40_000, 2_000
 	for name, test := range map[string]struct {
-		isRemote, isBulk     bool
+		isRemote             bool
+		kind                 Kind
 		jobCost, pendingCost int
 	}{
-		"batches on another gateway":                    {true, true, 10_000, 20_000},
-		"online calls that are never refused":           {false, false, 100, 6_000},
-		"online calls that wait on another gateway":     {true, false, 100, 12_000},
-		"one batch at a time, beside an idle bulk flow": {false, true, 10_000, 1},
+		"batches on another gateway":                    {true, KindBulkWrite, 10_000, 20_000},
+		"online calls that are never refused":           {false, KindTransfer, 100, 6_000},
+		"online calls that wait on another gateway":     {true, KindTransfer, 100, 12_000},
+		"one batch at a time, beside an idle bulk flow": {false, KindBulkWrite, 10_000, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newAdmissionModel(t, capacity)
 			m.latency = 20 * time.Millisecond
-			heavy, idle := m.addClient(Class{Identity: "other", IsBulk: test.isBulk}), m.addClient(Class{IsBulk: true})
+			heavy, idle := m.addClient(Class{Identity: "other", Kind: test.kind}), m.addClient(Class{Kind: KindBulkWrite})
 			if test.isRemote {
 				heavy = m.addGateway(heavy.class)
 			}
@@ -199,7 +200,7 @@ func TestIdentityDoesNotYieldToItselfOnAnotherGateway(t *testing.T) {
 	m := newAdmissionModel(t, 20_000)
 	overloaded := m.addGateway(m.class)
 	m.offerLoadBeside(200, 4*time.Second, func() { overloaded.submitItems(300) })
-	require.True(t, overloaded.queue.findFlow(m.class).isOverloaded())
+	require.True(t, overloaded.queue.findFlow(m.class).demand.isExcessive())
 	require.Zero(t, overloaded.queue.yieldingCount)
 }
 
@@ -211,16 +212,16 @@ func TestBulkWorkYieldsOnlyWhileOnlineCallsAreExpected(t *testing.T) {
 			m.world.RunFor(interval)
 		}
 		m.world.RunFor(250 * time.Millisecond)
-		m.addClient(Class{IsBulk: true}).submitItems(10_000)
+		m.addClient(Class{Kind: KindBulkWrite}).submitItems(10_000)
 		m.world.RunFor(time.Millisecond)
-		require.Equal(t, isYieldExpected, m.queue.yieldingCount > 0, "interval=%s", interval)
+		require.Equal(t, isYieldExpected, m.queue.findFlow(Class{Kind: KindBulkWrite}).isYielding, "interval=%s", interval)
 	}
 }
 
 func TestOversizedBatchesRefuseNoOtherIdentity(t *testing.T) {
 	m := newAdmissionModel(t, 20_000)
 	for _, identity := range []string{"payroll", "pensions"} {
-		m.class = Class{Identity: identity, IsBulk: true}
+		m.class = Class{Identity: identity, Kind: KindBulkWrite}
 		m.submitItems(2 * MaxQueuedCost)
 		m.class = Class{Identity: "cards"}
 		for range 20 {
@@ -230,11 +231,11 @@ func TestOversizedBatchesRefuseNoOtherIdentity(t *testing.T) {
 	}
 	m.world.RunFor(100 * time.Millisecond)
 	require.Empty(t, m.refusalDelays)
-	require.True(t, m.queue.IsRefusing(Class{Identity: "payroll", IsBulk: true}))
+	require.True(t, m.queue.RefuseEarly(Class{Identity: "payroll", Kind: KindBulkWrite}, 1))
 }
 
 func TestIdleGatewayStartsWithTheWindowOfItsPeer(t *testing.T) {
-	m := newModelWithProcessors(t, 100_000, 8)
+	m := newAdmissionModel(t, 100_000)
 	m.latency, m.peerTransferRate = 50*time.Millisecond, 20_000
 	m.offerMixedLoad(0, 0, 2*time.Second)
 	m.submitItems(6_000)

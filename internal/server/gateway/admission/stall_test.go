@@ -22,7 +22,7 @@ func TestBacklogOfABusyRangeStillFillsTheWindow(t *testing.T) {
 	m.offerLoad(50_000, 3*time.Second)
 	for range 100 {
 		m.offerLoad(50_000, 20*time.Millisecond)
-		require.LessOrEqual(t, m.queue.active.total, m.queue.window.maxCost)
+		require.LessOrEqual(t, m.queue.GetOnlineCost(), deepCost)
 	}
 }
 

@@ -1,9 +1,7 @@
 package admission
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -18,6 +16,8 @@ const (
 	// ticks, the window is maxUnloadedCost until probeSampleCount have, or for maxProbeTickCount ticks.
 	baselineSampleCount, probeSampleCount     = 128, 96
 	probeIntervalTickCount, maxProbeTickCount = 100, 10
+	// The backlog that the online calls have from before a probe delays its first samples, so it ends minProbeTickCount ticks after them at the earliest.
+	minProbeTickCount = 2
 	// Items that exceed that window wait for the first maxPauseTickCount ticks of a probe.
 	maxPauseTickCount = 3
 	// Yielding work starts at up to pacingFactor times its mean rate, in bursts of up to 1/burstDivisor of a tick.
@@ -28,19 +28,17 @@ const (
 	unusedDecayDivisor = 64
 	// Items up to maxSampleCost measure latency. Larger ones take longer by their size.
 	maxSampleCost = 8
-	// Latency is inflated above inflationFactor times the usual target, which rises by at most 1/usualTargetDivisor per tick.
-	inflationFactor, usualTargetDivisor = 2, 1000
+	// An estimate is current for currentTickCount ticks after its latest sample.
+	currentTickCount = 20
 )
 
-// latencySampler estimates how much heavy work may be in flight before the items of one queue take longer than target.
+// latencySampler estimates how much heavy work may be in flight before the items of one pool take longer than target.
 //
 // The cluster's queues are first in, first out, so latency grows at most in proportion to the work in flight. As in
 // FAST TCP, an item that started beside heavyCost and took latency therefore shows that heavyCost*target/latency fits.
 type latencySampler struct {
 	// baseline is the latency without heavy work. It and target are zero until the first sample.
 	baseline, target time.Duration
-	// usualTarget lags behind a rising target, which a gradual overload raises too.
-	usualTarget time.Duration
 	// mean is the latency of about the last round trip.
 	mean        time.Duration
 	allowedCost float64
@@ -54,7 +52,7 @@ type latencySample struct {
 	// heavyCost was in flight at the item's start. isUnloaded means that little was, then and at its end.
 	heavyCost  int
 	isUnloaded bool
-	// share is the item's part of its queue's work in flight, so the shares of one round trip add up to 1.
+	// share is the item's part of its pool's work in flight, so the shares of one round trip add up to 1.
 	share float64
 }
 
@@ -69,7 +67,6 @@ func (s *latencySampler) addSample(sample latencySample, tick int, tickInterval 
 		}
 		s.baseline += (latency - s.baseline) / time.Duration(s.meanCount)
 		s.target = max(time.Duration(targetFactor*float64(s.baseline)), s.baseline+tickInterval/allowanceDivisor)
-		s.usualTarget = cmp.Or(s.usualTarget, s.target)
 	}
 	if s.sampleTick = tick; s.target == 0 {
 		return
@@ -82,7 +79,7 @@ func (s *latencySampler) addSample(sample latencySample, tick int, tickInterval 
 	s.allowedCost += (fittingCost - s.allowedCost) * weight
 }
 
-// yieldWindow limits the work in flight of the yielding flows of both queues, and the rate at which it starts.
+// yieldWindow limits the work in flight of the yielding flows, and the rate at which it starts.
 type yieldWindow struct {
 	samplers     [2]*latencySampler
 	tickInterval time.Duration
@@ -93,6 +90,10 @@ type yieldWindow struct {
 	// probeTick is when the current or the next probe begins. unloadedCount is the samplers' total when it was last set.
 	probeTick, unloadedCount int
 	isProbing                bool
+	// minProbeEndTick follows the first sample of the latest probe.
+	minProbeEndTick int
+	// probeTime is when the latest probe began.
+	probeTime time.Duration
 }
 
 func (w *yieldWindow) countUnloadedSamples() int {
@@ -101,56 +102,48 @@ func (w *yieldWindow) countUnloadedSamples() int {
 
 // updateLimits applies the smaller estimate of the samplers that are current.
 func (w *yieldWindow) updateLimits() {
-	if count := w.countUnloadedSamples(); count >= w.unloadedCount+probeSampleCount || w.isProbing && w.tick >= w.probeTick+maxProbeTickCount {
+	count := w.countUnloadedSamples()
+	if w.isProbing && count == w.unloadedCount {
+		w.minProbeEndTick = w.tick + minProbeTickCount
+	}
+	if count >= w.unloadedCount+probeSampleCount && w.tick >= w.minProbeEndTick || w.isProbing && w.tick >= w.probeTick+maxProbeTickCount {
 		w.unloadedCount, w.probeTick, w.isProbing = count, w.tick+probeIntervalTickCount, false
 	}
-	allowedCost, target := math.Inf(1), time.Duration(0)
+	allowedCost, latency := math.Inf(1), time.Duration(0)
 	for _, sampler := range w.samplers {
 		if w.isCurrent(sampler) && sampler.allowedCost < allowedCost {
-			allowedCost, target = sampler.allowedCost, sampler.target
+			allowedCost, latency = sampler.allowedCost, min(sampler.target, sampler.mean)
 		}
 	}
 	if w.cost = minYieldCost; w.isProbing {
 		w.cost = maxUnloadedCost
-	} else if target > 0 {
+	} else if latency > 0 {
 		w.cost = max(minYieldCost, int(min(allowedCost, MaxInFlightCost)))
 	}
-	w.intervalPerCost = time.Duration(float64(target) / pacingFactor / float64(w.cost))
-}
-
-// hasSampler reports whether isMatch is true for a sampler that is current.
-func (w *yieldWindow) hasSampler(isMatch func(*latencySampler) bool) bool {
-	return slices.ContainsFunc(w.samplers[:], func(sampler *latencySampler) bool { return w.isCurrent(sampler) && isMatch(sampler) })
+	w.intervalPerCost = time.Duration(float64(latency) / pacingFactor / float64(w.cost))
 }
 
 func (w *yieldWindow) isCurrent(sampler *latencySampler) bool {
-	return sampler.target > 0 && w.tick-sampler.sampleTick < historyTickCount
+	return sampler.target > 0 && w.tick-sampler.sampleTick < currentTickCount
 }
 
-func (w *yieldWindow) beginTick(hasYieldingFlow bool) {
-	for _, sampler := range w.samplers {
-		sampler.usualTarget = min(sampler.target, sampler.usualTarget+sampler.usualTarget/usualTargetDivisor)
-	}
+func (w *yieldWindow) beginTick(hasYieldingFlow bool, now time.Duration) {
 	if w.tick++; hasYieldingFlow && w.tick >= w.probeTick && !w.isProbing {
-		w.beginProbe()
+		w.beginProbe(now)
 	}
 	w.updateLimits()
 }
 
-func (w *yieldWindow) restoreUsualTargets() {
+// beginProbe measures the baselines anew.
+func (w *yieldWindow) beginProbe(now time.Duration) {
+	w.probeTime = now
+	w.unloadedCount, w.probeTick, w.isProbing = w.countUnloadedSamples(), w.tick, true
 	for _, sampler := range w.samplers {
-		sampler.target, sampler.allowedCost = sampler.usualTarget, minYieldCost
-		sampler.baseline = min(sampler.baseline, time.Duration(float64(sampler.target)/targetFactor))
+		sampler.meanCount = 0
 	}
 }
 
-// beginProbe measures the baselines anew.
-func (w *yieldWindow) beginProbe() {
-	w.unloadedCount, w.probeTick, w.isProbing = w.countUnloadedSamples(), w.tick, true
-	for _, sampler := range w.samplers {
-		sampler.meanCount = min(sampler.meanCount, 1)
-	}
-}
+func (w *yieldWindow) isBeforeProbe(startTime time.Duration) bool { return startTime < w.probeTime }
 
 // isPausedFor reports whether an item of cost would spoil a probe that other items are carrying out.
 func (w *yieldWindow) isPausedFor(cost int) bool {

@@ -44,7 +44,7 @@ func runBackupCall[Request, Response any](
 func readBackupPage[Request, Response any](
 	ctx context.Context, s *backupService, request Request, method func(*eventloop.Task, Request, time.Duration) (Response, error),
 ) (Response, error) {
-	return runBulkTask(ctx, s.Server, pageCost, func(task *eventloop.Task, deadline time.Duration) (Response, error) {
+	return runLogTask(ctx, s.Server, pageCost, func(task *eventloop.Task, deadline time.Duration) (Response, error) {
 		return method(task, request, deadline)
 	})
 }

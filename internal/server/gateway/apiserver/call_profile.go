@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kalden/kalden/internal/base/slowtrace"
+	"github.com/kalden/kalden/internal/server/gateway/admission"
 )
 
 // timedCall is a ledger call that records its phases.
@@ -13,7 +14,7 @@ type timedCall interface{ GetTimeline() *slowtrace.Timeline }
 
 // sealTimeline runs on the loop when a started item ends. It selects the online transfers and statement pages for profileCalls.
 func (i *item) sealTimeline(times slowtrace.CallTimes) {
-	if call, isTimed := i.call.(timedCall); isTimed && (i.isPage || i.requestKey != "") {
+	if call, isTimed := i.call.(timedCall); isTimed && (i.kind == admission.KindPage || i.requestKey != "") {
 		i.timeline, i.times = call.GetTimeline(), times
 		i.timeline.Seal()
 	}
@@ -27,7 +28,7 @@ func (s *Server) profileCalls(items []*item) {
 			continue
 		}
 		kind := slowtrace.CallTransfer
-		if finished.isPage {
+		if finished.kind == admission.KindPage {
 			kind = slowtrace.CallPage
 		}
 		s.profile.RecordCall(kind, finished.timeline, finished.times, now)

@@ -90,7 +90,7 @@ type releasedFeedPage struct {
 // readPage charges capacity and memory only for the records that exist, so a consumer that waits for one holds almost none.
 // The conversion and the JSON encoding take most of the CPU time, and so are part of the admitted work.
 func (f *feedService) readPage(ctx context.Context, request *kaldenv1.FeedRequest, cursor sealer.Cursor) (releasedFeedPage, error) {
-	release, err := runBulkTask(ctx, f.Server, lookupCost, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
+	release, err := runLogTask(ctx, f.Server, lookupCost, func(task *eventloop.Task, deadline time.Duration) (sealer.Release, error) {
 		return f.core.Sealer.WaitForRelease(task, 0, deadline)
 	})
 	if err != nil {
@@ -98,7 +98,7 @@ func (f *feedService) readPage(ctx context.Context, request *kaldenv1.FeedReques
 	}
 	call, startIndex := getUnaryCall(ctx), request.StartIndex
 	count := int(min(cmp.Or(uint64(request.PageSize), evidence.BundleSize), max(release.TreeSize-min(max(startIndex, cursor.TreeSize), release.TreeSize), 1)))
-	return runBulkTask(ctx, f.Server, min(pageCost+count/rowsPerCost, maxFeedPageCost), func(task *eventloop.Task, deadline time.Duration) (result releasedFeedPage, err error) {
+	return runLogTask(ctx, f.Server, min(pageCost+count/rowsPerCost, maxFeedPageCost), func(task *eventloop.Task, deadline time.Duration) (result releasedFeedPage, err error) {
 		if err := call.reservation.ReserveBytes(min(count*evidenceBytes, scanPageBytes)); err != nil {
 			return result, err
 		}
@@ -126,7 +126,7 @@ func (f *feedService) findStartCursor(ctx context.Context, request *kaldenv1.Fee
 	case request.FromEnd && request.Cursor != "", request.StartIndex != 0 && (request.FromEnd || request.Cursor != ""):
 		return sealer.Cursor{}, status.Errorf(codes.InvalidArgument, "give only one of cursor=%.80q, from_end=%t and start_index=%d", request.Cursor, request.FromEnd, request.StartIndex)
 	case request.FromEnd:
-		return runBulkTask(ctx, f.Server, pageCost, f.core.Sealer.ReadEndCursor)
+		return runLogTask(ctx, f.Server, pageCost, f.core.Sealer.ReadEndCursor)
 	case request.Cursor == "":
 		return sealer.NewCursor(evidence.Tree{}, nil), nil
 	}

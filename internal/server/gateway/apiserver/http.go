@@ -33,8 +33,8 @@ const messageTimeout = 30 * time.Second
 // through which grpc-gateway calls the gRPC handlers in this process.
 type httpAPI struct {
 	*Server
-	marshaler        runtime.Marshaler
-	isRefusingWrites func(admission.Class) bool
+	marshaler   runtime.Marshaler
+	refuseEarly func(class admission.Class, cost int) bool
 	// methodsByRoute maps a result of getHTTPRoute to the full method name.
 	methodsByRoute map[string]string
 	// handlers maps a full method name to a function that decodes the request and calls the method.
@@ -47,7 +47,7 @@ type httpRequestKey struct{}
 
 func (s *Server) newHTTPHandler(services []service) (http.Handler, error) {
 	h := &httpAPI{
-		Server: s, marshaler: newJSONMarshaler(), isRefusingWrites: s.writes.IsRefusing,
+		Server: s, marshaler: newJSONMarshaler(), refuseEarly: s.scheduler.RefuseEarly,
 		methodsByRoute: map[string]string{}, handlers: map[string]methodHandler{},
 	}
 	calls := runtime.NewServeMux(

@@ -124,7 +124,7 @@ func (h *httpAPI) receiveBody(request *http.Request, method string, reservation 
 // Decoding them and encoding their refusals would cost about a fifth of the CPU time of executing them.
 func (h *httpAPI) refuseBatch(ctx context.Context, body []byte) bool {
 	transferCount := min(bytes.Count(body, []byte(`postings"`)), ledger.MaxBatchSize)
-	if !h.isRefusingWrites(admission.Class{Identity: authentication.GetCaller(ctx).Identity, IsBulk: transferCount >= minBulkBatchCost}) {
+	if !h.refuseEarly(admission.Class{Identity: authentication.GetCaller(ctx).Identity, Kind: getKind(admission.KindTransfer, transferCount)}, transferCount) {
 		return false
 	}
 	for range transferCount {

@@ -19,7 +19,7 @@ import (
 func TestBatchIsRefusedBeforeDecodingWhileWritesAreRefused(t *testing.T) {
 	s, ctx := newTestServer(t, config.RolePost)
 	var isRefusing atomic.Bool
-	h := &httpAPI{Server: s, isRefusingWrites: func(admission.Class) bool { return isRefusing.Load() }}
+	h := &httpAPI{Server: s, refuseEarly: func(admission.Class, int) bool { return isRefusing.Load() }}
 	postBody := func(method string) error {
 		body := strings.NewReader(`{"transfers": [{"postings": []}, {"postings": []}]}`)
 		_, err := h.receiveBody(httptest.NewRequestWithContext(ctx, http.MethodPost, "/", body), method, s.newReservation(ctx))

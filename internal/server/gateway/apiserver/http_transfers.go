@@ -26,8 +26,8 @@ func (h *httpAPI) routeTransfers(next http.Handler) http.Handler {
 			return
 		}
 		// A transfer that starts at once continues to its deadline anyway.
-		class := admission.Class{Identity: authentication.GetIdentity(request.Context())}
-		if request.ProtoMajor == 1 && method == kaldenv1.Ledger_PostTransfer_FullMethodName && !h.writes.HasBacklog(class) {
+		class := admission.Class{Identity: authentication.GetIdentity(request.Context()), Kind: admission.KindTransfer}
+		if request.ProtoMajor == 1 && method == kaldenv1.Ledger_PostTransfer_FullMethodName && !h.scheduler.HasBacklog(class) {
 			connection := getConnection(request.Context())
 			connection.ignoresDisconnect.Store(true)
 			defer connection.ignoresDisconnect.Store(false)

@@ -7,6 +7,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
 )
 
@@ -29,9 +30,9 @@ func (s *importService) ImportTransfers(ctx context.Context, request *kaldenv1.I
 	if err != nil {
 		return nil, err
 	}
-	queue := s.writes
+	kind := admission.KindTransfer
 	if request.CompareOnly {
-		queue = s.reads
+		kind = admission.KindLookup
 	}
 	call := ledger.NewImportCall(caller.Identity, request)
 	if credential.IsLimited() {
@@ -39,7 +40,7 @@ func (s *importService) ImportTransfers(ctx context.Context, request *kaldenv1.I
 			return newScopeDenial(credential, fmt.Errorf("another identity has begun the import with import_id=%q", request.ImportId))
 		})
 	}
-	items := []item{{cost: min(max(ledger.CountImportPostings(request), 1), ledger.MaxImportPostingCount), call: call}}
-	s.executeItems(ctx, queue, items)
+	items := []item{{kind: kind, cost: min(max(ledger.CountImportPostings(request), 1), ledger.MaxImportPostingCount), call: call}}
+	s.executeItems(ctx, items)
 	return takeResult[*kaldenv1.ImportTransfersResponse](&items[0])
 }

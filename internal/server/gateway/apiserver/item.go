@@ -40,7 +40,43 @@ const (
 	// single transfer reaches.
 	minBulkReadCost  = 32
 	minBulkBatchCost = ledger.MaxPostingCount + 1
+	// maxOnlineLogCost covers a receipt, and a page of the feed with up to 128 records.
+	maxOnlineLogCost = proofCost
 )
+
+// getKind returns the kind of a call of onlineKind that has cost.
+func getKind(onlineKind admission.Kind, cost int) admission.Kind {
+	minBulkCost := minBulkReadCost
+	if onlineKind == admission.KindTransfer {
+		minBulkCost = minBulkBatchCost
+	} else if onlineKind == admission.KindLog {
+		minBulkCost = maxOnlineLogCost + 1
+	}
+	if cost >= minBulkCost {
+		return onlineKind.GetBulkKind()
+	}
+	return onlineKind
+}
+
+// getReadKind returns the kind of a small read with request.
+func getReadKind(request any) admission.Kind {
+	if _, isPage := request.(*kaldenv1.ListEntriesRequest); isPage {
+		return admission.KindPage
+	}
+	return admission.KindLookup
+}
+
+// getRequestCost returns the cost of any ledger call other than a kaldenv1.Operation.
+func getRequestCost(request any) int {
+	switch request := request.(type) {
+	case *kaldenv1.ReadBalancesRequest:
+		return 1 + min(len(request.GetAccountIds()), ledger.MaxBatchSize)/rowsPerCost
+	case *kaldenv1.ListEntriesRequest:
+		return 1 + getPageSize(request)/entriesPerCost
+	default:
+		return 1
+	}
+}
 
 // item is one ledger call on its way through admission control.
 type item struct {
@@ -51,10 +87,8 @@ type item struct {
 	cost int
 	// isCancellation marks the one ledger.Query that writes.
 	isCancellation bool
-	// isPage is set for a statement page.
-	isPage bool
-	// isBulk is set for a transfer of a stream whose client has marked it, and by runBulkTask.
-	isBulk bool
+	// kind is that of the item alone. A unary call has the kind of its first item, or the bulk one if it is large.
+	kind admission.Kind
 	// keyHash is set for a read of one account.
 	keyHash  uint32
 	deadline time.Duration
@@ -66,6 +100,8 @@ type item struct {
 	id uint64
 	// reservedBytes is the memory that a stream frees with the item, and resultBytes the part of it for a large result.
 	reservedBytes, resultBytes int
+	// unreservedBytes is the part of resultBytes that is reserved only when the item starts.
+	unreservedBytes int
 	// excessBytes is reserved in addition, for a result above its estimate.
 	excessBytes int
 	// timeline and times are set from sealTimeline until profileCalls.
@@ -101,26 +137,24 @@ func (i *item) setTransfer(identity string, transfer *kaldenv1.TransferRequest) 
 
 // setRequest prepares any ledger call other than a kaldenv1.Operation.
 func (i *item) setRequest(identity string, request any) {
-	i.cost = 1
+	i.kind, i.cost = getReadKind(request), getRequestCost(request)
 	switch request := request.(type) {
 	case *kaldenv1.OpenAccountRequest:
-		i.call = ledger.NewPrivilegedOpenAccountCall(identity, request)
+		i.call, i.kind = ledger.NewPrivilegedOpenAccountCall(identity, request), admission.KindTransfer
 	case *kaldenv1.CancelRequestRequest:
-		i.call, i.isCancellation = ledger.NewCancelRequestCall(identity, request), true
+		i.call, i.kind, i.isCancellation = ledger.NewCancelRequestCall(identity, request), admission.KindTransfer, true
 	case *kaldenv1.GetAccountRequest:
 		i.call, i.keyHash = ledger.NewGetAccountCall(request), hashKey(request.GetId())
 	case *kaldenv1.ReadBalancesRequest:
 		i.call = ledger.NewReadBalancesCall(request)
-		i.cost += min(len(request.GetAccountIds()), ledger.MaxBatchSize) / rowsPerCost
 		if len(request.GetAccountIds()) == 1 {
 			i.keyHash = hashKey(request.AccountIds[0])
 		}
 	case *kaldenv1.ListEntriesRequest:
-		i.call, i.keyHash, i.isPage = ledger.NewListEntriesCall(request), hashKey(request.GetId()), true
+		i.call, i.keyHash = ledger.NewListEntriesCall(request), hashKey(request.GetId())
 		if reader, isValid := i.call.(ledger.RecordReader); isValid {
 			reader.SetIdentity(identity)
 		}
-		i.cost += getPageSize(request) / entriesPerCost
 	case *kaldenv1.GetRequestRequest:
 		i.call = ledger.NewGetRequestCall(identity, request)
 	case *kaldenv1.GetEvidenceRequest:
@@ -198,7 +232,7 @@ func buildTransferFailure(identity, requestKey string, err error) *kaldenv1.Tran
 
 // executeItems submits the items of a unary call, and waits until all have finished or ctx ends.
 // Their results must then be read with takeResult.
-func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item], items []item) {
+func (s *Server) executeItems(ctx context.Context, items []item) {
 	if len(items) == 0 {
 		return
 	}
@@ -229,10 +263,8 @@ func (s *Server) executeItems(ctx context.Context, queue *admission.Queue[*item]
 		submitted.Items[index] = &items[index]
 		cost += items[index].cost
 	}
-	submitted.Class = admission.Class{
-		Identity: authentication.GetCaller(ctx).Identity, IsBulk: items[0].isBulk || cost >= minBulkBatchCost || queue == s.reads && cost >= minBulkReadCost,
-	}
-	s.cohorts.ScheduleCalls(cost, func() { queue.SubmitJob(submitted) })
+	submitted.Class = admission.Class{Identity: authentication.GetCaller(ctx).Identity, Kind: getKind(items[0].kind, cost)}
+	s.cohorts.ScheduleCalls(cost, func() { s.scheduler.SubmitJob(submitted) })
 	select {
 	case <-finished:
 		for index := range items {

@@ -40,11 +40,11 @@ type ledgerService struct {
 	*Server
 }
 
-func executeRequest[Response any](ctx context.Context, s *Server, queue *admission.Queue[*item], request any) (Response, error) {
+func executeRequest[Response any](ctx context.Context, s *Server, request any) (Response, error) {
 	items, caller := make([]item, 1), authentication.GetCaller(ctx)
 	items[0].setRequest(caller.Identity, request)
 	items[0].applyScope(caller.Credential, request)
-	s.executeItems(ctx, queue, items)
+	s.executeItems(ctx, items)
 	return takeResult[Response](&items[0])
 }
 
@@ -53,44 +53,44 @@ func (s *Server) ReadRequest(ctx context.Context, identity, requestKey string) (
 	// The lookup waits in the caller's queue, not in that of identity.
 	items := make([]item, 1)
 	items[0].setRequest(identity, &kaldenv1.GetRequestRequest{RequestKey: requestKey})
-	s.executeItems(ctx, s.reads, items)
+	s.executeItems(ctx, items)
 	return takeResult[*kaldenv1.TransferResult](&items[0])
 }
 
 func (l *ledgerService) OpenAccount(ctx context.Context, request *kaldenv1.OpenAccountRequest) (*kaldenv1.Account, error) {
-	return executeRequest[*kaldenv1.Account](ctx, l.Server, l.writes, request)
+	return executeRequest[*kaldenv1.Account](ctx, l.Server, request)
 }
 
 func (l *ledgerService) CancelRequest(ctx context.Context, request *kaldenv1.CancelRequestRequest) (*kaldenv1.TransferResult, error) {
-	return executeRequest[*kaldenv1.TransferResult](ctx, l.Server, l.writes, request)
+	return executeRequest[*kaldenv1.TransferResult](ctx, l.Server, request)
 }
 
 func (l *ledgerService) GetAccount(ctx context.Context, request *kaldenv1.GetAccountRequest) (*kaldenv1.Account, error) {
-	return executeRequest[*kaldenv1.Account](ctx, l.Server, l.reads, request)
+	return executeRequest[*kaldenv1.Account](ctx, l.Server, request)
 }
 
 func (l *ledgerService) ReadBalances(ctx context.Context, request *kaldenv1.ReadBalancesRequest) (*kaldenv1.ReadBalancesResponse, error) {
-	return executeRequest[*kaldenv1.ReadBalancesResponse](ctx, l.Server, l.reads, request)
+	return executeRequest[*kaldenv1.ReadBalancesResponse](ctx, l.Server, request)
 }
 
 func (l *ledgerService) ListEntries(ctx context.Context, request *kaldenv1.ListEntriesRequest) (*kaldenv1.ListEntriesResponse, error) {
-	return executeRequest[*kaldenv1.ListEntriesResponse](ctx, l.Server, l.reads, request)
+	return executeRequest[*kaldenv1.ListEntriesResponse](ctx, l.Server, request)
 }
 
 func (l *ledgerService) GetRequest(ctx context.Context, request *kaldenv1.GetRequestRequest) (*kaldenv1.TransferResult, error) {
-	return executeRequest[*kaldenv1.TransferResult](ctx, l.Server, l.reads, request)
+	return executeRequest[*kaldenv1.TransferResult](ctx, l.Server, request)
 }
 
 func (l *ledgerService) GetTransfer(ctx context.Context, request *kaldenv1.GetTransferRequest) (*kaldenv1.Transfer, error) {
-	return executeRequest[*kaldenv1.Transfer](ctx, l.Server, l.reads, request)
+	return executeRequest[*kaldenv1.Transfer](ctx, l.Server, request)
 }
 
 func (l *ledgerService) GetHold(ctx context.Context, request *kaldenv1.GetHoldRequest) (*kaldenv1.Hold, error) {
-	return executeRequest[*kaldenv1.Hold](ctx, l.Server, l.reads, request)
+	return executeRequest[*kaldenv1.Hold](ctx, l.Server, request)
 }
 
 func (l *ledgerService) GetEvidence(ctx context.Context, request *kaldenv1.GetEvidenceRequest) (*kaldenv1.TransferEvidence, error) {
-	return executeRequest[*kaldenv1.TransferEvidence](ctx, l.Server, l.reads, request)
+	return executeRequest[*kaldenv1.TransferEvidence](ctx, l.Server, request)
 }
 
 func (l *ledgerService) BatchOpenAccounts(ctx context.Context, request *kaldenv1.BatchOpenAccountsRequest) (*kaldenv1.BatchOpenAccountsResponse, error) {
@@ -104,7 +104,7 @@ func (l *ledgerService) BatchOpenAccounts(ctx context.Context, request *kaldenv1
 			items[index].setRequest(identity, account)
 		}
 	}
-	l.executeItems(ctx, l.writes, items)
+	l.executeItems(ctx, items)
 	response := &kaldenv1.BatchOpenAccountsResponse{Results: make([]*kaldenv1.OpenAccountResult, len(items))}
 	for index := range items {
 		if account, err := takeResult[*kaldenv1.Account](&items[index]); err != nil {
@@ -133,7 +133,7 @@ func (l *ledgerService) isRefusingBatch(identity string, transfers []*kaldenv1.T
 	for _, transfer := range transfers {
 		cost += getTransferCost(transfer)
 	}
-	return len(transfers) > 1 && l.writes.IsRefusing(admission.Class{Identity: identity, IsBulk: cost >= minBulkBatchCost})
+	return len(transfers) > 1 && l.scheduler.RefuseEarly(admission.Class{Identity: identity, Kind: getKind(admission.KindTransfer, cost)}, cost)
 }
 
 func (l *ledgerService) postTransfers(ctx context.Context, transfers []*kaldenv1.TransferRequest) []*kaldenv1.TransferResult {
@@ -149,7 +149,7 @@ func (l *ledgerService) postTransfers(ctx context.Context, transfers []*kaldenv1
 		for index, transfer := range transfers {
 			items[index].setTransfer(identity, transfer)
 		}
-		l.executeItems(ctx, l.writes, items)
+		l.executeItems(ctx, items)
 	}
 	latency := l.core.Loop.Now() - startTime
 	results := make([]*kaldenv1.TransferResult, len(items))

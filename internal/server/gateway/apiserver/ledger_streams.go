@@ -12,12 +12,13 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
 func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.StreamTransfersRequest, kaldenv1.StreamTransfersResponse]) error {
-	stream := &itemStream{server: l.Server, queue: l.writes}
+	stream := &itemStream{server: l.Server}
 	hints := hintCursor{identity: authentication.GetCaller(rpc.Context()).Identity}
 	stream.receiveItems = func() ([]item, int, error) {
 		message := &kaldenv1.StreamTransfersRequest{}
@@ -25,11 +26,15 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		if err != nil {
 			return nil, 0, err
 		}
-		now, refusal := l.core.Loop.Now(), stream.getRefusal(message.IsBulk)
+		kind := admission.KindTransfer
+		if message.IsBulk {
+			kind = admission.KindBulkWrite
+		}
+		now, refusal := l.core.Loop.Now(), stream.getRefusal(kind, len(message.Items))
 		items := make([]item, len(message.Items))
 		for index, received := range message.Items {
 			items[index].setStreamFields(received.ItemId, received.TimeoutMs, now)
-			items[index].isBulk = message.IsBulk
+			items[index].kind = kind
 			items[index].setStreamOperation(credential, received, refusal)
 		}
 		return items, decodedBytes, nil
@@ -56,7 +61,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 }
 
 func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.StreamReadsRequest, kaldenv1.StreamReadsResponse]) error {
-	stream := &itemStream{server: l.Server, queue: l.reads}
+	stream := &itemStream{server: l.Server, isRead: true}
 	var hints hintCursor
 	stream.receiveItems = func() ([]item, int, error) {
 		message := &kaldenv1.StreamReadsRequest{}
@@ -64,16 +69,11 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 		if err != nil {
 			return nil, 0, err
 		}
-		now, refusal := l.core.Loop.Now(), stream.getRefusal(false)
+		now := l.core.Loop.Now()
 		items := make([]item, len(message.Items))
 		for index, received := range message.Items {
 			items[index].setStreamFields(received.ItemId, received.TimeoutMs, now)
-			request, err := l.checkReadItem(credential, received)
-			if items[index].err = cmp.Or(err, refusal); items[index].err == nil {
-				items[index].setRequest(credential.Identity, request)
-				items[index].applyScope(credential, request)
-				items[index].reservedBytes, items[index].resultBytes = estimateCallBytes(request), estimateResultBytes(request)
-			}
+			stream.prepareRead(&items[index], credential, received)
 		}
 		return items, decodedBytes, nil
 	}
@@ -101,6 +101,25 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 func (i *item) setStreamFields(id uint64, timeoutMilliseconds uint32, now time.Duration) {
 	timeout := min(cmp.Or(time.Duration(timeoutMilliseconds)*time.Millisecond, core.DefaultTimeout), maxTimeout)
 	i.id, i.cost, i.arrivalTime, i.deadline = id, 1, now, now+core.SubtractMargin(core.SubtractMargin(timeout))
+}
+
+func (t *itemStream) prepareRead(prepared *item, credential *config.Credential, received *kaldenv1.ReadItem) {
+	request, err := t.server.checkReadItem(credential, received)
+	cost := getRequestCost(request)
+	kind := getKind(getReadKind(request), cost)
+	if prepared.kind, prepared.err = kind, err; err == nil {
+		prepared.err = t.getRefusal(kind, cost)
+	}
+	if prepared.err != nil {
+		return
+	}
+	prepared.setRequest(credential.Identity, request)
+	prepared.applyScope(credential, request)
+	prepared.kind, prepared.resultBytes = kind, estimateResultBytes(request)
+	if !kind.IsBulk() && prepared.resultBytes > itemBytes {
+		prepared.unreservedBytes = prepared.resultBytes
+	}
+	prepared.reservedBytes = estimateCallBytes(request) - prepared.unreservedBytes
 }
 
 // checkReadItem returns the request in received if credential may execute it.

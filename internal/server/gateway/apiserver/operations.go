@@ -102,7 +102,7 @@ func (l *ledgerService) executeOperation(ctx context.Context, operation kaldenv1
 	items := make([]item, 1)
 	items[0].setOperation(caller.Identity, operation)
 	items[0].applyScope(caller.Credential, operation)
-	l.executeItems(ctx, l.writes, items)
+	l.executeItems(ctx, items)
 	result := l.takeOperationResult(caller.Identity, &items[0], l.core.Loop.Now()-startTime)
 	if result.Reason == kaldenv1.Reason_PERMISSION_DENIED {
 		return nil, status.Error(codes.PermissionDenied, result.Message)

@@ -18,7 +18,7 @@ const proofCost = evidence.BundleSize / rowsPerCost
 // GetReceipt passes admission control for the lookup and for the proof. In between it waits for a checkpoint, and holds only memory.
 func (s *evidenceService) GetReceipt(ctx context.Context, request *kaldenv1.GetReceiptRequest) (*kaldenv1.TransferReceipt, error) {
 	guard := findRecordGuard(authentication.GetCaller(ctx).Credential, request)
-	committed, err := runBulkTask(ctx, s.Server, lookupCost, func(task *eventloop.Task, deadline time.Duration) (sealer.CommittedRecord, error) {
+	committed, err := runLogTask(ctx, s.Server, lookupCost, func(task *eventloop.Task, deadline time.Duration) (sealer.CommittedRecord, error) {
 		if guard != nil {
 			if err := s.core.Ledger.CheckGuard(task, *guard, deadline); err != nil {
 				return sealer.CommittedRecord{}, err
@@ -35,7 +35,7 @@ func (s *evidenceService) GetReceipt(ctx context.Context, request *kaldenv1.GetR
 	if err != nil {
 		return nil, convertEvidenceError(err)
 	}
-	return runBulkTask(ctx, s.Server, proof.cost, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.TransferReceipt, error) {
+	return runLogTask(ctx, s.Server, proof.cost, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.TransferReceipt, error) {
 		receipt, err := s.core.Sealer.ProveRecord(task, proof.record, deadline)
 		return &kaldenv1.TransferReceipt{Receipt: string(receipt)}, err
 	})

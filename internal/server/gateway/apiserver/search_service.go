@@ -6,8 +6,10 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
+	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/domain/search"
 	"github.com/kalden/kalden/internal/server/config"
+	"github.com/kalden/kalden/internal/server/gateway/admission"
 )
 
 var searchRoles = map[string]config.Role{
@@ -40,7 +42,11 @@ func executeSearch[Request, Response any](ctx context.Context, s *Server, reques
 	if err != nil {
 		return nil, err
 	}
-	return runBulkTask(ctx, s, pageCost, func(task *eventloop.Task, deadline time.Duration) (*Response, error) {
+	kind, cost := admission.KindBulkRead, pageCost
+	if paged, isPaged := any(request).(pageRequest); isPaged && getPageSize(paged) <= ledger.DefaultPageSize {
+		kind, cost = admission.KindLog, lookupCost+getPageSize(paged)/entriesPerCost
+	}
+	return runAdmittedTask(ctx, s, kind, cost, func(task *eventloop.Task, deadline time.Duration) (*Response, error) {
 		return query.Execute(s.core.Search, task, head, min(deadline, s.core.Loop.Now()+maxIndexWait))
 	})
 }

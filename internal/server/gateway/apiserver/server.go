@@ -70,11 +70,9 @@ type Server struct {
 	admin       *admin.Service
 	actions     *actionInterceptor
 
-	// These fields are used only on the loop. Writes and reads are admitted separately: reads wait
-	// for locks and are cheaper, so neither says anything about the capacity for the other.
-	core   *core.Core
-	writes *admission.Queue[*item]
-	reads  *admission.Queue[*item]
+	// These fields are used only on the loop.
+	core      *core.Core
+	scheduler *admission.Scheduler[*item]
 	// credentialsErr is the latest result of checkCredentials.
 	credentialsErr error
 
@@ -112,12 +110,11 @@ func New(options Options) *Server {
 	s.admin.SetProbeClient(options.Probes, options.Registry)
 	s.actions = newActionInterceptor(s.core, options.ActionRecorder, options.Registry)
 	s.admin.StartAnnouncements(s.checkReadiness)
-	s.writes, s.reads = admission.NewQueues[*item](s.core.Loop, s.core.Timing, runtime.GOMAXPROCS(0), admissionPeers{s.core.Health, s.admin})
-	s.writes.IsImmediateResult, s.reads.IsImmediateResult = s.core.Coordinators.IsImmediateResult, s.core.Coordinators.IsImmediateResult
+	s.scheduler = admission.NewScheduler[*item](s.core.Loop, s.core.Timing, admissionPeers{s.core.Health, s.admin})
+	s.scheduler.IsImmediateResult = s.core.Coordinators.IsImmediateResult
 	s.core.Coordinators.AdaptShardCount(options.Loop, runtime.GOMAXPROCS(0))
-	getOnlineCost := func() int { return s.writes.GetOnlineCost() + s.reads.GetOnlineCost() }
-	s.cohorts = core.NewCohortScheduler(s.core.Loop, getOnlineCost)
-	core.AdaptBatchInterval(options.Loop, getOnlineCost)
+	s.cohorts = core.NewCohortScheduler(s.core.Loop, s.scheduler.GetOnlineCost)
+	core.AdaptBatchInterval(options.Loop, s.scheduler.GetOnlineCost)
 	eventloop.Repeat(options.Loop, admission.TickInterval, func() { options.Loop.ShareProcessor(s.pacer.SampleLoad(admission.TickInterval)) })
 	s.startTracing(options.Loop)
 	options.Registry.MustRegister(profileCollector{s})
@@ -126,8 +123,7 @@ func New(options Options) *Server {
 	s.publishStateRootMetric(options.Registry)
 	s.watchdog.post = options.Loop.Post
 	s.memory.PublishMetrics(options.Registry)
-	s.writes.PublishMetrics(options.Registry, "writes")
-	s.reads.PublishMetrics(options.Registry, "reads")
+	s.scheduler.PublishMetrics(options.Registry)
 	options.Registry.MustRegister(admin.StatusCollector{Service: s.admin, Credentials: s.credentials, CheckReadiness: s.checkReadiness})
 	return s
 }

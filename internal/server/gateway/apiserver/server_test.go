@@ -30,14 +30,14 @@ func TestShutdownAnswersABatchThatCannotFinish(t *testing.T) {
 		defer world.Close()
 		loop := world.NewProcess("gateway")
 		server.core, server.drainExpired = &core.Core{Loop: loop}, make(chan struct{})
-		server.writes, server.reads = admission.NewQueues[*item](loop, protocol.Timing{}, 1, absentPeers{})
-		server.cohorts = core.NewCohortScheduler(loop, server.writes.GetOnlineCost)
+		server.scheduler = admission.NewScheduler[*item](loop, protocol.Timing{}, absentPeers{})
+		server.cohorts = core.NewCohortScheduler(loop, server.scheduler.GetOnlineCost)
 		items, isAnswered := make([]item, 10_000), false
 		for index := range items {
 			items[index].cost, items[index].call = 128, &blockedQuery{loop: loop, unlockTime: time.Hour}
 		}
 		go func() {
-			server.executeItems(ctx, server.writes, items)
+			server.executeItems(ctx, items)
 			isAnswered = true
 		}()
 		server.beginDrain()

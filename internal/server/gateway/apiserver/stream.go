@@ -19,8 +19,8 @@ import (
 const (
 	// heartbeatInterval is the longest time for which a stream sends nothing.
 	heartbeatInterval = 50 * time.Millisecond
-	// A stream starts no item while its unread results, with the largest possible results of its
-	// unfinished reads, exceed maxBacklogBytes.
+	// A stream is not read while its unread results, with the largest possible results of its
+	// unfinished bulk reads, exceed maxBacklogBytes.
 	maxBacklogBytes = 64 << 20
 	// maxUnsentCount exceeds what admission control holds, so only a client that does not read its results reaches it.
 	maxUnsentCount = admission.MaxQueuedCost + admission.MaxInFlightCost
@@ -47,16 +47,13 @@ var (
 // Clients rely on this: items without a result were not attempted.
 type itemStream struct {
 	server *Server
-	queue  *admission.Queue[*item]
+	isRead bool
 	// receiveItems returns the items of the next message, and the bytes that receiveMessage left
-	// reserved. If getRefusal gives an error, it only sets that on the items.
+	// reserved. It prepares no call for the items that getRefusal refuses.
 	receiveItems  func() (items []item, decodedBytes int, err error)
 	buildResponse func([]*item) ledgerMessage
 	identity      string
 	reservation   *admission.Reservation
-
-	// These belong to the receiver. hasBulkItems is set from the first such item on.
-	hasBulkItems, isBacklogStuck bool
 
 	// finishedOnLoop belongs to the loop.
 	finishedOnLoop                              []*item
@@ -69,7 +66,7 @@ type itemStream struct {
 	// unsentCount counts the submitted items whose results have not been sent.
 	unsentCount     int
 	sentResultCount uint64
-	// backlogBytes is the size of responses and the resultBytes of the items that are not yet in one.
+	// backlogBytes is the size of responses and the getBacklogBytes of the items that are not yet in one.
 	backlogBytes int
 	// Once isEnding is set no item starts, and the stream ends with endErr when every result is sent.
 	isEnding bool
@@ -92,7 +89,7 @@ func (t *itemStream) serveItems(rpc grpc.ServerStream) error {
 	ctx := rpc.Context()
 	t.identity, t.reservation = authentication.GetCaller(ctx).Identity, t.server.newReservation(ctx)
 	defer t.reservation.Release()
-	if t.queue == t.server.reads {
+	if t.isRead {
 		t.reservation.MarkAsRead()
 	}
 	if t.reservation.ReserveBytes(streamOverheadBytes) != nil {
@@ -165,10 +162,11 @@ func (t *itemStream) beginEnding(err error) {
 // encodeBatch queues at least one response; an empty one is a heartbeat.
 func (t *itemStream) encodeBatch(batch []*item) error {
 	for {
-		var count, resultBytes, reservedBytes, excessBytes int
+		var count, resultBytes, backlogBytes, reservedBytes, excessBytes int
 		for ; count < len(batch) && count*itemBytes+resultBytes+excessBytes < targetMessageBytes; count++ {
 			excessBytes += batch[count].excessBytes
 			resultBytes += batch[count].resultBytes
+			backlogBytes += batch[count].getBacklogBytes()
 			reservedBytes += batch[count].reservedBytes
 		}
 		encoded, err := t.buildResponse(batch[:count]).MarshalVT()
@@ -182,7 +180,7 @@ func (t *itemStream) encodeBatch(batch []*item) error {
 		}
 		t.reservation.AdjustBytes(len(encoded) + queuedMessageBytes - reservedBytes - excessBytes)
 		t.mutex.Lock()
-		t.backlogBytes += len(encoded) - resultBytes
+		t.backlogBytes += len(encoded) - backlogBytes
 		t.responses = append(t.responses, queuedResponse{encoded, count})
 		t.mutex.Unlock()
 		signalWakeup(t.receiverWakeup)

@@ -3,14 +3,10 @@ package apiserver
 import (
 	"cmp"
 	"context"
-	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/base/eventloop"
-	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/server/config"
 	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
@@ -22,11 +18,9 @@ const (
 	// Items are refused while less than refusalHeadroomBytes remain for their identity. That memory
 	// receives and answers further messages, so overload does not end the stream.
 	refusalHeadroomBytes = 16 << 20
-	// A backlog of online reads that is full for stuckBacklogTimeout consists of reads that wait for a lock or a range.
-	stuckBacklogTimeout = 500 * time.Millisecond
+	// A large result is reserved only if resultHeadroomBytes remain, so pages that wait for a lock or a range leave memory to small reads.
+	resultHeadroomBytes = 3 * refusalHeadroomBytes
 )
-
-var errBacklogStuck = status.Error(codes.Unavailable, "too many earlier reads of this stream wait for a lock or an unavailable range")
 
 // receiveJobs submits the items of the stream until it fails or the client has closed it.
 func (t *itemStream) receiveJobs(ctx context.Context) error {
@@ -37,7 +31,10 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 		clear(t.finishedOnLoop)
 		t.finishedOnLoop = t.finishedOnLoop[:0]
 	})
-	start := func(started *item, done func()) { started.startCall(ctx, t.server.core, done) }
+	start := func(started *item, done func()) {
+		started.reserveResult(t.reservation)
+		started.startCall(ctx, t.server.core, done)
+	}
 	isAbandoned := func() bool { return ctx.Err() != nil || t.server.isAdmissionClosed.Load() }
 	finish := func(ended *item, refusal error) {
 		if ended.setRefusal(t.server.explainRefusal(refusal)); ended.err == nil && ended.resultBytes > 0 {
@@ -45,14 +42,6 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 		}
 		t.finishedOnLoop = append(t.finishedOnLoop, ended)
 		scheduleHandover()
-	}
-	submitItems := func(items []*item, isBulk bool) {
-		if len(items) > 0 {
-			t.submitJob(&admission.Job[*item]{
-				Class: admission.Class{Identity: t.identity, IsBulk: isBulk},
-				Items: items, Start: start, Finish: finish, IsAbandoned: isAbandoned, ArrivalTime: loop.Now(),
-			})
-		}
 	}
 	for {
 		items, decodedBytes, err := t.receiveItems()
@@ -63,15 +52,15 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 		partBytes := decodedBytes / max(1, len(items))
 		t.reservation.AdjustBytes(partBytes*len(items) - decodedBytes)
 		for len(items) > 0 {
-			t.refuseBehindStuckBacklog(items)
 			reserved := t.reserveJob(items, partBytes)
 			items = items[len(reserved):]
-			online, bulk := t.separateBulk(reserved)
-			t.hasBulkItems = t.hasBulkItems || len(bulk) > 0
-			submitItems(online, false)
-			submitItems(bulk, true)
-			if len(items) == 0 && t.isShedding() {
-				break
+			for len(reserved) > 0 {
+				var equal []*item
+				equal, reserved = separateKind(reserved)
+				t.submitJob(&admission.Job[*item]{
+					Class: admission.Class{Identity: t.identity, Kind: equal[0].kind},
+					Items: equal, Start: start, Finish: finish, IsAbandoned: isAbandoned, ArrivalTime: loop.Now(),
+				})
 			}
 			if err := t.waitForBacklog(ctx); err != nil {
 				return err
@@ -80,25 +69,47 @@ func (t *itemStream) receiveJobs(ctx context.Context) error {
 	}
 }
 
-// separateBulk moves the marked transfers and the large reads out of items. Each item of a stream is a call of its own, so the
-// others are online however many share a message.
-func (t *itemStream) separateBulk(items []*item) (online, bulk []*item) {
-	online = items[:0]
+// separateKind returns the items with the kind of the first, and the others. Each item of a stream is a call of its own,
+// so it is online however many share a message.
+func separateKind(items []*item) (equal, others []*item) {
+	kind := items[0].kind
+	equal = items[:0]
 	for _, current := range items {
-		if current.isBulk || t.queue == t.server.reads && current.cost >= minBulkReadCost {
-			bulk = append(bulk, current)
+		if current.kind == kind {
+			equal = append(equal, current)
 		} else {
-			online = append(online, current)
+			others = append(others, current)
 		}
 	}
-	return online, bulk
+	return equal, others
+}
+
+// getBacklogBytes returns what the unfinished item adds to itemStream.backlogBytes. Online reads add nothing: if they
+// paused their stream, its excess would age unread, where admission control could neither see nor refuse it.
+func (i *item) getBacklogBytes() int {
+	if i.kind.IsBulk() {
+		return i.resultBytes
+	}
+	return 0
+}
+
+// reserveResult reserves unreservedBytes, or else refuses the item.
+func (i *item) reserveResult(reservation *admission.Reservation) {
+	if i.unreservedBytes == 0 || i.call == nil {
+		return
+	}
+	if i.err = reservation.ReserveWithHeadroom(i.unreservedBytes, resultHeadroomBytes); i.err != nil {
+		i.call = nil
+		return
+	}
+	i.reservedBytes += i.unreservedBytes
 }
 
 // reserveJob returns a prefix of items. It reserves the memory of their calls, or else refuses them.
 func (t *itemStream) reserveJob(items []item, partBytes int) []*item {
 	var count, resultBytes, callBytes int
 	for ; count < len(items) && resultBytes < maxJobResultBytes; count++ {
-		resultBytes += items[count].resultBytes
+		resultBytes += items[count].getBacklogBytes()
 		callBytes += items[count].reservedBytes
 	}
 	refusal := t.reservation.ReserveWithHeadroom(callBytes, refusalHeadroomBytes)
@@ -118,7 +129,7 @@ func (t *itemStream) reserveJob(items []item, partBytes int) []*item {
 func (t *itemStream) submitJob(submitted *admission.Job[*item]) {
 	resultBytes, cost, hasCall := 0, 0, false
 	for _, queued := range submitted.Items {
-		resultBytes, cost = resultBytes+queued.resultBytes, cost+queued.cost
+		resultBytes, cost = resultBytes+queued.getBacklogBytes(), cost+queued.cost
 		hasCall = hasCall || queued.call != nil
 	}
 	t.mutex.Lock()
@@ -127,7 +138,7 @@ func (t *itemStream) submitJob(submitted *admission.Job[*item]) {
 	isEnding := t.isEnding
 	t.mutex.Unlock()
 	if hasCall && !isEnding {
-		t.server.cohorts.ScheduleCalls(cost, func() { t.queue.SubmitJob(submitted) })
+		t.server.cohorts.ScheduleCalls(cost, func() { t.server.scheduler.SubmitJob(submitted) })
 		return
 	}
 	// An ending stream answers at once, so that its client can use another gateway while
@@ -138,16 +149,9 @@ func (t *itemStream) submitJob(submitted *admission.Job[*item]) {
 	t.handOverItems(submitted.Items)
 }
 
-// waitForBacklog returns once the stream may start more items. A stuck backlog leaves room for small reads and refusals.
+// waitForBacklog returns once the stream may start more items.
 func (t *itemStream) waitForBacklog(ctx context.Context) error {
-	t.isBacklogStuck = t.isBacklogStuck && t.isBacklogged(maxBacklogBytes/2)
-	mustWait := func() bool {
-		if t.isBacklogStuck {
-			return t.isBacklogged(maxBacklogBytes + 2*maxJobResultBytes)
-		}
-		return t.isBacklogged(maxBacklogBytes)
-	}
-	if !mustWait() {
+	if !t.isBacklogged() {
 		return nil
 	}
 	// While the stream is not read, gRPC buffers its flow-control window.
@@ -155,15 +159,9 @@ func (t *itemStream) waitForBacklog(ctx context.Context) error {
 		return err
 	}
 	defer t.reservation.AdjustBytes(-getMaxUnreadBytes(ctx))
-	timeouts := time.Tick(stuckBacklogTimeout)
-	for mustWait() {
+	for t.isBacklogged() {
 		select {
 		case <-t.receiverWakeup:
-		case <-timeouts:
-			// Bulk reads wait for capacity, and unsent responses for the client. One response can be a heartbeat.
-			t.mutex.Lock()
-			t.isBacklogStuck = t.isBacklogStuck || t.queue == t.server.reads && !t.hasBulkItems && len(t.responses) <= 1
-			t.mutex.Unlock()
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		}
@@ -171,38 +169,18 @@ func (t *itemStream) waitForBacklog(ctx context.Context) error {
 	return nil
 }
 
-// refuseBehindStuckBacklog refuses the reads of entries and records among items that a stuck backlog has no room for, so that the others need not wait.
-func (t *itemStream) refuseBehindStuckBacklog(items []item) {
-	if !t.isBacklogStuck || !t.isBacklogged(maxBacklogBytes) {
-		return
-	}
-	for index := range items {
-		refused := &items[index]
-		if _, isBalanceRead := refused.call.(ledger.Call[*kaldenv1.ReadBalancesResponse]); refused.resultBytes > 0 && !isBalanceRead {
-			refused.setRefusal(errBacklogStuck)
-			refused.call, refused.reservedBytes, refused.resultBytes = nil, 0, 0
-		}
-	}
-}
-
-// getRefusal returns the error for items that arrive now, or nil if they may be admitted.
-func (t *itemStream) getRefusal(isBulk bool) error {
-	if t.queue.IsRefusing(admission.Class{Identity: t.identity, IsBulk: isBulk}) || t.isShedding() && t.isBacklogged(maxBacklogBytes) {
+// getRefusal returns the error for items of kind and cost that arrive now, or nil if they may be admitted.
+func (t *itemStream) getRefusal(kind admission.Kind, cost int) error {
+	if t.server.scheduler.RefuseEarly(admission.Class{Identity: t.identity, Kind: kind}, cost) {
 		return admission.ErrOverloaded
 	}
 	return nil
 }
 
-// isShedding reports whether the stream refuses the messages beyond maxBacklogBytes instead of leaving them
-// unread, where admission control would never see their age. Unread refusals pause the stream all the same.
-func (t *itemStream) isShedding() bool {
-	return t.queue.HasLastingSurge(admission.Class{Identity: t.identity}) && !t.isBacklogged(maxBacklogBytes+2*maxJobResultBytes)
-}
-
-func (t *itemStream) isBacklogged(maxBytes int) bool {
+func (t *itemStream) isBacklogged() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.backlogBytes > maxBytes || t.unsentCount > maxUnsentCount
+	return t.backlogBytes > maxBacklogBytes || t.unsentCount > maxUnsentCount
 }
 
 // receiveStreamMessage reads the next message if the caller has the role of method. It returns

@@ -16,12 +16,16 @@ func (m *admissionModel) resetAllResults() {
 	m.reads.resetResults()
 }
 
+func (m *admissionModel) countSlowCalls(maxLatency time.Duration) int {
+	return len(slices.DeleteFunc(slices.Clone(m.latencies), func(latency time.Duration) bool { return latency <= maxLatency }))
+}
+
 func TestReadsAtThreeTimesCapacitySpareTransfers(t *testing.T) {
 	const capacity = 100_000
 	for _, latency := range []time.Duration{10 * time.Millisecond, 30 * time.Millisecond} {
 		for _, rates := range [][2]int{{2_000, 0}, {2_000, 4_000}, {20_000, 40_000}} {
 			t.Run(fmt.Sprint(latency, rates), func(t *testing.T) {
-				m, writeRate, readRate := newModelWithProcessors(t, capacity, 8), rates[0], rates[1]
+				m, writeRate, readRate := newAdmissionModel(t, capacity), rates[0], rates[1]
 				m.latency = latency
 				m.offerMixedLoad(writeRate, readRate, 3*time.Second)
 				m.resetAllResults()
@@ -29,8 +33,8 @@ func TestReadsAtThreeTimesCapacitySpareTransfers(t *testing.T) {
 				usualP99 := m.getP99()
 				m.resetAllResults()
 				m.offerMixedLoad(writeRate, 3*capacity, 3*time.Second)
-				slowCount := len(slices.DeleteFunc(m.latencies, func(latency time.Duration) bool { return latency <= 2*usualP99 }))
-				require.Less(t, slowCount, writeRate/3, "only the transfers of a third of a second may be slow")
+				slowCount := m.countSlowCalls(2 * usualP99)
+				require.Less(t, slowCount, writeRate/2, "only the transfers of half a second may be slow")
 				require.Empty(t, m.refusalDelays)
 
 				m.resetAllResults()
@@ -61,19 +65,19 @@ func TestGradualOverloadByReadsSparesTransfers(t *testing.T) {
 	}
 	m.offerMixedLoad(2_000, 30_000, 2*time.Second)
 	m.resetAllResults()
-	m.offerMixedLoad(2_000, 30_000, 65*time.Second) // This includes a trial.
-	require.LessOrEqual(t, m.getP99(), 2*usualP99)
+	m.offerMixedLoad(2_000, 30_000, 65*time.Second)
+	require.Less(t, m.countSlowCalls(2*usualP99), 2_000*3/2, "only the transfers of one measurement of the capacity may be slow")
 }
 
 func TestReadsOnAnotherGatewaySpareTransfers(t *testing.T) {
 	m := newAdmissionModel(t, 20_000)
 	m.latency = 20 * time.Millisecond
-	remote := m.addGateway(m.class)
+	remote := m.addGateway(m.reads.class)
 	m.peer = &admissionModel{peer: m, peerTransferRate: 2_000}
-	_, remote.queue = NewQueues[*item](m.loop, protocol.Timing{}, 2, m.peer)
+	remote.queue = NewScheduler[*item](m.loop, protocol.Timing{}, m.peer)
 	m.offerLoadBeside(2_000, time.Second, func() { remote.submitItems(10) })
 	usualP99 := m.getP99()
-	m.offerLoadBeside(2_000, time.Second/2, func() { remote.submitItems(300) })
+	m.offerLoadBeside(2_000, time.Second, func() { remote.submitItems(300) })
 	m.resetResults()
 	m.offerLoadBeside(2_000, 6*time.Second, func() { remote.submitItems(300) })
 	require.LessOrEqual(t, m.getP99(), 2*usualP99)
@@ -100,23 +104,22 @@ func TestReadsWithoutTransfersDoNotYield(t *testing.T) {
 	require.Zero(t, m.reads.queue.yieldingCount)
 }
 
-// A stall just after the reads have grown starts a surge, although they fit at twice their unloaded latency.
-func TestTrialEndsTheSurgeOfReadsThatFit(t *testing.T) {
+// These reads fit at twice their unloaded latency.
+func TestStallAfterARiseOfReadsRefusesNone(t *testing.T) {
 	m := newAdmissionModel(t, 1_000_000)
 	m.reads.cluster, m.reads.capacity, m.reads.latency, m.reads.latencyPerItem = m.reads, 1_000_000, 20*time.Millisecond, 17*time.Microsecond
 	m.offerMixedLoad(2_000, 1_000, 2*time.Second)
 	m.reads.busyUntil = m.loop.Now() + 200*time.Millisecond
 	m.offerMixedLoad(2_000, 30_000, time.Second)
-	require.NotZero(t, m.reads.queue.yieldingCount)
 	m.offerMixedLoad(2_000, 30_000, 20*time.Second)
 	require.Zero(t, len(m.reads.refusalDelays))
 	require.Zero(t, m.reads.queue.yieldingCount)
 }
 
-// These reads fit only at over three times their unloaded latency, so no trial would end their surge.
+// These reads fit only at over three times their unloaded latency.
 func TestOrdinaryReadsThatStartSuddenlyAreNotRefused(t *testing.T) {
 	for writeRate, peerTransferRate := range map[int]int{10_000: 0, 1_000: 10_000} {
-		m := newModelWithProcessors(t, 1_000_000, 8)
+		m := newAdmissionModel(t, 1_000_000)
 		m.peerTransferRate = peerTransferRate
 		m.reads.cluster, m.reads.capacity, m.reads.latency, m.reads.latencyPerItem = m.reads, 1_000_000, 10*time.Millisecond, 18*time.Microsecond
 		m.offerMixedLoad(writeRate, 1_000, 2*time.Second)

@@ -12,23 +12,26 @@ import (
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
-// admissionModel drives an Queue, in simulated time, against a cluster that serves
+// admissionModel drives a Scheduler, in simulated time, against a cluster that serves
 // capacity items per second in arrival order, with a fixed latency on top.
 type admissionModel struct {
 	world *simworld.World
 	loop  *simworld.Process
-	queue *Queue[*item]
+	queue *Scheduler[*item]
 	// class, keyHash and isAbandoned apply to the submitted jobs.
 	class       Class
 	keyHash     uint32
 	isAbandoned bool
+	// A call has timeout, unless that is zero. The client repeats a failed one retryCount times.
+	timeout    time.Duration
+	retryCount int
 	// onlineMask is the latest one that the queues have published, and peer the model of another gateway.
 	onlineMask uint64
 	peer       *admissionModel
 	// maxWriteCost, unless it is zero, is the limit of the nodes.
 	maxWriteCost     int
 	peerTransferRate int
-	// reads drives the other queue. cluster is the model whose fields describe the cluster that serves queue.
+	// reads submits lookups. cluster is the model whose fields describe the cluster that serves queue.
 	reads, cluster *admissionModel
 	capacity       int
 	latency        time.Duration
@@ -71,16 +74,12 @@ func (i *item) GetKeyHash() uint32 { return i.keyHash }
 const blockedKeyHash = 7
 
 func newAdmissionModel(t *testing.T, capacity int) *admissionModel {
-	return newModelWithProcessors(t, capacity, 2)
-}
-
-func newModelWithProcessors(t *testing.T, capacity, processorCount int) *admissionModel {
 	world := simworld.New(1)
 	t.Cleanup(world.Close)
 	loop := world.NewProcess("gateway")
 	m := &admissionModel{world: world, loop: loop, capacity: capacity, latency: modelLatency}
-	m.cluster, m.reads = m, &admissionModel{world: world, loop: loop, cluster: m}
-	m.queue, m.reads.queue = NewQueues[*item](loop, protocol.Timing{}, processorCount, m)
+	m.cluster, m.queue = m, NewScheduler[*item](loop, protocol.Timing{}, m)
+	m.reads = m.addClient(Class{Kind: KindLookup})
 	return m
 }
 
@@ -95,10 +94,16 @@ func (m *admissionModel) GetPeerTransferRate() int { return m.peerTransferRate }
 
 func (m *admissionModel) GetMaxWriteCost() int { return cmp.Or(m.maxWriteCost, MaxInFlightCost) }
 
-func (m *admissionModel) submitItems(itemCount int) {
+func (m *admissionModel) submitItems(itemCount int) { m.submitAttempts(itemCount, m.retryCount) }
+
+func (m *admissionModel) submitAttempts(itemCount, retryCount int) {
 	arrivalTime := m.loop.Now()
 	submitted := &Job[*item]{ArrivalTime: arrivalTime, Start: m.cluster.startItem, Finish: func(finished *item, refusal error) {
-		if now := m.loop.Now(); refusal != nil {
+		now := m.loop.Now()
+		if retryCount > 0 && (refusal != nil || now >= finished.GetDeadline()) {
+			m.loop.After(100*time.Millisecond, func() { m.submitAttempts(1, retryCount-1) })
+		}
+		if refusal != nil {
 			m.refusalDelays = append(m.refusalDelays, now-arrivalTime)
 		} else if now < finished.GetDeadline() {
 			m.latencies = append(m.latencies, now-arrivalTime)
@@ -106,11 +111,11 @@ func (m *admissionModel) submitItems(itemCount int) {
 	}}
 	submitted.Class, submitted.IsAbandoned = m.class, func() bool { return m.isAbandoned }
 	for range itemCount {
-		submitted.Items = append(submitted.Items, &item{cost: 1, deadline: arrivalTime + defaultTimeout, keyHash: m.keyHash})
+		submitted.Items = append(submitted.Items, &item{cost: 1, deadline: arrivalTime + cmp.Or(m.timeout, defaultTimeout), keyHash: m.keyHash})
 	}
 	m.loop.Post(func() {
 		m.queue.SubmitJob(submitted)
-		m.maxHeldCost = max(m.maxHeldCost, m.queue.queuedCost+m.queue.inFlightCost)
+		m.maxHeldCost = max(m.maxHeldCost, m.queue.writes.queuedCost+m.queue.writes.inFlightCost)
 	})
 }
 
@@ -127,9 +132,19 @@ func (m *admissionModel) startItem(started *item, done func()) {
 		return
 	}
 	m.busyUntil = max(m.busyUntil, now) + time.Second/time.Duration(m.capacity)
-	serviceTime := m.busyUntil - now + m.latency + time.Duration(m.queue.inFlightCost)*m.latencyPerItem
+	serviceTime := m.busyUntil - now + m.latency
+	if m.latencyPerItem > 0 {
+		serviceTime += time.Duration(m.getInFlightCost()) * m.latencyPerItem
+	}
 	m.maxServiceTime = max(m.maxServiceTime, serviceTime)
 	m.loop.After(serviceTime, done)
+}
+
+func (m *admissionModel) getInFlightCost() int {
+	if m.class.Kind.IsWrite() {
+		return m.queue.writes.inFlightCost
+	}
+	return m.queue.reads.inFlightCost
 }
 
 func (m *admissionModel) serveBatch(firstStartTime time.Duration) {
@@ -167,7 +182,7 @@ func (m *admissionModel) requireDrained(t *testing.T) {
 		require.Empty(t, drained.jobs)
 		require.Equal(t, []int{0, 0, 0, 0}, []int{drained.queuedCost, drained.waitingCost, drained.inFlightCost, drained.active.total})
 	}
-	require.Equal(t, []int{0, 0, 0, 0}, []int{m.queue.queuedCost, m.queue.activeBulk.total, m.queue.inFlightCost, m.queue.active.total})
+	require.Equal(t, []int{0, 0, 0, 0}, []int{m.queue.writes.queuedCost, m.queue.reads.queuedCost, m.queue.writes.inFlightCost, m.queue.reads.inFlightCost})
 }
 
 func TestAdmissionAtThreeTimesCapacity(t *testing.T) {
@@ -198,8 +213,8 @@ func TestAdmissionSharesCapacityBetweenWritesAndReads(t *testing.T) {
 		areReadsStuck                       bool
 		expectedWriteRate, expectedReadRate int
 	}{
-		"both at three times capacity": {capacity: 90_000, writeRate: 90_000, readRate: 180_000, expectedWriteRate: 30_000, expectedReadRate: 60_000},
-		"both on a slow cluster":       {capacity: 9_000, writeRate: 9_000, readRate: 18_000, expectedWriteRate: 3_000, expectedReadRate: 6_000},
+		"both at three times capacity": {capacity: 90_000, writeRate: 90_000, readRate: 180_000, expectedWriteRate: 60_000, expectedReadRate: 30_000},
+		"both on a slow cluster":       {capacity: 9_000, writeRate: 9_000, readRate: 18_000, expectedWriteRate: 6_000, expectedReadRate: 3_000},
 		"too many reads":               {capacity: 90_000, writeRate: 20_000, readRate: 250_000, expectedWriteRate: 20_000, expectedReadRate: 70_000},
 		"too many writes":              {capacity: 90_000, writeRate: 250_000, readRate: 20_000, expectedWriteRate: 70_000, expectedReadRate: 20_000},
 		"reads get no answer":          {capacity: 90_000, writeRate: 60_000, readRate: 20_000, areReadsStuck: true, expectedWriteRate: 60_000},
@@ -295,7 +310,7 @@ func TestStalledWritesStayWithinTheLimitOfTheNodes(t *testing.T) {
 	peakCost := 0
 	for range 100 {
 		m.offerLoad(25_000, 20*time.Millisecond)
-		peakCost = max(peakCost, m.queue.inFlightCost)
+		peakCost = max(peakCost, m.queue.writes.inFlightCost)
 	}
 	require.Greater(t, peakCost, m.maxWriteCost/2)
 	require.LessOrEqual(t, peakCost, m.maxWriteCost)

@@ -8,6 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 	"github.com/kalden/kalden/internal/domain/ledger"
 	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/server/gateway/admission"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -18,10 +19,19 @@ const pageCost = minBulkReadCost
 // lookupCost is for a task that reads a few rows in sequence, or hashes a cached bundle.
 const lookupCost = 10
 
-// runBulkTask is runEvidenceTask for a read that passes admission control with cost.
+// runBulkTask is runEvidenceTask for a read that passes admission control with cost, and yields to online calls.
 func runBulkTask[T any](ctx context.Context, s *Server, cost int, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (T, error) {
-	items := []item{{cost: cost, isBulk: true, call: &taskCall[T]{loop: s.core.Loop, body: body}}}
-	s.executeItems(ctx, s.reads, items)
+	return runAdmittedTask(ctx, s, admission.KindBulkRead, cost, body)
+}
+
+// runLogTask is runBulkTask for a read for which a customer or the release of the log waits. It is online up to maxOnlineLogCost.
+func runLogTask[T any](ctx context.Context, s *Server, cost int, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (T, error) {
+	return runAdmittedTask(ctx, s, admission.KindLog, cost, body)
+}
+
+func runAdmittedTask[T any](ctx context.Context, s *Server, kind admission.Kind, cost int, body func(task *eventloop.Task, deadline time.Duration) (T, error)) (T, error) {
+	items := []item{{kind: kind, cost: cost, call: &taskCall[T]{loop: s.core.Loop, body: body}}}
+	s.executeItems(ctx, items)
 	return takeResult[T](&items[0])
 }
 
