@@ -56,7 +56,7 @@ func (s *Scheduler[I]) classifyFlows() {
 			s.yieldingCount++
 		}
 		if current.isYielding && !wasYielding && !current.Kind.IsBulk() {
-			s.yield.beginProbe(s.loop.Now()) // The baselines include the delay that the flow has caused so far.
+			s.yield.beginProbe(s.loop.Now(), false) // The baselines include the delay that the flow has caused so far.
 		}
 		if current.isHeavy = current.Kind.IsBulk() || current.demand.isExcessive(); current.isHeavy {
 			s.heavyCost += current.active.total

@@ -287,7 +287,7 @@ func (s *Scheduler[I]) startItem(owner *flow[I], job *Job[I], next I, now time.D
 		s.batchBulkCost += cost
 	}
 	if owner.isYielding {
-		s.yield.recordStart(cost, now)
+		s.yield.recordStart(cost, owner.meter.meanLatency, now)
 	}
 	if !isBlocked {
 		owner.probeCost -= cost
@@ -345,10 +345,10 @@ func (s *Scheduler[I]) recordCompletion(owner *flow[I], ended I, started started
 	}
 	owner.demand.served.addValue(s.tick, cost)
 	if owner.lastServedTick = s.tick; cost <= maxSampleCost && owner.Kind != KindLog && s.tick-startTick < stallTickCount {
-		owner.pool.latency.addSample(latencySample{
-			latency: latency, heavyCost: int(started.heavyCost), share: float64(cost) / float64(owner.pool.inFlightCost+cost),
-			isUnloaded: max(int(started.heavyCost), s.heavyCost) <= maxUnloadedCost && !s.yield.isBeforeProbe(started.startTime),
-		}, s.tick, s.tickInterval)
+		s.yield.addSample(&owner.pool.latency, latencySample{
+			startTime: started.startTime, latency: latency, startHeavyCost: int(started.heavyCost), endHeavyCost: s.heavyCost,
+			isHeavy: owner.isHeavy, share: float64(cost) / float64(owner.pool.inFlightCost+cost),
+		})
 	}
 }
 
@@ -372,7 +372,7 @@ func (s *Scheduler[I]) advanceTick() {
 		return current.isIdle()
 	})
 	s.classifyFlows()
-	s.yield.beginTick(s.yieldingCount > 0, now)
+	s.yield.beginTick(s.yieldingCount > 0, now, s.loop.GetWallTime())
 	s.updateLimits(now)
 	s.startJobs()
 }

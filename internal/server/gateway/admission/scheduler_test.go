@@ -141,7 +141,9 @@ func (m *admissionModel) startItem(started *item, done func()) {
 }
 
 func (m *admissionModel) getInFlightCost() int {
-	if m.class.Kind.IsWrite() {
+	if m.peer != nil && m.peer.queue != nil {
+		return m.queue.writes.inFlightCost + m.peer.queue.writes.inFlightCost
+	} else if m.class.Kind.IsWrite() {
 		return m.queue.writes.inFlightCost
 	}
 	return m.queue.reads.inFlightCost

@@ -196,6 +196,20 @@ func TestHeavyWorkYieldsOnAnyGateway(t *testing.T) {
 	}
 }
 
+// A gateway that measured the baseline beside the other's batches would raise its target with each probe.
+func TestBatchesOnTwoGatewaysKeepTheirTarget(t *testing.T) {
+	m := newBatchingModel(t, 40_000, 20*time.Millisecond)
+	local, remote := m.addClient(Class{Kind: KindBulkWrite}), m.addGateway(Class{Kind: KindBulkWrite})
+	m.offerLoad(2_000, time.Second)
+	usualP99, submitLocal, submitRemote := m.getP99(), local.repeatJobs(2_000, 6_000), remote.repeatJobs(2_000, 6_000)
+	m.offerLoadBeside(2_000, 2*time.Second, submitLocal)
+	submitBoth := func() { submitLocal(); submitRemote() }
+	m.offerLoadBeside(2_000, 15*time.Second, submitBoth)
+	m.resetResults()
+	m.offerLoadBeside(2_000, 5*time.Second, submitBoth)
+	require.LessOrEqual(t, m.getP99(), 2*usualP99)
+}
+
 func TestIdentityDoesNotYieldToItselfOnAnotherGateway(t *testing.T) {
 	m := newAdmissionModel(t, 20_000)
 	overloaded := m.addGateway(m.class)

@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -12,14 +14,14 @@ const (
 	maxUnloadedCost = 32
 	// Yielding work may raise the mean latency to targetFactor times the baseline, and by at least 1/allowanceDivisor of a tick.
 	targetFactor, allowanceDivisor = 1.6, 10
-	// The baseline is the mean of about baselineSampleCount latencies. If no item has measured it for probeIntervalTickCount
-	// ticks, the window is maxUnloadedCost until probeSampleCount have, or for maxProbeTickCount ticks.
-	baselineSampleCount, probeSampleCount     = 128, 96
-	probeIntervalTickCount, maxProbeTickCount = 100, 10
-	// The backlog that the online calls have from before a probe delays its first samples, so it ends minProbeTickCount ticks after them at the earliest.
-	minProbeTickCount = 2
-	// Items that exceed that window wait for the first maxPauseTickCount ticks of a probe.
-	maxPauseTickCount = 3
+	// The baseline is the mean latency of baselineRoundTripCount round trips, or of baselineSampleCount items if those are more.
+	baselineRoundTripCount, baselineSampleCount = 4, 128
+	// An overload delays the calls before it is recognized. So until the next periodic probe,
+	// the baseline counts only up to its mean of about currentTickCount ticks, which rises by at most 1/usualBaselineDivisor per tick.
+	usualBaselineDivisor = 200
+	// A probe lowers the window to maxUnloadedCost, to measure the baselines. All gateways share the nodes' queues, so they probe at the same time:
+	// at each multiple of probeIntervalTickCount ticks of the system clock. A probe ends minProbeTickCount ticks after its first sample, or after maxProbeTickCount.
+	probeIntervalTickCount, minProbeTickCount, maxProbeTickCount = 100, 3, 12
 	// Yielding work starts at up to pacingFactor times its mean rate, in bursts of up to 1/burstDivisor of a tick.
 	pacingFactor, burstDivisor = 1.5, 25
 	// A sample moves the estimate by at most 1/minSampleDivisor of its error.
@@ -34,49 +36,25 @@ const (
 
 // latencySampler estimates how much heavy work may be in flight before the items of one pool take longer than target.
 //
-// The cluster's queues are first in, first out, so latency grows at most in proportion to the work in flight. As in
-// FAST TCP, an item that started beside heavyCost and took latency therefore shows that heavyCost*target/latency fits.
+// As in delayMeter, an item that started beside heavyCost and took latency shows that heavyCost*target/latency fits.
 type latencySampler struct {
 	// baseline is the latency without heavy work. It and target are zero until the first sample.
-	baseline, target time.Duration
-	// mean is the latency of about the last round trip.
-	mean        time.Duration
-	allowedCost float64
-	// unloadedCount counts the samples of baseline, and meanCount those that it stands for. sampleTick is that of the latest sample of any kind.
-	unloadedCount, meanCount, sampleTick int
+	baseline, usualBaseline, target time.Duration
+	allowedCost                     float64
+	// meanCount counts the samples that baseline stands for.
+	meanCount int
+	// The sampler is current until currentEndTick, and has calls to protect until protectedEndTick.
+	currentEndTick, protectedEndTick int
 }
 
 // latencySample describes one completed item.
 type latencySample struct {
-	latency time.Duration
-	// heavyCost was in flight at the item's start. isUnloaded means that little was, then and at its end.
-	heavyCost  int
-	isUnloaded bool
+	startTime, latency time.Duration
+	// startHeavyCost and endHeavyCost were in flight at the item's start and end. isHeavy is that of its flow.
+	startHeavyCost, endHeavyCost int
+	isHeavy                      bool
 	// share is the item's part of its pool's work in flight, so the shares of one round trip add up to 1.
 	share float64
-}
-
-func (s *latencySampler) addSample(sample latencySample, tick int, tickInterval time.Duration) {
-	weight := min(sample.share, 1.0/minSampleDivisor)
-	s.mean += time.Duration(weight * float64(sample.latency-s.mean))
-	if sample.isUnloaded {
-		s.unloadedCount, s.meanCount = s.unloadedCount+1, min(s.meanCount+1, baselineSampleCount)
-		latency := sample.latency
-		if s.unloadedCount > 1 {
-			latency = min(latency, 2*s.target) // A failover or a wait for a lock must not become the baseline.
-		}
-		s.baseline += (latency - s.baseline) / time.Duration(s.meanCount)
-		s.target = max(time.Duration(targetFactor*float64(s.baseline)), s.baseline+tickInterval/allowanceDivisor)
-	}
-	if s.sampleTick = tick; s.target == 0 {
-		return
-	}
-	// An item that is faster than the baseline has skipped work, as a repeated transfer does.
-	fittingCost := float64(max(sample.heavyCost, minYieldCost)) * float64(s.target) / float64(max(sample.latency, s.baseline, 1))
-	if sample.latency <= s.target && fittingCost < s.allowedCost {
-		weight /= unusedDecayDivisor
-	}
-	s.allowedCost += (fittingCost - s.allowedCost) * weight
 }
 
 // yieldWindow limits the work in flight of the yielding flows, and the rate at which it starts.
@@ -84,74 +62,96 @@ type yieldWindow struct {
 	samplers     [2]*latencySampler
 	tickInterval time.Duration
 	tick         int
-	// cost is the limit. Starting an item takes intervalPerCost times its cost of the time up to nextStartTime.
-	cost                           int
-	intervalPerCost, nextStartTime time.Duration
-	// probeTick is when the current or the next probe begins. unloadedCount is the samplers' total when it was last set.
-	probeTick, unloadedCount int
-	isProbing                bool
-	// minProbeEndTick follows the first sample of the latest probe.
-	minProbeEndTick int
-	// probeTime is when the latest probe began.
-	probeTime time.Duration
+	// cost is the limit, and target that of the sampler which has determined it.
+	cost                  int
+	target, nextStartTime time.Duration
+	// The latest probe began at probeTime, and lasts until probeEndTick. probePeriod numbers the intervals of the system clock.
+	probeTime                       time.Duration
+	probeEndTick                    int
+	probePeriod                     int64
+	isPeriodicProbe, hasProbeSample bool
 }
 
-func (w *yieldWindow) countUnloadedSamples() int {
-	return w.samplers[0].unloadedCount + w.samplers[1].unloadedCount
+func (w *yieldWindow) isProbing() bool { return w.tick < w.probeEndTick }
+
+func (w *yieldWindow) addSample(s *latencySampler, sample latencySample) {
+	if max(sample.startHeavyCost, sample.endHeavyCost) <= maxUnloadedCost && sample.startTime >= w.probeTime {
+		if w.isProbing() && !w.hasProbeSample {
+			w.hasProbeSample, w.probeEndTick = true, w.tick+minProbeTickCount
+		}
+		s.meanCount = min(s.meanCount+1, max(baselineSampleCount, int(baselineRoundTripCount/sample.share)))
+		// A failover or a wait for a lock must not become the baseline.
+		s.baseline += (min(sample.latency, cmp.Or(2*s.target, sample.latency)) - s.baseline) / time.Duration(s.meanCount)
+		if s.usualBaseline == 0 || w.isProbing() && w.isPeriodicProbe {
+			s.usualBaseline = s.baseline
+		}
+		baseline := min(s.baseline, s.usualBaseline)
+		s.target = max(time.Duration(targetFactor*float64(baseline)), baseline+w.tickInterval/allowanceDivisor)
+	}
+	if s.target == 0 {
+		return
+	}
+	if s.currentEndTick = w.tick + currentTickCount; !sample.isHeavy {
+		s.protectedEndTick = s.currentEndTick
+	}
+	// An item that is faster than the baseline has skipped work, as a repeated transfer does.
+	fittingCost := float64(max(sample.startHeavyCost, minYieldCost)) * float64(s.target) / float64(max(sample.latency, min(s.baseline, s.usualBaseline), 1))
+	weight := min(sample.share, 1.0/minSampleDivisor)
+	if sample.latency <= s.target && fittingCost < s.allowedCost {
+		weight /= unusedDecayDivisor
+	}
+	s.allowedCost += (fittingCost - s.allowedCost) * weight
 }
 
-// updateLimits applies the smaller estimate of the samplers that are current.
+// updateLimits applies the smaller estimate of the samplers with calls to protect. If those calls are
+// on another gateway, the latency of the heavy work stands for theirs.
 func (w *yieldWindow) updateLimits() {
-	count := w.countUnloadedSamples()
-	if w.isProbing && count == w.unloadedCount {
-		w.minProbeEndTick = w.tick + minProbeTickCount
-	}
-	if count >= w.unloadedCount+probeSampleCount && w.tick >= w.minProbeEndTick || w.isProbing && w.tick >= w.probeTick+maxProbeTickCount {
-		w.unloadedCount, w.probeTick, w.isProbing = count, w.tick+probeIntervalTickCount, false
-	}
-	allowedCost, latency := math.Inf(1), time.Duration(0)
+	hasProtected := slices.ContainsFunc(w.samplers[:], func(sampler *latencySampler) bool { return w.tick < sampler.protectedEndTick })
+	allowedCost := math.Inf(1)
+	w.cost, w.target = minYieldCost, 0
 	for _, sampler := range w.samplers {
-		if w.isCurrent(sampler) && sampler.allowedCost < allowedCost {
-			allowedCost, latency = sampler.allowedCost, min(sampler.target, sampler.mean)
+		if (w.tick < sampler.protectedEndTick || !hasProtected && w.tick < sampler.currentEndTick) && sampler.allowedCost < allowedCost {
+			allowedCost = sampler.allowedCost
+			w.cost, w.target = max(minYieldCost, int(min(allowedCost, MaxInFlightCost))), sampler.target
 		}
 	}
-	if w.cost = minYieldCost; w.isProbing {
+	if w.isProbing() {
 		w.cost = maxUnloadedCost
-	} else if latency > 0 {
-		w.cost = max(minYieldCost, int(min(allowedCost, MaxInFlightCost)))
 	}
-	w.intervalPerCost = time.Duration(float64(latency) / pacingFactor / float64(w.cost))
 }
 
-func (w *yieldWindow) isCurrent(sampler *latencySampler) bool {
-	return sampler.target > 0 && w.tick-sampler.sampleTick < currentTickCount
-}
-
-func (w *yieldWindow) beginTick(hasYieldingFlow bool, now time.Duration) {
-	if w.tick++; hasYieldingFlow && w.tick >= w.probeTick && !w.isProbing {
-		w.beginProbe(now)
+func (w *yieldWindow) beginTick(hasYieldingFlow bool, now time.Duration, wallTime time.Time) {
+	w.tick++
+	for _, sampler := range w.samplers {
+		usual := sampler.usualBaseline
+		sampler.usualBaseline += min((sampler.baseline-usual)/currentTickCount, usual/usualBaselineDivisor)
 	}
+	period := wallTime.UnixNano() / int64(probeIntervalTickCount*w.tickInterval)
+	if period != w.probePeriod && w.probePeriod != 0 && hasYieldingFlow {
+		w.beginProbe(now, true)
+	}
+	w.probePeriod = period
 	w.updateLimits()
 }
 
 // beginProbe measures the baselines anew.
-func (w *yieldWindow) beginProbe(now time.Duration) {
-	w.probeTime = now
-	w.unloadedCount, w.probeTick, w.isProbing = w.countUnloadedSamples(), w.tick, true
+func (w *yieldWindow) beginProbe(now time.Duration, isPeriodic bool) {
+	w.probeTime, w.probeEndTick, w.isPeriodicProbe, w.hasProbeSample = now, w.tick+maxProbeTickCount, isPeriodic, false
 	for _, sampler := range w.samplers {
 		sampler.meanCount = 0
 	}
 }
 
-func (w *yieldWindow) isBeforeProbe(startTime time.Duration) bool { return startTime < w.probeTime }
-
 // isPausedFor reports whether an item of cost would spoil a probe that other items are carrying out.
 func (w *yieldWindow) isPausedFor(cost int) bool {
-	return w.isProbing && cost > maxUnloadedCost && w.tick < w.probeTick+maxPauseTickCount && max(w.samplers[0].sampleTick, w.samplers[1].sampleTick) >= w.tick-1
+	return w.isProbing() && cost > maxUnloadedCost && max(w.samplers[0].currentEndTick, w.samplers[1].currentEndTick) >= w.tick+currentTickCount-1
 }
 
 func (w *yieldWindow) getBurstDuration() time.Duration { return w.tickInterval / burstDivisor }
 
-func (w *yieldWindow) recordStart(cost int, now time.Duration) {
-	w.nextStartTime = max(w.nextStartTime, now-w.getBurstDuration()) + min(time.Duration(cost)*w.intervalPerCost, w.tickInterval)
+// recordStart paces an item of cost, whose flow has a mean latency of meanSeconds.
+func (w *yieldWindow) recordStart(cost int, meanSeconds float64, now time.Duration) {
+	latency := min(cmp.Or(time.Duration(meanSeconds*float64(time.Second)), w.target), w.target)
+	interval := time.Duration(float64(cost) * float64(latency) / pacingFactor / float64(w.cost))
+	w.nextStartTime = max(w.nextStartTime, now-w.getBurstDuration()) + min(interval, w.tickInterval)
 }
