@@ -42,23 +42,22 @@ func (s *Scheduler[I]) classifyFlows() {
 		firstPoliteKind = KindTransfer
 	}
 	// Clients need not spread reads and transfers over the gateways alike.
-	areReadsOrdinary := readRate <= maxOrdinaryReadFactor*max(transferRate, float64(s.peerRate))
+	maxOrdinaryRate := maxOrdinaryReadFactor * max(transferRate, float64(s.peerRate))
 	s.yieldingCount, s.heavyCost = 0, 0
 	for _, current := range s.flows {
-		wasYielding := current.isYielding
-		if current.Kind.IsBulk() {
-			current.isYielding = ownMask|remoteMask != 0
-		} else if current.isYielding = false; current.demand.isExcessive() {
-			hasPoliteIdentity := (politeMask|remoteMask)&^(excessiveMask|getIdentityMask(current.Identity)|onlineBit) != 0
-			current.isYielding = hasPoliteIdentity || firstPoliteKind < current.Kind && !areReadsOrdinary
-		}
+		wasYielding, isExcessive := current.isYielding, current.demand.isExcessive()
+		// Many reads of the log saturate the gateway's processors. Their excess then stays in the sockets, where it cannot be counted.
+		isBulk := current.Kind.IsBulk() || current.Kind == KindLog && current.getArrivalRate() > maxOrdinaryRate
+		hasPoliteIdentity := (politeMask|remoteMask)&^(excessiveMask|getIdentityMask(current.Identity)|onlineBit) != 0
+		current.isYielding = isBulk && ownMask|remoteMask != 0 ||
+			isExcessive && !current.Kind.IsBulk() && (hasPoliteIdentity || firstPoliteKind < current.Kind && readRate > maxOrdinaryRate)
 		if current.isYielding && (current.hasJobs() || current.active.total > 0) {
 			s.yieldingCount++
 		}
-		if current.isYielding && !wasYielding && !current.Kind.IsBulk() {
+		if current.isYielding && !wasYielding && !isBulk {
 			s.yield.beginProbe(s.loop.Now(), false) // The baselines include the delay that the flow has caused so far.
 		}
-		if current.isHeavy = current.Kind.IsBulk() || current.demand.isExcessive(); current.isHeavy {
+		if current.isHeavy = isBulk || isExcessive; current.isHeavy {
 			s.heavyCost += current.active.total
 		}
 	}
