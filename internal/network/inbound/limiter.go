@@ -3,6 +3,8 @@
 package inbound
 
 import (
+	"cmp"
+	"container/list"
 	"context"
 	"log/slog"
 	"net"
@@ -28,21 +30,20 @@ func GetDescriptorLimit() int {
 // would let a leak lock out clients and health checks. It is safe for concurrent use.
 type Limiter struct {
 	maxCount int
-	// useCount orders the uses of connections.
-	useCount atomic.Uint64
 	warnings rate.Sometimes
 
 	mutex sync.Mutex
 	count int
 	// chargedBytes is the sum of Connection.chargedBytes.
 	chargedBytes int
-	// connections has the unauthenticated ones under the identity "", and no empty set.
-	connections map[string]map[*Connection]struct{}
+	// connections has the unauthenticated ones under the identity "", and no empty list. Each list is an LRU list with second chances:
+	// a use only marks the connection, so it takes no mutex.
+	connections map[string]*list.List
 }
 
 // NewLimiter returns a Limiter of maxCount connections.
 func NewLimiter(maxCount int) *Limiter {
-	return &Limiter{maxCount: max(1, maxCount), warnings: rate.Sometimes{Interval: time.Minute}, connections: map[string]map[*Connection]struct{}{}}
+	return &Limiter{maxCount: max(1, maxCount), warnings: rate.Sometimes{Interval: time.Minute}, connections: map[string]*list.List{}}
 }
 
 // Connection counts against its Limiter until it is closed.
@@ -53,7 +54,9 @@ type Connection struct {
 
 	cancel  context.CancelFunc
 	limiter *Limiter
-	lastUse atomic.Uint64
+	// isUsed is set by a use since element last moved to the end of its list. Limiter.mutex guards element, which is nil after Close.
+	isUsed  atomic.Bool
+	element *list.Element
 	// isAuthenticated is set with identity. Limiter.mutex guards identity.
 	isAuthenticated atomic.Bool
 	identity        string
@@ -71,7 +74,6 @@ func (l *Limiter) AddConnection(ctx context.Context, socket net.Conn) *Connectio
 	}
 	added := &Connection{Conn: socket, limiter: l}
 	added.Context, added.cancel = context.WithCancel(ctx)
-	added.lastUse.Store(l.useCount.Add(1))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.insertLocked(added)
@@ -80,52 +82,54 @@ func (l *Limiter) AddConnection(ctx context.Context, socket net.Conn) *Connectio
 
 // chooseEviction returns nil below the limit. Otherwise it returns the least recently used of the
 // unauthenticated connections or, if those are few, of the identity that has the most connections.
-func (l *Limiter) chooseEviction() (evicted *Connection) {
+func (l *Limiter) chooseEviction() *Connection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.count < l.maxCount {
 		return nil
 	}
-	candidates := l.connections[""]
-	if len(candidates) <= l.maxCount/unauthenticatedDivisor {
+	candidates := cmp.Or(l.connections[""], list.New())
+	if candidates.Len() <= l.maxCount/unauthenticatedDivisor {
 		for _, owned := range l.connections {
-			if len(owned) > len(candidates) {
+			if owned.Len() > candidates.Len() {
 				candidates = owned
 			}
 		}
 	}
-	for candidate := range candidates {
-		if evicted == nil || candidate.lastUse.Load() < evicted.lastUse.Load() {
-			evicted = candidate
+	for range candidates.Len() {
+		if !candidates.Front().Value.(*Connection).isUsed.Swap(false) {
+			break
 		}
+		candidates.MoveToBack(candidates.Front())
 	}
-	return evicted
+	return candidates.Front().Value.(*Connection)
 }
 
 func (l *Limiter) insertLocked(inserted *Connection) {
 	if l.connections[inserted.identity] == nil {
-		l.connections[inserted.identity] = map[*Connection]struct{}{}
+		l.connections[inserted.identity] = list.New()
 	}
-	l.connections[inserted.identity][inserted] = struct{}{}
+	inserted.element = l.connections[inserted.identity].PushBack(inserted)
 	l.count++
 }
 
 func (l *Limiter) removeLocked(removed *Connection) (wasPresent bool) {
-	owned := l.connections[removed.identity]
-	if _, wasPresent = owned[removed]; wasPresent {
-		l.count--
-		l.chargedBytes, removed.chargedBytes = l.chargedBytes-removed.chargedBytes, 0
-		if delete(owned, removed); len(owned) == 0 {
-			delete(l.connections, removed.identity)
-		}
+	if removed.element == nil {
+		return false
 	}
-	return wasPresent
+	owned := l.connections[removed.identity]
+	if owned.Remove(removed.element); owned.Len() == 0 {
+		delete(l.connections, removed.identity)
+	}
+	l.count--
+	l.chargedBytes, removed.chargedBytes, removed.element = l.chargedBytes-removed.chargedBytes, 0, nil
+	return true
 }
 
 // RecordUse notes an authenticated request. A connection belongs to the first identity that uses it.
 func (c *Connection) RecordUse(identity string) {
-	c.lastUse.Store(c.limiter.useCount.Add(1))
 	if c.isAuthenticated.Swap(true) {
+		c.isUsed.Store(true)
 		return
 	}
 	c.limiter.mutex.Lock()

@@ -40,7 +40,7 @@ func (c *Connection) ClearCharge() { c.ChargeBytes(math.MinInt) }
 func (l *Limiter) addCharge(charged *Connection, byteCount int) (evicted *Connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if _, isUnauthenticated := l.connections[""][charged]; !isUnauthenticated {
+	if charged.element == nil || charged.identity != "" {
 		return nil
 	}
 	byteCount = max(byteCount, -charged.chargedBytes)
@@ -48,8 +48,8 @@ func (l *Limiter) addCharge(charged *Connection, byteCount int) (evicted *Connec
 	if l.chargedBytes += byteCount; l.chargedBytes <= maxChargedBytes {
 		return nil
 	}
-	for candidate := range l.connections[""] {
-		if evicted == nil || candidate.chargedBytes > evicted.chargedBytes {
+	for element := l.connections[""].Front(); element != nil; element = element.Next() {
+		if candidate := element.Value.(*Connection); evicted == nil || candidate.chargedBytes > evicted.chargedBytes {
 			evicted = candidate
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/kalden/kalden/internal/network/inbound"
@@ -80,6 +81,10 @@ func (a *acceptor) acceptConnections(ctx context.Context, listener net.Listener,
 	if settings.NextProtos = []string{protocolGRPC, protocolHTTP2}; !isGRPCOnly {
 		settings.NextProtos = append(settings.NextProtos, protocolHTTP1)
 	}
+	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		paced := hello.Conn.(*pacing.Connection)
+		return nil, paced.BeginHandshake(hello.Context(), paced.Conn.(*inbound.Connection).Conn.(syscall.Conn))
+	}
 	for {
 		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -115,7 +120,9 @@ func (a *acceptor) acceptConnections(ctx context.Context, listener net.Listener,
 func (a *acceptor) establishConnection(ctx context.Context, socket *inbound.Connection, settings *tls.Config) (*apiConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	defer context.AfterFunc(socket.Context, cancel)()
 	paced := a.pacer.PaceReads(socket)
+	defer paced.EndHandshake()
 	secured := tls.Server(paced, settings)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		if plaintext, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext && plaintext.Conn != nil {

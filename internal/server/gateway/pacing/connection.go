@@ -24,8 +24,10 @@ type Connection struct {
 	released chan struct{}
 	// identity is the string of the first authenticated call.
 	identity atomic.Value
-	// isStreaming is set while the latest input was a stream's message, which is a batch already.
-	isStreaming atomic.Bool
+	// isExempt is set while the latest input was a stream's message, which is a batch already, and before BeginHandshake.
+	isExempt atomic.Bool
+	// hasPermit is set while the connection has a permit of Pacer.handshakes.
+	hasPermit atomic.Bool
 	// batchBytes is the announced input of batches that has not been deducted from a read.
 	batchBytes atomic.Int64
 
@@ -39,6 +41,7 @@ type Connection struct {
 // PaceReads returns socket with scheduled reads.
 func (p *Pacer) PaceReads(socket net.Conn) *Connection {
 	c := &Connection{Conn: socket, pacer: p, released: make(chan struct{}, 1)}
+	c.isExempt.Store(true)
 	c.readDeadline.applyDeadline, c.writeDeadline.applyDeadline = socket.SetReadDeadline, socket.SetWriteDeadline
 	return c
 }
@@ -62,6 +65,7 @@ func (c *Connection) SetDeadline(deadline time.Time) error {
 
 // Write implements net.Conn.
 func (c *Connection) Write(data []byte) (int, error) {
+	c.EndHandshake()
 	c.writeDeadline.addUsers(1)
 	defer c.writeDeadline.addUsers(-1)
 	return c.Conn.Write(data)
@@ -76,14 +80,14 @@ func (c *Connection) readSocket(buffer []byte) (int, error) {
 // RecordCall notes the start of a call. identity is empty if the call is not authenticated.
 func (c *Connection) RecordCall(identity string) {
 	c.pacer.callCount.Add(1)
-	c.isStreaming.Store(false)
+	c.isExempt.Store(false)
 	if identity != "" && c.identity.Load() == nil {
 		c.identity.Store(identity)
 	}
 }
 
 // RecordStreamMessage exempts the connection from pacing until its next call.
-func (c *Connection) RecordStreamMessage() { c.isStreaming.Store(true) }
+func (c *Connection) RecordStreamMessage() { c.isExempt.Store(true) }
 
 // RecordRequestSize notes the length of a request that is about to be read.
 func (c *Connection) RecordRequestSize(byteCount int) {
@@ -101,11 +105,12 @@ func (c *Connection) getCharge(byteCount int) int {
 	return byteCount - int(batchBytes-batchBytes/batchChargeDivisor)
 }
 
-func (c *Connection) isPaced() bool { return c.pacer.isActive.Load() && !c.isStreaming.Load() }
+func (c *Connection) isPaced() bool { return c.pacer.isActive.Load() && !c.isExempt.Load() }
 
 // Read implements net.Conn. A multiplexed connection waits before it reads, so that one read returns
 // several calls. Any other is idle most of the time, and waits once it has input.
 func (c *Connection) Read(buffer []byte) (byteCount int, err error) {
+	c.EndHandshake()
 	var chargedBytes int
 	if c.isMultiplexed {
 		chargedBytes = c.waitForTurn()

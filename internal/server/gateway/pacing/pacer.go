@@ -3,6 +3,7 @@
 // It serves two purposes (journal/unary-calls.md). The calls that arrive within one tick share their
 // system calls and thread wake-ups. And input is read only as fast as the processors work it off:
 // refusing a unary call takes nearly as much CPU time as executing it, so the excess must stay unread.
+// TLS handshakes rank below those calls.
 package pacing
 
 import (
@@ -31,6 +32,9 @@ type Pacer struct {
 	callCount atomic.Int64
 	// isActive changes under mutex. While it is set, a goroutine executes runTicks.
 	isActive atomic.Bool
+	// isBehind means that the latest tick left connections waiting.
+	isBehind   atomic.Bool
+	handshakes handshakeQueue
 	// availableBytes is the input that the current tick still allows.
 	availableBytes atomic.Int64
 	// countFreeSlots returns how many more goroutines may wait to run. It is negative if the processors are behind.
@@ -97,7 +101,7 @@ func (p *Pacer) runTick() bool {
 	for ; freeSlotCount > 0 && len(p.turns) > 0 && p.availableBytes.Load() > 0; freeSlotCount-- {
 		p.releaseReader()
 	}
-	if len(p.turns) > 0 {
+	if p.isBehind.Store(len(p.turns) > 0); len(p.turns) > 0 {
 		p.endTime = time.Now().Add(holdDuration)
 	}
 	p.isActive.Store(time.Now().Before(p.endTime) || len(p.turns) > 0)
