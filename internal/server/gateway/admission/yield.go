@@ -151,7 +151,11 @@ func (w *yieldWindow) getBurstDuration() time.Duration { return w.tickInterval /
 
 // recordStart paces an item of cost, whose flow has a mean latency of meanSeconds.
 func (w *yieldWindow) recordStart(cost int, meanSeconds float64, now time.Duration) {
-	latency := min(cmp.Or(time.Duration(meanSeconds*float64(time.Second)), w.target), w.target)
+	latency := w.target
+	if cost <= maxSampleCost && meanSeconds > 0 {
+		// The encoding of a large result delays other calls after its completion, where no sample shows it.
+		latency = min(latency, time.Duration(meanSeconds*float64(time.Second)))
+	}
 	interval := time.Duration(float64(cost) * float64(latency) / pacingFactor / float64(w.cost))
 	w.nextStartTime = max(w.nextStartTime, now-w.getBurstDuration()) + min(interval, w.tickInterval)
 }
