@@ -211,6 +211,13 @@ func TestLastingOverloadIsRefusedInClientUntilGatewayRecovers(t *testing.T) {
 	admittedCount := activeDebt/refusalDebt + 2*batchSize + int64(c.getTime()/tickInterval)*tickCredit/callCredit
 	require.LessOrEqual(t, gateway.itemCount.Load(), admittedCount)
 
+	require.Zero(t, gateway.withheldCount.Load(), "an older gateway refuses the field")
+	gateway.retryDelayMs.Store(1)
+	waitUntil(t, func() bool {
+		requireOutcomes(t, c, batchSize, kaldenv1.Outcome_NOT_ATTEMPTED)
+		return gateway.withheldCount.Load() > batchSize
+	})
+
 	hasRecovered.Store(true)
 	waitUntil(t, func() bool {
 		results := c.PostTransfers(t.Context(), buildTransfers(batchSize))

@@ -47,7 +47,7 @@ type streamProtocol[Request, Result any] interface {
 	getMaxPreferringCallCount() int64
 	getSize(request Request) int
 	// buildMessage returns the request message for calls, whose item IDs count up from firstID. heartbeat is the stream's first message.
-	buildMessage(calls []*call[Request, Result], firstID uint64, now time.Duration, heartbeat gatewayState) any
+	buildMessage(calls []*call[Request, Result], firstID uint64, now time.Duration, heartbeat gatewayState, withheldCount uint32) any
 	// receiveMessage appends the results of the stream's next message.
 	receiveMessage(stream grpc.ClientStream, results []itemResult[Result]) (_ []itemResult[Result], _ gatewayState, err error)
 	// classifyResult takes whether an earlier attempt of the call may have had an effect.
@@ -61,6 +61,7 @@ type gatewayState interface {
 	GetIsGatewayUnready() bool
 	GetGatewayRank() uint32
 	GetReceivedBytes() uint64
+	GetRetryDelayMs() uint32
 	GetRoutingHint() *kaldenv1.RoutingHint
 }
 
@@ -150,7 +151,9 @@ func startDispatcher[Request, Result any](ctx context.Context, c *Client, protoc
 func (d *dispatcher[Request, Result]) admitCall(request any) (*stream[Request, Result], error) {
 	s := d.selectStreamForNewCall(request)
 	if s != nil && !s.throttle.admitCall() {
+		preferred := s
 		if s = d.selectStream(s.gatewayIndex, true); s != nil && !s.throttle.admitCall() {
+			preferred.throttle.withheldCount.Add(1)
 			return nil, errThrottled
 		}
 	}
@@ -303,8 +306,8 @@ func (d *dispatcher[Request, Result]) failCall(c *call[Request, Result]) {
 	d.finishCall(c, d.protocol.buildFailure(c))
 }
 
-// handleResult finishes or retries c, and returns the status of result.
-func (d *dispatcher[Request, Result]) handleResult(c *call[Request, Result], result Result) attemptStatus {
+// handleResult finishes or retries c, and returns the status of result. overloadDelay is the gateway's retry_delay_ms.
+func (d *dispatcher[Request, Result]) handleResult(c *call[Request, Result], result Result, overloadDelay time.Duration) attemptStatus {
 	attempt := d.protocol.classifyResult(result, c.isAmbiguous)
 	if attempt == attemptFinal {
 		d.finishCall(c, result)
@@ -314,7 +317,11 @@ func (d *dispatcher[Request, Result]) handleResult(c *call[Request, Result], res
 	c.isAmbiguous = c.isAmbiguous || attempt == attemptAmbiguous
 	// An ambiguous call is retried regardless of the budget: its caller has no answer to act on.
 	if d.client.options.canAttemptAgain(c.attemptCount) && (attempt != attemptOverloaded || c.isAmbiguous || d.budget.acquireRetry()) {
-		d.scheduleRetry(c, getRetryDelay(c.attemptCount))
+		delay := getRetryDelay(c.attemptCount)
+		if attempt == attemptOverloaded && overloadDelay > 0 {
+			delay = max(delay, addJitter(2*overloadDelay))
+		}
+		d.scheduleRetry(c, delay)
 	} else {
 		d.failCall(c)
 	}

@@ -10,6 +10,9 @@ func (s *stream[Request, Result]) recordGatewayState(state gatewayState) {
 	s.isUnready.Store(state.GetIsGatewayUnready())
 	s.rank.Store(state.GetGatewayRank())
 	s.routing.recordHint(state.GetRoutingHint())
+	if state.GetRetryDelayMs() > 0 {
+		s.throttle.canReport.Store(true)
+	}
 }
 
 func (s *stream[Request, Result]) isReady() bool { return s.isOpen.Load() && !s.isUnready.Load() }

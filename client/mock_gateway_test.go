@@ -43,7 +43,8 @@ type mockGateway struct {
 	interceptStream     grpc.StreamServerInterceptor
 	handleUnknownMethod grpc.StreamHandler
 	isSilent, isUnready atomic.Bool
-	rank                atomic.Uint32
+	rank, retryDelayMs  atomic.Uint32
+	withheldCount       atomic.Int64
 	hint                atomic.Pointer[kaldenv1.RoutingHint]
 	itemCount           atomic.Int64
 	messageCount        atomic.Int64
@@ -133,7 +134,8 @@ func (g *mockGateway) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.Stre
 			g.bulkItemCount.Add(int64(len(request.Items)))
 		}
 		g.itemCount.Add(int64(len(request.Items)))
-		response := &kaldenv1.StreamTransfersResponse{}
+		g.withheldCount.Add(int64(request.WithheldCount))
+		response := &kaldenv1.StreamTransfersResponse{RetryDelayMs: g.retryDelayMs.Load()}
 		for _, item := range request.Items {
 			result, err := g.answerTransfer(item.Transfer)
 			if err != nil {

@@ -114,8 +114,8 @@ func (readProtocol) isWriting() bool { return false }
 
 func (readProtocol) getSize(item *kaldenv1.ReadItem) int { return item.SizeVT() }
 
-func (readProtocol) buildMessage(calls []*readCall, firstID uint64, now time.Duration, _ gatewayState) any {
-	message := &kaldenv1.StreamReadsRequest{Items: make([]*kaldenv1.ReadItem, len(calls))}
+func (readProtocol) buildMessage(calls []*readCall, firstID uint64, now time.Duration, _ gatewayState, withheldCount uint32) any {
+	message := &kaldenv1.StreamReadsRequest{Items: make([]*kaldenv1.ReadItem, len(calls)), WithheldCount: withheldCount}
 	for index, c := range calls {
 		c.request.ItemId, c.request.TimeoutMs = firstID+uint64(index), c.getTimeoutMilliseconds(now)
 		message.Items[index] = c.request

@@ -199,6 +199,7 @@ func (s *stream[Request, Result]) runSession(ctx, unaryCtx context.Context) (kee
 	}
 	s.openErr.Store(nil)
 	s.routing.hint.Store(nil)
+	s.throttle.canReport.Store(false)
 	s.recordGatewayState(state)
 	s.session.Store(&session{ctx: ctx, cancel: cancel, unaryCtx: unaryCtx, openTime: time.Now(), isReplacement: replacement != nil})
 	s.resetSilence(0)
@@ -256,7 +257,7 @@ func (s *stream[Request, Result]) sendCalls(ctx context.Context, cancel context.
 		var err error
 		s.encodeMutex.Lock()
 		if batch, firstID, lingerDelay = s.takeBatch(batch[:0]); len(batch) > 0 {
-			err = message.Encode(rpc, s.dispatcher.protocol.buildMessage(batch, firstID, s.dispatcher.client.getTime(), heartbeat))
+			err = message.Encode(rpc, s.dispatcher.protocol.buildMessage(batch, firstID, s.dispatcher.client.getTime(), heartbeat, s.throttle.takeWithheldCount()))
 		}
 		s.encodeMutex.Unlock()
 		if len(batch) == 0 {
@@ -351,7 +352,7 @@ func (s *stream[Request, Result]) receiveResults(rpc grpc.ClientStream) error {
 		for index, c := range calls {
 			// A call is missing if its deadline has passed.
 			if c != nil {
-				counts[d.handleResult(c, results[index].result)]++
+				counts[d.handleResult(c, results[index].result, time.Duration(state.GetRetryDelayMs())*time.Millisecond)]++
 			}
 		}
 		finalCount := counts[attemptFinal]

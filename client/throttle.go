@@ -22,7 +22,19 @@ var errThrottled = status.Error(codes.ResourceExhausted, "the gateways are overl
 
 // throttle limits the new calls of a stream whose gateway keeps refusing more than a fifth of them.
 // Sending a call and decoding its refusal takes CPU time from the calls that the gateway can serve.
-type throttle struct{ debt, credit atomic.Int64 }
+type throttle struct {
+	debt, credit atomic.Int64
+	// withheldCount counts the refused calls of which the gateway has not been told. canReport means that it accepts that count.
+	withheldCount atomic.Uint32
+	canReport     atomic.Bool
+}
+
+func (t *throttle) takeWithheldCount() uint32 {
+	if count := t.withheldCount.Swap(0); t.canReport.Load() {
+		return count
+	}
+	return 0
+}
 
 func (t *throttle) recordResults(finalCount, refusalCount int) {
 	addWithinLimit(&t.debt, refusalCount*refusalDebt-finalCount, maxDebt)

@@ -168,9 +168,9 @@ func (transferProtocol) getMethod() string { return kaldenv1.Ledger_StreamTransf
 
 func (transferProtocol) getSize(operation kaldenv1.Operation) int { return operation.SizeVT() }
 
-func (p transferProtocol) buildMessage(calls []*transferCall, firstID uint64, now time.Duration, heartbeat gatewayState) any {
+func (p transferProtocol) buildMessage(calls []*transferCall, firstID uint64, now time.Duration, heartbeat gatewayState, withheldCount uint32) any {
 	items := make([]kaldenv1.TransferItem, len(calls))
-	message := &kaldenv1.StreamTransfersRequest{Items: make([]*kaldenv1.TransferItem, len(calls)), IsBulk: p.isBulk}
+	message := &kaldenv1.StreamTransfersRequest{Items: make([]*kaldenv1.TransferItem, len(calls)), IsBulk: p.isBulk, WithheldCount: withheldCount}
 	for index, c := range calls {
 		item := &items[index]
 		item.ItemId, item.TimeoutMs = firstID+uint64(index), c.getTimeoutMilliseconds(now)

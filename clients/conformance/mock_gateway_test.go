@@ -39,7 +39,7 @@ type mockGateway struct {
 	kaldenv1.UnimplementedLedgerServer
 	// Each item consumes one of reactions, except the last: a result, an error that ends the stream, or nil for no answer.
 	reactions               []any
-	rank                    uint32
+	rank, retryDelayMs      uint32
 	isUnready               bool
 	itemCount, messageCount atomic.Int64
 	hasBulkMessage          atomic.Bool
@@ -98,6 +98,7 @@ func (g *mockGateway) StreamTransfers(stream kaldenv1.Ledger_StreamTransfersServ
 				return reaction
 			case *kaldenv1.TransferResult:
 				resultCount++
+				response.RetryDelayMs = g.retryDelayMs
 				response.Results = []*kaldenv1.TransferItemResult{{ItemId: item.ItemId, Result: reaction}}
 			}
 		}
@@ -160,6 +161,18 @@ func TestOutcomeCoversAllAttemptsAndMeetsTheDeadline(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRetryAfterAnOverloadWaitsForTheGatewaysDelay(t *testing.T) {
+	const delay = 700 * time.Millisecond
+	runForEachClient(t, func(t *testing.T, open openFunc) {
+		gateway := &mockGateway{reactions: []any{committed, overloaded, committed}, retryDelayMs: uint32(delay.Milliseconds())}
+		ledger := kaldenv1.NewLedgerClient(open(startMockGateways(t, gateway)))
+		expectOutcome(t, kaldenv1.Outcome_COMMITTED)(postWithTimeout(t, ledger, 10*time.Second))
+		startTime := time.Now()
+		expectOutcome(t, kaldenv1.Outcome_COMMITTED)(postWithTimeout(t, ledger, 10*time.Second))
+		require.Greater(t, time.Since(startTime), delay-10*time.Millisecond)
+	})
 }
 
 func TestLargeBatchIsBulkWorkInFewMessages(t *testing.T) {

@@ -3035,7 +3035,10 @@ type StreamTransfersRequest struct {
 	// Up to 10,000.
 	Items []*TransferItem `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// Marks the items as bulk work, such as payroll, which uses only the capacity that online calls leave.
-	IsBulk        bool `protobuf:"varint,2,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	IsBulk bool `protobuf:"varint,2,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
+	// The calls that the client has refused by itself since its previous message, to spare an overloaded gateway. They tell the gateway
+	// whether the overload continues. Set it only after the stream has returned a retry_delay_ms, because older gateways refuse it.
+	WithheldCount uint32 `protobuf:"varint,3,opt,name=withheld_count,json=withheldCount,proto3" json:"withheld_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3084,6 +3087,13 @@ func (x *StreamTransfersRequest) GetIsBulk() bool {
 	return false
 }
 
+func (x *StreamTransfersRequest) GetWithheldCount() uint32 {
+	if x != nil {
+		return x.WithheldCount
+	}
+	return 0
+}
+
 type StreamTransfersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*TransferItemResult  `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -3098,7 +3108,9 @@ type StreamTransfersResponse struct {
 	// as unknown, and reverse all that remains without it.
 	AcceptsAllRemaining bool `protobuf:"varint,5,opt,name=accepts_all_remaining,json=acceptsAllRemaining,proto3" json:"accepts_all_remaining,omitempty"`
 	// Replaces the stream's previous hint. A stream starts with an empty one.
-	RoutingHint   *RoutingHint `protobuf:"bytes,6,opt,name=routing_hint,json=routingHint,proto3" json:"routing_hint,omitempty"`
+	RoutingHint *RoutingHint `protobuf:"bytes,6,opt,name=routing_hint,json=routingHint,proto3" json:"routing_hint,omitempty"`
+	// Set if the gateway has refused an item of this response for overload: the least delay before a retry of such an item.
+	RetryDelayMs  uint32 `protobuf:"varint,7,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3173,6 +3185,13 @@ func (x *StreamTransfersResponse) GetRoutingHint() *RoutingHint {
 		return x.RoutingHint
 	}
 	return nil
+}
+
+func (x *StreamTransfersResponse) GetRetryDelayMs() uint32 {
+	if x != nil {
+		return x.RetryDelayMs
+	}
+	return 0
 }
 
 // The items that a gateway answers sooner than others, because their leader runs on its machine. Every gateway gives the same answers.
@@ -3600,7 +3619,9 @@ func (*ReadItemResult_Transfer) isReadItemResult_Response() {}
 type StreamReadsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 10,000.
-	Items         []*ReadItem `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Items []*ReadItem `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// As in StreamTransfersRequest.
+	WithheldCount uint32 `protobuf:"varint,2,opt,name=withheld_count,json=withheldCount,proto3" json:"withheld_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3642,6 +3663,13 @@ func (x *StreamReadsRequest) GetItems() []*ReadItem {
 	return nil
 }
 
+func (x *StreamReadsRequest) GetWithheldCount() uint32 {
+	if x != nil {
+		return x.WithheldCount
+	}
+	return 0
+}
+
 type StreamReadsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*ReadItemResult      `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -3652,7 +3680,9 @@ type StreamReadsResponse struct {
 	// As in StreamTransfersResponse.
 	GatewayRank uint32 `protobuf:"varint,4,opt,name=gateway_rank,json=gatewayRank,proto3" json:"gateway_rank,omitempty"`
 	// As in StreamTransfersResponse.
-	RoutingHint   *RoutingHint `protobuf:"bytes,5,opt,name=routing_hint,json=routingHint,proto3" json:"routing_hint,omitempty"`
+	RoutingHint *RoutingHint `protobuf:"bytes,5,opt,name=routing_hint,json=routingHint,proto3" json:"routing_hint,omitempty"`
+	// As in StreamTransfersResponse.
+	RetryDelayMs  uint32 `protobuf:"varint,6,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3720,6 +3750,13 @@ func (x *StreamReadsResponse) GetRoutingHint() *RoutingHint {
 		return x.RoutingHint
 	}
 	return nil
+}
+
+func (x *StreamReadsResponse) GetRetryDelayMs() uint32 {
+	if x != nil {
+		return x.RetryDelayMs
+	}
+	return 0
 }
 
 var File_kalden_v1_ledger_proto protoreflect.FileDescriptor
@@ -4001,17 +4038,19 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"updateHold\"`\n" +
 	"\x12TransferItemResult\x12\x17\n" +
 	"\aitem_id\x18\x01 \x01(\x04R\x06itemId\x121\n" +
-	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"`\n" +
+	"\x06result\x18\x02 \x01(\v2\x19.kalden.v1.TransferResultR\x06result\"\x87\x01\n" +
 	"\x16StreamTransfersRequest\x12-\n" +
 	"\x05items\x18\x01 \x03(\v2\x17.kalden.v1.TransferItemR\x05items\x12\x17\n" +
-	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\"\xb9\x02\n" +
+	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\x12%\n" +
+	"\x0ewithheld_count\x18\x03 \x01(\rR\rwithheldCount\"\xdf\x02\n" +
 	"\x17StreamTransfersResponse\x127\n" +
 	"\aresults\x18\x01 \x03(\v2\x1d.kalden.v1.TransferItemResultR\aresults\x12,\n" +
 	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\x12%\n" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12!\n" +
 	"\fgateway_rank\x18\x04 \x01(\rR\vgatewayRank\x122\n" +
 	"\x15accepts_all_remaining\x18\x05 \x01(\bR\x13acceptsAllRemaining\x129\n" +
-	"\frouting_hint\x18\x06 \x01(\v2\x16.kalden.v1.RoutingHintR\vroutingHint\"J\n" +
+	"\frouting_hint\x18\x06 \x01(\v2\x16.kalden.v1.RoutingHintR\vroutingHint\x12$\n" +
+	"\x0eretry_delay_ms\x18\a \x01(\rR\fretryDelayMs\"J\n" +
 	"\vRoutingHint\x12\x1f\n" +
 	"\vhash_bounds\x18\x01 \x03(\rR\n" +
 	"hashBounds\x12\x1a\n" +
@@ -4041,15 +4080,17 @@ const file_kalden_v1_ledger_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\v2\x0f.kalden.v1.HoldH\x00R\x04hold\x121\n" +
 	"\btransfer\x18\t \x01(\v2\x13.kalden.v1.TransferH\x00R\btransferB\n" +
 	"\n" +
-	"\bresponse\"?\n" +
+	"\bresponse\"f\n" +
 	"\x12StreamReadsRequest\x12)\n" +
-	"\x05items\x18\x01 \x03(\v2\x13.kalden.v1.ReadItemR\x05items\"\xfd\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x13.kalden.v1.ReadItemR\x05items\x12%\n" +
+	"\x0ewithheld_count\x18\x02 \x01(\rR\rwithheldCount\"\xa3\x02\n" +
 	"\x13StreamReadsResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.kalden.v1.ReadItemResultR\aresults\x12,\n" +
 	"\x12is_gateway_unready\x18\x02 \x01(\bR\x10isGatewayUnready\x12%\n" +
 	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12!\n" +
 	"\fgateway_rank\x18\x04 \x01(\rR\vgatewayRank\x129\n" +
-	"\frouting_hint\x18\x05 \x01(\v2\x16.kalden.v1.RoutingHintR\vroutingHint*\x96\x01\n" +
+	"\frouting_hint\x18\x05 \x01(\v2\x16.kalden.v1.RoutingHintR\vroutingHint\x12$\n" +
+	"\x0eretry_delay_ms\x18\x06 \x01(\rR\fretryDelayMs*\x96\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +

@@ -2369,6 +2369,11 @@ func (m *StreamTransfersRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithheldCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithheldCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsBulk {
 		i--
 		if m.IsBulk {
@@ -2423,6 +2428,11 @@ func (m *StreamTransfersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetryDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.RoutingHint != nil {
 		size, err := m.RoutingHint.MarshalToSizedBufferVT(dAtA[:i])
@@ -3013,6 +3023,11 @@ func (m *StreamReadsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithheldCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithheldCount))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Items) > 0 {
 		for iNdEx := len(m.Items) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Items[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3057,6 +3072,11 @@ func (m *StreamReadsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetryDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RoutingHint != nil {
 		size, err := m.RoutingHint.MarshalToSizedBufferVT(dAtA[:i])
@@ -4085,6 +4105,9 @@ func (m *StreamTransfersRequest) SizeVT() (n int) {
 	if m.IsBulk {
 		n += 2
 	}
+	if m.WithheldCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WithheldCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4116,6 +4139,9 @@ func (m *StreamTransfersResponse) SizeVT() (n int) {
 	if m.RoutingHint != nil {
 		l = m.RoutingHint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetryDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4399,6 +4425,9 @@ func (m *StreamReadsRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.WithheldCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WithheldCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4427,6 +4456,9 @@ func (m *StreamReadsResponse) SizeVT() (n int) {
 	if m.RoutingHint != nil {
 		l = m.RoutingHint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetryDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10847,6 +10879,25 @@ func (m *StreamTransfersRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBulk = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldCount", wireType)
+			}
+			m.WithheldCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithheldCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11046,6 +11097,25 @@ func (m *StreamTransfersResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMs", wireType)
+			}
+			m.RetryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12064,6 +12134,25 @@ func (m *StreamReadsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldCount", wireType)
+			}
+			m.WithheldCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WithheldCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12243,6 +12332,25 @@ func (m *StreamReadsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMs", wireType)
+			}
+			m.RetryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

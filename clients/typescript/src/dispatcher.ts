@@ -101,7 +101,8 @@ export class Dispatcher {
     call.isAmbiguous ||= attempt.isAmbiguous;
     call.lastFailure = attempt;
     if (this.#acquireRetry(attempt)) {
-      const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** (call.attemptCount - 1), MAX_RETRY_DELAY_MS);
+      const overloadDelayMs = attempt.code === status.RESOURCE_EXHAUSTED ? (call.lastStream?.lastResponse?.retryDelayMs ?? 0) : 0;
+      const delayMs = Math.max(Math.min(MIN_RETRY_DELAY_MS * 2 ** (call.attemptCount - 1), MAX_RETRY_DELAY_MS), 2 * overloadDelayMs);
       setTimeout(() => this.#queueCall(call), (delayMs * (1 + Math.random())) / 2).unref();
     } else {
       this.#failCall(call, attempt);

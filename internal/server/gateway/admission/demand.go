@@ -14,6 +14,7 @@ const (
 	// It grows by doubtfulGrowth if only one measurement supports it, and the demand is within evidentFactor of the rate at which
 	// the flow is served: a queue whose latency is targetFactor times its least one runs at over 1/evidentFactor of its capacity.
 	capacityGrowth, doubtfulGrowth, evidentFactor = 0.0003, 0.0125, 2.5
+	maxRetryTickCount                             = 10
 	// The rate of a flow that yields is steady after settlingTickCount ticks. If it rises later, the cluster has become faster.
 	settlingTickCount = 15
 	// Callers that wait for their results cannot send more than is served. They are excessive once they have filled half of their limit for
@@ -29,6 +30,8 @@ type demand struct {
 	arrived, served slidingSum
 	// refusedCost has arrived in this tick, and was not submitted.
 	refusedCost atomic.Int64
+	// retryTickCount grows with the factor by which the arrivals exceed the results, up to maxRetryTickCount.
+	retryTickCount atomic.Int32
 	// Rates are in cost per second. capacity is the highest one at which the flow has recently been served.
 	meanArrivalRate, capacity float64
 	exceedsCapacity           bool
@@ -59,6 +62,7 @@ func (f *flow[I]) updateDemand() {
 	d.arrived.addValue(tick-1, int(d.refusedCost.Swap(0)))
 	arrivalRate, servedRate := f.getArrivalRate(), f.meter.getRate()
 	d.arrived.beginTick(tick)
+	d.retryTickCount.Store(int32(min(arrivalRate/max(servedRate, 1), maxRetryTickCount)))
 	d.meanArrivalRate += (arrivalRate - d.meanArrivalRate) / meanRateTickCount
 	isSaturated := f.hasJobs() && tick-f.lastServedTick <= 1 && !f.isYielding && f.headroom < saturatedHeadroom
 	if f.isYielding {

@@ -154,6 +154,21 @@ func (s *Scheduler[I]) RefuseEarly(class Class, cost int) bool {
 	return true
 }
 
+// CountWithheldCost adds calls that a client has not sent to the demand of class. Any goroutine may call it.
+func (s *Scheduler[I]) CountWithheldCost(class Class, cost int) {
+	if found := s.findFlow(class); found != nil {
+		found.demand.refusedCost.Add(int64(cost))
+	}
+}
+
+// GetRetryDelay returns how long the client of a refused call of class should wait. Any goroutine may call it.
+func (s *Scheduler[I]) GetRetryDelay(class Class) time.Duration {
+	if found := s.findFlow(class); found != nil {
+		return time.Duration(max(found.demand.retryTickCount.Load(), 1)) * TickInterval
+	}
+	return TickInterval
+}
+
 // HasBacklog reports whether jobs of class are waiting. Any goroutine may call it.
 func (s *Scheduler[I]) HasBacklog(class Class) bool {
 	found := s.findFlow(class)

@@ -37,6 +37,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 			items[index].kind = kind
 			items[index].setStreamOperation(credential, received, refusal)
 		}
+		stream.countWithheldCalls(items, message.WithheldCount)
 		return items, decodedBytes, nil
 	}
 	stream.buildResponse = func(items []*item) ledgerMessage {
@@ -44,6 +45,7 @@ func (l *ledgerService) StreamTransfers(rpc grpc.BidiStreamingServer[kaldenv1.St
 		results := make([]kaldenv1.TransferItemResult, len(items))
 		message := &kaldenv1.StreamTransfersResponse{Results: make([]*kaldenv1.TransferItemResult, len(items)), IsGatewayUnready: l.isUnready.Load(), GatewayRank: l.gatewayRank.Load()}
 		message.ReceivedBytes, message.AcceptsAllRemaining = getConnection(rpc.Context()).receivedBytes.Load(), true
+		message.RetryDelayMs = stream.getRetryDelayMs(items)
 		message.RoutingHint = hints.takeChangedHint(l.routing.GetRequestBounds())
 		for index, finished := range items {
 			result, err := getResult[*kaldenv1.TransferResult](finished)
@@ -75,6 +77,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 			items[index].setStreamFields(received.ItemId, received.TimeoutMs, now)
 			stream.prepareRead(&items[index], credential, received)
 		}
+		stream.countWithheldCalls(items, message.WithheldCount)
 		return items, decodedBytes, nil
 	}
 	stream.buildResponse = func(items []*item) ledgerMessage {
@@ -82,6 +85,7 @@ func (l *ledgerService) StreamReads(rpc grpc.BidiStreamingServer[kaldenv1.Stream
 		results := make([]kaldenv1.ReadItemResult, len(items))
 		message := &kaldenv1.StreamReadsResponse{Results: make([]*kaldenv1.ReadItemResult, len(items)), IsGatewayUnready: l.isUnready.Load(), GatewayRank: l.gatewayRank.Load()}
 		message.ReceivedBytes = getConnection(rpc.Context()).receivedBytes.Load()
+		message.RetryDelayMs = stream.getRetryDelayMs(items)
 		message.RoutingHint = hints.takeChangedHint(l.routing.GetAccountBounds())
 		for index, finished := range items {
 			err := setReadResponse(&results[index], finished)
@@ -107,7 +111,7 @@ func (t *itemStream) prepareRead(prepared *item, credential *config.Credential, 
 	request, err := t.server.checkReadItem(credential, received)
 	cost := getRequestCost(request)
 	kind := getKind(getReadKind(request), cost)
-	if prepared.kind, prepared.err = kind, err; err == nil {
+	if prepared.kind, prepared.cost, prepared.err = kind, cost, err; err == nil {
 		prepared.err = t.getRefusal(kind, cost)
 	}
 	if prepared.err != nil {

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"google.golang.org/grpc/status"
 
@@ -175,6 +176,30 @@ func (t *itemStream) getRefusal(kind admission.Kind, cost int) error {
 		return admission.ErrOverloaded
 	}
 	return nil
+}
+
+// countWithheldCalls assumes that withheldCount calls resemble the received items.
+func (t *itemStream) countWithheldCalls(received []item, withheldCount uint32) {
+	if withheldCount == 0 {
+		return
+	}
+	costByKind := map[admission.Kind]int{}
+	for index := range received {
+		costByKind[received[index].kind] += received[index].cost
+	}
+	for kind, cost := range costByKind {
+		t.server.scheduler.CountWithheldCost(admission.Class{Identity: t.identity, Kind: kind}, cost*int(withheldCount)/len(received))
+	}
+}
+
+// getRetryDelayMs returns zero unless the gateway has refused one of answered for overload.
+func (t *itemStream) getRetryDelayMs(answered []*item) uint32 {
+	for _, current := range answered {
+		if errors.Is(current.err, admission.ErrOverloaded) || errors.Is(current.err, admission.ErrMemoryExhausted) {
+			return uint32(t.server.scheduler.GetRetryDelay(admission.Class{Identity: t.identity, Kind: current.kind}).Milliseconds())
+		}
+	}
+	return 0
 }
 
 func (t *itemStream) isBacklogged() bool {

@@ -137,6 +137,9 @@ final class Dispatcher {
     call.lastStatus = attempt.status();
     if (acquireRetry(attempt)) {
       long delayMs = MIN_RETRY_DELAY_MS << Math.min(call.attemptCount - 1, MAX_RETRY_DELAY_EXPONENT);
+      if (attempt.status().getCode() == Status.Code.RESOURCE_EXHAUSTED && call.lastStream != null) {
+        delayMs = Math.max(delayMs, 2 * call.lastStream.getRetryDelayMs());
+      }
       executor.schedule(() -> queueCall(call), ThreadLocalRandom.current().nextLong(delayMs / 2, delayMs), TimeUnit.MILLISECONDS);
     } else {
       failCall(call, attempt.status());

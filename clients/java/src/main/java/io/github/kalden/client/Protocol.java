@@ -34,6 +34,8 @@ interface Protocol<RequestT extends Message, ResponseT> {
   /** Returns null unless response has a new hint that the stream follows. Bulk work follows none. */
   RoutingHint getRoutingHint(ResponseT response);
 
+  long getRetryDelayMs(ResponseT response);
+
   /** Returns the fields of item by the type of their request. */
   static Map<Descriptor, FieldDescriptor> indexRequestFields(Descriptor item) {
     return item.getFields().stream().filter(field -> field.getType() == FieldDescriptor.Type.MESSAGE)

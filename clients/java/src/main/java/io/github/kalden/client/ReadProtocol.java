@@ -62,6 +62,11 @@ record ReadProtocol(boolean isBulk) implements Protocol<StreamReadsRequest, Stre
     return response.hasRoutingHint() && !isBulk ? response.getRoutingHint() : null;
   }
 
+  @Override
+  public long getRetryDelayMs(StreamReadsResponse response) {
+    return Integer.toUnsignedLong(response.getRetryDelayMs());
+  }
+
   private static Attempt classifyResult(ReadItemResult result) {
     return switch (result.getResponseCase()) {
       case ERROR -> Attempt.createFailure(Status.fromCodeValue(result.getError().getCode()).withDescription(result.getError().getMessage()), false);

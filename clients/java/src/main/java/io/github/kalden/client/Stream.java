@@ -139,6 +139,11 @@ final class Stream<RequestT extends Message, ResponseT> {
     routingPauseEndNanos = System.nanoTime() + ROUTING_PAUSE_NANOS;
   }
 
+  /** Returns the least delay before a retry of an item that the newest response refuses for overload. */
+  long getRetryDelayMs() {
+    return isOpen() ? protocol.getRetryDelayMs(lastResponse) : 0;
+  }
+
   int countCalls() {
     return callsByItemId.size();
   }

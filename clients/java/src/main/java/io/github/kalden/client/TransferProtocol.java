@@ -74,6 +74,11 @@ record TransferProtocol(boolean isBulk) implements Protocol<StreamTransfersReque
     return response.hasRoutingHint() && !isBulk ? response.getRoutingHint() : null;
   }
 
+  @Override
+  public long getRetryDelayMs(StreamTransfersResponse response) {
+    return Integer.toUnsignedLong(response.getRetryDelayMs());
+  }
+
   private static Attempt classifyResult(TransferResult result, boolean isAmbiguous) {
     // Gateways can differ in roles and validation, so only the outcome of another body disproves an earlier attempt.
     if (result.getIsFinal() || result.getOutcome() == Outcome.INVALID && (!isAmbiguous || result.getReason() == Reason.REQUEST_KEY_REUSED)) {
