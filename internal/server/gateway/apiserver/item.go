@@ -47,10 +47,12 @@ const (
 // getKind returns the kind of a call of onlineKind that has cost.
 func getKind(onlineKind admission.Kind, cost int) admission.Kind {
 	minBulkCost := minBulkReadCost
-	if onlineKind == admission.KindTransfer {
+	switch onlineKind {
+	case admission.KindTransfer:
 		minBulkCost = minBulkBatchCost
-	} else if onlineKind == admission.KindLog {
+	case admission.KindLog:
 		minBulkCost = maxOnlineLogCost + 1
+	default:
 	}
 	if cost >= minBulkCost {
 		return onlineKind.GetBulkKind()

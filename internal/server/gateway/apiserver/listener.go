@@ -122,6 +122,7 @@ func (a *acceptor) establishConnection(ctx context.Context, socket *inbound.Conn
 	defer cancel()
 	defer context.AfterFunc(socket.Context, cancel)()
 	paced := a.pacer.PaceReads(socket)
+	paced.ExemptClientHello()
 	defer paced.EndHandshake()
 	secured := tls.Server(paced, settings)
 	if err := secured.HandshakeContext(ctx); err != nil {

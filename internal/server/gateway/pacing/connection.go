@@ -24,7 +24,7 @@ type Connection struct {
 	released chan struct{}
 	// identity is the string of the first authenticated call.
 	identity atomic.Value
-	// isExempt is set while the latest input was a stream's message, which is a batch already, and before BeginHandshake.
+	// isExempt is set while the latest input was a stream's message, which is a batch already, and after ExemptClientHello.
 	isExempt atomic.Bool
 	// hasPermit is set while the connection has a permit of Pacer.handshakes.
 	hasPermit atomic.Bool
@@ -41,7 +41,6 @@ type Connection struct {
 // PaceReads returns socket with scheduled reads.
 func (p *Pacer) PaceReads(socket net.Conn) *Connection {
 	c := &Connection{Conn: socket, pacer: p, released: make(chan struct{}, 1)}
-	c.isExempt.Store(true)
 	c.readDeadline.applyDeadline, c.writeDeadline.applyDeadline = socket.SetReadDeadline, socket.SetWriteDeadline
 	return c
 }

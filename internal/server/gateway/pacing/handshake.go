@@ -64,6 +64,9 @@ func (q *handshakeQueue) releasePermit() {
 	}
 }
 
+// ExemptClientHello suspends pacing until BeginHandshake, so that new connections take no turns from established ones.
+func (c *Connection) ExemptClientHello() { c.isExempt.Store(true) }
+
 // BeginHandshake waits for a permit to answer the ClientHello that has been read from c. socket is the TCP connection beneath c.
 // The next Read, Write or EndHandshake returns the permit, so a slow client cannot hold it. Reads are paced from then on.
 func (c *Connection) BeginHandshake(ctx context.Context, socket syscall.Conn) error {
