@@ -31,7 +31,7 @@ const CODES_BY_REASON = new Map([
 export function createTransferProtocol(isBulk: boolean): Protocol {
   return {
     path: "/kalden.v1.Ledger/StreamTransfers",
-    header: StreamTransfersRequest.encode({ items: [], isBulk }).finish(),
+    header: StreamTransfersRequest.encode({ items: [], isBulk, withheldCount: 0 }).finish(),
     isWriting: true,
     followsHints: !isBulk,
     decode: (bytes) => StreamTransfersResponse.decode(bytes),
