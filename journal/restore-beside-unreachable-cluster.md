@@ -9,10 +9,9 @@
 **Fix.** Only a refused connection at every address of every gateway counts as stopped, so the probe needs no TLS any more. The list must be attested and not empty. If the root key's file is in the old cluster's
 directory, the gateways of its topology are probed too, and replace the attestation. All else needs `--assume-stopped`.
 
-**Rejected.** Always requiring the flag would also cover a firewall that rejects connections. But operators would then put it into every runbook, and lose the check beside a running cluster.
-That case remains: `TestKnownBugOldClusterBehindARejectingFirewallPostsAfterARestore`.
+**Second fix.** A firewall that rejects connections still passed for a stopped cluster. The flag is now always required. That was first rejected, because operators would put it into every runbook and lose the check beside a running cluster.
+So the flag no longer skips that check, which now fails only for an accepted connection. `--skip-gateway-check` skips it, for a load balancer.
 
-**Cost.** A restore after the loss of the old servers needs the flag. So does one beside a load balancer.
+**Cost.** Every runbook needs the flag. A restore waits twice for up to 5 s if the old servers are unreachable.
 
-**Test.** `TestRestoreIsRefusedBesideAnUnreachableOldCluster`, `TestRestoreWithoutAttestedGatewaysNeedsAssumeStopped`, `TestRestoreIsRefusedBesideAGatewayThatFailsTheHandshake`.
-The first replaces an expected failure that passed `--assume-stopped`, and so never reached the probe.
+**Test.** `TestRestoreIsRefusedBesideAnUnreachableOldCluster`, `TestRestoreIsRefusedBesideAnOldClusterBehindARejectingFirewall`, `TestRestoreIsRefusedWhileAnOldGatewayAnswers`.

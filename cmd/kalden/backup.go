@@ -237,7 +237,7 @@ func printBackupReport(output io.Writer, report *restore.Report) {
 		fmt.Fprintln(output, "No signature covers its refusals, cancellations and unsealed records, so a removal of some would go unnoticed.")
 	}
 	if !report.IsManifestAttested {
-		fmt.Fprintln(output, "No signature covers its identities and gateways, so a restore needs the old cluster's directory, or --accept-identities and --assume-stopped.")
+		fmt.Fprintln(output, "No signature covers its identities and gateways, so a restore needs the old cluster's directory, or --accept-identities.")
 	}
 	if !report.IsAttached {
 		fmt.Fprintln(output, "It is not attached to its cluster, which may have released later checkpoints.")

@@ -145,7 +145,7 @@ func checkBackupAndRestore(t *testing.T, location ...string) {
 	for _, node := range old.Nodes {
 		restoreArgs = append(restoreArgs, fmt.Sprintf("--node=%s,%s,%s", node.Name, node.Rack, node.Address))
 	}
-	restoreArgs = append(restoreArgs, "--gateway=gateway-1,"+old.Gateways[0].Address, "--assume-stopped")
+	restoreArgs = append(restoreArgs, "--gateway=gateway-1,"+old.Gateways[0].Address, "--assume-stopped", "--skip-gateway-check")
 	requireKaldenFailure(t, "only creates a new one", append(restoreArgs, "--directory", oldDirectory)...)
 	newDirectory := filepath.Join(t.TempDir(), "restored")
 	require.Contains(t, runKalden(t, append(restoreArgs, "--directory", newDirectory)...), "602 transfers, 2 accounts, 4 refusals and 2 cancellations")

@@ -67,7 +67,7 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Create a new cluster from a backup",
 		Long: "Verify a backup, then do what `kalden init` does, with the backup's ledger in the nodes' data directories.\n" +
 			"Stop the old cluster first. This command marks the backup as restored, which stops the old cluster from releasing checkpoints.",
-		Example: `  kalden restore /mnt/backup --root-key evidence-root.key --directory bank --node node-1,a,10.1.1.1:7400 \
+		Example: `  kalden restore /mnt/backup --assume-stopped --root-key evidence-root.key --directory bank --node node-1,a,10.1.1.1:7400 \
     --node node-2,b,10.1.2.1:7400 --node node-3,c,10.1.3.1:7400 --gateway gateway-1,10.1.1.2:7401`,
 		Args: cobra.ExactArgs(1),
 	})
@@ -75,7 +75,8 @@ func newRestoreCommand() *cobra.Command {
 	layout, readTopology, rootKeyPath, getOptions := addDirectoryFlag(command), addTopologyFlags(command), addRootKeyFlag(command), addVerifyFlags(command, &progress)
 	allowsFork := command.Flags().Bool("allow-fork", false, "accept a backup that may be older than a released checkpoint, and do not mark it")
 	isMoved := command.Flags().Bool("moved", false, "accept a copy that has the backup's last round, and whose original will never be used again")
-	assumesStopped := command.Flags().Bool("assume-stopped", false, "state that the old cluster is stopped, although the restore cannot confirm that")
+	assumesStopped := command.Flags().Bool("assume-stopped", false, "state that the old cluster is stopped, which no restore can confirm; required, except with --allow-fork")
+	skipsGatewayCheck := command.Flags().Bool("skip-gateway-check", false, "accept an address of an old gateway that takes connections, as that of a load balancer does")
 	acceptedIdentitiesID := command.Flags().String("accept-identities", "", "`ID` of an earlier refusal: issue credentials for identities that no attestation covers")
 	acceptedLossID := command.Flags().String("accept-loss", "", "`LOSS_ID` of an earlier refusal: restore although the backup lacks outcomes that may have been acknowledged")
 	startTime := command.Flags().Time("start-time", time.Time{}, []string{time.RFC3339},
@@ -98,7 +99,8 @@ func newRestoreCommand() *cobra.Command {
 			return fmt.Errorf("--min-snapshot-age=%s must not be negative", *minSnapshotAge)
 		}
 		options := restore.Options{
-			AllowsFork: *allowsFork, IsMoved: *isMoved, AssumesStopped: *assumesStopped, AcceptedLossID: *acceptedLossID, StartTime: *startTime, MemoryBytes: memoryBytes,
+			AllowsFork: *allowsFork, IsMoved: *isMoved, AssumesStopped: *assumesStopped, SkipsGatewayCheck: *skipsGatewayCheck,
+			AcceptedLossID: *acceptedLossID, StartTime: *startTime, MemoryBytes: memoryBytes,
 			IsParallel: *isParallel, KeepsPlan: *keepsPlan, RootKeyPath: *rootKeyPath, AcceptedIdentitiesID: *acceptedIdentitiesID, Logger: newRestoreLogger(),
 			Fail: exitWithError, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(), HistoryKey: evidence.GenerateKey(),
 		}

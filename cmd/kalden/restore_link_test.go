@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,6 +65,16 @@ func TestRestoreIsRefusedBesideAnUnreachableOldCluster(t *testing.T) {
 	if connection, err := (&net.Dialer{Timeout: time.Second}).DialContext(t.Context(), "tcp", link.Addr().String()); err == nil {
 		defer connection.Close()
 	}
-	requireKaldenFailure(t, "is unreachable, and may be running", arguments...)
-	runKalden(t, append(arguments, "--assume-stopped")...)
+	requireKaldenFailure(t, "add --assume-stopped", deleteAssumeStopped(arguments)...)
+	runKalden(t, arguments...)
+}
+
+func TestRestoreIsRefusedBesideAnOldClusterBehindARejectingFirewall(t *testing.T) {
+	link, arguments := writeBackupOverLink(t)
+	require.NoError(t, link.Close())
+	requireKaldenFailure(t, "add --assume-stopped", deleteAssumeStopped(arguments)...)
+}
+
+func deleteAssumeStopped(arguments []string) []string {
+	return slices.DeleteFunc(slices.Clone(arguments), func(argument string) bool { return argument == "--assume-stopped" })
 }

@@ -46,7 +46,7 @@ func TestSecondCopyReleasesNothingBeforeOrAfterARestore(t *testing.T) {
 		requireNoRelease(t, cluster, result.TransferId)
 	}
 	requireCopiedButNotReleased("after-copy")
-	runKalden(t, append(buildRestoreArguments(t, old, location), "--assume-stopped")...)
+	runKalden(t, append(buildRestoreArguments(t, old, location), "--skip-gateway-check")...)
 	requireCopiedButNotReleased("after-restore")
 }
 
@@ -62,14 +62,14 @@ func TestOldClusterStopsPostingOnceItsWriterHasSeenTheRestore(t *testing.T) {
 	waitUntil(t, "the old cluster posts again", canCommit)
 }
 
-// restoreBesideOldCluster restores the backup of a cluster that keeps running, after a wrong --assume-stopped. canCommit posts a transfer to that cluster.
+// restoreBesideOldCluster restores the backup of a cluster that keeps running, after a wrong --skip-gateway-check. canCommit posts a transfer to that cluster.
 func restoreBesideOldCluster(t *testing.T) (old *devcluster.Cluster, location string, canCommit func() bool) {
 	old, location = devclustertest.Start(t, devcluster.Options{NodeCount: 1, GatewayCount: 1}), t.TempDir()
 	selectCluster(t, old.GetClusterFile())
 	runKalden(t, "account", "open", "funding", "--currency=EUR", "--allow-negative")
 	runKalden(t, "account", "open", "alice", "--currency=EUR")
 	startBackup(t, []string{location})()
-	runKalden(t, append(buildRestoreArguments(t, old, location), "--assume-stopped")...)
+	runKalden(t, append(buildRestoreArguments(t, old, location), "--skip-gateway-check")...)
 	cluster, requestCount := devclustertest.OpenClient(t, old), 0
 	return old, location, func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)

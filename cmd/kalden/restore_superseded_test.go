@@ -11,6 +11,6 @@ import (
 func buildRestoreArguments(t *testing.T, old *devcluster.Cluster, location string) []string {
 	return []string{
 		"restore", location, "--root-key", old.GetLayout().GetRootKeyFile(), "--directory", filepath.Join(t.TempDir(), "restored"),
-		"--node=node-1,a,127.0.0.1:7401", "--gateway=gateway-1,127.0.0.1:7400",
+		"--node=node-1,a,127.0.0.1:7401", "--gateway=gateway-1,127.0.0.1:7400", "--assume-stopped",
 	}
 }

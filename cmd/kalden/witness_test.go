@@ -146,7 +146,7 @@ func (b *witnessedBank) restoreCluster(location string, flags ...string) {
 	b.submitter.Kill()
 	b.cluster.Stop()
 	directory := filepath.Join(b.TempDir(), "restored")
-	runKalden(b.T, append([]string{"restore", location, b.rootKeyFlag, "--directory", directory,
+	runKalden(b.T, append([]string{"restore", location, b.rootKeyFlag, "--directory", directory, "--assume-stopped",
 		"--node=node-1,a," + b.cluster.Nodes[0].Address, "--gateway=gateway-1," + b.cluster.Gateways[0].Address}, flags...)...)
 	b.cluster = devclustertest.Start(b.T, devcluster.Options{Directory: directory})
 	selectCluster(b.T, b.cluster.GetClusterFile())

@@ -221,7 +221,7 @@ func TestDirectoryOfTheOldClusterConfirmsIdentitiesAndGateways(t *testing.T) {
 	require.NoError(t, old.Update(func(directory *provision.Directory) error {
 		return directory.RevokeCredential(provision.AdminCredential)
 	}))
-	options.RootKeyPath, options.AssumesStopped, options.IsMoved = old.GetRootKeyFile(), false, true
+	options.RootKeyPath, options.SkipsGatewayCheck, options.IsMoved = old.GetRootKeyFile(), false, true
 	// The directory is that of another cluster until it has the key of the backup's checkpoint.
 	backuptest.RequireRefusal(t.Context(), t, options, "--accept-identities")
 	require.NoError(t, os.WriteFile(filepath.Join(old.GetGatewayDirectory("old"), "checkpoint.key"), evidence.EncodeSigner(c.CheckpointSigner), 0o600))

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/url"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,9 +19,13 @@ const (
 	gatewayProbeWorkerCount = 64
 )
 
-// checkOldClusterStopped fails unless the old gateways are known, and all are stopped. It sends no data.
+// checkOldClusterStopped requires the operator's statement, because a firewall can make a running cluster look stopped.
+// It also fails if a known gateway contradicts that statement. It sends no data.
 func (s *source) checkOldClusterStopped(ctx context.Context, options *Options) error {
-	if options.AssumesStopped {
+	const danger = "the old cluster may still post transfers that the restored ledger would lack"
+	if !options.AssumesStopped {
+		return errors.New(danger + ", and no restore can rule that out: once that cluster is stopped, or no client can reach it again, add --assume-stopped")
+	} else if options.SkipsGatewayCheck {
 		return nil
 	}
 	gatewayURLs := s.manifest.GatewayURLs
@@ -34,19 +37,13 @@ func (s *source) checkOldClusterStopped(ctx context.Context, options *Options) e
 	for _, gatewayURL := range gatewayURLs {
 		probes.Go(func() error { return probeGateway(ctx, gatewayURL) })
 	}
-	err := probes.Wait()
-	if err == nil && s.oldCluster == nil && (len(gatewayURLs) == 0 || !s.report.IsManifestAttested) {
-		err = errors.New("the manifest has no attested gateway_urls, and --root-key is not in that cluster's directory")
-	}
-	if err != nil && ctx.Err() == nil {
-		return fmt.Errorf("the old cluster may still post transfers that the restored ledger would lack: %w; "+
-			"stop that cluster or, once you know that it is stopped or that no client can reach it again, add --assume-stopped", err)
+	if err := probes.Wait(); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%s: %w; stop that gateway or, if only a load balancer or another service has that address, add --skip-gateway-check", danger, err)
 	}
 	return ctx.Err()
 }
 
-// probeGateway succeeds only if every address of gatewayURL refuses the connection. A gateway that this machine cannot reach may
-// serve its clients, and so may one behind a load balancer that closes the connection.
+// probeGateway fails if an address of gatewayURL accepts a connection. A failed lookup or connection shows nothing.
 func probeGateway(ctx context.Context, gatewayURL string) error {
 	parsed, err := url.Parse(gatewayURL)
 	if err != nil {
@@ -54,17 +51,8 @@ func probeGateway(ctx context.Context, gatewayURL string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, gatewayProbeTimeout)
 	defer cancel()
-	hosts, err := net.DefaultResolver.LookupHost(ctx, parsed.Hostname())
-	for index := 0; index < len(hosts) && err == nil; index++ {
-		switch connection, dialErr := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(hosts[index], cmp.Or(parsed.Port(), "443"))); {
-		case dialErr == nil:
-			return errors.Join(fmt.Errorf("its gateway at url=%q answers or may be paused: the address accepts connections", gatewayURL), connection.Close())
-		case !errors.Is(dialErr, syscall.ECONNREFUSED):
-			err = dialErr
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("its gateway at url=%q is unreachable, and may be running: %w", gatewayURL, err)
+	if connection, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443"))); err == nil {
+		return errors.Join(fmt.Errorf("its gateway at url=%q answers or may be paused: the address accepts connections", gatewayURL), connection.Close())
 	}
 	return nil
 }

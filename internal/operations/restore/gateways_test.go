@@ -36,7 +36,7 @@ func newRestoreWithGateways(t *testing.T, c *backuptest.AttestingCluster, addres
 	_, err = writer.RunRound(t.Context(), backup.RoundOptions{})
 	require.NoError(t, err)
 	options := newOptionsWithStartTime(t, c, c.Store)
-	options.AssumesStopped = false
+	options.SkipsGatewayCheck = false
 	return options
 }
 
@@ -51,9 +51,20 @@ func reserveAddress(t *testing.T) (address net.Addr, listen func(backlog int)) {
 	return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: bound.(*unix.SockaddrInet4).Port}, func(backlog int) { assert.NoError(t, unix.Listen(socket, backlog)) }
 }
 
-func requireNeedsAssumeStopped(t *testing.T, options backuptest.RestoreOptions, expectedMessage string) {
+func requireNeedsSkippedCheck(t *testing.T, options backuptest.RestoreOptions, expectedMessage string) {
 	t.Helper()
 	backuptest.RequireRefusal(t.Context(), t, options, expectedMessage)
+	options.SkipsGatewayCheck = true
+	_, err := backuptest.RunRestore(t.Context(), options)
+	require.NoError(t, err)
+}
+
+func requireNeedsAssumeStopped(t *testing.T, options backuptest.RestoreOptions) {
+	t.Helper()
+	options.AssumesStopped = false
+	for _, options.SkipsGatewayCheck = range []bool{true, false} {
+		backuptest.RequireRefusal(t.Context(), t, options, "add --assume-stopped")
+	}
 	options.AssumesStopped = true
 	_, err := backuptest.RunRestore(t.Context(), options)
 	require.NoError(t, err)
@@ -72,10 +83,10 @@ func TestRestoreIsRefusedWhileAnOldGatewayAnswers(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestRestoreBesideAPausedGatewayNeedsAssumeStopped(t *testing.T) {
+func TestRestoreIsRefusedBesideAPausedGateway(t *testing.T) {
 	address, listen := reserveAddress(t)
 	listen(16)
-	requireNeedsAssumeStopped(t, newRestoreWithGateways(t, backuptest.NewAttestingCluster(t), address), "may be paused")
+	requireNeedsSkippedCheck(t, newRestoreWithGateways(t, backuptest.NewAttestingCluster(t), address), "may be paused")
 }
 
 func TestRestoreBesideAnUnreachableGatewayNeedsAssumeStopped(t *testing.T) {
@@ -86,15 +97,15 @@ func TestRestoreBesideAnUnreachableGatewayNeedsAssumeStopped(t *testing.T) {
 	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address.String())
 	require.NoError(t, err)
 	defer connection.Close()
-	requireNeedsAssumeStopped(t, newRestoreWithGateways(t, backuptest.NewAttestingCluster(t), address), "--assume-stopped")
+	requireNeedsAssumeStopped(t, newRestoreWithGateways(t, backuptest.NewAttestingCluster(t), address))
 }
 
 func TestRestoreWithoutAttestedGatewaysNeedsAssumeStopped(t *testing.T) {
-	requireNeedsAssumeStopped(t, newRestoreWithGateways(t, backuptest.NewAttestingCluster(t)), "no attested gateway_urls")
+	requireNeedsAssumeStopped(t, newRestoreWithGateways(t, backuptest.NewAttestingCluster(t)))
 	earlier := backuptest.NewAttestingCluster(t)
 	earlier.LacksManifestAttestation = true
 	stoppedAddress, _ := reserveAddress(t)
-	requireNeedsAssumeStopped(t, newRestoreWithGateways(t, earlier, stoppedAddress), "no attested gateway_urls")
+	requireNeedsAssumeStopped(t, newRestoreWithGateways(t, earlier, stoppedAddress))
 }
 
 func TestRestoreIsRefusedBesideAGatewayThatFailsTheHandshake(t *testing.T) {
@@ -120,7 +131,7 @@ func TestRestoreIsRefusedBesideAGatewayThatFailsTheHandshake(t *testing.T) {
 func TestServerWithoutTLSMayHideAnOldGateway(t *testing.T) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
-	requireNeedsAssumeStopped(t, newRestoreWithGateways(t, backuptest.NewAttestingCluster(t), server.Listener.Addr()), "accepts connections")
+	requireNeedsSkippedCheck(t, newRestoreWithGateways(t, backuptest.NewAttestingCluster(t), server.Listener.Addr()), "accepts connections")
 }
 
 func TestGatewayThatReturnsDuringARestorePreventsItsPublication(t *testing.T) {

@@ -35,8 +35,10 @@ type Options struct {
 	// IsMoved accepts a backup at another location than its writer's. The caller asserts that it has the
 	// writer's last round, and that the original will be neither continued nor restored.
 	IsMoved bool
-	// AssumesStopped skips the check that the gateways of the old cluster are stopped.
+	// AssumesStopped is the operator's statement that the old cluster is stopped. No check can show that, so only AllowsFork does without it.
 	AssumesStopped bool
+	// SkipsGatewayCheck accepts an old gateway's address that takes connections, as that of a load balancer does.
+	SkipsGatewayCheck bool
 	// RootKeyPath is the file of RootPrivateKey, or empty. If it is in the old cluster's directory, that confirms the gateways and the
 	// identities of a manifest without an attestation.
 	RootKeyPath string

@@ -265,7 +265,7 @@ func (r *run) restoreCluster(c *command, restoreID string) (restored restoredClu
 	restored.report, err = restore.CreateCluster(context.Background(), restore.Options{
 		VerifyOptions:  restore.VerifyOptions{Store: c, ReportProgress: func(string, int64, int64) {}},
 		RootPrivateKey: r.RootKey, CheckpointKey: evidence.DeriveKey(restoreID), MemoryBytes: 16 << 20, GetWallTime: c.process.GetWallTime,
-		RangeBytes: faults.DrawElement(r.random, 0, 8<<10), AcceptedLossID: r.backup.getStatus().LossID, AssumesStopped: true,
+		RangeBytes: faults.DrawElement(r.random, 0, 8<<10), AcceptedLossID: r.backup.getStatus().LossID, AssumesStopped: true, SkipsGatewayCheck: true,
 		AcceptedIdentitiesID: backupformat.ComputeHash(nil),
 	}, restore.Target{
 		RestoreID: restoreID, WorkDirectory: workDirectory, RowsFS: vfs.NewMem(), TailCount: scenario.Cluster.Bootstrap.TailCount,

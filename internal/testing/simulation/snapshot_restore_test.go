@@ -93,7 +93,7 @@ func (c *snapshotRestoreTest) replaceCluster(base *location) {
 	c.World.RunFor(time.Second)
 	options := restore.Options{
 		VerifyOptions: c.newVerifyOptions(c.backup.primary), RootPrivateKey: c.RootKey, CheckpointKey: evidence.DeriveKey("restore"), MemoryBytes: 16 << 20,
-		GetWallTime: c.World.GetTrueTime, RangeBytes: faults.DrawElement(c.random, 0, 16<<10), AssumesStopped: true,
+		GetWallTime: c.World.GetTrueTime, RangeBytes: faults.DrawElement(c.random, 0, 16<<10), AssumesStopped: true, SkipsGatewayCheck: true,
 		AcceptedIdentitiesID: backupformat.ComputeHash(nil), HistoryKey: c.historyKey,
 	}
 	if options.FromSnapshot = true; base == nil {

@@ -40,7 +40,7 @@ func (c *Cluster) NewRestoreOptions(t testing.TB, store objectstore.Store) Resto
 	options := RestoreOptions{
 		Options: restore.Options{
 			VerifyOptions: c.NewVerifyOptions(store), RootPrivateKey: c.RootKey, MemoryBytes: 16 << 20, GetWallTime: time.Now, CheckpointKey: evidence.GenerateKey(),
-			AssumesStopped: true, AcceptedIdentitiesID: backupformat.ComputeHash(nil),
+			AssumesStopped: true, SkipsGatewayCheck: true, AcceptedIdentitiesID: backupformat.ComputeHash(nil),
 		},
 		Layout:   provision.Layout(filepath.Join(t.TempDir(), "cluster")),
 		Topology: provision.Topology{Gateways: []provision.Member{{Name: "gateway-1", Address: "127.0.0.1:7400"}}},

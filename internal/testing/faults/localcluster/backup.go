@@ -113,7 +113,7 @@ func (c *Cluster) RestoreBackup() error {
 	}
 	directories, results := []string{c.getPath("restored-1"), c.getPath("restored-2")}, make(chan error)
 	for _, directory := range directories {
-		command := c.newCommand("restore", c.getPath(backupDirectory), "--directory", directory,
+		command := c.newCommand("restore", c.getPath(backupDirectory), "--directory", directory, "--assume-stopped",
 			"--root-key", layout.GetRootKeyFile(), "--checkpoint", checkpointFile, "--topology", topologyFile)
 		go func() { results <- command.Run(c.ctx) }()
 	}
