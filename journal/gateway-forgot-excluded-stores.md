@@ -39,3 +39,6 @@ A lost node that already answers with an empty disk does not count. `--dry-run` 
 **Remains.** A gateway that is added later, or that could not save the exclusions, is as uninformed. The command warns of the latter.
 
 **Test.** `TestRecoveryWithoutAGatewayNeedsErasedDisks`.
+
+**Later.** Three checks for a gateway that was silent, unregistered or cut off still missed one that is added after the recovery. The flag is now always required if the lost stores hold the oracle's majority,
+and those checks are deleted. The preview of missing records precedes that refusal, so nobody erases a disk that it would have asked for (`TestLossOfTheOracleMajorityNeedsErasedDisks`).

@@ -42,7 +42,7 @@ func addRecoveryFlags(command *cobra.Command) rangeRecovery {
 		isWithoutBackup:  command.Flags().Bool("without-backup", false, "state that no backup is attached; this accepts no loss"),
 		checkpointPath:   command.Flags().String("checkpoint", "", "`FILE` with the newest checkpoint that anyone has kept; the recovered log must extend it"),
 		acceptedLossID:   command.Flags().String("accept-loss", "", "`LOSS_ID` of an earlier report: let the ranges serve although the outcomes that it lists may be lost"),
-		areDisksErased:   command.Flags().Bool(recovery.ErasureFlag, false, "state that the disks of the lost nodes are erased or destroyed; needed if they held the oracle's majority and a gateway is down"),
+		areDisksErased:   command.Flags().Bool(recovery.ErasureFlag, false, "state that the disks of the lost nodes are erased or destroyed; needed if they held the oracle's majority"),
 		forcesExclusion:  command.Flags().Bool(recovery.ExclusionFlag, false, "exclude the lost disks although only they may have some outcomes; this accepts no loss"),
 		allowsUnattested: addUnattestedFlag(command),
 		openStore:        addStoreFlags(command),

@@ -97,7 +97,10 @@ func checkRecoveryOfEvidenceTail(t *testing.T, voterCount int) {
 		arguments = append(arguments, "--without-backup") // Four of nine nodes can hold a request range too.
 	}
 	waitUntil(t, "the plan has the tail", func() bool {
-		plan, _, _ := captureKalden(t, append(slices.Clip(arguments), "--dry-run")...)
+		plan, messages, _ := captureKalden(t, append(slices.Clip(arguments), "--dry-run")...)
+		if strings.Contains(messages, "add --disks-erased") { // The victims can hold the oracle too.
+			arguments = append(arguments, "--disks-erased")
+		}
 		return strings.Contains(plan, "evidence")
 	})
 	output := runKalden(t, arguments...)

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
@@ -36,11 +34,5 @@ func TestKnownBugRebootBesideLostDiskNeedsNoOperator(t *testing.T) {
 		c := newRebootTest(t)
 		c.postTransfers(true)
 		c.requireRepair()
-	})
-}
-
-func TestKnownBugGatewayThatMissedRecoveryServesExcludedStores(t *testing.T) {
-	knownbug.ExpectFailure(t, "a gateway that was down during a range recovery, and reaches only the excluded nodes, serves their old history", `the gateway is ready with the excluded stores`, func(t *testing.T) {
-		require.Error(t, startExcludedStores(t, false).Gateways[0].CheckReadiness(), "the gateway is ready with the excluded stores")
 	})
 }

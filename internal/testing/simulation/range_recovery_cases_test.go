@@ -553,14 +553,12 @@ func TestRecoveryOfJournalKeepsAttachment(t *testing.T) {
 }
 
 // startExcludedStores begins a recovery, and then lets only the victims and a restarted gateway run. That keeps its saved exclusions if it has taken part.
-func startExcludedStores(t *testing.T, hasTakenPart bool) *rangeLossTest {
+func startExcludedStores(t *testing.T) *rangeLossTest {
 	c := startTotalLossTest(t, 1)
 	var saved []protocol.StoreID
 	restoreExclusions := func() {
 		c.Gateways[0].Recovery.RestoreExclusions(saved, func(stores []protocol.StoreID) error {
-			if hasTakenPart {
-				saved = stores
-			}
+			saved = stores
 			return nil
 		})
 	}
@@ -576,9 +574,7 @@ func startExcludedStores(t *testing.T, hasTakenPart bool) *rangeLossTest {
 	c.killNode(c.survivor, true)
 	c.restartGateways()
 	restoreExclusions()
-	if hasTakenPart {
-		defer c.dropCounterAnswers(c.Gateways[0])()
-	}
+	defer c.dropCounterAnswers(c.Gateways[0])()
 	for _, victim := range c.victims {
 		c.startNode(victim)
 	}
@@ -587,11 +583,11 @@ func startExcludedStores(t *testing.T, hasTakenPart bool) *rangeLossTest {
 }
 
 func TestRestartedGatewayRejectsExcludedStores(t *testing.T) {
-	require.Error(t, startExcludedStores(t, true).Gateways[0].CheckReadiness())
+	require.Error(t, startExcludedStores(t).Gateways[0].CheckReadiness())
 }
 
 func TestInformedGatewayRetiresExcludedStores(t *testing.T) {
-	c := startExcludedStores(t, true)
+	c := startExcludedStores(t)
 	c.World.RunFor(3 * time.Second)
 	uninformed := c.AddGateway()
 	c.World.RunFor(10 * time.Second)

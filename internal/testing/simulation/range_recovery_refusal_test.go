@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -68,10 +67,11 @@ func loseRangeBesideStaleReplica(t *testing.T, middleKey, lastKey []byte) *range
 
 func TestRecoveryWithoutAGatewayNeedsErasedDisks(t *testing.T) {
 	c := startTotalLossTest(t, 2)
+	c.withholdsErasure = true
 	c.killVictims()
 	c.Gateways[1].Process.Kill(true)
 	c.World.RunFor(time.Second)
-	for _, expectedMessage := range []string{"name them as lost too", "erase the disks of those nodes and add --disks-erased"} {
+	for _, expectedMessage := range []string{"name them as lost too", erasureMessage} {
 		c.requireWarningAndRefusal(expectedMessage)
 		c.command.LostNames = []string{"https://" + c.Gateways[1].name}
 	}
@@ -81,65 +81,30 @@ func TestRecoveryWithoutAGatewayNeedsErasedDisks(t *testing.T) {
 	require.Len(t, c.survivor.GetStore().ListAbandonedStores(), 2)
 }
 
-func TestGatewayThatFailsAfterThePlanRequiresErasedDisks(t *testing.T) {
-	c := startTotalLossTest(t, 2)
-	c.killVictims()
-	c.World.RunFor(time.Second)
-	c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) bool {
-		if process := c.Gateways[1].Process; step == kaldenv1.RecoverRangesRequest_START && process.IsAlive() {
-			process.Kill(true)
-		}
-		return false
+// No gateway is missing, but a later one could reach only the lost nodes.
+func TestLossOfTheOracleMajorityNeedsErasedDisks(t *testing.T) {
+	for name, eraseDisks := range map[string]func(*rangeLossTest){
+		"flag":       func(c *rangeLossTest) { c.command.AreDisksErased = true },
+		"empty disk": func(c *rangeLossTest) { c.replaceDisk(c.victims[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTotalLossTest(t, 2)
+			c.withholdsErasure = true
+			c.killVictims()
+			c.World.RunFor(time.Second)
+			c.requireWarningAndRefusal(erasureMessage)
+			c.command.ForcesExclusion = true
+			c.requireWarningAndRefusal(erasureMessage)
+			eraseDisks(c)
+			c.World.RunFor(time.Second)
+			c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) bool {
+				return step == kaldenv1.RecoverRangesRequest_RELEASE
+			}
+			_, err := c.runCommand()
+			require.ErrorIs(t, err, errInterrupted)
+			require.Len(t, c.survivor.GetStore().ListAbandonedStores(), 2)
+		})
 	}
-	for _, lostNames := range [][]string{nil, {"https://" + c.Gateways[1].name}} {
-		c.command.LostNames = lostNames
-		_, err := c.runCommand()
-		require.ErrorContains(t, err, "erase the disks of the lost nodes and add --disks-erased")
-	}
-	c.command.AreDisksErased = true
-	report, err := c.runCommand()
-	require.ErrorContains(t, err, "--accept-loss "+report.GetLossId())
-
-	// One lost store is a minority.
-	c.command.AreDisksErased = false
-	c.replaceDisk(c.victims[0])
-	c.World.RunFor(time.Second)
-	report, err = c.runCommand()
-	require.ErrorContains(t, err, "--accept-loss "+report.GetLossId())
-}
-
-// No cluster file or registry has the second gateway. Only its signing key shows it.
-func TestUnregisteredGatewayRequiresErasedDisks(t *testing.T) {
-	c := startTotalLossTest(t, 2)
-	c.World.RunFor(3 * time.Second)
-	c.killVictims()
-	c.Gateways[1].Process.Kill(true)
-	c.Gateways = c.Gateways[:1]
-	c.World.RunFor(time.Second)
-	_, err := c.runCommand()
-	require.ErrorContains(t, err, `to the gateways ["gateway-2"], which have missed this recovery`)
-	c.command.AreDisksErased = true
-	report, err := c.runCommand()
-	require.ErrorContains(t, err, "--accept-loss "+report.GetLossId())
-}
-
-// The second gateway answers the command, but reaches only the lost nodes, which still run.
-func TestGatewayThatReachesOnlyLostNodesRequiresErasedDisks(t *testing.T) {
-	c := startTotalLossTest(t, 2)
-	informed, isolated := c.Gateways[0], c.Gateways[1]
-	isIsolated := func(name string) bool {
-		return name == isolated.name || name == c.victims[0].Name || name == c.victims[1].Name
-	}
-	c.network.isHealed = false
-	faultTarget{c.run}.CutLinks(stageTimeout, false, func(from, to string) bool { return isIsolated(from) != isIsolated(to) })
-	c.World.RunFor(3 * time.Second)
-	command := c.newCommand()
-	sendStep := command.SendStep
-	command.SendStep = func(url string, request *kaldenv1.RecoverRangesRequest) (*kaldenv1.RecoverRangesResponse, error) {
-		return sendStep(cmp.Or(url, "https://"+informed.name), request)
-	}
-	command.HandleReport = func(*kaldenv1.RecoverRangesResponse) error { return nil }
-	require.ErrorContains(t, command.Run(), `to the gateways ["gateway-2"], which have missed this recovery`)
 }
 
 // After a reboot, the replicas report their waits only once they have asked the other voters.

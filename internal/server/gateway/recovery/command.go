@@ -67,7 +67,8 @@ func (c *Command) CheckPlan() (*kaldenv1.RecoverRangesResponse, error) {
 		if _, err := c.previewReplay(); err != nil {
 			warnings = append(warnings, err.Error())
 		}
-	} else if len(c.sources.listSilentGateways(gatewayRegistry{urls: plan.GatewayUrls}, nil)) > 0 {
+	}
+	if len(warnings) == len(plan.Warnings) && len(plan.Ranges) > 0 {
 		checked, err := c.requestPlan()
 		if warnings = checked.GetWarnings(); err != nil {
 			warnings = append(plan.Warnings, err.Error())

@@ -173,7 +173,7 @@ func (f *survivorForcer) completePlan(p *planner, directory []*protocol.Descript
 	if err != nil || f.omitsSources {
 		return err
 	}
-	return cmp.Or(f.checkEvidenceSources(p.creations), f.checkSilentGateways(p))
+	return cmp.Or(f.checkEvidenceSources(p.creations), f.checkLostOracle(p))
 }
 
 // forceSurvivors continues until no range is lost: one can apply a split from its log, whose right side is lost too.

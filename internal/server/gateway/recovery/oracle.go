@@ -2,13 +2,10 @@ package recovery
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/oracle"
@@ -25,9 +22,9 @@ func isOracleCommand(command protocol.ForceCommand) bool {
 // ErasureFlag names the flag of the command that sets Command.AreDisksErased.
 const ErasureFlag = "disks-erased"
 
-// checkSilentGateways applies if p forces the oracle with a possible loss. A gateway that runs on without taking part could keep
-// the lost oracle's timestamps and changes of the tails. One that starts later could reach only the lost stores, of whose exclusion it knows nothing.
-func (f *survivorForcer) checkSilentGateways(p *planner) error {
+// checkLostOracle applies if p forces the oracle with a possible loss. A gateway that runs on without taking part could keep
+// the lost oracle's timestamps and changes of the tails. One that starts later, or is added, could reach only the lost stores, of whose exclusion it knows nothing.
+func (f *survivorForcer) checkLostOracle(p *planner) error {
 	index := slices.IndexFunc(p.commands, isOracleCommand)
 	if index < 0 || !isLossyCommand(p.commands[index]) {
 		return nil
@@ -43,11 +40,12 @@ func (f *survivorForcer) checkSilentGateways(p *planner) error {
 			names = append(names, p.getName(member.Address))
 		}
 	}
-	if len(silent) == 0 || f.sources.AreDisksErased || !p.commands[index].Newest.HasQuorum(p.mayReturn) {
+	// The preview comes first, because it can show that those disks are still needed.
+	if f.sources.AreDisksErased || f.sources.NeedsPreview || !p.commands[index].Newest.HasQuorum(p.mayReturn) {
 		return nil
 	}
-	return fmt.Errorf("%w: the nodes %q hold the oracle's majority, and if they start again they can serve their old history to the gateways %q, which miss this recovery; "+
-		"start those gateways, or erase the disks of those nodes and add --%s", ErrRefused, names, silent, ErasureFlag)
+	return fmt.Errorf("%w: the nodes %q hold the oracle's majority, and if they start again they can serve their old history to a gateway that misses this recovery; "+
+		"erase the disks of those nodes and add --%s", ErrRefused, names, ErasureFlag)
 }
 
 // listOtherSilentGateways omits the gateway that runs the step, unless the command has found it silent.
@@ -56,78 +54,6 @@ func (r *recoveryRequest) listOtherSilentGateways(known sources) []string {
 	return slices.DeleteFunc(known.listSilentGateways(r.surveyor.gateways, nil), func(name string) bool {
 		return name == ownName && !slices.Contains(known.SilentGateways, name)
 	})
-}
-
-// checkUninformedGateways is checkSilentGateways after the force, for the gateways that have not learned of the exclusions. Only now does the
-// evidence table show the signing key of one whose registration is lost. collector is nil if no range is incomplete.
-// The lost voters of the oracle are no longer known, so any two nodes that may return with an excluded store count as their majority.
-func (r *recoveryRequest) checkUninformedGateways(lostNames []string, collector *factCollector) error {
-	const minMajorityCount = 2
-	if r.sources.AreDisksErased || len(r.excludedStores) < minMajorityCount {
-		return nil
-	}
-	if isForced, err := r.client.isOracleForced(); err != nil || !isForced {
-		return err
-	}
-	uninformed, err := r.listUninformedGateways(collector)
-	if err != nil || len(uninformed) == 0 {
-		return err
-	}
-	names := r.surveyor.listAbsentNodes(lostNames)
-	if len(names) < minMajorityCount {
-		return nil
-	}
-	return fmt.Errorf("%w: the nodes %q may have held the oracle's majority, and if they start again they can serve their old history to the gateways %q, which have missed this recovery; "+
-		"start those gateways, or erase the disks of the lost nodes and add --%s", ErrRefused, names, uninformed, ErasureFlag)
-}
-
-// isOracleForced reports whether this or an earlier recovery has continued the oracle from a survivor.
-func (c *rangeClient) isOracleForced() (bool, error) {
-	descriptor, err := c.describeRange(keyspace.TableOracle.GetStartKey())
-	return err == nil && descriptor.Epoch >= protocol.ForcedCounterGap, err
-}
-
-// listUninformedGateways adds those that have answered without reaching a node that knows of the exclusions.
-func (r *recoveryRequest) listUninformedGateways(collector *factCollector) (names []string, err error) {
-	if collector == nil {
-		collector = &factCollector{rangeClient: r.client, sources: r.sources, recentKeyChanges: map[evidence.KeyID]*evidence.KeyChange{}}
-		if collector.scope.journal, err = r.client.readJournal(r.sources); err != nil {
-			return nil, err
-		}
-	}
-	informed := sources{SilentGateways: slices.Clone(r.sources.SilentGateways)}
-	if err := r.client.addSuppliedGateways(&informed); err != nil {
-		return nil, err
-	}
-	for _, state := range r.sources.Gateways {
-		if state.ExcludedStores != nil && slices.ContainsFunc(r.excludedStores, func(store protocol.StoreID) bool { return !slices.Contains(state.ExcludedStores, store) }) {
-			informed.SilentGateways = append(informed.SilentGateways, state.Name)
-		} else {
-			informed.Gateways = append(informed.Gateways, state)
-		}
-	}
-	holders, err := collector.listOtherKeyHolders()
-	for _, holder := range holders {
-		informed.SilentGateways = append(informed.SilentGateways, holder.name)
-	}
-	return r.listOtherSilentGateways(informed), err
-}
-
-// listAbsentNodes returns the registered nodes, and those of lostNames, that do not answer or answer with an excluded store.
-func (s *nodeSurveyor) listAbsentNodes(lostNames []string) []string {
-	survey := s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}})
-	names := slices.Collect(maps.Values(survey.names))
-	for _, name := range lostNames {
-		if _, isGateway := s.gateways.urls[name]; !isGateway && !strings.Contains(name, "://") {
-			names = append(names, survey.getName(name))
-		}
-	}
-	for address, store := range survey.stores {
-		if store != 0 && !slices.Contains(survey.abandoned, store) {
-			names = slices.DeleteFunc(names, func(name string) bool { return name == survey.getName(address) })
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // buildOracleRecovery returns the write that raises the limit above the timestamps of all sources, and adds the changes of

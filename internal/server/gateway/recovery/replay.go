@@ -28,7 +28,7 @@ func (r *recoveryRequest) replayOutcomes(request *kaldenv1.RecoverRangesRequest)
 	if err := r.loadRanges(protocol.StageMeasured); err != nil {
 		return nil, err
 	} else if len(r.client.ranges) == 0 {
-		return &kaldenv1.RecoverRangesResponse{IsCompleted: true}, r.checkUninformedGateways(request.LostNodes, nil)
+		return &kaldenv1.RecoverRangesResponse{IsCompleted: true}, nil
 	}
 	report, err := r.replayLoadedRanges(request)
 	if errors.Is(err, errUnfenced) && r.client.waitForFenceVersion() {
@@ -65,9 +65,6 @@ func (r *recoveryRequest) replayLoadedRanges(request *kaldenv1.RecoverRangesRequ
 	if err == nil && hasSupplied {
 		collector = r.newFactCollector(request)
 		scope, facts, err = collector.collectFacts()
-	}
-	if err == nil {
-		err = r.checkUninformedGateways(request.LostNodes, collector)
 	}
 	if err != nil {
 		return nil, err

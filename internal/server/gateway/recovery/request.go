@@ -22,8 +22,6 @@ type recoveryRequest struct {
 	client   *rangeClient
 	surveyor *nodeSurveyor
 	sources  sources
-	// excludedStores is set by loadRanges, and is then not nil.
-	excludedStores []protocol.StoreID
 	// survey is that of loadRanges.
 	survey *clusterSurvey
 }
@@ -64,7 +62,7 @@ func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, req
 func (r *recoveryRequest) loadRanges(minStage protocol.RecoveryStage) error {
 	survey := r.surveyor.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}})
 	r.client.gateway.Recovery.ExcludeStores(survey.abandoned)
-	r.survey, r.excludedStores = survey, append([]protocol.StoreID{}, survey.abandoned...)
+	r.survey = survey
 	// The only replica of a range may not have answered the survey.
 	keys := slices.Clone(r.sources.RangeKeys)
 	for _, replica := range survey.replicas {

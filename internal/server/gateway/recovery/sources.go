@@ -13,7 +13,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
-	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -78,8 +77,6 @@ type gatewayState struct {
 	Observations map[string]txn.Observation
 	// SealedTransferIDs has those that this gateway knows to be in the log.
 	SealedTransferIDs []uint64
-	// ExcludedStores has those of which the nodes that the gateway reaches know. It is nil for a gateway of an earlier release.
-	ExcludedStores []protocol.StoreID
 	// ExclusionError tells why the gateway has not saved the excluded stores.
 	ExclusionError string
 }

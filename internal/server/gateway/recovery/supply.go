@@ -76,7 +76,6 @@ func (r *recoveryRequest) supplyRecentOutcomes() (*gatewayState, error) {
 		return nil, err
 	}
 	state := describeGateway(gateway)
-	state.ExcludedStores = r.excludedStores
 	if err := gateway.Recovery.SaveExclusions(r.client.task, gateway.Loop.Now()+gateway.Timing.Apply(operationTimeout)); err != nil {
 		state.ExclusionError = err.Error()
 	}

@@ -106,3 +106,9 @@ func (c *factCollector) needsTailCheck(row *mvcc.Request) bool {
 	}
 	return row.Timestamp >= c.scope.journal.uncommittedFrom && row.StartTimestamp > c.scope.certainTimestamp
 }
+
+// isOracleForced reports whether this or an earlier recovery has continued the oracle from a survivor.
+func (c *rangeClient) isOracleForced() (bool, error) {
+	descriptor, err := c.describeRange(keyspace.TableOracle.GetStartKey())
+	return err == nil && descriptor.Epoch >= protocol.ForcedCounterGap, err
+}

@@ -50,9 +50,14 @@ def destroy_nodes(cluster, *names):
 
 
 def run_recovery(cluster, *arguments, timeout=90):
-    """Runs `kalden range recover --no-audit --json`. Returns its exit code, its report ({} if it prints none) and its standard error."""
+    """Runs `kalden range recover --no-audit --json`, and again with --disks-erased if it asks for that.
+
+    Returns its exit code, its report ({} if it prints none) and its standard error.
+    """
     result = subprocess.run([cluster.binary, "range", "recover", *arguments, "--no-audit", "--json", "--cluster", cluster.cluster_file],
                             capture_output=True, text=True, timeout=timeout)
+    if "erase the disks of those nodes and add --disks-erased" in result.stderr and result.returncode != 0:
+        return run_recovery(cluster, *arguments, "--disks-erased", timeout=timeout)
     report = {}
     with contextlib.suppress(ValueError):
         report = json.JSONDecoder().raw_decode(result.stdout)[0]
