@@ -25,7 +25,8 @@ A flush with evidence writes and syncs one more sstable. An unconfirmed snapshot
 
 - **Account, request and archived rows** now have [counts of another kind](run-row-counts.md). Their keys arrive in random order, so each needs a lookup in all runs. In the prototype that alone cut the store's throughput to 30%, with at most six runs.
   Their counts would also need buckets that divide as a range grows, which were not built. The audit finds such a loss, and the evidence still has every fact of those rows.
-- **Evidence that a store has held since an earlier release,** changed values, and the journal.
+- **Evidence that a store has held since an earlier release,** changed values, and the heads and derived rows of the journal. Its items have keys of the same form, so they now have the same counts, per 4,096 items
+  (`TestOnlyCurrentReplicaSendsASnapshotOnlyWithAllItsJournalItems`). A row that is lost before its flush equals a deletion, so the fault model lists that case.
 - A sole voter sends whatever it has, because no better copy can return.
 
 **A mistake on the way:** the first version read the counts of a span before it deleted them. A read error would then have retired a store while it replaced one damaged range. A range deletion needs no read.

@@ -84,8 +84,8 @@ type testNode struct {
 type clusterOptions struct {
 	nodeCount, voterCount, rangeCount, bufferBytes, logBytes int
 	hasWaitingReads                                          bool
-	// startKey, if set, extends the first range below the request table.
-	startKey []byte
+	// startKey, if set, extends the first range below the request table, and endKey the last one above it.
+	startKey, endKey []byte
 	// logOutput, if set, receives the logs of all nodes.
 	logOutput io.Writer
 	// configureStore, if set, changes the options of each start.
@@ -140,6 +140,9 @@ func startClusterWithOptions(t testing.TB, seed uint64, options clusterOptions) 
 	}
 	voterCount := cmp.Or(options.voterCount, 3)
 	descriptors := newDescriptors(options.rangeCount, c.nodes[:voterCount])
+	if options.endKey != nil {
+		descriptors[len(descriptors)-1].EndKey = options.endKey
+	}
 	if options.startKey != nil {
 		descriptors[0].StartKey = options.startKey
 	}

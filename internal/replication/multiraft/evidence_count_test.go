@@ -26,18 +26,27 @@ func (c *testCluster) deleteStoredRow(node *testNode, key []byte) {
 }
 
 func TestOnlyCurrentReplicaSendsASnapshotOnlyWithAllItsEvidence(t *testing.T) {
+	checkSnapshotWithoutRow(t, keyspace.AppendEvidenceKey(nil, 0, 1))
+}
+
+func TestOnlyCurrentReplicaSendsASnapshotOnlyWithAllItsJournalItems(t *testing.T) {
+	checkSnapshotWithoutRow(t, keyspace.AppendDescending(keyspace.AppendJournalKey(nil, 0), 1))
+}
+
+func checkSnapshotWithoutRow(t *testing.T, key []byte) {
 	for name, isLost := range map[string]bool{"Intact": false, "Lost": true} {
 		t.Run(name, func(t *testing.T) {
 			var logs bytes.Buffer
 			hosts := map[*testNode]multiraft.Host{}
 			c := startClusterWithOptions(t, 1, clusterOptions{
-				nodeCount: 3, rangeCount: 1, bufferBytes: 16 << 10, startKey: keyspace.TableEvidence.GetStartKey(), logOutput: &logs,
+				nodeCount: 3, rangeCount: 1, bufferBytes: 16 << 10, logOutput: &logs,
+				startKey: keyspace.TableEvidence.GetStartKey(), endKey: keyspace.GetArchiveStartKey(),
 				openMachine: func(node *testNode, host multiraft.Host) multiraft.StateMachine {
 					hosts[node] = host
 					return keySet{host}
 				},
 			})
-			sender, absent, receiver, key := c.nodes[0], c.nodes[1], c.nodes[2], keyspace.AppendEvidenceKey(nil, 0, 1)
+			sender, absent, receiver := c.nodes[0], c.nodes[1], c.nodes[2]
 			c.writeKeys(1)
 			c.waitUntilRecovered()
 			c.crashNodes(receiver)

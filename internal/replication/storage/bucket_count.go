@@ -13,40 +13,63 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
-// The engine counts the rows that it has stored in the evidence table, from which all other tables can be rebuilt, so that a
+// The engine counts the rows that it has stored in the evidence table, from which all other tables can be rebuilt, and the items of the journals, so that a
 // loss without an error shows. A count belongs to a bucket of keys and not to a range, so a split changes none. It is
 // written atomically with its rows, and is local to the store.
 //
 // Invariant: unless rows are lost, a bucket has at least as many as its count. It has more if a read has failed during a
-// write, or if a release up to b2df62df has stored some. Those releases ignore the counts.
+// write, or if an earlier release has stored some without counting them.
 
 const (
-	evidenceKeySize = 10
-	// bucketTimestampCount is about 69 s, which bounds both the number of counts and the scan of one bucket.
+	// countedKeySize is that of a table, a tail or journal, and a position: the start timestamp of evidence, or the descending index of an item.
+	countedKeySize = 10
+	// bucketTimestampCount is about 69 s. Like bucketItemCount, it bounds both the number of counts and the scan of one bucket.
 	bucketTimestampCount = 1 << 36
+	bucketItemCount      = 1 << 12
 )
 
-var evidenceKeys = keyInterval{keyspace.TableEvidence.GetStartKey(), keyspace.TableEvidence.GetEndKey()}
+var (
+	evidenceKeys = keyInterval{keyspace.TableEvidence.GetStartKey(), keyspace.TableEvidence.GetEndKey()}
+	journalKeys  = keyInterval{keyspace.TableJournal.GetStartKey(), keyspace.AppendDerivedKey(nil, nil)}
+	countedKeys  = [...]keyInterval{evidenceKeys, journalKeys}
+)
 
 // bucket is the lowest of its keys.
-type bucket [evidenceKeySize]byte
+type bucket [countedKeySize]byte
 
-// findBucket returns the bucket of a key of the evidence table, which it pads or cuts to evidenceKeySize.
+// findBucket returns the bucket of a key of countedKeys, which it pads or cuts to countedKeySize.
 func findBucket(key []byte) (found bucket) {
 	copy(found[:], key)
-	binary.BigEndian.PutUint64(found[2:], binary.BigEndian.Uint64(found[2:])&^(bucketTimestampCount-1))
+	binary.BigEndian.PutUint64(found[2:], binary.BigEndian.Uint64(found[2:])&^(found.getPositionCount()-1))
 	return found
 }
 
+func (b bucket) getPositionCount() uint64 {
+	if keyspace.Table(b[0]) == keyspace.TableJournal {
+		return bucketItemCount
+	}
+	return bucketTimestampCount
+}
+
 func (b bucket) getKeys() keyInterval {
-	lastKey := binary.BigEndian.AppendUint64(slices.Clone(b[:2]), binary.BigEndian.Uint64(b[2:])+bucketTimestampCount-1)
+	lastKey := binary.BigEndian.AppendUint64(slices.Clone(b[:2]), binary.BigEndian.Uint64(b[2:])+b.getPositionCount()-1)
 	return keyInterval{b[:], getSuccessor(lastKey)}
+}
+
+// clipToCounted returns the non-empty parts of keys in countedKeys, in order.
+func clipToCounted(keys keyInterval) (parts []keyInterval) {
+	for _, counted := range countedKeys {
+		if part := keys.clipTo(counted); bytes.Compare(part.start, part.end) < 0 {
+			parts = append(parts, part)
+		}
+	}
+	return parts
 }
 
 func getCountKey(bucketKey []byte) []byte { return slices.Concat(runListKey, bucketKey) }
 
 func isCountedRow(column Column, key []byte) bool {
-	return column == ColumnData && len(key) == evidenceKeySize && keyspace.GetTable(key) == keyspace.TableEvidence
+	return column == ColumnData && len(key) == countedKeySize && (keyspace.GetTable(key) == keyspace.TableEvidence || journalKeys.containsKey(key))
 }
 
 // rowCounts maps buckets to counts, or to their changes.
@@ -69,21 +92,23 @@ type bucketCount struct {
 
 // readCounts returns, in key order, the stored counts of the buckets that overlap keys.
 func readCounts(iterator *pebble.Iterator, keys keyInterval) (counts []bucketCount, _ error) {
-	if keys = keys.clipTo(evidenceKeys); bytes.Compare(keys.start, keys.end) >= 0 {
-		return nil, nil
-	}
-	first := findBucket(keys.start)
-	if bytes.Compare(first[:], keys.end) >= 0 {
-		return nil, nil
-	}
-	iterator.SetBounds(appendPebbleKey(nil, columnMetadata, getCountKey(first[:])), appendPebbleKey(nil, columnMetadata, getCountKey(keys.end)))
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		count, _ := binary.Uvarint(iterator.Value())
-		if counted := findBucket(iterator.Key()[1+len(runListKey):]); counted.getKeys().overlapsInterval(keys) {
-			counts = append(counts, bucketCount{counted, int(count)})
+	for _, part := range clipToCounted(keys) {
+		first := findBucket(part.start)
+		if bytes.Compare(first[:], part.end) >= 0 {
+			continue
+		}
+		iterator.SetBounds(appendPebbleKey(nil, columnMetadata, getCountKey(first[:])), appendPebbleKey(nil, columnMetadata, getCountKey(part.end)))
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			count, _ := binary.Uvarint(iterator.Value())
+			if counted := findBucket(iterator.Key()[1+len(runListKey):]); counted.getKeys().overlapsInterval(part) {
+				counts = append(counts, bucketCount{counted, int(count)})
+			}
+		}
+		if err := iterator.Error(); err != nil {
+			return counts, classifyError(err)
 		}
 	}
-	return counts, classifyError(iterator.Error())
+	return counts, nil
 }
 
 // countStoredRows returns the number of rows of counted outside excluded. After an error it is too low.
@@ -114,11 +139,11 @@ type countChange struct {
 
 // listClearedBuckets returns ascending, disjoint intervals with the buckets that overlap cleared, and the buckets at their ends.
 func listClearedBuckets(cleared []keyInterval) (intervals []keyInterval, edges []bucket) {
-	for _, keys := range slices.SortedFunc(slices.Values(cleared), func(a, b keyInterval) int { return bytes.Compare(a.start, b.start) }) {
-		if !keys.overlapsInterval(evidenceKeys) {
-			continue
-		}
-		keys = keys.clipTo(evidenceKeys)
+	var parts []keyInterval
+	for _, keys := range cleared {
+		parts = append(parts, clipToCounted(keys)...)
+	}
+	for _, keys := range slices.SortedFunc(slices.Values(parts), func(a, b keyInterval) int { return bytes.Compare(a.start, b.start) }) {
 		first, last := findBucket(keys.start), findBucket(keys.end)
 		if bytes.Compare(first[:], keys.end) >= 0 {
 			continue
@@ -174,7 +199,7 @@ func (e *Engine) stageCounts(writer *tableWriter, write countChange) error {
 	return writer.finishFile()
 }
 
-// CountedSnapshot is a Snapshot that compares its stored rows of the evidence table and of the regions with their counts.
+// CountedSnapshot is a Snapshot that compares its stored rows of countedKeys and of the regions with their counts.
 type CountedSnapshot struct {
 	*Snapshot
 	// unchecked and uncheckedSections follow the previous chunks, once isLoaded is set.
@@ -205,7 +230,7 @@ func (s *CountedSnapshot) AppendChunk(buffer []byte, maxBytes int) (extended []b
 		}
 		// A failed read of the range's own rows fails a chunk. That of a neighbor's rows proves nothing.
 		if count, readErr := countStoredRows(s.stored.iterator, expected.bucket, nil); readErr == nil && count < expected.count {
-			err = fmt.Errorf("%w: the evidence from key=%x has row_count=%d, expected %d", ErrRowMissing, expected.bucket, count, expected.count)
+			err = fmt.Errorf("%w: the bucket from key=%x has row_count=%d, expected %d", ErrRowMissing, expected.bucket, count, expected.count)
 		}
 	}
 	return extended, isLast && err == nil, classifyError(err)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,9 +13,9 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
-// newEvidenceKey returns a key of one of two tails. A bucket has four indexes.
-func newEvidenceKey(index int) []byte {
-	return keyspace.AppendEvidenceKey(nil, byte(index/16), uint64(index%16)*bucketTimestampCount/4)
+// newCountedKey returns a key of one of two tails or journals. A bucket has four indexes.
+func newCountedKey(table keyspace.Table, index int) []byte {
+	return binary.BigEndian.AppendUint64([]byte{byte(table), byte(index / 16)}, uint64(index%16)*bucket{byte(table)}.getPositionCount()/4)
 }
 
 func readCountedChunks(rows *Range) (chunks [][]byte, _ error) {
@@ -37,14 +38,18 @@ func loseRow(t require.TestingT, engine *Engine, key []byte) {
 	engine.invalidateViews()
 }
 
-func TestEvidenceCountsFindEachLostRowAndNoOther(t *testing.T) {
+func TestEvidenceCountsFindEachLostRowAndNoOther(t *testing.T) { checkCounts(t, evidenceKeys) }
+
+func TestJournalCountsFindEachLostItemAndNoOther(t *testing.T) { checkCounts(t, journalKeys) }
+
+func checkCounts(t *testing.T, keys keyInterval) {
 	rapid.Check(t, func(random *rapid.T) {
 		files := vfs.NewMem()
 		engine := openEngine(t, files, true)
 		defer func() { require.NoError(random, engine.Close()) }()
-		ranges := []*Range{engine.OpenRange(evidenceKeys.start, evidenceKeys.end)}
+		ranges := []*Range{engine.OpenRange(keys.start, keys.end)}
 		drawKey := func() (key []byte, index int) {
-			key = newEvidenceKey(rapid.IntRange(0, 31).Draw(random, "key_index"))
+			key = newCountedKey(keyspace.GetTable(keys.start), rapid.IntRange(0, 31).Draw(random, "key_index"))
 			return key, slices.IndexFunc(ranges, func(rows *Range) bool { return keyInterval{rows.startKey, rows.endKey}.containsKey(key) })
 		}
 		reopenRange := func(index int) { ranges[index] = engine.OpenRange(ranges[index].startKey, ranges[index].endKey) }
