@@ -73,7 +73,7 @@ func TestRecoveryWithoutAGatewayNeedsErasedDisks(t *testing.T) {
 	c.World.RunFor(time.Second)
 	for _, expectedMessage := range []string{"name them as lost too", erasureMessage} {
 		c.requireWarningAndRefusal(expectedMessage)
-		c.command.LostNames = []string{"https://" + c.Gateways[1].name}
+		c.command.LostNames, c.command.ForcesExclusion = []string{"https://" + c.Gateways[1].name}, true
 	}
 	c.command.AreDisksErased = true
 	report, err := c.runCommand()
