@@ -1,7 +1,7 @@
 // Package probe measures the bare round trips of a transfer between real processes, and fetches the counters of nodes.
 //
 // Probes have their own connections and goroutines. They wait for no event loop, frame queue, disk or lock of the
-// database, so their time is what the machines and the network alone cost. The simulation has none.
+// database, so their time is what the machines and the network cost, while the process has a free processor. The simulation has none.
 package probe
 
 import (

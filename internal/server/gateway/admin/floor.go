@@ -43,15 +43,11 @@ func (s *Service) ProbeFloor(ctx context.Context, _ *kaldenv1.ProbeFloorRequest)
 		return nil, status.Errorf(codes.ResourceExhausted, "the gateway is running its limit of %d probes", maxProbeCount)
 	}
 	defer s.floor.slots.Release(1)
-	routes, err := runAdminTask(ctx, s, func(placement.Client) ([]protocol.Route, error) { return s.drawTransferRoutes(), nil })
+	routes, err := runAdminTask(ctx, s, s.drawTransferRoutes)
 	if err != nil {
 		return nil, err
 	}
-	transfer, isRouted := planTransferProbe(routes)
-	if !isRouted {
-		return nil, status.Error(codes.Unavailable, "the gateway knows no leader of a range of the probe; it learns them from transfers")
-	}
-	duration, answer, err := s.floor.client.ProbeTransfer(transfer)
+	duration, answer, err := s.floor.client.ProbeTransfer(planTransferProbe(routes))
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
@@ -61,35 +57,37 @@ func (s *Service) ProbeFloor(ctx context.Context, _ *kaldenv1.ProbeFloorRequest)
 	return &kaldenv1.ProbeFloorResponse{DurationMs: getFractionalMilliseconds(duration), HasDialed: answer.HasDialed}, nil
 }
 
-// drawTransferRoutes returns the routes of the oracle, a request, two accounts and a tail. An unknown one is the zero value.
-func (s *Service) drawTransferRoutes() (routes []protocol.Route) {
+// drawTransferRoutes returns the routes of the oracle, a request, two accounts and a tail. Each has a leader.
+func (s *Service) drawTransferRoutes(client placement.Client) (routes []protocol.Route, err error) {
 	drawKey := func(table keyspace.Table) []byte { return codec.AppendUint64(table.GetStartKey(), rand.Uint64()) }
 	tailIndex := byte(rand.IntN(s.core.Transactions.GetTailSchedule().GetLatestCount()))
 	for _, key := range [][]byte{
 		keyspace.TableOracle.GetStartKey(), drawKey(keyspace.TableRequest), drawKey(keyspace.TableAccount), drawKey(keyspace.TableAccount),
 		keyspace.AppendEvidenceKey(nil, tailIndex, s.core.Oracle.EstimateClock().PredictTimestamp(0)),
 	} {
-		route, _ := s.core.Router.GetRoute(key)
+		// With routing hints, a gateway's own calls may never use the range.
+		route, isCached := s.core.Router.GetRoute(key)
+		if !isCached || route.Leader == 0 {
+			described, err := client.DescribeRange(key)
+			if err != nil {
+				return nil, err
+			}
+			route = described.Route
+		}
 		routes = append(routes, route)
 	}
-	return routes
+	return routes, nil
 }
 
 // planTransferProbe takes the result of drawTransferRoutes.
-func planTransferProbe(routes []protocol.Route) (transfer probe.Transfer, isRouted bool) {
-	if slices.ContainsFunc(routes, func(route protocol.Route) bool { return route.Descriptor == nil }) {
-		return transfer, false
-	}
+func planTransferProbe(routes []protocol.Route) (transfer probe.Transfer) {
 	transfer.Oracle = findQuorum(routes[0].Descriptor, 0)
 	for _, route := range routes[1:] {
-		leader, isKnown := route.Descriptor.FindReplica(route.Leader)
-		if !isKnown {
-			return transfer, false
-		}
+		leader, _ := route.Descriptor.FindReplica(route.Leader)
 		transfer.Locks = append(transfer.Locks, probe.Round{Leader: leader.Address, Followers: findQuorum(route.Descriptor, leader.ID)})
 	}
 	transfer.Commit = transfer.Locks[0]
-	return transfer, true
+	return transfer
 }
 
 // findQuorum returns the voters other than leaderID, which may be zero, and how many of them complete a quorum.

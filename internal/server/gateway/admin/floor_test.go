@@ -19,15 +19,10 @@ func TestFloorHasTheQuorumsOfTheRanges(t *testing.T) {
 		}
 		return protocol.Route{Descriptor: descriptor, Leader: 1}
 	}
-	transfer, isRouted := planTransferProbe([]protocol.Route{newRoute(3), newRoute(6), newRoute(3), newRoute(1)})
-	require.True(t, isRouted)
+	transfer := planTransferProbe([]protocol.Route{newRoute(3), newRoute(6), newRoute(3), newRoute(1)})
 	request := probe.Round{Leader: "1", Followers: probe.Quorum{Addresses: []string{"2", "3", "4", "5", "6"}, Count: 3}}
 	require.Equal(t, probe.Transfer{
 		Locks:  []probe.Round{request, {Leader: "1", Followers: probe.Quorum{Addresses: []string{"2", "3"}, Count: 1}}, {Leader: "1"}},
 		Oracle: probe.Quorum{Addresses: []string{"1", "2", "3"}, Count: 2}, Commit: request,
 	}, transfer)
-	for _, unknown := range []protocol.Route{{}, {Descriptor: newRoute(3).Descriptor}} {
-		_, isRouted = planTransferProbe([]protocol.Route{newRoute(3), unknown})
-		require.False(t, isRouted)
-	}
 }
