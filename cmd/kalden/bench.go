@@ -40,6 +40,7 @@ type benchSettings struct {
 	timeout time.Duration
 	// isPreparationOnly ends the command before the first run.
 	isPreparationOnly bool
+	hasLogReaders     bool
 	// bank is set for the temporary cluster of the workload bank.
 	bank *localBank
 }
@@ -69,7 +70,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&settings.options.AgedAccountCount, "aged-accounts", 0, "accounts of bank and app that start with a full page, and whose pages are read (0: all)")
 	flags.DurationVar(&settings.options.AgingDuration, "aging-duration", 0, fmt.Sprintf("least time over which those entries are posted; a temporary cluster of bank has %s unless this is set", bankAgingDuration))
 	flags.BoolVar(&settings.isPreparationOnly, "prepare-only", false, "open, fund and age the accounts for later runs, and exit; needs --cluster")
-	flags.BoolVar(&settings.options.HasLogReaders, "log-readers", false, "also run a feed consumer, ten fresh searches a second and, in a temporary cluster, a backup; bank has them unless this is set")
+	flags.BoolVar(&settings.hasLogReaders, "log-readers", false, "also run a feed consumer, ten fresh searches a second and, in a temporary cluster, a backup; bank has them unless this is set")
 	flags.TimeVar(&settings.load.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 `time` at which the load starts, for several benchmarks at once")
 	flags.Float64Var(&settings.load.Rate, "rate", 0, "transfers per second; 0 searches for the highest rate with p99 <= 50 ms")
 	flags.DurationVar(&settings.load.Duration, "duration", 10*time.Second, "length of the measurement")
@@ -94,7 +95,7 @@ func newBenchCommand() *cobra.Command {
 			settings.options.AccountCount = workload.DefaultAppAccountCount
 		}
 		if !flags.Changed("log-readers") {
-			settings.options.HasLogReaders = isBank
+			settings.hasLogReaders = isBank
 		}
 		if isBank && *clusterPath == "" && !flags.Changed("aging-duration") {
 			settings.options.AgingDuration = bankAgingDuration
@@ -129,7 +130,7 @@ func newBenchCommand() *cobra.Command {
 			if isBank {
 				settings.bank = &localBank{cluster}
 			}
-			if settings.options.HasLogReaders {
+			if settings.hasLogReaders {
 				if err := cluster.StartBackup(command.Context()); err != nil {
 					return err
 				}
@@ -156,6 +157,12 @@ func runBench(command *cobra.Command, clusterPath string, settings benchSettings
 		return err
 	}
 	defer cluster.Close()
+	if settings.hasLogReaders {
+		if settings.options.LogReader, err = openClient(clusterPath, settings.timeout); err != nil {
+			return err
+		}
+		defer settings.options.LogReader.Close()
+	}
 	gateways, err := openGatewayClients(clusterPath, settings.timeout)
 	for _, gateway := range gateways {
 		defer gateway.Close()
@@ -171,7 +178,7 @@ func runBench(command *cobra.Command, clusterPath string, settings benchSettings
 	if err != nil || settings.isPreparationOnly {
 		return err
 	}
-	if settings.options.HasLogReaders && settings.load.StartTime.IsZero() {
+	if settings.hasLogReaders && settings.load.StartTime.IsZero() {
 		benchmark.WaitForIndex(ctx)
 	}
 

@@ -21,7 +21,7 @@ const (
 	bankRangesPerTable = 3
 	bankPurgeDelay     = 500 * time.Millisecond
 	// The initial entries fill bankPeriodCount periods, in which each takes hotEntryBytes.
-	bankPeriodCount, hotEntryBytes = 48, 100
+	bankPeriodCount, hotEntryBytes = 48, 75
 	// Three replicas store about storedBytesPerEntry for each initial entry, with its share of the request and the evidence.
 	storedBytesPerEntry = 400
 	bankDataPerMemory   = 10

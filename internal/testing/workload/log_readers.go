@@ -21,6 +21,8 @@ const (
 	commitSampleInterval = 5 * time.Millisecond
 	// After a run, the readers get catchUpTimeout to reach its last commit.
 	catchUpTimeout = 10 * time.Second
+	// The feed has the records of all generators, and arrives in bursts, whose decoding must not delay the load.
+	logReaderThreadCount = 2
 	// indexWaitTimeout bounds Benchmark.WaitForIndex.
 	indexWaitTimeout = time.Minute
 )

@@ -36,7 +36,7 @@ type Report struct {
 	// EntriesPerPage is the mean size of the statement pages. IsAmountsOnly is set if they had amounts_only.
 	EntriesPerPage float64 `json:"entries_per_page,omitempty"`
 	IsAmountsOnly  bool    `json:"amounts_only,omitempty"`
-	// These are set with Options.HasLogReaders, and BackupLag only if a backup was attached at the start.
+	// These are set with Options.LogReader, and BackupLag only if a backup was attached at the start.
 	BackupLag *Lag `json:"backup_lag_ms,omitempty"`
 	IndexLag  *Lag `json:"index_lag_ms,omitempty"`
 	FeedLag   *Lag `json:"feed_lag_ms,omitempty"`

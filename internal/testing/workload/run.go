@@ -157,7 +157,7 @@ type run struct {
 	// The measured milliseconds in which any transfer, or one of the merchant, committed.
 	anyCommits, merchantCommits activityMap
 	isStopped                   atomic.Bool
-	// logReaders is nil without Options.HasLogReaders.
+	// logReaders is nil without Options.LogReader.
 	logReaders *logReaders
 	// gateways are those of Options.
 	gateways []kaldenv1.AdminClient
@@ -178,13 +178,16 @@ func (b *Benchmark) runLoad(ctx context.Context, load Load, stopOnFailure bool) 
 	}
 	if b.options.ShouldLimitThreads {
 		// Go wakes an idle thread for every goroutine that becomes runnable, which costs more than the calls.
-		threadCount := min(minThreadCount+int(load.Rate*float64(1+b.mix.readsPerTransfer)/callsPerScheduler), runtime.GOMAXPROCS(0))
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threadCount))
+		threadCount := minThreadCount + int(load.Rate*float64(1+b.mix.readsPerTransfer)/callsPerScheduler)
+		if b.options.LogReader != nil {
+			threadCount += logReaderThreadCount
+		}
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(threadCount, runtime.GOMAXPROCS(0))))
 	}
 	r := &run{client: b.client, mix: b.mix, accounts: b.accounts, history: b.history, load: load, gateways: b.options.Gateways}
-	if b.options.HasLogReaders {
+	if b.options.LogReader != nil {
 		var err error
-		if r.logReaders, err = startLogReaders(ctx, b.client, b.history); err != nil {
+		if r.logReaders, err = startLogReaders(ctx, b.options.LogReader, b.history); err != nil {
 			return nil, fmt.Errorf("start the log readers: %w", err)
 		}
 		defer r.logReaders.stopReading()

@@ -60,8 +60,9 @@ type Options struct {
 	AgedAccountCount int
 	// AgingDuration is the least time over which the initial entries are spread, so that they span many archive periods.
 	AgingDuration time.Duration
-	// HasLogReaders runs a feed consumer and searches beside each run, and reports their lags and that of an attached backup.
-	HasLogReaders bool
+	// LogReader, if set, reads the feed and searches beside each run, which then reports their lags and that of an attached backup.
+	// On the connections of the load, the pages of the feed would delay its results.
+	LogReader *client.Client
 	// Namespace, AccountCount and SharedMerchant determine the account IDs. Benchmarks that run at the same time
 	// need different namespaces; a later one with the same namespace reuses the accounts. Those of bank and app are separate.
 	Namespace string
