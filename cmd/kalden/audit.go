@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/internal/operations/audit"
 )
@@ -60,7 +59,6 @@ func addAuditFlags(command *cobra.Command, runAudit auditFunction, allowsUncheck
 	rowsPerSecond := command.Flags().Int("rate", 200_000, "rows to read per second, at most")
 	// The default disturbs transfers least. Raise it, with --rate, on many nodes: journal/scale.md has the gain.
 	concurrency := command.Flags().Int("concurrency", 1, "pages to read at one time, up to 256")
-	allowsUncheckedHistory := command.Flags().Bool("allow-unchecked-history", false, "pass also if a gateway of an earlier release cannot count the history of a restored cluster")
 	var acceptsRepeatedKeys bool
 	addRepeatedKeysFlag(command, &acceptsRepeatedKeys)
 	return func(cluster *client.Client) error {
@@ -75,10 +73,10 @@ func addAuditFlags(command *cobra.Command, runAudit auditFunction, allowsUncheck
 		var progress stageProgress
 		var doneCount int64
 		report, err := runAudit(command.Context(), audit.Options{
-			Client: cluster.Evidence, Search: cluster.Search, History: kaldenv1.NewHistoryClient(cluster),
+			Client: cluster.Evidence, Search: cluster.Search,
 			RootKey: rootKey, SignedCheckpoint: []byte(checkpoint.Checkpoint), RowsPerSecond: *rowsPerSecond,
-			AllowsUncheckedIndex: *allowsUncheckedIndex, AllowsUncheckedHistory: *allowsUncheckedHistory,
-			AcceptsRepeatedKeys: acceptsRepeatedKeys, Concurrency: *concurrency, ReportProgress: func(rowCount int) {
+			AllowsUncheckedIndex: *allowsUncheckedIndex,
+			AcceptsRepeatedKeys:  acceptsRepeatedKeys, Concurrency: *concurrency, ReportProgress: func(rowCount int) {
 				doneCount += int64(rowCount)
 				progress.showProgress("auditing rows", doneCount, -1)
 			},
@@ -104,9 +102,6 @@ func printAuditReport(output io.Writer, report *audit.Report) {
 		fmt.Fprintf(output, "Search index\tNOT CHECKED: %s\n", report.IndexError)
 	} else if report.IndexRowCount > 0 {
 		fmt.Fprintf(output, "Search index rows\t%d\n", report.IndexRowCount)
-	}
-	if report.IsHistoryUnchecked {
-		fmt.Fprintln(output, "Added history\tNOT CHECKED: a gateway is of an earlier release")
 	}
 	for _, currency := range slices.Sorted(maps.Keys(report.Totals)) {
 		fmt.Fprintf(output, "Total in %s\t%s\n", currency, report.Totals[currency])

@@ -33,8 +33,6 @@ type Options struct {
 	Client kaldenv1.EvidenceClient
 	// Search, unless it is nil, reads the search index.
 	Search kaldenv1.SearchClient
-	// History tells whether a cluster with a gateway of an earlier release was restored from a snapshot.
-	History kaldenv1.HistoryClient
 	// RootKey is the bank's public key.
 	RootKey ed25519.PublicKey
 	// SignedCheckpoint selects the snapshot.
@@ -45,8 +43,8 @@ type Options struct {
 	Concurrency int
 	// AcceptsRepeatedKeys keeps Report.RepeatedKeys out of Report.Problems.
 	AcceptsRepeatedKeys bool
-	// AllowsUncheckedIndex keeps Report.IndexError out of Report.Problems, and AllowsUncheckedHistory Report.IsHistoryUnchecked.
-	AllowsUncheckedIndex, AllowsUncheckedHistory bool
+	// AllowsUncheckedIndex keeps Report.IndexError out of Report.Problems.
+	AllowsUncheckedIndex bool
 	// ReportProgress, if not nil, receives the number of rows in each page read. Calls do not overlap.
 	ReportProgress func(rowCount int)
 }
@@ -67,8 +65,6 @@ type Report struct {
 	IndexRowCount uint64 `json:"index_row_count"`
 	// IndexError is why the index could not be read, as while it is being built.
 	IndexError string `json:"index_error,omitempty"`
-	// IsHistoryUnchecked reports that a gateway of an earlier release could not count the records before a restore from a snapshot.
-	IsHistoryUnchecked bool `json:"is_history_unchecked,omitempty"`
 	// Totals holds the sum of the balances in each currency, in decimal.
 	Totals       map[string]string `json:"totals"`
 	RangeCount   int               `json:"range_count"`

@@ -4,9 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
@@ -17,11 +14,6 @@ func (a *auditor) countHistoryRecords(ctx context.Context, report *Report) error
 		return a.visitPage(ctx, int(page.RecordCount), func() { storedCount, expectedCount = storedCount+page.RecordCount, page.SnapshotTreeSize })
 	})
 	switch {
-	case status.Code(err) == codes.Unimplemented:
-		if report.IsHistoryUnchecked = a.mayHaveHistory(ctx); report.IsHistoryUnchecked && !a.AllowsUncheckedHistory {
-			report.addProblem("the history that a restore from a snapshot may have attached was not checked, because a gateway is of an earlier release. " +
-				"Repeat the audit after the upgrade, or pass --allow-unchecked-history")
-		}
 	case err != nil:
 		return fmt.Errorf("count the records of the history: %w", err)
 	case storedCount != expectedCount:
@@ -36,13 +28,6 @@ func (a *incrementalAuditor) checkHistory(ctx context.Context, report *Report) e
 		return nil
 	}
 	err := a.countHistoryRecords(ctx, report)
-	a.IsHistoryDue = report.IsHistoryUnchecked
+	a.IsHistoryDue = err != nil
 	return err
-}
-
-// mayHaveHistory is false only if a gateway states that the cluster was not restored from a snapshot, or is too old to serve one that was.
-// The status omits the history also if it cannot be read.
-func (a *auditor) mayHaveHistory(ctx context.Context) bool {
-	_, err := readPage(ctx, a, a.History.GetHistory, &kaldenv1.GetHistoryRequest{})
-	return status.Code(err) != codes.FailedPrecondition && status.Code(err) != codes.Unimplemented
 }

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
@@ -39,36 +37,6 @@ func TestRecordOfTheHistoryThatTheLogLacksIsReported(t *testing.T) {
 	}
 }
 
-type earlierGateway struct{ *fakeCluster }
-
-func (earlierGateway) CountHistoryRecords(context.Context, *kaldenv1.AuditScanRequest, ...grpc.CallOption) (*kaldenv1.CountHistoryRecordsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "unknown method")
-}
-
-// historyReader answers GetHistory with code.
-type historyReader struct {
-	kaldenv1.HistoryClient
-	code codes.Code
-}
-
-func (h historyReader) GetHistory(context.Context, *kaldenv1.GetHistoryRequest, ...grpc.CallOption) (*kaldenv1.GetHistoryResponse, error) {
-	return &kaldenv1.GetHistoryResponse{}, status.Error(h.code, "injected")
-}
-
-func TestUncheckedHistoryFailsUnlessItIsAllowed(t *testing.T) {
-	for code, isUnchecked := range map[codes.Code]bool{
-		codes.OK: true, codes.Unavailable: true, codes.PermissionDenied: true, codes.FailedPrecondition: false, codes.Unimplemented: false,
-	} {
-		for _, isAllowed := range []bool{false, true} {
-			cluster, options := newFakeCluster()
-			options.Client, options.History, options.AllowsUncheckedHistory = earlierGateway{cluster}, historyReader{code: code}, isAllowed
-			report, err := Run(t.Context(), options)
-			require.NoError(t, err)
-			require.Equal(t, []bool{isUnchecked, isAllowed || !isUnchecked}, []bool{report.IsHistoryUnchecked, report.IsConsistent}, code)
-		}
-	}
-}
-
 // countedCluster is a keyedCluster whose history is that of counter.
 type countedCluster struct {
 	*keyedCluster
@@ -87,21 +55,17 @@ func TestEachCycleCountsTheHistory(t *testing.T) {
 	require.Contains(t, runAudits(t, options, 1), "the evidence table has 3 records")
 }
 
-func TestHistoryStaysDueAfterAWaiver(t *testing.T) {
+func TestHistoryThatAnEarlierReleaseHasWaivedIsCounted(t *testing.T) {
 	t.Parallel()
-	for _, isFirstAudit := range []bool{true, false} {
-		cluster, options := startIncrementalAudits(t)
-		waivedCount := testCycleLength
-		if isFirstAudit {
-			options.StatePath, waivedCount = options.StatePath+"-new", 1
-		}
-		options.Client, options.History, options.AllowsUncheckedHistory = countedCluster{cluster, earlierGateway{}}, historyReader{}, true
-		require.Empty(t, runAudits(t, options, waivedCount))
-		options.AllowsUncheckedHistory = false
-		require.Contains(t, runAudits(t, options, 1), "--allow-unchecked-history")
-		options.Client = cluster
-		require.Empty(t, runAudits(t, options, 1))
-		options.Client = countedCluster{cluster, earlierGateway{}}
-		require.Empty(t, runAudits(t, options, 1), "a completed count must clear is_history_due")
-	}
+	cluster, options := startIncrementalAudits(t)
+	saved, err := readState(options.StatePath)
+	require.NoError(t, err)
+	saved.IsHistoryDue = true
+	require.NoError(t, saved.writeToFile(options.StatePath))
+	options.Client = countedCluster{cluster, restoredCluster{cluster.fakeCluster, 3}}
+	require.Contains(t, runAudits(t, options, 1), "the evidence table has 3 records")
+	options.Client = cluster
+	require.Empty(t, runAudits(t, options, 1))
+	options.Client = countedCluster{cluster, restoredCluster{cluster.fakeCluster, 3}}
+	require.Empty(t, runAudits(t, options, 1), "a completed count must clear is_history_due")
 }

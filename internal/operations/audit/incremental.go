@@ -114,7 +114,7 @@ func (a *incrementalAuditor) checkEverything(ctx context.Context, report *Report
 	if err := a.compareEverything(ctx, report); err != nil {
 		return err
 	}
-	a.IsIndexDue, a.IsHistoryDue = report.IndexError != "", report.IsHistoryUnchecked
+	a.IsIndexDue, a.IsHistoryDue = report.IndexError != "", false
 	a.Cycle = cycle{StartTimestamp: a.checkpoint.Timestamp, NextSegment: segmentCount, RangeCount: report.RangeCount}
 	if err := a.sumAccounts(ctx, &Report{}, &a.Sums); err != nil {
 		return err

@@ -32,7 +32,7 @@ type state struct {
 	Index *indexSums `json:"index"`
 	// IsIndexDue is set while the check of the index that ends a cycle is outstanding.
 	IsIndexDue bool `json:"is_index_due"`
-	// IsHistoryDue is the same for countHistoryRecords.
+	// IsHistoryDue is the same for countHistoryRecords. An audit of d6ad2008 can have waived that count.
 	IsHistoryDue bool `json:"is_history_due"`
 }
 
