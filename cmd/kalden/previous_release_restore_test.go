@@ -33,9 +33,9 @@ func checkRestoreOfPreviousRelease(t *testing.T, isFromSnapshot bool) {
 	require.NoError(t, err)
 	gatewayAddress, releaseGatewayAddress, err := devcluster.ReserveAddress()
 	require.NoError(t, err)
-	// Without --assume-stopped, the restore would dial the address that the fixture's gateway had.
+	// Without --skip-gateway-check, the restore would dial the address that the fixture's gateway had.
 	args := []string{
-		"restore", directory + "backup", "--assume-stopped", "--moved", "--root-key", directory + "root.key", "--checkpoint", directory + "checkpoint.txt",
+		"restore", directory + "backup", "--assume-stopped", "--skip-gateway-check", "--moved", "--root-key", directory + "root.key", "--checkpoint", directory + "checkpoint.txt",
 		"--directory", directory + "restored", "--node=node-1,a," + nodeAddress, "--gateway=gateway-1," + gatewayAddress,
 	}
 	if isFromSnapshot {

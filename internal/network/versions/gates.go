@@ -22,5 +22,6 @@ const ReplayStage Version = 6
 
 // ReplacedCellVersions covers the prewrite of a cell that keeps the commit timestamp of the version that it replaces, and that row.
 const ReplacedCellVersions Version = 6
+
 // OutcomeCopies covers protocol.FrameOutcomeCopy.
 const OutcomeCopies Version = 6
