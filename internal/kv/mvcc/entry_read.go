@@ -7,7 +7,6 @@ import (
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/replication/multiraft"
-	"github.com/kalden/kalden/internal/replication/storage"
 )
 
 // MaxEntryLimit is the highest limit of a read of entries.
@@ -172,11 +171,7 @@ func (t *archiveTable) readArchivedEntries(key []byte, purgedID uint64, reader *
 	rows, next := t.rows.NewAccountSnapshot(read.accountKey, startKey, endKey), Continuation{ResumeTimestamp: t.getNextRangeTimestamp(&read)}
 	bound, mayLackEntries, cache := t.missing.Bound, t.missing.MayLack(max(read.low, getHistorySplit(t.span.EndKey, read.accountKey)+1)), t.cache
 	scan := func(visit func(key, row []byte) bool) {
-		if read.isDescending {
-			rows.GetRows().Scan(storage.ColumnData, startKey, endKey, visit)
-		} else {
-			rows.GetRows().ScanReverse(storage.ColumnData, startKey, endKey, visit)
-		}
+		rows.ScanArchivedEntries(startKey, endKey, !read.isDescending, visit)
 		cache.pageFileReadCount.Add(rows.CountFileReads())
 	}
 	t.detached = multiraft.DetachedRead{Rows: rows, IsShort: read.limit <= maxShortEntryCount, Compute: func() []byte {

@@ -64,7 +64,7 @@ func (r *Range) NewAccountSnapshot(accountKey, startKey, endKey []byte) *Snapsho
 	e := r.engine
 	slot := &e.viewSlots[viewSlotCount-1-preloadViewCount-e.snapshotCount.Add(1)%snapshotViewCount]
 	snapshot := &Snapshot{engine: e, stored: slot.acquireView(e), slot: slot, startKey: r.startKey, endKey: r.endKey}
-	snapshot.stored.isCountingReads, snapshot.stored.fileReadCount = true, 0
+	snapshot.stored.isCountingReads, snapshot.stored.fileReadCount, snapshot.stored.tableReadCount = true, 0, 0
 	snapshot.stored.iterator.ResetStats()
 	for _, column := range dataColumns {
 		source, copied := &r.columns[column], &snapshot.columns[column]

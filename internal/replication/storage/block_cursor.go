@@ -8,8 +8,8 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
-// A blockCursor reads half as many blocks at once as it has read before, up to maxReadBlockCount. From
-// minReadAheadBlockCount on it also asks the kernel for as many more, up to maxReadAheadBlockCount.
+// A blockCursor reads half as many blocks at once as it has read before, from two, because a third of all statement pages cross a boundary, up to maxReadBlockCount.
+// From minReadAheadBlockCount on it also asks the kernel for as many more, up to maxReadAheadBlockCount.
 const maxReadBlockCount, minReadAheadBlockCount, maxReadAheadBlockCount = 8, 16, 128
 
 // blockCursor reads the Pebble values of an sstable in ascending order, from its resident index into reused buffers. A Pebble iterator
@@ -77,15 +77,18 @@ func (c *blockCursor) loadBlock(blockIndex int) bool {
 }
 
 func (c *blockCursor) readBlock(blockIndex int) (err error) {
-	index := c.table.index
-	if blockIndex < c.storedIndex || blockIndex >= c.storedEndIndex {
-		c.storedIndex, c.storedEndIndex = blockIndex, min(blockIndex+min(1+c.readCount/2, maxReadBlockCount), c.endIndex)
+	index, stored, storedIndex := c.table.index, c.table.blocks, 0
+	if stored == nil && (blockIndex < c.storedIndex || blockIndex >= c.storedEndIndex) {
+		c.storedIndex, c.storedEndIndex = blockIndex, min(blockIndex+min(max(2, 1+c.readCount/2), maxReadBlockCount), c.endIndex)
 		*c.fileReadCount++
 		if c.stored, err = c.table.reader.readBlocks(c.stored, index[c.storedIndex:c.storedEndIndex]); err != nil {
 			return err
 		}
 	}
-	content, err := decodeBlock(c.stored[index[blockIndex].offset-index[c.storedIndex].offset:], index[blockIndex], &c.decompressed)
+	if stored == nil {
+		stored, storedIndex = c.stored, c.storedIndex
+	}
+	content, err := decodeBlock(stored[index[blockIndex].offset-index[storedIndex].offset:], index[blockIndex], &c.decompressed)
 	if err == nil {
 		err = initBlockIterator(&c.values, content)
 	}

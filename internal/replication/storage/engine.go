@@ -103,8 +103,11 @@ type Engine struct {
 	// preloads is nil until the first of the preloadCount calls of PreloadAccounts.
 	preloads     atomic.Pointer[preloadTable]
 	preloadCount atomic.Uint64
-	// snapshotCount counts the calls of NewAccountSnapshot.
-	snapshotCount atomic.Uint64
+	// snapshotCount counts the calls of NewAccountSnapshot, and extraReadCount the sstables that they have read after their first.
+	snapshotCount, extraReadCount atomic.Uint64
+
+	// pageAge estimates how far the last entry of an archived page lies before the newest archived one.
+	pageAge atomic.Uint64
 
 	filters filterRegistry
 	// scanSlots is the semaphore of ScanInBackground.

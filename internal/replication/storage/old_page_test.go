@@ -28,6 +28,8 @@ type agingStore struct {
 	cold      *Range
 	random    *rand.Rand
 	readCount atomic.Int64
+	// archiveReadCount counts the file reads of readPage in the cold range.
+	archiveReadCount uint64
 	// accountKeys is parallel to timestamps, which has the commit timestamps of each account in ascending order.
 	accountKeys   [][]byte
 	timestamps    [][]uint64
@@ -96,7 +98,11 @@ func (s *agingStore) readPage(t testing.TB) {
 		hot.Get(ColumnRetained, accountKey)
 	}
 	if len(remaining) > 0 {
-		s.cold.Scan(ColumnData, keyspace.AppendArchiveKey(nil, keyspace.AppendDescending(accountKey, high-1)), keyspace.AppendArchiveKey(nil, endKey), visit)
+		startKey, endKey := keyspace.AppendArchiveKey(nil, keyspace.AppendDescending(accountKey, high-1)), keyspace.AppendArchiveKey(nil, endKey)
+		snapshot := s.cold.NewAccountSnapshot(keyspace.AppendArchiveKey(nil, accountKey), startKey, endKey)
+		snapshot.ScanArchivedEntries(startKey, endKey, false, visit)
+		s.archiveReadCount += snapshot.CountFileReads()
+		snapshot.Close()
 	}
 	require.Empty(t, remaining)
 }

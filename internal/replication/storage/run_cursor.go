@@ -77,6 +77,9 @@ func (c *runCursor) enterTable() {
 	if c.probe.isAbsent(c.runID, resident) {
 		return
 	}
+	if !c.isReverse {
+		c.view.recordTableRead(table, resident)
+	}
 	// After an excision, the file of an sstable has rows outside its keys.
 	keys := c.keys.clipTo(table.keys)
 	endKey := keys.end

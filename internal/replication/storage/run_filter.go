@@ -109,6 +109,9 @@ func (b *suffixBounds) addBounds(other suffixBounds) {
 	b.highestSuffix, b.highestTimestamp = max(b.highestSuffix, other.highestSuffix), max(b.highestTimestamp, other.highestTimestamp)
 }
 
+// measureSpan returns the difference between the highest and the lowest commit timestamp.
+func (b suffixBounds) measureSpan() uint64 { return b.highestTimestamp - ^b.highestSuffix }
+
 func (b suffixBounds) appendTo(buffer []byte) []byte {
 	return codec.AppendUint64(codec.AppendUint64(buffer, b.highestSuffix), b.highestTimestamp)
 }

@@ -37,7 +37,7 @@ var errClosing = errors.New("engine is closing")
 
 // merger is the state of the background work on runs. Engine.commitMutex guards it.
 type merger struct {
-	// merges has at most one large and one other for each tier, so a long merge never delays the newer runs.
+	// merges has at most one of recent runs, and one large and one other for each tier, so a long merge never delays the newer runs.
 	merges []*merge
 	// hasGarbage means that a run may have been replaced or masked since the last collection began.
 	hasGarbage, isCollecting bool
@@ -47,16 +47,26 @@ type merger struct {
 type merge struct {
 	family familyID
 	inputs []run
+	// isRecent marks a result of findRecentMerge.
+	isRecent bool
 }
 
 func (m *merge) getTier() uint64 { return m.inputs[len(m.inputs)-1].tier }
+
+// getOutputTier rises only if the runs of one tier merge because of their number.
+func (m *merge) getOutputTier() uint64 {
+	if m.isRecent || m.inputs[0].tier != m.getTier() {
+		return max(m.getTier(), 1)
+	}
+	return m.getTier() + 1
+}
 
 func (m *merge) isLarge() bool { return sumRunBytes(m.inputs) > largeMergeBytes }
 
 // chooseFilterPolicy returns nil for no filters.
 func (m *merge) chooseFilterPolicy() pebble.FilterPolicy {
 	switch {
-	case isArchiveRegion(m.family.region) && m.getTier()+1 >= minUnfilteredTier:
+	case isArchiveRegion(m.family.region) && m.getOutputTier() >= minUnfilteredTier:
 		return nil
 	case m.family.region == accountRegion && sumRunBytes(m.inputs) <= maxLargeFilterRunBytes:
 		return largeFilterPolicy
@@ -159,12 +169,16 @@ func (e *Engine) startMerge() *merge {
 	maxBytes := e.getMaxMergeBytes()
 	e.commitMutex.Lock()
 	defer e.commitMutex.Unlock()
+	if started := e.merger.findRecentMerge(e.runs.Load(), e.pageAge.Load(), maxBytes); started != nil {
+		e.merger.merges = append(e.merger.merges, started)
+		return started
+	}
 	for id, f := range e.runs.Load().iterateFamilies {
 		flushedFanIn, fanIn := e.getFanIns(id, f.runs)
 		for _, inputs := range listCandidates(id.column, f.runs, flushedFanIn, fanIn, maxBytes) {
-			started := &merge{id, inputs}
+			started := &merge{family: id, inputs: inputs}
 			isTierBusy := slices.ContainsFunc(e.merger.merges, func(running *merge) bool {
-				return running.getTier() == started.getTier() && running.isLarge() == started.isLarge()
+				return !running.isRecent && running.getTier() == started.getTier() && running.isLarge() == started.isLarge()
 			})
 			if !isTierBusy && !slices.ContainsFunc(inputs, e.merger.isMerging) {
 				e.merger.merges = append(e.merger.merges, started)
@@ -198,10 +212,7 @@ func (e *Engine) maintainRuns() {
 
 // runMerge reports whether it has replaced the inputs. A merge that finds damage is repeated after a later flush.
 func (e *Engine) runMerge(m *merge) bool {
-	output := run{id: e.lastRunID.Add(1), sequence: m.inputs[0].sequence, tier: m.getTier() + 1}
-	if m.inputs[0].tier != m.getTier() {
-		output.tier = m.getTier()
-	}
+	output := run{id: e.lastRunID.Add(1), sequence: m.inputs[0].sequence, tier: m.getOutputTier()}
 	writer := e.newRunWriter(output.id, m.chooseFilterPolicy())
 	writer.sections.tier = output.tier
 	var err error

@@ -19,6 +19,8 @@ type residentTable struct {
 	// filter is nil unless it is resident too. filterHandle is zero if the sstable has none.
 	filter       []byte
 	filterHandle block.Handle
+	// blocks is nil unless the stored bytes of all data blocks are resident too.
+	blocks []byte
 }
 
 // residency chooses the residentTables of an Engine, which take at most Options.CacheBytes.
@@ -72,6 +74,7 @@ func (e *Engine) updateResidentTables() {
 		visitTables(runs, update.admitIndex)
 		visitTables(runs, update.admitFilter)
 	}
+	update.admitSmallRuns(list.getFamily(archivedAccounts).runs)
 	for _, f := range list.iterateFamilies {
 		visitTables(f.runs, func(_ uint64, table *runTable) {
 			if !update.isIndexed[table] {

@@ -18,6 +18,9 @@ type runTable struct {
 	resident atomic.Pointer[residentTable]
 	// isUnlocated means that no single file is known to have the rows.
 	isUnlocated atomic.Bool
+	// extraReadCount counts the pages that have read its file after that of a newer run.
+	extraReadCount atomic.Uint64
+	isReadByPages  atomic.Bool
 }
 
 // findTables returns the tables that overlap keys.

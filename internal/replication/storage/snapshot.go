@@ -194,6 +194,7 @@ func (s *Snapshot) FindMedianKey() (median []byte, err error) {
 // evicts their blocks from the cache, which can take 200 ms.
 func (s *Snapshot) Close() {
 	if slot := s.slot; slot != nil && s.stored != nil {
+		defer s.engine.recordExtraReads(s.stored.tableReadCount)
 		if s.stored.isCountingReads, s.slot = false, nil; slot.returnView(s.stored) {
 			s.engine.resources.Delete(s)
 			s.stored = nil

@@ -23,9 +23,9 @@ type view struct {
 	hasBaseAccounts, isBaseExamined [columnLimit]bool
 	// generation is that of the slot from which the view was acquired.
 	generation uint64
-	// fileReadCount is complete while isCountingReads is set.
-	fileReadCount   uint64
-	isCountingReads bool
+	// fileReadCount and tableReadCount are complete while isCountingReads is set.
+	fileReadCount, tableReadCount uint64
+	isCountingReads               bool
 	// The remaining fields are reused between calls.
 	cursor                                         storedCursor
 	base                                           baseReader
