@@ -52,8 +52,9 @@ type account struct {
 	// reservations is ordered by start timestamp. waiters is nil if it would be empty.
 	reservations []reservation
 	waiters      *admissionWaiters
-	// decided holds the locks with isDecided, ordered by queuedCommit.
-	decided []*lock
+	// decided holds the locks with isDecided, ordered by queuedCommit. queuedSum is the amount of those that add an entry, and may wrap around.
+	decided   []*lock
+	queuedSum int64
 	// index is nil until a read needs it.
 	index *accountIndex
 
@@ -135,8 +136,7 @@ func (a *account) detachLock(removed *lock) {
 	a.locks.removeLock(removed, scopeAccount)
 	a.excludeBlocker(removed)
 	if a.lockCount--; removed.isDecided {
-		index := slices.Index(a.decided, removed)
-		a.decided = slices.Delete(a.decided, index, index+1)
+		a.removeDecided(removed)
 	}
 	switch removed.kind {
 	case lockReservation:

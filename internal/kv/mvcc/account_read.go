@@ -26,9 +26,8 @@ func (a *account) findHead(timestamp uint64) (state head, held int64, isInMemory
 	}
 	newer := a.sumEntriesFrom(count)
 	state.sequenceNumber, state.balance, held = state.sequenceNumber+newer.hiddenCount, state.balance-newer.amount, held-newer.held
-	for _, queued := range a.getQueuedCommits(0, timestamp) {
-		state.sequenceNumber, state.balance = state.sequenceNumber+1, state.balance+queued.amount
-	}
+	queuedCount, queuedAmount := a.sumQueuedCommits(timestamp)
+	state.sequenceNumber, state.balance = state.sequenceNumber+queuedCount, state.balance+queuedAmount
 	return state, held, true
 }
 

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"math"
 	"slices"
 	"sort"
 )
@@ -9,8 +10,9 @@ import (
 // the leader's queue, whether or not it is ever applied. Its lock is then "decided": it blocks no read, and
 // reads count its entry. Nothing that is replicated depends on this.
 
-// maxDecidedCount bounds the work of each read of an account. Further locks block until they are removed.
-const maxDecidedCount = 512
+// maxDecidedCount bounds the work of each read of an account. Further locks block until they are removed, which
+// takes a Raft round longer. It covers a round of 270 ms at 30,000 commits a second (journal/busy-account-reads.md).
+const maxDecidedCount = 8192
 
 func (t *accountTable) observeWrite(w *write) {
 	if w.code.hasTrait(decidesLock) && !w.isMalformed && !t.fence.mayRejectQueued(w.StartTimestamp) {
@@ -28,9 +30,33 @@ func (t *accountTable) decideLock(held *lock, commit uint64) {
 		held.queuedCommit = commit
 	}
 	target.decided = slices.Insert(target.decided, target.countDecidedUpTo(held.queuedCommit), held)
+	target.queuedSum += held.getQueuedAmount()
 	target.excludeBlocker(held)
 	t.releaseReads(held)
 	t.answerWaiters(target)
+}
+
+func (l *lock) getQueuedAmount() int64 {
+	if l.queuedCommit == 0 {
+		return 0
+	}
+	return l.amount
+}
+
+// removeDecided moves the preceding locks, because commits are applied in about the order of their timestamps.
+func (a *account) removeDecided(removed *lock) {
+	index := slices.Index(a.decided, removed)
+	copy(a.decided[1:], a.decided[:index])
+	a.decided[0], a.decided, a.queuedSum = nil, a.decided[1:], a.queuedSum-removed.getQueuedAmount()
+}
+
+// sumQueuedCommits returns the number and the amount of the queued commits up to timestamp. Few follow the timestamp of a fresh read.
+func (a *account) sumQueuedCommits(timestamp uint64) (count uint64, amount int64) {
+	amount = a.queuedSum
+	for _, later := range a.getQueuedCommits(timestamp, math.MaxUint64) {
+		amount -= later.amount
+	}
+	return uint64(len(a.getQueuedCommits(0, timestamp))), amount
 }
 
 // hasCommit reports whether addEntry would drop an entry with commit as a duplicate.

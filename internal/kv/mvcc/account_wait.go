@@ -15,10 +15,6 @@ const (
 	waitForCommitting
 )
 
-// maxSkippedLockCount bounds the time that a read spends on passing the locks outside its CommitBound. On an
-// account with more locks, which only overload causes, it waits for them instead.
-const maxSkippedLockCount = 2048
-
 // LatestTimestamp is the timestamp of a speculative read.
 const LatestTimestamp = maxTimestamp
 
@@ -84,9 +80,6 @@ func readWaitPolicy(reader *codec.Reader) (policy waitPolicy) {
 // blockOnAccount reports whether a read of target at timestamp must wait. Every lock and
 // queued prewrite commits above the newest numbered entry, so a read at or below that entry never waits.
 func (t *accountTable) blockOnAccount(wait *lockWait, target *account, timestamp, ignoredStart uint64, bound CommitBound) bool {
-	if target.lockCount > maxSkippedLockCount {
-		bound = CommitBound{}
-	}
 	return timestamp > target.head.commitTimestamp && wait != nil && (wait.blockOnQueue(t.queue.findBoundedPrewrite(target.key, bound)) ||
 		wait.blockOnList(target.locks, lockFilter{scope: scopeAccount, maxStart: timestamp, ignoredStart: ignoredStart, bound: bound}) &&
 			!t.skipSpillLock(wait, target, timestamp))

@@ -116,8 +116,26 @@ func TestQueueNumbersEndWithTheirTerm(t *testing.T) {
 	f.requireBalance(101, read)
 }
 
-func TestVerdictsBeyondTheLimitCountOnceApplied(t *testing.T) {
+func TestBusyAccountWaitsNeitherForLaterLocksNorForQueuedVerdicts(t *testing.T) {
 	const lockCount = 3000
+	f := newFundedFixture(t, 100)
+	var highestSequence uint64
+	for index := range uint64(2 * lockCount) {
+		sequence, apply := f.enqueueCredit(10+index, 1)
+		if apply(); index < lockCount {
+			highestSequence = sequence
+		}
+	}
+	read := f.startBoundedRead(4*lockCount, mvcc.CommitBound{HighestSequence: highestSequence, Floor: 9})
+	for index := range uint64(lockCount) {
+		require.Nil(t, read.result)
+		f.enqueueVerdict(10+index, 4*lockCount+10-index) // The first ten commit above the read.
+	}
+	f.requireBalance(100+lockCount-10, read)
+}
+
+func TestVerdictsBeyondTheLimitCountOnceApplied(t *testing.T) {
+	const lockCount = 9000
 	f := newFundedFixture(t, 100)
 	for index := range uint64(lockCount) {
 		f.prewriteAdd(mvcc.StatusOK, 10+index, 1)

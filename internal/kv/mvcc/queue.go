@@ -4,6 +4,9 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 )
 
+// maxSkippedPrewriteCount bounds the time that a read spends on passing the queued prewrites outside its CommitBound. It waits for the others to be applied.
+const maxSkippedPrewriteCount = 2048
+
 // writeQueue is a leader's view of the prewrites that it has accepted and not applied. It is not
 // replicated. Their attempts may already have commit timestamps, so a read first waits for those of its
 // key that preceded it, and only then for locks.
@@ -35,7 +38,7 @@ func (q *writeQueue) findPrewrite(key []byte) *queuedPrewrite {
 // findBoundedPrewrite is findPrewrite without the newest prewrites that bound excludes.
 func (q *writeQueue) findBoundedPrewrite(key []byte, bound CommitBound) *queuedPrewrite {
 	queued := q.findPrewrite(key)
-	for count := 0; queued != nil && count < maxSkippedLockCount && bound.excludesLock(queued.sequence, queued.startTimestamp); count++ {
+	for count := 0; queued != nil && count < maxSkippedPrewriteCount && bound.excludesLock(queued.sequence, queued.startTimestamp); count++ {
 		if queued.olderIndex < q.releasedCount {
 			return nil
 		}

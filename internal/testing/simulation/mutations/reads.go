@@ -65,8 +65,8 @@ func init() {
 		},
 		{
 			"verdict_counted_early", "internal/kv/mvcc", "",
-			"a.getQueuedCommits(0, timestamp)",
-			"a.getQueuedCommits(0, maxTimestamp)",
+			"a.sumQueuedCommits(timestamp)",
+			"a.sumQueuedCommits(maxTimestamp)",
 		},
 		{
 			"bound_ignores_floor", "internal/kv/mvcc", "leader_transfer",

@@ -16,8 +16,8 @@ var lowThresholds = []mutation{
 	newThreshold("jobCostBytes", 1<<10),
 	newThreshold("maxRoundBytes", 2<<10),
 	{directory: "internal/kv/mvcc", original: "cacheSlotBytes = 64", replacement: "cacheSlotBytes = 1024"}, // The smaller nodes then have no account cache.
-	{directory: "internal/kv/mvcc", original: "maxDecidedCount = 512", replacement: "maxDecidedCount = 2"},
-	{directory: "internal/kv/mvcc", original: "maxSkippedLockCount = 2048", replacement: "maxSkippedLockCount = 2"},
+	{directory: "internal/kv/mvcc", original: "maxDecidedCount = 8192", replacement: "maxDecidedCount = 2"},
+	{directory: "internal/kv/mvcc", original: "maxSkippedPrewriteCount = 2048", replacement: "maxSkippedPrewriteCount = 2"},
 	{directory: "internal/kv/mvcc", original: "maxLinearSearchCount = 32", replacement: "maxLinearSearchCount = 1"},
 	{directory: "internal/kv/mvcc", original: "minSpilledEntryCount = 16384", replacement: "minSpilledEntryCount = 1"},
 	{directory: "internal/kv/mvcc", original: "spillStepEntryCount = 8192", replacement: "spillStepEntryCount = 64"},
