@@ -29,6 +29,8 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Accounts beyond the cache, and their archived entries](account-misses.md)
 - [Balances and pages read the disk outside the round](detached-pages.md)
 - [Reads of a busy account](busy-account-reads.md)
+- [Warming the account cache](cache-warming.md)
+- [The recent run: two reads for an old page](recent-run.md)
 - [A busy account could stay spilled and unreadable](account-stays-spilled.md)
 - [A garnishment committed and blocked nothing](blocked-amount-with-overdraft.md)
 - [Card payments, and the checks of the new records](card-payments.md)

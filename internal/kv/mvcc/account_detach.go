@@ -17,7 +17,7 @@ func (t *accountTable) acquireForRead(key []byte) (target *account, isLoaded boo
 		return t.acquireWithOutcome(hash, key, nil, false), true
 	}
 	target = t.newAccount(hash, key)
-	t.recordLookup(target.isCached)
+	t.recordAccountLookup(target.isCached, true)
 	if isLoaded = target.isCached || t.rows.TryInMemory(func() { t.getAccountRows(t.rows).loadAccount(target, false) }); !isLoaded {
 		target.row, target.head, target.profile, target.terms = target.row[:0], head{}, profile{}, Terms{}
 	} else if !target.isCached {
@@ -40,9 +40,9 @@ func (t *accountTable) detachRead(read entryRead, target *account, isLoaded, isP
 	startKey, endKey := t.findBufferedBounds(read, isLoaded)
 	snapshot, periods := t.rows.NewAccountSnapshot(read.accountKey, startKey, endKey), t.periods
 	cache, isLeader := t.cache, t.isLeader
-	var lossCount uint64
+	var lossCount uint32
 	if !isLoaded {
-		lossCount = cache.getLossCount(getShardIndex(copied.cacheID.position))
+		lossCount = cache.getLossCount(copied.cacheID)
 	}
 	endKeyOfSpan := t.span.EndKey
 	t.detached = multiraft.DetachedRead{Rows: snapshot, IsShort: read.limit <= maxShortEntryCount, Compute: func() []byte {

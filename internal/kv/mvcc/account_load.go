@@ -40,7 +40,7 @@ func (t *accountTable) acquireWithOutcome(hash uint64, key, outcome []byte, isOp
 		target = t.newAccount(hash, key)
 		isLoaded = target.isCached
 	}
-	switch t.recordLookup(target.isCached); {
+	switch t.recordAccountLookup(target.isCached, len(outcome) == 0); {
 	case len(outcome) > 0 && isLoaded:
 		t.assertOutcome(target, outcome)
 	case len(outcome) > 0:

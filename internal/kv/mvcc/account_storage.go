@@ -39,6 +39,8 @@ func decodeStoredEntry(key, row []byte) (entry Entry, tail []byte) {
 	return entry, reader.ReadRest()
 }
 
+func hasProfile(tail []byte) bool { return len(tail) > 0 && tail[0]&termsMarker == 0 }
+
 func decodeTail(key, tail []byte) Terms {
 	_, encoded := cutTerms(tail)
 	reader := codec.NewReader(encoded)
@@ -93,7 +95,7 @@ func (s accountRows) loadAccount(target *account, isOpening bool) {
 	var newest head
 	var terms Terms
 	s.scanEntries(target.key, 0, maxTimestamp, true, func(entry Entry, tail []byte) bool {
-		if newest, terms = entry.getHead(), decodeTail(target.key, tail); len(tail) > 0 && tail[0]&termsMarker == 0 {
+		if newest, terms = entry.getHead(), decodeTail(target.key, tail); hasProfile(tail) {
 			target.setRow(tail)
 		}
 		return false

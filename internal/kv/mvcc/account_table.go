@@ -20,6 +20,8 @@ type accountTable struct {
 	accountArena arena[account]
 	// prepared holds the accounts that readAhead has loaded and no operation has used.
 	prepared hashIndex[account]
+	// storageMissCount counts the accounts that the replica has found neither in the cache nor in an outcome.
+	storageMissCount int
 	// overtakenAdds is indexed by account key.
 	overtakenAdds map[string]overtakenAdd
 	cellClaims    map[string]cellClaim

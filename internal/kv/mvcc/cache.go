@@ -18,6 +18,8 @@ const (
 	// An account is in one of the probeCount slots from its position on.
 	probeCount     = 32
 	cacheSlotBytes = 64
+	// A shard counts its dropped accounts in lossStripeCount stripes, so that one of them stops few calls of fillSlot.
+	lossStripeCount = 64
 	// cachedRowCapacity is the size of the largest account row that fits in a slot.
 	cachedRowCapacity = 22
 	// uncachedRowSize marks the slot of an account whose row does not fit, which keeps fillSlot from adding an older one.
@@ -31,6 +33,8 @@ type cacheID struct {
 	// digest is a truncated SipHash-2-4. Its key is secret, and depends on the lineage.
 	digest [12]byte
 }
+
+func (id cacheID) getStripe() uint32 { return id.position % lossStripeCount }
 
 func getCachePosition(lineage uint64, accountKey []byte) uint32 {
 	const multiplier = 0x9e3779b97f4a7c15
@@ -64,8 +68,8 @@ type cacheShard struct {
 	usedCount int
 	// writeCount counts the calls of putSlot, and evictionCount those that found no free slot.
 	writeCount, evictionCount uint64
-	// lossCount counts the events after which the shard may lack an account that putSlot has written.
-	lossCount uint64
+	// lossCounts counts, by stripe, the accounts that putSlot has written and that the shard has dropped.
+	lossCounts [lossStripeCount]uint32
 	// A shard that SetBudget has shrunk grows again once evictionCount reaches minGrowthEvictionCount.
 	minGrowthEvictionCount uint64
 }
@@ -238,31 +242,27 @@ func (c *Cache) putSlot(id cacheID, row []byte, newest head, isLeader bool) {
 }
 
 // getLossCount returns the argument of fillSlot for a snapshot of the current round.
-func (c *Cache) getLossCount(shardIndex uint32) uint64 {
-	shard := &c.shards[shardIndex]
+func (c *Cache) getLossCount(id cacheID) uint32 {
+	shard := &c.shards[getShardIndex(id.position)]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	return shard.lossCount
+	return shard.lossCounts[id.getStripe()]
 }
 
 // fillSlot is putSlot outside the round, for a state from a snapshot. Each later change of the account has either
 // reached the shard, which still has it unless lossCount differs, or will replace this state when its locks end.
-func (c *Cache) fillSlot(id cacheID, row []byte, newest head, isLeader bool, lossCount uint64) {
+func (c *Cache) fillSlot(id cacheID, row []byte, newest head, isLeader bool, lossCount uint32) {
 	shard := &c.shards[getShardIndex(id.position)]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if slot := shard.findSlot(id); shard.lossCount == lossCount && (slot == nil || slot.rowSize == 0) {
+	if slot := shard.findSlot(id); shard.lossCounts[id.getStripe()] == lossCount && (slot == nil || slot.rowSize == 0) {
 		c.writeSlot(id, row, newest, isLeader)
 	}
 }
 
-// writeSlot requires the mutex of the shard.
-func (c *Cache) writeSlot(id cacheID, row []byte, newest head, isLeader bool) {
-	maxSlotCount := int(c.maxSlotCount.Load())
-	if maxSlotCount <= 0 {
-		return
-	}
-	shardIndex := getShardIndex(id.position)
+// growShard makes room for id if the budget allows that, and returns the result of findSlot. It requires the mutex of the shard.
+func (c *Cache) growShard(id cacheID) *cacheSlot {
+	shardIndex, maxSlotCount := getShardIndex(id.position), int(c.maxSlotCount.Load())
 	shard := &c.shards[shardIndex]
 	slot := shard.findSlot(id)
 	if len(shard.slots) < maxSlotCount && shard.evictionCount >= shard.minGrowthEvictionCount && (2*shard.usedCount >= len(shard.slots) || slot == nil) {
@@ -270,14 +270,24 @@ func (c *Cache) writeSlot(id cacheID, row []byte, newest head, isLeader bool) {
 		c.resizeShard(shardIndex, min(max(2*len(shard.slots), 16+int(shardIndex)/16), maxSlotCount))
 		slot = shard.findSlot(id)
 	}
+	return slot
+}
+
+// writeSlot requires the mutex of the shard.
+func (c *Cache) writeSlot(id cacheID, row []byte, newest head, isLeader bool) {
+	if c.maxSlotCount.Load() <= 0 {
+		return
+	}
+	shard, slot := &c.shards[getShardIndex(id.position)], c.growShard(id)
 	if shard.writeCount++; slot == nil {
 		shard.evictionCount++
-		shard.lossCount++
 		if slot = shard.chooseVictim(id, c.getLeaderMark()); slot == nil && !isLeader {
+			shard.lossCounts[id.getStripe()]++
 			return
 		} else if slot == nil {
 			slot = shard.chooseVictim(id, unusedMark)
 		}
+		shard.lossCounts[slot.id.getStripe()]++
 	} else if slot.rowSize == 0 {
 		shard.usedCount++
 	}
@@ -296,7 +306,7 @@ func (c *Cache) resizeShard(shardIndex uint32, slotCount int) {
 				*slot = *moved
 				shard.usedCount++
 			} else {
-				shard.lossCount++
+				shard.lossCounts[moved.id.getStripe()]++
 			}
 		}
 	}

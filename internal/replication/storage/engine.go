@@ -110,8 +110,8 @@ type Engine struct {
 	pageAge atomic.Uint64
 
 	filters filterRegistry
-	// scanSlots is the semaphore of ScanInBackground.
-	scanSlots chan struct{}
+	// scanSlots is the semaphore of ScanInBackground, and the others are those of the two steps of ScanColumnsInBackground.
+	scanSlots, prefetchSlots, columnScanSlots chan struct{}
 
 	// compactionEnded wakes the goroutine that invalidates iterators. Pebble reports the event
 	// under a mutex that closing an iterator also takes.
@@ -146,6 +146,7 @@ func Open(options Options) (*Engine, error) {
 	files := &retainingFS{FS: options.FS, isRetaining: options.RetainsFiles}
 	engine := &Engine{
 		options: options, files: files, scanSlots: make(chan struct{}, backgroundScanCount),
+		prefetchSlots: make(chan struct{}, backgroundScanCount), columnScanSlots: make(chan struct{}, backgroundScanCount),
 		merger: merger{hasGarbage: true}, compactionEnded: make(chan struct{}, 1), closing: make(chan struct{}),
 		manifests: manifestFS{FS: markerFS{files}, directory: options.Directory}, damagedPaths: map[string]bool{},
 	}

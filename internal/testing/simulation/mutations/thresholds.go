@@ -17,6 +17,8 @@ var lowThresholds = []mutation{
 	newThreshold("maxRoundBytes", 2<<10),
 	{directory: "internal/kv/mvcc", original: "cacheSlotBytes = 64", replacement: "cacheSlotBytes = 1024"}, // The smaller nodes then have no account cache.
 	{directory: "internal/kv/mvcc", original: "maxDecidedCount = 8192", replacement: "maxDecidedCount = 2"},
+	{directory: "internal/kv/mvcc", original: "warmingMissCount = 256", replacement: "warmingMissCount = 2"},
+	{directory: "internal/replication/storage", original: "mergeCheckReadCount = 1024", replacement: "mergeCheckReadCount = 4"},
 	{directory: "internal/kv/mvcc", original: "maxSkippedPrewriteCount = 2048", replacement: "maxSkippedPrewriteCount = 2"},
 	{directory: "internal/kv/mvcc", original: "maxLinearSearchCount = 32", replacement: "maxLinearSearchCount = 1"},
 	{directory: "internal/kv/mvcc", original: "minSpilledEntryCount = 16384", replacement: "minSpilledEntryCount = 1"},
