@@ -3,14 +3,12 @@ package backupsource
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/eventloop"
-	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -78,67 +76,16 @@ func (s *Service) PrepareBackup(task *eventloop.Task, request *kaldenv1.PrepareB
 
 // ReadBackupLeaves reads sealed records, released or not.
 func (s *Service) ReadBackupLeaves(task *eventloop.Task, request *kaldenv1.ReadBackupLeavesRequest, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
-	return s.readBackupLeaves(task, s.transactions.GetBackgroundClient, request, deadline)
-}
-
-func (s *Service) readBackupLeaves(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ReadBackupLeavesRequest, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
 	if request.Count == 0 || request.Count > maxBackupLeafCount {
 		return nil, fmt.Errorf("%w: count=%d is not between 1 and %d", sealer.ErrInvalidArgument, request.Count, maxBackupLeafCount)
 	}
-	page, err := s.log.ReadLeafPage(task, getClient, request.StartIndex, int(request.Count), deadline)
+	page, err := s.log.ReadLeaves(task, s.pacing, request.StartIndex, int(request.Count), deadline)
 	return &kaldenv1.ReadBackupLeavesResponse{Leaves: page.Leaves}, err
-}
-
-// ScanUncommittedRequests reads a page of the refusals and cancellations in a sealed interval. Each belongs
-// to one timestamp: its start timestamp or, if it precedes Head.UncommittedFrom, its final one. Only an
-// interval that begins before that bound reads request ranges.
-func (s *Service) ScanUncommittedRequests(
-	task *eventloop.Task, request *kaldenv1.ScanUncommittedRequestsRequest, deadline time.Duration,
-) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
-	return s.scanUncommittedRequests(task, s.transactions.GetBackgroundClient, request, deadline)
-}
-
-func (s *Service) scanUncommittedRequests(
-	task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUncommittedRequestsRequest, deadline time.Duration,
-) (*kaldenv1.ScanUncommittedRequestsResponse, error) {
-	if request.MaxTimestamp < max(request.MinTimestamp, 1) {
-		return nil, fmt.Errorf("%w: max_timestamp=%d is zero or below min_timestamp=%d", sealer.ErrInvalidArgument, request.MaxTimestamp, request.MinTimestamp)
-	}
-	if err := s.log.CheckSealed(task, "max_timestamp", request.MaxTimestamp, deadline); err != nil {
-		return nil, err
-	}
-	uncommittedFrom := cmp.Or(s.log.GetLastHead().UncommittedFrom, math.MaxUint64)
-	scan := txn.Scan{StartKey: request.PageToken, MinTimestamp: max(request.MinTimestamp, 1), Timestamp: request.MaxTimestamp}
-	scanTable, response := getClient().ScanUncommitted, &kaldenv1.ScanUncommittedRequestsResponse{}
-	isByDigest := scan.MinTimestamp < uncommittedFrom && (len(scan.StartKey) == 0 || keyspace.GetTable(scan.StartKey) == keyspace.TableRequest)
-	if isByDigest {
-		scanTable, scan.Timestamp = getClient().ScanUncommittedByDigest, min(scan.Timestamp, uncommittedFrom-1)
-		response.NextPageToken = keyspace.TableEvidence.GetStartKey()
-	} else if err := sealer.ValidateEvidenceToken(scan); err != nil {
-		return nil, err
-	}
-	page, err := eventloop.Await(task, func(done func(txn.Page[txn.UncommittedRequest], error)) { scanTable(scan, deadline, done) })
-	for _, row := range page.Items {
-		if isByDigest || row.Timestamp >= uncommittedFrom {
-			response.Requests = append(response.Requests, convertUncommitted(row))
-		}
-	}
-	if page.Next != nil {
-		response.NextPageToken = page.Next.StartKey
-	}
-	if err == nil && request.Checkpoint != "" {
-		response.Attestation, err = s.attestRequests(task, request, response, deadline)
-	}
-	return response, err
 }
 
 // ScanUnsealed reads a page of the outcomes that the sealer may not have reached.
 func (s *Service) ScanUnsealed(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
-	return s.scanUnsealed(task, s.transactions.GetBackgroundClient, request, deadline)
-}
-
-func (s *Service) scanUnsealed(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (*kaldenv1.ScanUnsealedResponse, error) {
-	page, err := s.readAttempts(task, getClient, request, deadline)
+	page, err := s.readAttempts(task, request, deadline)
 	response := &kaldenv1.ScanUnsealedResponse{ListsInferred: true}
 	if err == nil && len(request.UndecidedTimestamps) > 0 {
 		err = s.decideByAccounts(task, page.Items, response, deadline)
@@ -162,7 +109,7 @@ func (s *Service) scanUnsealed(task *eventloop.Task, getClient clientGetter, req
 	return response, err
 }
 
-func (s *Service) readAttempts(task *eventloop.Task, getClient clientGetter, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (page txn.Page[mvcc.AttemptRow], err error) {
+func (s *Service) readAttempts(task *eventloop.Task, request *kaldenv1.ScanUnsealedRequest, deadline time.Duration) (page txn.Page[mvcc.AttemptRow], err error) {
 	if request.DiscardsOutcomes {
 		return page, nil
 	}
@@ -186,15 +133,8 @@ func (s *Service) readAttempts(task *eventloop.Task, getClient clientGetter, req
 		return page, err
 	}
 	return eventloop.Await(task, func(done func(txn.Page[mvcc.AttemptRow], error)) {
-		getClient().ScanAttempts(scan, deadline, done)
+		s.getReadClient().ScanAttempts(scan, deadline, done)
 	})
-}
-
-func convertUncommitted(row txn.UncommittedRequest) *kaldenv1.UncommittedRequest {
-	return &kaldenv1.UncommittedRequest{
-		RequestDigest: row.Digest[:], Cancelled: row.State == mvcc.RequestCancelled, Timestamp: row.Timestamp,
-		StartTimestamp: row.StartTimestamp, Fingerprint: row.Fingerprint, Reason: row.Reason,
-	}
 }
 
 // ConfirmBackup releases a checkpoint that a backup has stored. It does nothing unless that backup is

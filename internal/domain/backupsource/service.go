@@ -16,6 +16,7 @@ type Service struct {
 	options      sealer.Options
 	transactions *txn.Client
 	history      *history.Service
+	pacing       sealer.Pacing
 	// searchedTimestamps holds, for an absent lock of an undecided attempt, the timestamp up to which it has not committed.
 	searchedTimestamps map[txn.LockID]uint64
 	// lockedSearchTimestamps holds, for a present lock of one, the timestamp of the last search.
@@ -25,7 +26,7 @@ type Service struct {
 // New returns the service for the sealed log of a gateway.
 func New(log *sealer.Sealer) *Service {
 	return &Service{
-		log: log, options: log.GetOptions(), transactions: log.GetOptions().Transactions, history: history.New(log),
+		log: log, options: log.GetOptions(), transactions: log.GetOptions().Transactions, history: history.New(log), pacing: sealer.Paced,
 		searchedTimestamps: map[txn.LockID]uint64{}, lockedSearchTimestamps: map[txn.LockID]uint64{},
 	}
 }

@@ -20,7 +20,7 @@ func TestUnpacedBackupReaderBypassesThePacers(t *testing.T) {
 	h.World.RunFor(5 * time.Second)
 	gateway := h.Gateways[0]
 	head := gateway.Sealer.GetLastHead()
-	readLeaves := func(reader backupsource.Reader) (leaves [][]byte, pacedBytes uint64) {
+	readLeaves := func(reader *backupsource.Service) (leaves [][]byte, pacedBytes uint64) {
 		earlierBytes := h.SumPacedBytes(background.ClassRequest)
 		page, err := logharness.RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (*kaldenv1.ReadBackupLeavesResponse, error) {
 			_, requestsErr := reader.ScanUncommittedRequests(task, &kaldenv1.ScanUncommittedRequestsRequest{MinTimestamp: 1, MaxTimestamp: head.Timestamp}, deadline)
@@ -29,12 +29,13 @@ func TestUnpacedBackupReaderBypassesThePacers(t *testing.T) {
 			return page, errors.Join(requestsErr, unsealedErr, err)
 		})
 		require.NoError(t, err)
+		h.World.RunFor(time.Second) // A node charges the result of a detached read in its next step.
 		return page.Leaves, h.SumPacedBytes(background.ClassRequest) - earlierBytes
 	}
 	expectedLeaves, pacedBytes := readLeaves(gateway.Backup)
 	require.Len(t, expectedLeaves, int(head.Tree.Size))
 	require.NotZero(t, pacedBytes)
-	leaves, pacedBytes := readLeaves(backupsource.UnpacedReader{Service: gateway.Backup})
+	leaves, pacedBytes := readLeaves(gateway.Backup.GetUnpaced())
 	require.Equal(t, expectedLeaves, leaves)
 	require.Zero(t, pacedBytes)
 }

@@ -139,7 +139,7 @@ func (h *harness) countVerifiedRoots() int {
 	var leaves [][]byte
 	for uint64(len(leaves)) < head.Tree.Size {
 		page, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (sealer.LeafPage, error) {
-			return h.gateway.Sealer.ReadLeaves(task, uint64(len(leaves)), int(head.Tree.Size)-len(leaves), deadline)
+			return h.gateway.Sealer.ReadLeaves(task, sealer.Paced, uint64(len(leaves)), int(head.Tree.Size)-len(leaves), deadline)
 		})
 		require.NoError(h.t, err)
 		leaves = append(leaves, page.Leaves...)

@@ -18,7 +18,7 @@ import (
 // exportLeaves returns the first bundle of the log.
 func (h *harness) exportLeaves() (leaves []evidence.Leaf) {
 	export, err := runTask(h, func(task *eventloop.Task, deadline time.Duration) (sealer.LeafPage, error) {
-		return h.gateway.Sealer.ReadLeaves(task, 0, evidence.BundleSize, deadline)
+		return h.gateway.Sealer.ReadLeaves(task, sealer.Paced, 0, evidence.BundleSize, deadline)
 	})
 	require.NoError(h.t, err)
 	for _, data := range export.Leaves {

@@ -1,6 +1,7 @@
 package sealer
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -16,6 +17,9 @@ import (
 )
 
 const cursorVersion = 1
+
+// maxUnpacedAge is the age of the oldest records whose reader counts as following the log.
+const maxUnpacedAge = uint64(10 * time.Second)
 
 // ErrLostHistory reports a cursor that follows records which the log does not have.
 var ErrLostHistory = errors.New("the cursor belongs to another ledger, or to a history that a restore has lost")
@@ -68,11 +72,14 @@ func (s *Sealer) ReadReleasedLeaves(task *eventloop.Task, startIndex uint64, cou
 		return page, err
 	}
 	page.Release = release
-	if page.Prefix, err = reader.readTree(startIndex); err != nil {
+	endIndex := min(startIndex+uint64(count), release.TreeSize)
+	if err := reader.loadPage(startIndex, endIndex); err != nil {
 		return page, err
 	}
-	sealed, err := s.ReadLeaves(task, startIndex, int(min(uint64(count), page.Release.TreeSize-startIndex)), deadline)
-	page.Leaves = sealed.Leaves
+	if first := reader.bundles[startIndex/evidence.BundleSize]; first.lastCommitTimestamp != 0 && first.lastCommitTimestamp+maxUnpacedAge < release.Timestamp {
+		reader.pacing = Paced
+	}
+	page.Prefix, page.Leaves, err = reader.readPage(startIndex, endIndex, maxPageBytes)
 	return page, err
 }
 
@@ -112,6 +119,30 @@ func (s *Sealer) newReleaseReader(task *eventloop.Task, field string, treeSize u
 	}
 	reader, err := s.newLogReader(task, observed.TreeSize, deadline)
 	return reader, observed.Release, err
+}
+
+// loadPage reads, in one round trip, the bundles that readPage needs.
+func (r *logReader) loadPage(startIndex, endIndex uint64) error {
+	bundleIndexes := listBundleIndexes(startIndex, endIndex)
+	for _, storedIndex := range evidence.ListSubtreeIndexes(startIndex) {
+		height, index := tlog.SplitStoredHashIndex(storedIndex)
+		bundleIndexes = append(bundleIndexes, getLastBundleIndex(height, uint64(index)))
+	}
+	return r.loadBundles(bundleIndexes...)
+}
+
+// readPage is readTree and readRun at the same time.
+func (r *logReader) readPage(startIndex, endIndex uint64, maxBytes int) (prefix evidence.Tree, leaves [][]byte, _ error) {
+	var errs [2]error
+	r.sealer.runConcurrently(r.task, len(errs), func(task *eventloop.Task, index int) {
+		reader := *r
+		if reader.task = task; index == 0 {
+			prefix, errs[0] = reader.readTree(startIndex)
+		} else {
+			leaves, errs[1] = reader.readRun(startIndex, endIndex, maxBytes)
+		}
+	})
+	return prefix, leaves, cmp.Or(errs[0], errs[1])
 }
 
 // readTree returns the tree of the first size leaves.

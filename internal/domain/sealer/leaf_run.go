@@ -18,10 +18,6 @@ func (s *Sealer) ReadLeafRun(task *eventloop.Task, startIndex, count uint64, dea
 	if treeSize := reader.head.Tree.Size; startIndex+count > treeSize {
 		return nil, fmt.Errorf("%w: the sealed log has tree_size=%d, expected at least %d", txn.ErrUnavailable, treeSize, startIndex+count)
 	}
-	reader.transactions = reader.transactions.GetBackgroundClient()
-	transferIDs, err := reader.listTransferIDs(startIndex, startIndex+count)
-	if err != nil {
-		return nil, err
-	}
-	return reader.readLeaves(transferIDs)
+	reader.pacing = Paced
+	return reader.readRun(startIndex, startIndex+count, 0)
 }

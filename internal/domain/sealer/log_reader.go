@@ -15,10 +15,32 @@ import (
 
 var errBundleNotLoaded = errors.New("the bundle is not loaded")
 
+// Pacing selects whether a read of the log yields to transfers.
+type Pacing bool
+
+const (
+	// Unpaced suits a reader that follows the log: it reads each new record once, and any limit below
+	// the rate of the transfers would let its lag grow without bound.
+	Unpaced Pacing = false
+	// Paced reads are background work.
+	Paced Pacing = true
+)
+
+// SelectClient must be called right before each read, as txn.Client.GetBackgroundClient requires.
+func (p Pacing) SelectClient(transactions *txn.Client) *txn.Client {
+	if p == Paced {
+		return transactions.GetBackgroundClient()
+	}
+	return transactions
+}
+
 // logReader reads the tree of one head, for one call. It implements tlog.HashReader.
 type logReader struct {
 	sealer       *Sealer
 	transactions *txn.Client
+	pacing       Pacing
+	// isInternal is that of txn.LeafQuery.
+	isInternal bool
 	// task is nil in a reader that only searches the loaded bundles.
 	task     *eventloop.Task
 	deadline time.Duration
@@ -107,13 +129,17 @@ func (r *logReader) readItems(itemIndexes []uint64) ([]bundle, error) {
 	return decoded, err
 }
 
-// listTransferIDs returns those of the leaves in [startIndex, endIndex).
-func (r *logReader) listTransferIDs(startIndex, endIndex uint64) ([]uint64, error) {
-	var bundleIndexes []uint64
+// listBundleIndexes returns those of the leaves in [startIndex, endIndex).
+func listBundleIndexes(startIndex, endIndex uint64) (bundleIndexes []uint64) {
 	for index := startIndex / evidence.BundleSize; index*evidence.BundleSize < endIndex; index++ {
 		bundleIndexes = append(bundleIndexes, index)
 	}
-	if err := r.loadBundles(bundleIndexes...); err != nil {
+	return bundleIndexes
+}
+
+// listTransferIDs returns those of the leaves in [startIndex, endIndex).
+func (r *logReader) listTransferIDs(startIndex, endIndex uint64) ([]uint64, error) {
+	if err := r.loadBundles(listBundleIndexes(startIndex, endIndex)...); err != nil {
 		return nil, err
 	}
 	transferIDs := make([]uint64, 0, endIndex-startIndex)
@@ -124,15 +150,24 @@ func (r *logReader) listTransferIDs(startIndex, endIndex uint64) ([]uint64, erro
 }
 
 func (r *logReader) readLeaves(transferIDs []uint64) ([][]byte, error) {
-	rows, err := eventloop.Await(r.task, func(done func([]txn.Evidence, error)) {
-		r.transactions.ReadEvidenceBatch(transferIDs, r.deadline, done)
-	})
+	return r.queryLeaves(txn.LeafQuery{TransferIDs: transferIDs})
+}
+
+// readRun returns the leaves from startIndex up to endIndex, or up to the one that reaches a nonzero maxBytes.
+func (r *logReader) readRun(startIndex, endIndex uint64, maxBytes int) ([][]byte, error) {
+	transferIDs, err := r.listTransferIDs(startIndex, endIndex)
 	if err != nil {
-		return nil, fmt.Errorf("read %d sealed records: %w", len(transferIDs), err)
+		return nil, err
 	}
-	leaves := make([][]byte, len(rows))
-	for index, row := range rows {
-		leaves[index] = evidence.AppendLeaf(make([]byte, 0, 8+len(row.Value)), row.CommitTimestamp, row.Value)
+	return r.queryLeaves(txn.LeafQuery{TransferIDs: transferIDs, MaxBytes: maxBytes})
+}
+
+// queryLeaves is the only read of sealed records. The journal has just 3 bytes for each, so pacing applies only here.
+func (r *logReader) queryLeaves(query txn.LeafQuery) ([][]byte, error) {
+	query.IsInternal = r.isInternal
+	leaves, err := r.pacing.SelectClient(r.transactions).ReadLeaves(r.task, query, r.deadline)
+	if err != nil {
+		return nil, fmt.Errorf("read %d sealed records: %w", len(query.TransferIDs), err)
 	}
 	return leaves, nil
 }

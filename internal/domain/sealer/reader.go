@@ -15,8 +15,6 @@ import (
 const (
 	// maxPageBytes ends a page of ReadLeaves early.
 	maxPageBytes = 1 << 20
-	// maxLeafBatchSize bounds the records that it reads at once.
-	maxLeafBatchSize = 1280
 	// searchProbeCount bundles are read at once, so a search gains 4 bits per round trip.
 	searchProbeCount = 15
 	// waitPollInterval is how often the callers of WaitForHead, together, read the head.
@@ -59,44 +57,18 @@ type LeafPage struct {
 
 // ReadLeaves returns at most count consecutive leaves from startIndex on. The page is empty
 // only if startIndex is the size of the newest tree.
-func (s *Sealer) ReadLeaves(task *eventloop.Task, startIndex uint64, count int, deadline time.Duration) (LeafPage, error) {
-	return s.ReadLeafPage(task, s.options.Transactions.GetBackgroundClient, startIndex, count, deadline)
-}
-
-// ReadLeafPage is ReadLeaves through the client that getClient returns.
-func (s *Sealer) ReadLeafPage(task *eventloop.Task, getClient func() *txn.Client, startIndex uint64, count int, deadline time.Duration) (LeafPage, error) {
+func (s *Sealer) ReadLeaves(task *eventloop.Task, pacing Pacing, startIndex uint64, count int, deadline time.Duration) (LeafPage, error) {
 	reader, err := s.newLogReader(task, startIndex+uint64(count), deadline)
 	if err != nil {
 		return LeafPage{}, err
 	}
-	reader.transactions = getClient()
 	treeSize := reader.head.Tree.Size
 	if startIndex > treeSize {
 		return LeafPage{}, fmt.Errorf("%w: start_index=%d exceeds tree_size=%d", ErrInvalidArgument, startIndex, treeSize)
 	}
-	var page [][]byte
-	pageBytes := 0
-	transferIDs, err := reader.listTransferIDs(startIndex, min(startIndex+uint64(count), treeSize))
-	if err != nil {
-		return LeafPage{}, err
-	}
-	for len(page) < len(transferIDs) {
-		// A bundle of the largest records fills a page, so only small records are read in larger batches.
-		batchSize := evidence.BundleSize
-		if pageBytes > 0 {
-			batchSize = min(len(page)*(maxPageBytes-pageBytes)/pageBytes+1, maxLeafBatchSize)
-		}
-		leaves, err := reader.readLeaves(transferIDs[len(page):min(len(page)+batchSize, len(transferIDs))])
-		if err != nil {
-			return LeafPage{}, err
-		}
-		for _, leaf := range leaves {
-			if page, pageBytes = append(page, leaf), pageBytes+len(leaf); pageBytes >= maxPageBytes {
-				return LeafPage{Leaves: page, Head: reader.head}, nil
-			}
-		}
-	}
-	return LeafPage{Leaves: page, Head: reader.head}, nil
+	reader.pacing = pacing
+	leaves, err := reader.readRun(startIndex, min(startIndex+uint64(count), treeSize), maxPageBytes)
+	return LeafPage{Leaves: leaves, Head: reader.head}, err
 }
 
 // ProveConsistency returns the RFC 6962 proof that the tree of newSize leaves extends that of oldSize.

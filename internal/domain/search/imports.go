@@ -13,6 +13,9 @@ import (
 // maxImportSpanCount bounds the head. Beyond it the two oldest spans are joined.
 const maxImportSpanCount = 64
 
+// importBatchSize is the largest number of records in one call of extendImports.
+const importBatchSize = 16384
+
 // importSpan is the timestamps in [Start, End).
 type importSpan struct {
 	Start uint64 `json:"start"`
@@ -64,7 +67,7 @@ func (h *Head) classifyImports(timestamp uint64) kaldenv1.TrialBalance_ImportedH
 
 // extendImports reads one batch of the records that an earlier release has indexed, and stores the head.
 func (s *store) extendImports(head Head, release sealer.Release) error {
-	excerpt, err := s.options.Sealer.ReadExcerpt(s.task, release, head.Imports.RecordCount, int(min(batchSize, head.RecordCount-head.Imports.RecordCount)), s.deadline)
+	excerpt, err := s.options.Sealer.ReadExcerpt(s.task, sealer.Paced, release, head.Imports.RecordCount, min(head.Imports.RecordCount+importBatchSize, head.RecordCount), s.deadline)
 	if err != nil {
 		return err
 	}

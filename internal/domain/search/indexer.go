@@ -23,8 +23,8 @@ const (
 	// A standby takes over once the head has not changed for takeoverDelay, before scaling.
 	takeoverDelay = 1500 * time.Millisecond
 	stepTimeout   = 10 * time.Second
-	// batchSize is the largest number of records in one step.
-	batchSize = 32768
+	// A step takes no further excerpt after maxStepDuration, so that the head advances well within takeoverDelay.
+	maxStepDuration = 250 * time.Millisecond
 	// maxWriteBytes bounds the names and values of one write, except for those of its last record.
 	maxWriteBytes = 512 << 10
 )
@@ -37,11 +37,13 @@ type indexer struct {
 	observedTime    time.Duration
 	// ranges has the states that the last step has left, or is nil. A write detects a wrong one.
 	ranges []mvcc.IndexRange
+	stream *sealer.Stream
+	report lagReport
 }
 
 // StartIndexing makes the gateway extend the index whenever no other does.
 func (s *Service) StartIndexing() {
-	i := &indexer{Service: s, indexerID: s.options.Loop.GetRandom().Uint64()}
+	i := &indexer{Service: s, indexerID: s.options.Loop.GetRandom().Uint64(), stream: s.options.Sealer.NewStream()}
 	eventloop.Spawn(s.options.Loop, func(task *eventloop.Task) {
 		for hasFailed := false; ; {
 			delay, err := i.runStep(s.newStore(task, s.options.Loop.Now()+s.options.Timing.Apply(stepTimeout)))
@@ -68,6 +70,8 @@ func (i *indexer) runStep(rows *store) (time.Duration, error) {
 		i.observedVersion, i.observedTime = head.version, now
 	}
 	if err != nil || head.IndexerID != 0 && head.IndexerID != i.indexerID && now-i.observedTime < i.options.Timing.Apply(takeoverDelay) {
+		i.stream.Discard()
+		i.report = lagReport{}
 		return standbyInterval, err
 	}
 	if head.Generation == 0 {
@@ -102,7 +106,7 @@ func (i *indexer) runStep(rows *store) (time.Duration, error) {
 		return 0, rows.beginGeneration(head)
 	}
 	head.IndexerID = i.indexerID
-	return 0, rows.extendIndex(head, i.ranges, release)
+	return 0, i.extendIndex(rows, head, release)
 }
 
 func (s *store) newPlacementClient() placement.Client {
@@ -137,8 +141,9 @@ func (h *Head) countRecords(state *mvcc.IndexRange) uint64 {
 	return state.RecordCount
 }
 
-// extendIndex derives one batch from the lowest position on, and stores the head. It updates ranges.
-func (s *store) extendIndex(head Head, ranges []mvcc.IndexRange, release sealer.Release) (err error) {
+// extendIndex derives one batch from the lowest position on, and stores the head. It updates i.ranges.
+func (i *indexer) extendIndex(s *store, head Head, release sealer.Release) (err error) {
+	ranges, loop := i.ranges, s.options.Loop
 	batch := derivation{storedTotals: storedTotals{head.RecordCount, head.Totals.Clone()}, imports: head.Imports.cloneSpans()}
 	for index := range ranges {
 		batch.RecordCount = min(batch.RecordCount, head.countRecords(&ranges[index]))
@@ -148,15 +153,25 @@ func (s *store) extendIndex(head Head, ranges []mvcc.IndexRange, release sealer.
 			return err
 		}
 	}
-	if batch.RecordCount < release.TreeSize {
-		excerpt, err := s.options.Sealer.ReadExcerpt(s.task, release, batch.RecordCount, batchSize, s.deadline)
+	// A build yields to transfers until it has the records that existed at its start. From then on, it has to keep up with them.
+	pacing := sealer.Pacing(head.Timestamp < head.Generation)
+	for endTime := loop.Now() + maxStepDuration; batch.RecordCount < release.TreeSize && loop.Now() < endTime; {
+		startTime := loop.Now()
+		excerpt, err := i.stream.ReadExcerpt(s.task, pacing, release, batch.RecordCount, s.options.Timing.Apply(stepTimeout))
 		if err != nil {
 			return err
 		}
-		if err := s.writeBatch(&head, ranges, &batch, excerpt); err != nil {
+		readTime := loop.Now()
+		if s.task.RunBlocking(func() { err = excerpt.VisitRecords(batch.addRecord) }); err != nil {
 			return err
 		}
+		derivedTime := loop.Now()
+		if err := s.writeBatch(&head, ranges, &batch); err != nil {
+			return err
+		}
+		i.report.addExcerpt(readTime-startTime, derivedTime-readTime, loop.Now()-derivedTime)
 	}
+	i.report.logIfBehind(s.options, &batch, release, pacing)
 	if batch.RecordCount > head.RecordCount {
 		head.RecordCount, head.Timestamp, head.Totals, head.Imports = batch.RecordCount, batch.lastTimestamp, batch.Totals, batch.imports
 	}
@@ -166,9 +181,8 @@ func (s *store) extendIndex(head Head, ranges []mvcc.IndexRange, release sealer.
 	return s.writeHead(head)
 }
 
-// writeBatch derives the changes of excerpt, and brings all ranges to its end.
-func (s *store) writeBatch(head *Head, ranges []mvcc.IndexRange, batch *derivation, excerpt *sealer.Excerpt) (err error) {
-	s.task.RunBlocking(func() { err = excerpt.VisitRecords(batch.addRecord) })
+// writeBatch brings all ranges to the end of batch, and empties its changes.
+func (s *store) writeBatch(head *Head, ranges []mvcc.IndexRange, batch *derivation) (err error) {
 	for changes, recordCount := batch.changes, uint64(0); err == nil && recordCount < batch.RecordCount; {
 		count := countChangesOfWrite(changes)
 		if recordCount = batch.RecordCount; count < len(changes) {
@@ -176,6 +190,7 @@ func (s *store) writeBatch(head *Head, ranges []mvcc.IndexRange, batch *derivati
 		}
 		err, changes = s.writeChanges(head, ranges, changes[:count], recordCount), changes[count:]
 	}
+	batch.changes = batch.changes[:0]
 	return err
 }
 

@@ -103,5 +103,6 @@ func TestPastTrialBalanceReadsEachLargeRecordOnce(t *testing.T) {
 	earlierBytes := f.SumPacedBytes(background.ClassRequest)
 	balance := runQuery(f, search.NewTrialBalanceQuery, &kaldenv1.GetTrialBalanceRequest{Timestamp: timestamp})
 	require.Equal(t, fmt.Sprint(transferCount*postingCount), balance.Rows[0].Credits)
+	f.World.RunFor(time.Second) // A node charges the result of a detached read in its next step.
 	require.InEpsilon(t, transferCount*postingCount*2*idLength, f.SumPacedBytes(background.ClassRequest)-earlierBytes, 0.3)
 }

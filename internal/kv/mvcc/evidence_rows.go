@@ -161,18 +161,23 @@ type evidenceScan struct {
 	startKey, endKey []byte
 	// omitsRecords allows committed rows to end after their commit timestamp.
 	omitsRecords bool
+	// countStoredBytes, if set, receives the size of each stored row that visitRows reads.
+	countStoredBytes func(byteCount int)
 }
 
 func (e *evidenceRows) newScan(startKey, endKey []byte, omitsRecords bool) evidenceScan {
 	storedEndKey := getWindowEndKey(endKey)
 	e.saveGroups(startKey, storedEndKey)
-	return evidenceScan{e.stored.NewScanSnapshot(storage.ColumnData, startKey, storedEndKey), startKey, endKey, omitsRecords}
+	return evidenceScan{snapshot: e.stored.NewScanSnapshot(storage.ColumnData, startKey, storedEndKey), startKey: startKey, endKey: endKey, omitsRecords: omitsRecords}
 }
 
 // visitRows calls visit in key order until it returns false.
 func (s evidenceScan) visitRows(visit func(key, row []byte) bool) {
 	var memberKey, memberRow []byte
 	s.snapshot.Scan(func(key, row []byte) bool {
+		if s.countStoredBytes != nil {
+			s.countStoredBytes(len(row))
+		}
 		if !isGroupRow(row) {
 			return bytes.Compare(key, s.endKey) < 0 && visit(key, row)
 		}

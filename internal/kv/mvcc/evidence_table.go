@@ -53,6 +53,8 @@ func (t *evidenceTable) executeQuery(operationCode code, key, arguments, result 
 	switch {
 	case operationCode == codeReadEvidence && len(key) == evidenceKeySize:
 		return t.readEvidence(key, &reader, result, wait)
+	case operationCode == codeReadLeaves && len(key) == evidenceKeySize:
+		return t.readLeaves(key, &reader, result)
 	case operationCode == codeScan:
 		return t.scanRows(key, &reader, result, wait)
 	default:
@@ -233,6 +235,10 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 			return t.scanLeaves(scan, rows.visitRows)
 		}
 		s := t.newScanner(scan, nil, selectEvidenceRow)
+		if scan.Kind == ScanUncommitted {
+			s.rowLimit = uncommittedScanFactor * MaxScannedRowCount
+			rows.countStoredBytes = func(byteCount int) { s.scannedRowCount += byteCount / bytesPerScannedRow }
+		}
 		rows.visitRows(s.visitRow)
 		s.addLockedKeys(lockedKeys)
 		return s.finishResult()
@@ -240,10 +246,19 @@ func (t *evidenceTable) scanRows(key []byte, reader *codec.Reader, result []byte
 	return result
 }
 
+// A ScanUncommitted skips nearly all rows, so round trips would limit it. It may skip uncommittedScanFactor
+// times as many as other scans visit, and counts a further one for each bytesPerScannedRow that it reads.
+const uncommittedScanFactor, bytesPerScannedRow = 16, 256
+
 func selectEvidenceRow(s *scanner, key, row []byte) bool {
-	if s.Kind == ScanAttempts || isUncommittedRow(row) {
-		s.addRow(GetEvidenceTimestamp(key), key, row)
+	switch {
+	case s.Kind == ScanAttempts:
+	case isUncommittedRow(row):
+		s.scannedRowCount += uncommittedScanFactor - 1
+	default:
+		return true
 	}
+	s.addRow(GetEvidenceTimestamp(key), key, row)
 	return true
 }
 

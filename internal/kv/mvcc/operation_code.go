@@ -64,6 +64,7 @@ const (
 	codeWithToken
 	codeReplayInStage
 	codePrewriteNextVersion
+	codeReadLeaves
 	// codeLimit is the first code that this binary does not know.
 	codeLimit
 )
@@ -180,6 +181,7 @@ var operationDescriptions = [256]operationDescription{
 	codeWithToken:            {"with_token", classWrite, inAccounts | inEvidence, 0},
 	codePrewriteNextVersion:  {"prewrite_next_version", classWrite, inAccounts, takesLock},
 	codeReplayInStage:        {"replay_in_stage", classWrite, inAllTables, 0},
+	codeReadLeaves:           {"read_leaves", classRead, inEvidence, 0},
 }
 
 func (c code) String() string { return operationDescriptions[c].name }

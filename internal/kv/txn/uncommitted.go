@@ -17,6 +17,20 @@ func (c *Reader) ScanUncommitted(scan Scan, deadline time.Duration, done func(Pa
 	scanTails(c, mvcc.ScanUncommitted, scan, deadline, mvcc.DecodeUncommitted, done)
 }
 
+// ScanUncommittedOfEachTail yields the page of ScanUncommitted that starts each tail.
+func (c *Reader) ScanUncommittedOfEachTail(scan Scan, deadline time.Duration, done func([]Page[UncommittedRequest], error)) {
+	c.CheckTimestampReached(scan.Timestamp, deadline, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		gatherResults(c.CountTails(scan.MinTimestamp, scan.Timestamp), func(tailIndex int, done func(Page[UncommittedRequest], error)) {
+			scan.StartKey = keyspace.AppendEvidenceKey(nil, byte(tailIndex), scan.MinTimestamp)
+			c.ScanUncommitted(scan, deadline, done)
+		}, done)
+	})
+}
+
 // ScanAttempts is ScanUncommitted for all outcomes, and for the attempts that have none yet. It closes
 // each visited range up to scan.Timestamp, and waits for no lock.
 func (c *Reader) ScanAttempts(scan Scan, deadline time.Duration, done func(Page[mvcc.AttemptRow], error)) {

@@ -25,3 +25,6 @@ const ReplacedCellVersions Version = 6
 
 // OutcomeCopies covers protocol.FrameOutcomeCopy.
 const OutcomeCopies Version = 6
+
+// BatchedLeafReads covers mvcc.AppendReadLeaves.
+const BatchedLeafReads Version = 6

@@ -51,8 +51,11 @@ func (r *Range) NewFrozenSnapshot(column Column, startKey, endKey []byte) *Snaps
 }
 
 // Scan is Range.Scan of all rows in a view of one column.
-func (s *Snapshot) Scan(visit func(key, value []byte) bool) {
-	if err := s.scanRows(s.scanColumn, s.startKey, visit); err != nil {
+func (s *Snapshot) Scan(visit func(key, value []byte) bool) { s.ScanFrom(s.startKey, visit) }
+
+// ScanFrom is Scan from startKey on, which must not be below the start of the view.
+func (s *Snapshot) ScanFrom(startKey []byte, visit func(key, value []byte) bool) {
+	if err := s.scanRows(s.scanColumn, startKey, visit); err != nil {
 		s.engine.abortRead(err)
 	}
 }

@@ -179,7 +179,7 @@ func (h *Harness) VerifyLog(gateway *testcluster.Gateway) []uint64 {
 	var leaves [][]byte
 	for uint64(len(leaves)) < head.Tree.Size {
 		page, err := RunTask(h, gateway, func(task *eventloop.Task, deadline time.Duration) (sealer.LeafPage, error) {
-			return gateway.Sealer.ReadLeaves(task, uint64(len(leaves)), min(300, int(head.Tree.Size)-len(leaves)), deadline)
+			return gateway.Sealer.ReadLeaves(task, sealer.Paced, uint64(len(leaves)), min(300, int(head.Tree.Size)-len(leaves)), deadline)
 		})
 		require.NoError(t, err)
 		leaves = append(leaves, page.Leaves...)

@@ -156,7 +156,7 @@ func callSealer(task *eventloop.Task, target *Gateway, message proto.Message, de
 		receipt, err := target.Sealer.BuildReceipt(task, request.TransferId, deadline)
 		return &kaldenv1.TransferReceipt{Receipt: string(receipt)}, err
 	case *kaldenv1.ListSealedRecordsRequest:
-		page, err := target.Sealer.ReadLeaves(task, request.StartIndex, int(request.PageSize), deadline)
+		page, err := target.Sealer.ReadLeaves(task, sealer.Paced, request.StartIndex, int(request.PageSize), deadline)
 		response := &kaldenv1.ListSealedRecordsResponse{}
 		for offset, leaf := range page.Leaves {
 			response.Records = append(response.Records, &kaldenv1.SealedRecord{Index: request.StartIndex + uint64(offset), Leaf: leaf})

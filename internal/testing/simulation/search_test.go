@@ -222,7 +222,7 @@ func (s *searchTest) readLog() (leaves []evidence.Leaf, _ error) {
 		head, err := g.Sealer.WaitForCurrentHead(admin.Task, admin.Deadline)
 		for err == nil && uint64(len(leaves)) < head.Tree.Size {
 			var page sealer.LeafPage
-			page, err = g.Sealer.ReadLeaves(admin.Task, uint64(len(leaves)), 1024, admin.Deadline)
+			page, err = g.Sealer.ReadLeaves(admin.Task, sealer.Paced, uint64(len(leaves)), 1024, admin.Deadline)
 			for _, encoded := range page.Leaves {
 				leaf, parseErr := evidence.ParseLeaf(encoded)
 				leaves, err = append(leaves, leaf), cmp.Or(err, parseErr)

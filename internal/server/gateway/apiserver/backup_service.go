@@ -81,9 +81,9 @@ func (s *backupService) AttestManifest(ctx context.Context, request *kaldenv1.At
 	})
 }
 
-func (s *backupService) selectReader(ctx context.Context) backupsource.Reader {
+func (s *backupService) selectReader(ctx context.Context) *backupsource.Service {
 	if slices.Contains(metadata.ValueFromIncomingContext(ctx, backupsource.UnpacedHeader), "true") {
-		return backupsource.UnpacedReader{Service: s.core.Backup}
+		return s.core.Backup.GetUnpaced()
 	}
 	return s.core.Backup
 }

@@ -39,8 +39,8 @@ func init() {
 		},
 		{
 			"refusal_scan_ignores_removed_tails", "internal/kv/txn", "tail_count,backup",
-			"c.CountTails(scan.MinTimestamp, scan.Timestamp)",
-			"c.CountTails(scan.Timestamp, scan.Timestamp)",
+			"< c.CountTails(scan.MinTimestamp, scan.Timestamp)",
+			"< c.CountTails(scan.Timestamp, scan.Timestamp)",
 		},
 	}...)
 }
