@@ -14,14 +14,23 @@ import (
 )
 
 const (
-	// defaultFeedPageSize records of ordinary size stay below the limit in bytes, at which reading ahead fails.
+	// defaultFeedPageSize records of ordinary size stay below the limit of a page in bytes.
 	defaultFeedPageSize = 2048
-	maxReadAheadCount   = 6
+	// A shorter page has not reached that limit.
+	minFullPageBytes  = 256 << 10
+	maxReadAheadCount = 6
 )
 
 type feedResult struct {
 	page *kaldenv1.FeedPage
 	err  error
+}
+
+// feedRead is a pending read of up to pageSize records from startIndex on.
+type feedRead struct {
+	startIndex uint64
+	pageSize   uint32
+	result     <-chan feedResult
 }
 
 // FollowFeed yields the pages of the feed from the position of request on, and reads ahead while it is behind.
@@ -35,17 +44,21 @@ func (c *Client) FollowFeed(ctx context.Context, request *kaldenv1.FeedRequest) 
 		next := proto.CloneOf(request)
 		maxPageSize := cmp.Or(next.PageSize, defaultFeedPageSize)
 		next.PageSize = maxPageSize
-		// ahead holds the reads of the pages from next on, up to aheadIndex.
-		var ahead []<-chan feedResult
-		var aheadIndex uint64
-		for failureCount, maxAheadCount := 0, 0; ; {
+		// ahead holds reads of later pages, in order. nextIndex is that of next.Cursor if it has any.
+		var ahead []feedRead
+		var nextIndex uint64
+		for failureCount, maxAheadCount, aheadSize := 0, 0, maxPageSize; ; {
 			var result feedResult
-			if len(ahead) > 0 {
-				result, ahead = <-ahead[0], ahead[1:]
+			requestedSize, hasGap := next.PageSize, len(ahead) > 0 && ahead[0].startIndex > nextIndex
+			if hasGap {
+				requestedSize = uint32(ahead[0].startIndex - nextIndex)
+				result = <-c.startFeedRead(ctx, &kaldenv1.FeedRequest{Cursor: next.Cursor, PageSize: requestedSize})
+			} else if len(ahead) > 0 {
+				result, requestedSize, ahead = <-ahead[0].result, ahead[0].pageSize, ahead[1:]
 			}
-			if result.err != nil || result.page == nil || result.page.StartCursor != next.Cursor {
+			if result.err != nil || result.page == nil || result.page.StartCursor != next.Cursor || len(result.page.Records) == 0 {
 				startTime := time.Now()
-				result, ahead = <-c.startFeedRead(ctx, next), nil
+				result, requestedSize, ahead = <-c.startFeedRead(ctx, next), next.PageSize, nil
 				// Concurrent pages share the link, and must arrive within half of their timeout.
 				maxAheadCount = int(min(maxReadAheadCount, c.options.Timeout/(2*time.Since(startTime)+1)))
 				// On a slow link, a full page can outlast its timeout.
@@ -57,16 +70,23 @@ func (c *Client) FollowFeed(ctx context.Context, request *kaldenv1.FeedRequest) 
 					}
 				}
 			}
-			if page := result.page; result.err == nil {
+			page := result.page
+			if result.err == nil {
 				next, failureCount = &kaldenv1.FeedRequest{Cursor: page.NextCursor, PageSize: next.PageSize, Wait: true}, 0
-				if pageSize := uint64(next.PageSize); uint64(len(page.Records)) == pageSize {
-					nextIndex := page.Records[pageSize-1].Index + 1
-					if len(ahead) == 0 {
-						aheadIndex = nextIndex
-					}
-					for ; len(ahead) < maxAheadCount && aheadIndex < nextIndex+page.RemainingCount; aheadIndex += pageSize {
-						ahead = append(ahead, c.startFeedRead(ctx, &kaldenv1.FeedRequest{StartIndex: aheadIndex, PageSize: next.PageSize}))
-					}
+			}
+			if count := uint32(len(page.GetRecords())); result.err == nil && count > 0 {
+				// A page of large records ends early. The next ones are then requested in a size that fits.
+				if nextIndex = page.Records[count-1].Index + 1; count < requestedSize && page.RemainingCount > 0 && proto.Size(page) >= minFullPageBytes {
+					aheadSize = count - count/4
+				} else {
+					aheadSize = min(aheadSize+aheadSize/32+1, next.PageSize)
+				}
+				aheadIndex := nextIndex
+				if len(ahead) > 0 {
+					aheadIndex = ahead[len(ahead)-1].startIndex + uint64(ahead[len(ahead)-1].pageSize)
+				}
+				for ; len(ahead) < maxAheadCount && aheadIndex < nextIndex+page.RemainingCount; aheadIndex += uint64(aheadSize) {
+					ahead = append(ahead, feedRead{aheadIndex, aheadSize, c.startFeedRead(ctx, &kaldenv1.FeedRequest{StartIndex: aheadIndex, PageSize: aheadSize})})
 				}
 			}
 			if ctx.Err() != nil || !yield(result.page, result.err) || result.err != nil && !IsTransient(result.err) {

@@ -16,7 +16,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 )
 
-// mockFeed has 100 records. The page at 20 is short, and the first two reads at 42 fail. From forkIndex on, it has another history.
+// mockFeed has 100 records. The page at 20 is short, and the first two reads at 45 fail. From forkIndex on, it has another history.
 type mockFeed struct {
 	kaldenv1.FeedClient
 	forkIndex      uint64
@@ -34,7 +34,7 @@ func (m *mockFeed) ReadFeed(_ context.Context, request *kaldenv1.FeedRequest, _ 
 			return nil, status.Error(codes.FailedPrecondition, "lost history")
 		}
 	}
-	if index == 42 && m.failureCount.Add(1) <= 2 {
+	if index == 45 && m.failureCount.Add(1) <= 2 {
 		return nil, status.Error(codes.Unavailable, "outage")
 	}
 	endIndex := min(index+uint64(request.PageSize), 100)
@@ -49,7 +49,7 @@ func (m *mockFeed) ReadFeed(_ context.Context, request *kaldenv1.FeedRequest, _ 
 }
 
 func TestFollowFeedReadsAheadWithoutGapOrFork(t *testing.T) {
-	feed := &mockFeed{forkIndex: 82}
+	feed := &mockFeed{forkIndex: 85}
 	var nextIndex uint64
 	var errorCodes []codes.Code
 	for page, err := range (&Client{Feed: feed, options: Options{Timeout: time.Minute}}).FollowFeed(t.Context(), &kaldenv1.FeedRequest{PageSize: 5}) {
@@ -61,7 +61,7 @@ func TestFollowFeedReadsAheadWithoutGapOrFork(t *testing.T) {
 			nextIndex++
 		}
 	}
-	require.EqualValues(t, 82, nextIndex)
+	require.EqualValues(t, 85, nextIndex)
 	require.Equal(t, []codes.Code{codes.Unavailable, codes.FailedPrecondition}, errorCodes)
 	require.Positive(t, feed.readAheadCount.Load())
 }
@@ -120,4 +120,41 @@ func TestFollowFeedShrinksPagesThatTimeOut(t *testing.T) {
 	}
 	require.Equal(t, 100, recordCount)
 	require.Equal(t, 16, maxPageSize)
+}
+
+// largeFeed has 10,000 records of 1 KiB, of which 300 fit in a page.
+type largeFeed struct {
+	kaldenv1.FeedClient
+	cursorReadCount, recordCount atomic.Int64
+}
+
+func (f *largeFeed) ReadFeed(_ context.Context, request *kaldenv1.FeedRequest, _ ...grpc.CallOption) (*kaldenv1.FeedPage, error) {
+	index := request.StartIndex
+	if _, err := fmt.Sscan(request.Cursor, &index); err == nil {
+		f.cursorReadCount.Add(1)
+	}
+	endIndex := min(index+min(uint64(request.PageSize), 300), 10_000)
+	f.recordCount.Add(int64(endIndex - index))
+	page := &kaldenv1.FeedPage{StartCursor: fmt.Sprint(index), NextCursor: fmt.Sprint(endIndex), RemainingCount: 10_000 - endIndex}
+	for ; index < endIndex; index++ {
+		page.Records = append(page.Records, &kaldenv1.SealedRecord{Index: index, Leaf: make([]byte, 1024)})
+	}
+	return page, nil
+}
+
+func TestFollowFeedReadsAheadAmongLargeRecords(t *testing.T) {
+	feed, nextIndex, pageCount := &largeFeed{}, uint64(0), int64(0)
+	for page, err := range (&Client{Feed: feed, options: Options{Timeout: time.Minute}}).FollowFeed(t.Context(), &kaldenv1.FeedRequest{}) {
+		require.NoError(t, err)
+		for _, record := range page.Records {
+			require.Equal(t, nextIndex, record.Index)
+			nextIndex++
+		}
+		if pageCount++; page.RemainingCount == 0 {
+			break
+		}
+	}
+	require.EqualValues(t, 10_000, nextIndex)
+	require.EqualValues(t, 10_000, feed.recordCount.Load(), "no record is read twice")
+	require.Less(t, feed.cursorReadCount.Load(), pageCount/2, "most pages are read ahead")
 }

@@ -77,7 +77,8 @@ func (c *Client) invokeUnary(ctx context.Context, method string, request, respon
 	}
 	var longestErr error
 	var longestDuration time.Duration
-	if method == kaldenv1.Import_ImportTransfers_FullMethodName || method == kaldenv1.Feed_ReadFeed_FullMethodName || method == kaldenv1.Ledger_BatchOpenAccounts_FullMethodName {
+	if method == kaldenv1.Import_ImportTransfers_FullMethodName || method == kaldenv1.Feed_ReadFeed_FullMethodName || method == kaldenv1.Ledger_BatchOpenAccounts_FullMethodName ||
+		method == kaldenv1.Backup_ReadBackupLeaves_FullMethodName {
 		c.reads.callNumber.Add(runLength - 1) // A batch is a run by itself, so that the next one goes to another gateway.
 	}
 	for {
