@@ -29,7 +29,7 @@ const (
 	backupWorkerCount     = 8
 	defaultBackupInterval = 500 * time.Millisecond
 	// A bundle takes several round trips and syncs, so the records in flight bound the rate (journal/backup-throughput.md).
-	backupExportWorkerCount, backupFetchBundleCount = 64, 4
+	backupExportWorkerCount, backupFetchBundleCount = 128, 8
 )
 
 func init() {

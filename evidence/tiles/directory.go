@@ -177,7 +177,11 @@ func DecodeBundle(content []byte) ([][]byte, error) {
 
 // EncodeBundle returns the content of an entry bundle. No leaf may exceed evidence.MaxLeafSize.
 func EncodeBundle(leaves [][]byte) []byte {
-	var content []byte
+	byteCount := 0
+	for _, leaf := range leaves {
+		byteCount += 2 + len(leaf)
+	}
+	content := make([]byte, 0, byteCount)
 	for _, leaf := range leaves {
 		content = append(binary.BigEndian.AppendUint16(content, uint16(len(leaf))), leaf...)
 	}

@@ -40,6 +40,10 @@ type ExportOptions struct {
 	FetchBundleCount int
 	// RepairsEarlierBundles also reads the bundles of the previous checkpoint, and fetches the lost and damaged ones again.
 	RepairsEarlierBundles bool
+	// FollowsCompleteExport states that the last export to the store was not interrupted, so it is not searched for later bundles.
+	FollowsCompleteExport bool
+	// RemoveSuperseded, if not nil, replaces Store.RemoveAll for the partial tiles that have become full. It may remove them at any later time.
+	RemoveSuperseded func(path string) error
 }
 
 // ExportResult describes a finished export.
@@ -70,7 +74,7 @@ func Export(ctx context.Context, store Store, options ExportOptions) (ExportResu
 	if err != nil {
 		return ExportResult{}, err
 	}
-	run := &export{ExportOptions: options, store: store, checkpoint: checkpoint, reusesBundles: true}
+	run := &export{ExportOptions: options, store: store, checkpoint: checkpoint, reusesBundles: !options.FollowsCompleteExport}
 	err = run.extendStore(ctx)
 	// A store that refuses removals keeps the bundles of a refused export.
 	if errors.Is(err, errRootMismatch) && run.hasReusedBundle.Load() {
@@ -223,18 +227,18 @@ func (e *export) copyBundles(ctx context.Context, startBundle, endBundle uint64)
 // copyBundle writes an entry bundle and its leaf hashes, which it returns.
 func (e *export) copyBundle(bundle Tile, fetchLeaves func() ([][]byte, error)) ([]tlog.Hash, error) {
 	// An interrupted export may have written a full bundle already. The root hash verifies it.
-	leaves, err := ReadLeaves(e.store, bundle)
-	var needsFetch bool
-	switch {
-	case bundle.Width < evidence.BundleSize:
-		needsFetch = err != nil || !slices.Equal(evidence.HashLeaves(leaves), e.previousHashes) || e.previous.RootHash != e.checkpoint.RootHash
-	case err == nil && e.reusesBundles:
+	isFull, needsFetch := bundle.Width == evidence.BundleSize, true
+	var leaves [][]byte
+	var err error
+	if isFull && e.reusesBundles || !isFull && e.previous.RootHash == e.checkpoint.RootHash {
+		leaves, err = ReadLeaves(e.store, bundle)
+		needsFetch = err != nil || !isFull && !slices.Equal(evidence.HashLeaves(leaves), e.previousHashes)
+	}
+	if isFull && !needsFetch {
 		e.hasReusedBundle.Store(true)
 		if err := e.syncReusedFile(bundle.GetPath()); err != nil {
 			return nil, err
 		}
-	default:
-		needsFetch = true
 	}
 	startIndex := bundle.Index * evidence.BundleSize
 	if needsFetch {
@@ -273,7 +277,10 @@ func (e *export) removeNewTiles() (err error) {
 // removeSupersededTiles removes the partial versions of the tiles that have become full. tlog-tiles requires
 // the partial tiles of every published checkpoint until then, when a reader can fall back to the full tile.
 func (e *export) removeSupersededTiles() error {
-	current := ListPartialTiles(e.checkpoint.TreeSize)
+	current, removeAll := ListPartialTiles(e.checkpoint.TreeSize), e.RemoveSuperseded
+	if removeAll == nil {
+		removeAll = e.store.RemoveAll
+	}
 	for _, tile := range ListPartialTiles(e.previous.TreeSize) {
 		if slices.ContainsFunc(current, func(other Tile) bool { return other.Level == tile.Level && other.Index == tile.Index }) {
 			continue
@@ -283,7 +290,7 @@ func (e *export) removeSupersededTiles() error {
 			paths = append(paths, GetBundle(tile.Index, e.previous.TreeSize).GetPath())
 		}
 		for _, path := range paths {
-			if err := e.store.RemoveAll(filepath.Dir(path)); err != nil {
+			if err := removeAll(filepath.Dir(path)); err != nil {
 				return err
 			}
 		}

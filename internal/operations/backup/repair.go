@@ -20,7 +20,7 @@ import (
 
 // repairBundles checks the full bundles in [startBundle, endBundle), and the full tiles that end with them.
 func (s *stepReader) repairBundles(ctx context.Context, startBundle, endBundle uint64) error {
-	err := s.runForEach(ctx, startBundle, endBundle, func(index uint64) error {
+	err := runForEach(ctx, s.options.getBundleWorkerCount(), startBundle, endBundle, func(index uint64) error {
 		_, err := s.repairBundle(ctx, tiles.Tile{Index: index, Width: evidence.BundleSize}, false)
 		return err
 	})
@@ -116,7 +116,11 @@ func (s *stepReader) repairTile(ctx context.Context, tile tiles.Tile) ([]tlog.Ha
 		return nil, err
 	}
 	hashes := make([]tlog.Hash, tile.Width)
-	err = s.runForEach(ctx, uint64(s.copyBaseHashes(hashes, tile)), uint64(tile.Width), func(offset uint64) error {
+	workerCount := s.options.WorkerCount
+	if tile.Level == 1 { // Only these workers start no further ones.
+		workerCount = s.options.getBundleWorkerCount()
+	}
+	err = runForEach(ctx, workerCount, uint64(s.copyBaseHashes(hashes, tile)), uint64(tile.Width), func(offset uint64) error {
 		child := getChildTile(tile, offset)
 		// A partial backup lacks the children that end by its base. Without baseExport, they are checked once they are copied.
 		if (child.Index+1)<<(tile.Level*evidence.BundleHeight) <= s.baseTreeSize && len(stored) == tile.Width*tlog.HashSize {
@@ -178,8 +182,8 @@ func (w *Writer) repairAdoptedBundles(ctx context.Context, base backupformat.Bas
 }
 
 // repairCheckpoint returns the checkpoint of the export. It replaces a lost one by that of the manifest, unless that is empty.
-func (w *Writer) repairCheckpoint(manifestCheckpoint string) (evidence.Checkpoint, error) {
-	stored, err := w.Store.ReadFile(tiles.CheckpointPath)
+func (w *Writer) repairCheckpoint(store *pipelinedStore, manifestCheckpoint string) (evidence.Checkpoint, error) {
+	stored, err := store.ReadFile(tiles.CheckpointPath)
 	if err != nil && !backupformat.IsLost(err) {
 		return evidence.Checkpoint{}, err
 	}
@@ -195,6 +199,7 @@ func (w *Writer) repairCheckpoint(manifestCheckpoint string) (evidence.Checkpoin
 		return checkpoint, err
 	}
 	w.logLoss(tiles.CheckpointPath)
+	store.dropPrefetchedFile(tiles.CheckpointPath)
 	return checkpoint, w.Store.WriteFile(tiles.CheckpointPath, []byte(manifestCheckpoint))
 }
 

@@ -6,8 +6,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/base/wait"
@@ -19,6 +22,9 @@ import (
 const minScanPassInterval = 10 * time.Second
 
 const (
+	// The backup has caught up once a round takes at most maxCurrentRoundDuration, or the rounds stop getting shorter.
+	maxCurrentRoundDuration = 5 * time.Second
+	maxPendingRemovalCount  = 16
 	// snapshotScanDivisor gives the files of the snapshots about their share of the bytes of a backup.
 	snapshotScanDivisor = 8
 	// maxSnapshotRetryDelay limits the delay after a failed snapshot, which doubles with each failure.
@@ -29,11 +35,14 @@ const (
 var ErrIncomplete = errors.New("the backup may lack acknowledged requests")
 
 // Run starts a round every interval, and scans the stored files at scanBytesPerSecond, until ctx ends or no
-// round can succeed any more. It logs other errors and continues. It attaches the backup only after a first
-// round, which may take long.
+// round can succeed any more. It logs other errors and continues. It attaches the backup only once it has caught
+// up, which may take long.
 func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSecond float64) error {
 	var scan sync.WaitGroup
 	defer scan.Wait()
+	w.removals = &errgroup.Group{}
+	w.removals.SetLimit(maxPendingRemovalCount)
+	defer func() { _, w.removals = w.removals.Wait(), nil }()
 	ctx, cancelRun := context.WithCancelCause(ctx)
 	defer cancelRun(nil)
 	scan.Go(func() { cancelRun(w.runScan(ctx, scanBytesPerSecond)) })
@@ -42,9 +51,15 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 	options := RoundOptions{ReportsOtherBackup: true}
 	var wasAttached, wasSealing, wasAttestationMissing bool
 	var rejections rejectionTracker
-	for needsReport := true; ; {
+	for needsReport, previousDuration := true, time.Duration(math.MaxInt64); ; {
 		startTime := time.Now()
 		status, err := w.RunRound(ctx, options)
+		// Each round copies what has committed during the previous one.
+		duration := time.Since(startTime)
+		isCatchingUp := duration > maxCurrentRoundDuration && duration < previousDuration/4*3
+		if err == nil {
+			previousDuration = duration
+		}
 		isRejectionFinal, isCancelled := rejections.recordAttempt(err, startTime), ctx.Err() != nil
 		switch isSealing := status.Timestamp == status.SealedTimestamp; {
 		case errors.Is(context.Cause(ctx), objectstore.ErrRejected):
@@ -57,6 +72,7 @@ func (w *Writer) Run(ctx context.Context, interval time.Duration, scanBytesPerSe
 		case err != nil:
 			w.Logger.Error("backup round failed", "error", err)
 			needsReport = true
+		case isCatchingUp && !options.ShouldAttach:
 		case needsReport || status.IsAttached != wasAttached || isSealing != wasSealing:
 			w.Logger.Info("backup is current", "tree_size", status.TreeSize, "timestamp", status.Timestamp, "is_attached", status.IsAttached,
 				"sealed_timestamp", status.SealedTimestamp, "undecided_count", status.UndecidedCount)

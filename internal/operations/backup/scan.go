@@ -188,7 +188,7 @@ func (s *stepReader) repairList(ctx context.Context, list backupformat.SegmentLi
 		}
 	}
 	if err == nil {
-		err = s.runForEach(ctx, 0, uint64(len(list.Segments)), func(index uint64) error { return s.repairSegment(ctx, &list, int(index)) })
+		err = runForEach(ctx, s.options.WorkerCount, 0, uint64(len(list.Segments)), func(index uint64) error { return s.repairSegment(ctx, &list, int(index)) })
 	}
 	if err != nil {
 		return "", err
@@ -211,8 +211,8 @@ func (s *stepReader) repairSegment(ctx context.Context, list *backupformat.Segme
 	return err
 }
 
-func (s *stepReader) runForEach(ctx context.Context, start, end uint64, run func(index uint64) error) error {
-	return tiles.RunPipeline(ctx, start, end, s.options.WorkerCount,
+func runForEach(ctx context.Context, workerCount int, start, end uint64, run func(index uint64) error) error {
+	return tiles.RunPipeline(ctx, start, end, workerCount,
 		func(index uint64) func() (struct{}, error) {
 			return func() (struct{}, error) { return struct{}{}, run(index) }
 		},

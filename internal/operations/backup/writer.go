@@ -10,11 +10,11 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/metadata"
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/tiles"
 	"github.com/kalden/kalden/internal/domain/backupsource"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
@@ -31,7 +31,7 @@ type Options struct {
 	// WorkerCount is the number of files that are copied or checked at a time. With 1, RunRound and
 	// RunScanStep start no goroutine.
 	WorkerCount int
-	// ExportWorkerCount, if not zero, replaces WorkerCount for the new bundles of a round, which it reads FetchBundleCount at a time.
+	// ExportWorkerCount, if not zero, replaces WorkerCount for bundles. A round reads FetchBundleCount of them at a time.
 	ExportWorkerCount, FetchBundleCount int
 
 	Logger      *slog.Logger
@@ -66,6 +66,10 @@ type Writer struct {
 	changeTimestamp uint64
 	// adoptedBundleCount is the position of repairAdoptedBundles.
 	adoptedBundleCount uint64
+	// hasCompletedExport is set if the last export of this writer has succeeded.
+	hasCompletedExport bool
+	// removals is nil outside Run, in which it removes superseded tiles beside the rounds.
+	removals *errgroup.Group
 }
 
 // NewWriter does no I/O.
@@ -157,7 +161,9 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 		copyContext = metadata.AppendToOutgoingContext(ctx, backupsource.UnpacedHeader, "true")
 	}
 	scanned := w.shared.getScanResult()
-	if err := w.copySegments(copyContext, &next, prepared, scanned); err != nil {
+	export := w.startExport(copyContext, &stored, &next, prepared.GetCheckpoint(), scanned)
+	defer export.stopExport()
+	if err := export.finishSegments(w.copySegments(export.ctx, &next, prepared, scanned, export.progress)); err != nil {
 		return backupformat.Status{}, err
 	}
 	if len(prepared.Identities) > 0 {
@@ -171,7 +177,7 @@ func (w *Writer) extendBackup(ctx context.Context, options RoundOptions) (backup
 	next.UpdateFormat()
 	if next.Scan = scanned.progress; w.planWrite(&stored, &next, options) || !w.manifests.isManifestDurable {
 		next.Clock = clock
-		adopted, err := w.exportLog(copyContext, stored.SignedCheckpoint, &next)
+		adopted, err := export.completeExport(&next)
 		if err == nil && isFirstRound {
 			err = w.repairAdoptedBundles(ctx, next.Base, adopted.PreviousTreeSize)
 		}
@@ -229,7 +235,7 @@ func (w *Writer) loadManifest(locationID string) (stored, base backupformat.Mani
 }
 
 // copySegments advances next to the checkpoint of prepared, and stores the segments that this needs.
-func (w *Writer) copySegments(ctx context.Context, next *backupformat.Manifest, prepared *kaldenv1.PrepareBackupResponse, scanned *scanResult) error {
+func (w *Writer) copySegments(ctx context.Context, next *backupformat.Manifest, prepared *kaldenv1.PrepareBackupResponse, scanned *scanResult, progress *roundProgress) error {
 	signed := prepared.GetCheckpoint().GetCheckpoint()
 	checkpoint, err := evidence.OpenCheckpoint([]byte(signed), w.RootKey)
 	if err != nil {
@@ -249,7 +255,7 @@ func (w *Writer) copySegments(ctx context.Context, next *backupformat.Manifest, 
 		if len(next.Attestation) > 0 || next.Timestamp == 0 && prepared.CanAttest {
 			copied.scan.Checkpoint, copied.scan.Attestation = signed, next.Attestation
 		}
-		if err := w.copyRequests(ctx, copied); err != nil {
+		if err := progress.retryRead(ctx, func() error { return w.copyRequests(ctx, copied) }); err != nil {
 			return err
 		}
 		next.SegmentList, next.Attestation = copied.list, copied.scan.Attestation
@@ -264,47 +270,6 @@ func (w *Writer) copySegments(ctx context.Context, next *backupformat.Manifest, 
 		next.Attestation = nil
 	}
 	return nil
-}
-
-// exportLog extends the export to the checkpoint of next. previousCheckpoint is that of the stored manifest, or empty.
-func (w *Writer) exportLog(ctx context.Context, previousCheckpoint string, next *backupformat.Manifest) (result tiles.ExportResult, _ error) {
-	previous, err := w.repairCheckpoint(previousCheckpoint)
-	if err == nil && previous.TreeSize == 0 && next.Base.Timestamp != 0 {
-		err = w.writeBaseExport()
-	}
-	if err != nil {
-		return result, err
-	}
-	options := tiles.ExportOptions{RootKey: w.RootKey, SignedCheckpoint: []byte(next.SignedCheckpoint), FetchLeaves: w.fetchNewLeaves}
-	options.WorkerCount, options.FetchBundleCount = cmp.Or(w.ExportWorkerCount, w.WorkerCount), w.FetchBundleCount
-	if result, err = tiles.Export(ctx, w.Store, options); err == nil {
-		return result, nil
-	}
-	if isRepaired, repairErr := w.repairPartialTiles(ctx, previous); !isRepaired {
-		return result, errors.Join(err, repairErr)
-	}
-	return tiles.Export(ctx, w.Store, options)
-}
-
-func (w *Writer) fetchNewLeaves(ctx context.Context, startIndex uint64, count int) ([][]byte, error) {
-	leaves, err := w.fetchLeaves(ctx, startIndex, count)
-	w.snapshotExchange.observeLeaves(leaves)
-	return leaves, err
-}
-
-func (o *Options) fetchLeaves(ctx context.Context, startIndex uint64, count int) (leaves [][]byte, _ error) {
-	for len(leaves) < count {
-		request := &kaldenv1.ReadBackupLeavesRequest{StartIndex: startIndex + uint64(len(leaves)), Count: uint32(count - len(leaves))}
-		page, err := o.Service.ReadBackupLeaves(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if len(page.Leaves) == 0 {
-			return nil, fmt.Errorf("the cluster has no record with index=%d", request.StartIndex)
-		}
-		leaves = append(leaves, page.Leaves...)
-	}
-	return leaves, nil
 }
 
 // confirmRound lets the cluster release the checkpoint of a stored manifest, which has no known loss.

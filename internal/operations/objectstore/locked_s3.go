@@ -43,7 +43,7 @@ func (s *s3Store) runAsOnlyWriter(write func(Store) error) error {
 		if !errors.Is(err, errLockDeleted) || s.ctx.Err() != nil {
 			return err
 		}
-		s.logger.Warn("the lock of the backup was deleted, so this writer starts again; check the bucket's lifecycle rules", "location", s.String())
+		s.logger.Warn("the lock of the backup was deleted or archived, so this writer starts again; check the bucket's lifecycle rules", "location", s.String())
 	}
 }
 

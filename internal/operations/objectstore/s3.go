@@ -20,6 +20,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/kalden/kalden/evidence/tiles"
@@ -60,6 +61,7 @@ func openS3Store(ctx context.Context, bucket, prefix string, options S3Options) 
 	if err != nil {
 		return nil, err
 	}
+	network.MaxIdleConnsPerHost = network.MaxIdleConns // The library's 16 would make most writes of a round open a connection.
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(options.AccessKeyID, options.SecretAccessKey, options.SessionToken),
 		Secure: endpoint.Scheme == "https", Region: region,
@@ -231,17 +233,23 @@ func (s *s3Store) RemoveAll(filePath string) error {
 	return nil
 }
 
+// maxConcurrentRemovalCount lets the 255 partial versions of a tile be removed within the timeout of one request.
+const maxConcurrentRemovalCount = 16
+
 func (s *s3Store) removeObjects(ctx context.Context, key string) error {
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: key, Recursive: true}) {
-		err := object.Err
-		if err == nil && (object.Key == key || strings.HasPrefix(object.Key, key+"/")) {
-			err = s.client.RemoveObject(ctx, s.bucket, object.Key, minio.RemoveObjectOptions{})
+	removals, removalContext := errgroup.WithContext(ctx)
+	removals.SetLimit(maxConcurrentRemovalCount)
+	for object := range s.client.ListObjectsIter(removalContext, s.bucket, minio.ListObjectsOptions{Prefix: key, Recursive: true}) {
+		if object.Err != nil || removalContext.Err() != nil {
+			return cmp.Or(removals.Wait(), object.Err, ctx.Err())
 		}
-		if err != nil {
-			return err
+		if object.Key == key || strings.HasPrefix(object.Key, key+"/") {
+			removals.Go(func() error {
+				return s.client.RemoveObject(removalContext, s.bucket, object.Key, minio.RemoveObjectOptions{})
+			})
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(removals.Wait(), ctx.Err())
 }
 
 func (s *s3Store) CheckUnlocked() error { return checkUnlocked(s) }

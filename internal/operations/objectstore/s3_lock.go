@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 )
 
 // challengeSuffix ends a lock whose holder must write it again to keep it. A holder otherwise only reads
@@ -28,7 +30,7 @@ const (
 var errIfMatchFails = fmt.Errorf("%w: the server refuses a write whose If-Match has the current ETag, so no file could be replaced", ErrRejected)
 
 // errLockDeleted ends a holder like ErrLocked, because another writer may have had the lock meanwhile.
-var errLockDeleted = fmt.Errorf("the file %s was deleted, so it is unknown whether %w", lockPath, ErrLocked)
+var errLockDeleted = fmt.Errorf("the file %s was deleted or archived, so it is unknown whether %w", lockPath, ErrLocked)
 
 // s3Lock is the lock of one writer of an S3 store.
 type s3Lock struct {
@@ -45,12 +47,14 @@ type s3Lock struct {
 type lockState struct {
 	holderID, etag string
 	isChallenged   bool
+	// isArchived is the only field of a lock that a lifecycle rule has made unreadable. That counts as its deletion.
+	isArchived bool
 }
 
 // checkHolder fails with ErrLocked unless holderID holds the lock.
 func (s lockState) checkHolder(holderID string) error {
 	switch {
-	case s == lockState{}:
+	case s == lockState{} || s.isArchived:
 		return errLockDeleted
 	case s.holderID != holderID:
 		return ErrLocked
@@ -60,6 +64,12 @@ func (s lockState) checkHolder(holderID string) error {
 
 func (l *s3Lock) acquireLock() error {
 	observed, err := readLock(l.store)
+	if err == nil && observed.isArchived {
+		// A write makes it readable. If that replaces the lock of a faster writer, that one ends with ErrLocked.
+		if err = l.store.WriteFile(lockPath, nil); err == nil {
+			observed, err = readLock(l.store)
+		}
+	}
 	if err == nil && observed.holderID != "" {
 		observed, err = l.challengeHolder(observed)
 	}
@@ -118,6 +128,9 @@ func (l *s3Lock) challengeHolder(held lockState) (current lockState, err error) 
 
 func readLock(store *s3Store) (lockState, error) {
 	content, info, err := store.readObject(lockPath)
+	if response, _ := errors.AsType[minio.ErrorResponse](err); response.Code == archivedObjectCode {
+		return lockState{isArchived: true}, nil
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}

@@ -29,6 +29,9 @@ const (
 	retryLogInterval      = 10 * time.Second
 )
 
+// archivedObjectCode answers the read of an object in an archive storage class.
+const archivedObjectCode = "InvalidObjectState"
+
 // ErrRejected reports a request that the server will not serve with these options, as with an expired token or a missing bucket.
 var ErrRejected = errors.New("rejected")
 
@@ -41,7 +44,7 @@ var (
 		"RequestTimeTooSkewed", "SlowDown", "TemporaryRedirect", "Throttling", "ThrottlingException", "XAmzContentSHA256Mismatch",
 	}
 	// finalCodes are the rejections that no restart of the server explains.
-	finalCodes = []string{"ExpiredToken", "InvalidObjectState"}
+	finalCodes = []string{"ExpiredToken", archivedObjectCode}
 )
 
 // operation is a kind of request, with the permissions that it needs.

@@ -128,7 +128,7 @@ func (c *Cluster) PrepareBackup(_ context.Context, request *kaldenv1.PrepareBack
 		c.AttachedID, c.Epoch = request.BackupId, c.Epoch+1
 	}
 	return &kaldenv1.PrepareBackupResponse{
-		Checkpoint: &kaldenv1.SignedCheckpoint{Checkpoint: string(c.SignCheckpoint())}, AttachedBackupId: c.AttachedID, Epoch: c.Epoch,
+		Checkpoint: &kaldenv1.SignedCheckpoint{Checkpoint: string(c.SignCheckpoint()), TreeSize: uint64(len(c.Leaves))}, AttachedBackupId: c.AttachedID, Epoch: c.Epoch,
 		CurrentTimestamp: c.Timestamp, MinUnsealedTimestamp: c.Timestamp + 1,
 		CanSignSnapshots: true, StateRootTimestamp: c.rootState.cutoffTimestamp, RevokedKeyIds: c.RevokedKeyIDs,
 	}, nil
