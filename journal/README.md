@@ -425,6 +425,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 - [Cancelled admin reads ran until their deadline](abandoned-admin-reads.md)
 - [Testing alerts on their causes](alert-tests.md)
+- [Phases of calls, and the floor](call-phases.md)
 - [The console linked a committed hold's ID, and then denied it](console-denies-committed-hold.md)
 - [The console misreported records, holds and latencies](console-misreports.md)
 - [The console rejected valid request keys](console-request-keys.md)
@@ -450,6 +451,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 ## Performance
 
 - [Background work yields to transfers](background-work.md)
+- [The workload `bank`](bank-workload.md)
 - [The baseline](baseline.md)
 - [Larger batches at high load](batch-intervals.md)
 - [Copying a gateway's outcomes to another machine](outcome-copies.md)
