@@ -48,13 +48,17 @@ type message struct {
 	// can send its clients away. otherGateway then has the medians of the busy ones.
 	hasHealthyGateway bool
 	otherGateway      measurements
-	// The remaining fields are encoded up to the last one that is set.
+	// An earlier release encodes the remaining fields only up to the last one that is set.
 	// hasPaused is set after a recent pause of the sender itself. Its peakDelay also rises with those of its peers.
 	hasPaused bool
 	blocked   blockedDegradation
 	// site is that of the sender, and siteRoundTrip its least round trip to any node of the recipient's site, or zero.
 	site          string
 	siteRoundTrip time.Duration
+	// pauseDelay and falseAlarmCost are those of the sender's pauseMeter and falseAlarms. An earlier release ignores
+	// them, and sends neither, which leaves hasHistory unset.
+	pauseDelay, falseAlarmCost time.Duration
+	hasHistory                 bool
 }
 
 func (m *measurements) appendTo(frame []byte) []byte {
@@ -91,7 +95,7 @@ func readPeers(reader *codec.Reader) (peers []string) {
 }
 
 func (m *message) encodeFrame() []byte {
-	frame := append(make([]byte, 0, 64), protocol.FrameHealth)
+	frame := append(make([]byte, 0, 96), protocol.FrameHealth)
 	for _, flag := range [...]bool{m.isAnswer, m.isDraining, m.isSaturated, m.hasHealthyGateway} {
 		frame = codec.AppendBool(frame, flag)
 	}
@@ -100,14 +104,12 @@ func (m *message) encodeFrame() []byte {
 	}
 	frame = codec.AppendUvarint(codec.AppendUvarint(frame, m.onlineMask), m.maxWriteCost)
 	frame = appendPeers(appendPeers(m.otherGateway.appendTo(m.appendTo(frame)), m.silentNodes), m.cutGateways)
-	if m.hasPaused || m.blocked.delay > 0 || m.site != "" {
-		frame = codec.AppendBool(frame, m.hasPaused)
+	for _, flag := range [...]bool{m.hasPaused, m.blocked.isStarved, m.blocked.hadOwnFault} {
+		frame = codec.AppendBool(frame, flag)
 	}
-	if m.blocked.delay > 0 || m.site != "" {
-		frame = codec.AppendUvarint(codec.AppendBool(codec.AppendBool(frame, m.blocked.isStarved), m.blocked.hadOwnFault), uint64(m.blocked.delay))
-	}
-	if m.site != "" {
-		frame = codec.AppendUvarint(codec.AppendBytes(frame, []byte(m.site)), uint64(m.siteRoundTrip))
+	frame = codec.AppendBytes(codec.AppendUvarint(frame, uint64(m.blocked.delay)), []byte(m.site))
+	for _, value := range [...]time.Duration{m.siteRoundTrip, m.pauseDelay, m.falseAlarmCost} {
+		frame = codec.AppendUvarint(frame, uint64(value))
 	}
 	return frame
 }
@@ -126,6 +128,9 @@ func decodeFrame(frame []byte) (m message, err error) {
 	}
 	if reader.Len() > 0 {
 		m.site, m.siteRoundTrip = string(reader.ReadBytes()), readDuration(&reader)
+	}
+	if m.hasHistory = reader.Len() > 0; m.hasHistory {
+		m.pauseDelay, m.falseAlarmCost = readDuration(&reader), readDuration(&reader)
 	}
 	return m, reader.Err()
 }

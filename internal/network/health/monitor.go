@@ -51,6 +51,10 @@ type Monitor struct {
 	blocked        blockedDegradation
 	degradation    degradation
 	peerStarvation peerStarvation
+	pauses         pauseMeter
+	falseAlarms    falseAlarms
+	// pauseDelay is that of pauses at the end of the latest period.
+	pauseDelay time.Duration
 	// livePeers is from the latest tick.
 	livePeers []string
 	// gateways holds the peer names of the connected gateways that have ever sent a probe.
@@ -76,6 +80,7 @@ func NewMonitor(options Options) *Monitor {
 	return &Monitor{
 		prober: newProber(options.Environment, CauseUnreachable), options: options, startTime: options.Loop.Now(),
 		cutNodes: make(map[string]bool), linkStates: make(map[string]*hysteresis),
+		pauses: pauseMeter{timing: options.Timing}, falseAlarms: falseAlarms{timing: options.Timing},
 	}
 }
 
@@ -95,6 +100,11 @@ func (m *Monitor) RankSuccessor(address string) (rank int, isFitter bool) {
 func (m *Monitor) HandleTick() {
 	m.livePeers = m.options.Store.ListLivePeers()
 	m.updateCutGateways()
+	if now := m.Loop.Now(); m.own.isBusy {
+		m.pauses.addTick(now, now-m.tickTime-m.Timing.GetHeartbeatInterval())
+	} else {
+		m.pauses.addTick(now, 0) // An idle store ticks less often.
+	}
 	var silentNodes []string
 	if m.countTick() || m.cutTickCount == minCutTickCount {
 		m.endPeriod()
@@ -105,7 +115,7 @@ func (m *Monitor) HandleTick() {
 		if m.isProbeDue(address) || len(reports[address]) > 0 {
 			m.sendMessage(address, message{
 				probeTime: m.Loop.Now(), isDraining: m.isDraining, silentNodes: silentNodes, cutGateways: reports[address],
-				maxWriteCost: m.options.MaxWriteCost, blocked: m.blocked,
+				maxWriteCost: m.options.MaxWriteCost, blocked: m.blocked, pauseDelay: m.pauseDelay, falseAlarmCost: m.falseAlarms.worstCost,
 			})
 		}
 	}
@@ -123,7 +133,10 @@ func (m *Monitor) HandleFrame(sender string, frame []byte) {
 		}
 		return
 	}
-	answer := message{isAnswer: true, probeTime: peer.latest.probeTime, isDraining: m.isDraining, maxWriteCost: m.options.MaxWriteCost, blocked: m.blocked}
+	answer := message{
+		isAnswer: true, probeTime: peer.latest.probeTime, isDraining: m.isDraining,
+		maxWriteCost: m.options.MaxWriteCost, blocked: m.blocked, pauseDelay: m.pauseDelay, falseAlarmCost: m.falseAlarms.worstCost,
+	}
 	for _, address := range peer.latest.silentNodes {
 		if slices.Contains(m.livePeers, address) {
 			answer.silentNodes = append(answer.silentNodes, address)
@@ -187,13 +200,19 @@ func (m *Monitor) endPeriod() {
 	if peer := findOnlyUnpausedPeer(busyNodes); cause == "" && peer != nil && m.findCause(peer.latest.measurements, timerDelay) == CauseCPU {
 		cause = CauseCPU
 	}
+	m.pauseDelay = m.pauses.getPauseDelay()
+	hasOnlyPaused := cause == "" && m.own.isBusy && !m.options.IsLoadHigh() && m.pauses.isOutlier(busyNodes)
+	if hasOnlyPaused {
+		cause = CauseCPU
+	}
 	if arePeersStarved := m.peerStarvation.addPeriod(busyNodes); cause == CauseCPU && (isCPUUsageHigh || arePeersStarved) {
 		cause = "" // Its own flushes, merges and scans delay it, or no other node would do better.
 	} else if !isCPUUsageHigh && cause == "" && m.hasSteadyDelay(normal, timerDelay) {
 		cause = CauseDelay
 	}
 	cause = cmp.Or(cause, m.judgeLinks())
-	if m.options.Store.IsFlushOverdue() {
+	isFlushOverdue := m.options.Store.IsFlushOverdue()
+	if isFlushOverdue {
 		cause = CauseDisk
 	}
 	if timerDelay > m.Timing.Apply(maxTimerDelay) && m.options.IsLoadHigh() {
@@ -201,16 +220,22 @@ func (m *Monitor) endPeriod() {
 	}
 
 	// Only a minority may be degraded, or the load that one node sheds could evict the others in turn.
-	previous, now, mayDegrade := m.GetStatus(), m.Loop.Now(), 2*degradedCount < len(peers)
-	m.hysteresis.addPeriod(now, cause, mayDegrade, len(m.cutGateways))
-	m.recordDegradation(cause, previous.IsDegraded(), mayDegrade)
+	previous, now, isMinority := m.GetStatus(), m.Loop.Now(), 2*degradedCount < len(peers)
+	if cause != "" {
+		m.falseAlarms.addCause(now, m.own.estimateDelay()+m.pauseDelay)
+	}
+	isClear := isFlushOverdue || m.falseAlarms.isExceeded(busyNodes)
+	m.hysteresis.addPeriod(now, cause, isMinority && isClear, len(m.cutGateways))
+	m.falseAlarms.endPeriod(now, &m.hysteresis, isMinority)
+	m.recordDegradation(cause, hasOnlyPaused, previous.IsDegraded(), isClear && !isMinority)
 	for _, peer := range busyNodes {
 		m.yieldDegradation(peer.latest.blocked)
 	}
 	status := m.GetStatus()
 	if status.IsDegraded() && !previous.IsDegraded() {
 		m.Logger.Warn("node is degraded; handing over its leaders", "cause", status.Cause, "round_trip", m.own.roundTrip,
-			"log_write_time", m.own.logWriteTime, "loss_ppm", m.own.lossPPM, "timer_delay", timerDelay, "cut_gateways", m.cutGateways)
+			"log_write_time", m.own.logWriteTime, "loss_ppm", m.own.lossPPM, "timer_delay", timerDelay, "pause_delay", m.pauseDelay,
+			"cut_gateways", m.cutGateways)
 	} else if previous.IsDegraded() && !status.IsDegraded() {
 		m.Logger.Info("node is no longer degraded")
 	}

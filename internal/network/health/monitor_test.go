@@ -73,10 +73,14 @@ func startCluster() *testCluster {
 }
 
 func (c *testCluster) pauseFirstNode(count int, pauseTime, runTime time.Duration) {
+	c.pauseNode(0, count, pauseTime, runTime)
+}
+
+func (c *testCluster) pauseNode(index, count int, pauseTime, runTime time.Duration) {
 	for range count {
-		c.nodes[0].process.SetPaused(true)
+		c.nodes[index].process.SetPaused(true)
 		c.RunFor(pauseTime)
-		c.nodes[0].process.SetPaused(false)
+		c.nodes[index].process.SetPaused(false)
 		c.RunFor(runTime)
 	}
 }
@@ -96,7 +100,8 @@ func TestOnlyLastingFaultOfOneNodeDegradesIt(t *testing.T) {
 	}{
 		"delay":                  {func(c *testCluster) { c.sendDelays["a"] = 10 * time.Millisecond }, true},
 		"delay of one link":      {func(c *testCluster) { c.sendDelays["ab"] = 50 * time.Millisecond }, false},
-		"pauses of 0.3 s":        {func(c *testCluster) { c.pauseFirstNode(20, 300*time.Millisecond, 2*time.Second) }, false},
+		"pauses of 0.3 s":        {func(c *testCluster) { c.pauseFirstNode(20, 300*time.Millisecond, 2*time.Second) }, true},
+		"rare pauses of 0.3 s":   {func(c *testCluster) { c.pauseFirstNode(20, 300*time.Millisecond, 5*time.Second) }, false},
 		"pauses of 5 s":          {func(c *testCluster) { c.pauseFirstNode(20, 5*time.Second, 2*time.Second) }, false},
 		"stolen CPU":             {stealCPU, true},
 		"stolen time slices":     {func(c *testCluster) { c.pauseFirstNode(25, 55*time.Millisecond, 25*time.Millisecond) }, true},
@@ -134,7 +139,7 @@ func TestOnlyMinorityIsDegraded(t *testing.T) {
 	for _, handoverDuration := range []time.Duration{0, 2 * time.Second} {
 		c := startCluster()
 		var handoverTimes []time.Duration
-		for c.Now() < 10*time.Minute {
+		for c.Now() < 30*time.Minute {
 			index := len(handoverTimes) % len(c.nodes)
 			c.sendDelays = map[string]time.Duration{testAddresses[index]: 25 * time.Millisecond}
 			c.RunFor(10 * time.Millisecond)
@@ -155,11 +160,19 @@ func TestOnlyMinorityIsDegraded(t *testing.T) {
 	}
 }
 
-func TestStarvedNodeWaitsForTheHoldTimeOfARecoveredPeer(t *testing.T) {
+func TestStarvedNodeHandsOverOnceADelayedPeerHasRecovered(t *testing.T) {
 	c := startCluster()
 	c.sendDelays["b"] = 25 * time.Millisecond
 	c.RunFor(3 * time.Second)
 	clear(c.sendDelays)
+	c.pauseFirstNode(70, 40*time.Millisecond, 3*time.Millisecond)
+	require.True(t, c.nodes[0].wasDegraded)
+}
+
+func TestStarvedNodeWaitsForTheHoldTimeOfAPeerThatWasStarvedToo(t *testing.T) {
+	c := startCluster()
+	c.pauseNode(1, 70, 40*time.Millisecond, 3*time.Millisecond)
+	require.True(t, c.nodes[1].wasDegraded)
 	c.pauseFirstNode(70, 40*time.Millisecond, 3*time.Millisecond)
 	require.False(t, c.nodes[0].wasDegraded)
 	c.pauseFirstNode(int(minHoldTime/(43*time.Millisecond)), 40*time.Millisecond, 3*time.Millisecond)
