@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -24,11 +25,16 @@ const (
 	defaultTailShrinkAfter = time.Hour
 	// The period doubles with each changesPerDoubling changes, so that daily peaks cannot reach oracle.MaxTailChangeCount.
 	changesPerDoubling = 16
+	// The first peaks of a cluster are mostly bulk loads, which do not recur. By default the period therefore begins at
+	// firstTailShrinkAfter, and doubles with each changesPerFirstDoubling changes until it meets the other.
+	firstTailShrinkAfter    = time.Minute
+	changesPerFirstDoubling = 4
 )
 
 // tailPolicy chooses the number of evidence tails from the record rates of consecutive windows.
 type tailPolicy struct {
-	maxRate     float64
+	maxRate float64
+	// shrinkAfter is zero for the default.
 	shrinkAfter time.Duration
 	// rates holds the latest windows, oldest first.
 	rates []float64
@@ -75,5 +81,8 @@ func (p *tailPolicy) getCountForRate(excessRate float64, tailCount int) int {
 
 // shouldShrink reports whether schedule should return to its configured count.
 func (p *tailPolicy) shouldShrink(schedule keyspace.TailSchedule, now time.Duration) bool {
-	return schedule.GetLatestCount() > schedule.GetConfiguredCount() && (now-p.lowRateTime)>>(len(schedule.Changes)/changesPerDoubling) >= p.shrinkAfter
+	lowDuration, changeCount := now-p.lowRateTime, len(schedule.Changes)
+	isDue := lowDuration>>(changeCount/changesPerDoubling) >= cmp.Or(p.shrinkAfter, defaultTailShrinkAfter) ||
+		p.shrinkAfter == 0 && lowDuration>>(changeCount/changesPerFirstDoubling) >= firstTailShrinkAfter
+	return isDue && schedule.GetLatestCount() > schedule.GetConfiguredCount()
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func newDefaultTailPolicy() *tailPolicy {
-	return &tailPolicy{maxRate: defaultMaxTailRate, shrinkAfter: defaultTailShrinkAfter}
+	return &tailPolicy{maxRate: defaultMaxTailRate}
 }
 
 // The delays and the capacity are those measured in journal/scale-out.md.
@@ -40,6 +40,17 @@ func TestBurstsAndStepsBelowTheLimitAddNoTail(t *testing.T) {
 			policy.recordRate(rate, 0)
 			require.Zero(t, policy.getExcessRate(), "rates=%v rate=%.0f", rates, rate)
 		}
+	}
+}
+
+func TestTailsOfABulkLoadAreRemovedAfterAMinuteByDefault(t *testing.T) {
+	schedule := keyspace.TailSchedule{InitialCount: 1, Changes: []keyspace.TailChange{{TailCount: 6, IsAutomatic: true}, {TailCount: 15, IsAutomatic: true}}}
+	for shrinkAfter, expected := range map[time.Duration]time.Duration{0: time.Minute, time.Hour: time.Hour} {
+		policy := tailPolicy{maxRate: defaultMaxTailRate, shrinkAfter: shrinkAfter}
+		policy.recordRate(500_000, 0)
+		policy.recordRate(60_000, time.Second)
+		require.False(t, policy.shouldShrink(schedule, expected-time.Second))
+		require.True(t, policy.shouldShrink(schedule, expected))
 	}
 }
 

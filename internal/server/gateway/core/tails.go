@@ -90,7 +90,7 @@ func (c *Core) measureRecordRate(task *eventloop.Task) (rate float64, isKnown bo
 // runTailSizing adds tails while the log grows by more than Options.MaxTailRate records per second, which one
 // tail takes, or is about to. It then also adds those that placement asks for. It removes them after Options.TailShrinkAfter.
 func (c *Core) runTailSizing(task *eventloop.Task, options Options) {
-	policy := tailPolicy{maxRate: float64(cmp.Or(options.MaxTailRate, defaultMaxTailRate)), shrinkAfter: cmp.Or(options.TailShrinkAfter, defaultTailShrinkAfter)}
+	policy := tailPolicy{maxRate: float64(cmp.Or(options.MaxTailRate, defaultMaxTailRate)), shrinkAfter: options.TailShrinkAfter}
 	logger := cmp.Or(options.Logger, slog.Default())
 	for {
 		recordRate, isKnown := c.measureRecordRate(task)
