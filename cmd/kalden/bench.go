@@ -83,7 +83,7 @@ func newBenchCommand() *cobra.Command {
 	hasEntryDetails := flags.Bool("entry-details", true, "read statement pages with counterparties and references; false sets amounts_only")
 	flags.StringVar(&settings.options.Namespace, "namespace", "", "name of the set of accounts (default: the host name and a number not in use on this host)")
 	flags.StringVar(&settings.options.SharedMerchant, "shared-merchant", "", "`ID` of a merchant account that several benchmarks use at once")
-	local := devcluster.Options{NodeCount: devcluster.DefaultNodeCount, GatewayCount: max(coreCount/coresPerGateway, 1)}
+	local := devcluster.Options{NodeCount: devcluster.DefaultNodeCount, GatewayCount: max(coreCount/coresPerGateway, 1), ColocatesGateways: true}
 	localFlags := newLocalClusterFlags(&local)
 	shouldPinLoops := localFlags.Bool("pin-loops", true, "let each busy event loop reserve a CPU, as in any cluster")
 	flags.AddFlagSet(localFlags)

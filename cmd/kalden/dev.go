@@ -20,7 +20,7 @@ func newDevCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	layout := addDirectoryFlag(command)
-	options := devcluster.Options{OnExit: printProcessExit}
+	options := devcluster.Options{OnExit: printProcessExit, ColocatesGateways: true}
 	command.Flags().AddFlagSet(newLocalClusterFlags(&options))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.Directory = string(*layout)

@@ -17,6 +17,7 @@ func newLocalClusterFlags(options *devcluster.Options) *pflag.FlagSet {
 	flags := pflag.NewFlagSet("local cluster", pflag.ContinueOnError)
 	flags.IntVar(&options.NodeCount, "nodes", options.NodeCount, "number of nodes")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
+	flags.BoolVar(&options.ColocatesGateways, "colocate-gateways", options.ColocatesGateways, "in a new cluster of six or more nodes, count each gateway as beside the node with its number")
 	flags.DurationVar((*time.Duration)(&options.Placement.ReplaceAfter), "replace-after", time.Duration(options.Placement.ReplaceAfter),
 		"how long a node may be down before its replicas are rebuilt (0: 5m)")
 	flags.IntVar(&options.Placement.HotVoterCount, "hot-voters", options.Placement.HotVoterCount, "voters of the ranges that still change, 3 or 6 (0: 6 if the racks hold six nodes, at most two each)")

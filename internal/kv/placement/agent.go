@@ -186,7 +186,7 @@ func (a *Agent) sendReport() {
 		return
 	}
 	a.isReporting = true
-	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested)
+	nodeReport := a.ranges.buildReport(a.feedback.IsSampleRequested, a.feedback.ActiveLeaderLimit)
 	nodeReport.StartTime, nodeReport.LoopDelay, nodeReport.Locks = a.startTime, a.loopDelay, a.options.GetLockStatus()
 	if a.options.GetArchiveStatus != nil {
 		nodeReport.Archive = a.options.GetArchiveStatus()

@@ -34,6 +34,8 @@ type BootstrapOptions struct {
 	RangesPerTable int
 	// MinHotCopysets and HotVoterCount are those of Settings.
 	MinHotCopysets, HotVoterCount int
+	// ColocatedNodes names the nodes that share their machine with a gateway.
+	ColocatedNodes []string
 	// SplitKeys are further range boundaries, for a cluster that starts with rows.
 	SplitKeys [][]byte
 }
@@ -53,7 +55,7 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 	for index, node := range nodes {
 		rackSizes[node.Rack]++
 		manifests[index].Store = node.Store
-		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, machine: node.getMachine(), manifest: &manifests[index]})
+		plan.nodes = append(plan.nodes, &bootstrapNode{Node: node, machine: node.getMachine(), manifest: &manifests[index], hasGateway: slices.Contains(options.ColocatedNodes, node.Name)})
 	}
 	systemVoterCount := rackSizes.GetSystemVoterCount()
 	if options.HotVoterCount != quorum.MinVoterCount && rackSizes.AllowsMaxVoterCount() {
@@ -63,9 +65,17 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 	hashedSplitKeys := slices.DeleteFunc(slices.Clone(options.SplitKeys), func(key []byte) bool { return !slices.Contains(hashedTables, keyspace.GetTable(key)) })
 	hotCount := max(capacity.getMinCopysetCount(options.MinHotCopysets, tailCount), len(hashedSplitKeys)/restoredRangesPerCopyset)
 	hotNodes, coldNodes := plan.nodes, plan.nodes
-	if capacity.canFormHotSet(hotCount) {
+	plan.isColocated = slices.ContainsFunc(plan.nodes, (*bootstrapNode).isColocated) && capacity.getColocatedCopysetLimit() > 0
+	if plan.isColocated {
+		hotCount = min(max(1, options.MinHotCopysets, len(hashedSplitKeys)/restoredRangesPerCopyset), capacity.getColocatedCopysetLimit())
+	}
+	if plan.isColocated || capacity.canFormHotSet(hotCount) {
 		hotNodes, coldNodes = plan.drawHotCopysets(hotCount)
-		plan.hasSingleLeaders = tailCount == 1
+		if plan.isColocated && 2*len(hotNodes) > len(nodes) {
+			coldNodes = plan.nodes
+		}
+		plan.hasSingleLeaders = tailCount == 1 || plan.isColocated
+		plan.sharesTail = plan.isColocated && hotCount == 1 && plan.hotVoterCount == quorum.MaxVoterCount
 		for _, node := range hotNodes {
 			node.isHot = true
 		}
@@ -77,9 +87,17 @@ func PlanBootstrap(nodes []Node, options BootstrapOptions, random *rand.Rand) ([
 	if rangeCount < 1 || rangeCount > maxRangesPerTable {
 		return nil, fmt.Errorf("ranges per table %d must be from 1 to %d", rangeCount, maxRangesPerTable)
 	}
+	if plan.isColocated {
+		for _, members := range plan.hotCopysets {
+			members[0].isColocatedLeader = true
+		}
+	}
 	plan.addSystemRange(keyspace.TablePlacement, systemVoterCount, coldNodes)
 	for _, members := range plan.hotCopysets {
-		members[0].leaderCount++ // The oracle's leader is another member.
+		members[0].leaderCount++ // Without colocated gateways, the oracle's leader is another member.
+	}
+	if plan.isColocated && systemVoterCount == plan.hotVoterCount {
+		hotNodes = plan.hotCopysets[0]
 	}
 	plan.addSystemRange(keyspace.TableOracle, systemVoterCount, hotNodes)
 	for _, node := range slices.Concat(plan.hotCopysets...) {
@@ -128,7 +146,11 @@ type bootstrapNode struct {
 	isExcluded bool
 	// isHot is set for a member of a hot set that does not span the cluster.
 	isHot bool
+	// isColocatedLeader is set for the first member of a hot copyset, if some nodes have a gateway.
+	hasGateway, isColocatedLeader bool
 }
+
+func (n *bootstrapNode) isColocated() bool { return n.hasGateway }
 
 type bootstrapPlan struct {
 	random        *rand.Rand
@@ -142,6 +164,10 @@ type bootstrapPlan struct {
 	hasSingleLeaders bool
 	// spansCluster gives the tails to hotCopysets too.
 	spansCluster bool
+	// isColocated selects the layout for colocated gateways. sharesTail makes the leader of its only copyset lead the first tail.
+	isColocated, sharesTail bool
+	// gatewayQuota, while a hot copyset is drawn, is how many of its members should have a gateway.
+	gatewayQuota int
 	// machineCounts counts the members of hotCopysets per machine.
 	machineCounts map[string]int
 	splitKeys     [][]byte
@@ -175,8 +201,10 @@ func (p *bootstrapPlan) drawCopyset(size int, pool []*bootstrapNode) []*bootstra
 		}
 	}
 	for range size {
+		needsGateway := countFunc(members, (*bootstrapNode).isColocated) < p.gatewayQuota
 		member := slices.MinFunc(candidates, func(a, b *bootstrapNode) int {
 			return cmp.Or(memberCounts[a.Rack]-memberCounts[b.Rack], compareBool(a.isExcluded, b.isExcluded), a.copysetCount-b.copysetCount,
+				compareBool(a.hasGateway != needsGateway, b.hasGateway != needsGateway),
 				unusedCounts[b.Rack]-unusedCounts[a.Rack], p.machineCounts[a.machine]-p.machineCounts[b.machine])
 		})
 		candidates = slices.DeleteFunc(candidates, func(node *bootstrapNode) bool { return node == member })
@@ -191,9 +219,11 @@ func (p *bootstrapPlan) drawCopyset(size int, pool []*bootstrapNode) []*bootstra
 func (p *bootstrapPlan) drawHotCopysets(count int) (hotNodes, coldNodes []*bootstrapNode) {
 	coldNodes = slices.Clone(p.nodes)
 	for index := range count {
+		p.gatewayQuota = divideRoundingUp(countFunc(coldNodes, (*bootstrapNode).isColocated), count-index)
 		members := p.drawCopyset(p.hotVoterCount, coldNodes)
 		slices.SortStableFunc(members, func(a, b *bootstrapNode) int { return cmp.Compare(a.Rack, b.Rack) })
-		members = rotateSlice(members, index)
+		members, p.gatewayQuota = rotateSlice(members, index), 0
+		slices.SortStableFunc(members, func(a, b *bootstrapNode) int { return compareBool(b.hasGateway, a.hasGateway) })
 		for _, member := range members {
 			p.machineCounts[member.machine]++
 		}
@@ -245,6 +275,9 @@ func (p *bootstrapPlan) takeCopyset(bounds *protocol.Descriptor) []*bootstrapNod
 	if class.isHistory() || isFormerTail(bounds) {
 		cycle = p.historyCopysets
 	}
+	if class == classTail && p.sharesTail && isFirstTail(bounds.StartKey) {
+		return p.drawSharedTailCopyset()
+	}
 	slotsPerCopyset := min(len(cycle.copysets[0]), copysetCapacity)
 	if class != classHashed && (class != classTail || !p.spansCluster) {
 		cycle.slotCount += slotsPerCopyset - 1
@@ -255,13 +288,27 @@ func (p *bootstrapPlan) takeCopyset(bounds *protocol.Descriptor) []*bootstrapNod
 	return cycle.copysets[(cycle.slotCount-1)/slotsPerCopyset%len(cycle.copysets)]
 }
 
+// drawSharedTailCopyset returns the voters that planNewTail would choose: a copyset for history, and the first members of the hot one that fit its racks.
+func (p *bootstrapPlan) drawSharedTailCopyset() []*bootstrapNode {
+	members := slices.Clone(p.historyCopysets.copysets[p.rangeCount%len(p.historyCopysets.copysets)])
+	for _, node := range p.hotCopysets[0] {
+		if len(members) < p.hotVoterCount && !slices.Contains(members, node) && countFunc(members, func(member *bootstrapNode) bool { return member.Rack == node.Rack }) < quorum.MaxVotersPerRack {
+			members = append(members, node)
+		}
+	}
+	return members
+}
+
 // addRange adds a range on members. Its first replica is on the member that leads the fewest ranges.
 func (p *bootstrapPlan) addRange(startKey, endKey []byte, members []*bootstrapNode) {
 	members = slices.Clone(members)
 	// In a small cluster, the voters of one range are both inside and outside the hot set.
-	belongsOnHotSet := getRangeClass(&protocol.Descriptor{StartKey: startKey, EndKey: endKey}).belongsOnHotSet()
+	class := getRangeClass(&protocol.Descriptor{StartKey: startKey, EndKey: endKey})
+	belongsOnHotSet := class.belongsOnHotSet()
+	needsGateway := belongsOnHotSet || class == classTail && p.sharesTail && isFirstTail(startKey)
 	slices.SortStableFunc(members, func(a, b *bootstrapNode) int {
-		return cmp.Or(compareBool(b.isHot == belongsOnHotSet, a.isHot == belongsOnHotSet), a.leaderCount-b.leaderCount)
+		return cmp.Or(compareBool(b.isColocatedLeader == needsGateway, a.isColocatedLeader == needsGateway),
+			compareBool(b.isHot == belongsOnHotSet, a.isHot == belongsOnHotSet), a.leaderCount-b.leaderCount)
 	})
 	if !p.hasSingleLeaders || !slices.Contains(hashedTables, keyspace.GetTable(startKey)) {
 		members[0].leaderCount++
@@ -275,7 +322,7 @@ func (p *bootstrapPlan) addRange(startKey, endKey []byte, members []*bootstrapNo
 		descriptor.Replicas = append(descriptor.Replicas, protocol.Replica{Location: member.GetLocation(), ID: protocol.ReplicaID(index + 1)})
 		member.manifest.Descriptors = append(member.manifest.Descriptors, descriptor)
 		if keyspace.GetTable(startKey) == keyspace.TablePlacement {
-			member.manifest.States = map[protocol.RangeID][]byte{descriptor.ID: encodeState(0, versions.Latest)}
+			member.manifest.States = map[protocol.RangeID][]byte{descriptor.ID: encodeState(0, versions.Latest, p.isColocated)}
 		}
 	}
 }

@@ -22,12 +22,14 @@ type clusterState struct {
 	// announcedTails is the latest count that a gateway has announced to this leader.
 	announcedTails TailCount
 	// clock is that of the leader, and the intervals are scaled by its timing.
-	clock, hotReplaceAfter, leaderShrinkAfter time.Duration
+	clock, hotReplaceAfter, leaderShrinkAfter, rejoinUptime time.Duration
 	// The scheduler updates hotSet and the histories, and the leader keeps the results.
 	hotSet                                                hotSet
 	loadHistory, dataHistory, leaderHistory, cacheHistory demandHistory
 	loadTrend                                             loadTrend
 	hotCopysets                                           []*hotCopyset
+	// isColocated is set while a gateway shares the machine of a node, and for colocationTimeout afterwards.
+	isColocated bool
 	// isLivenessKnown is false while a new leader still awaits the first report of some store.
 	isLivenessKnown bool
 	// nodeCount counts the stores for which isMember holds. hasSeveralRacks also covers decommissioned nodes.
@@ -62,12 +64,18 @@ type storeState struct {
 	role    NodeRole
 	// hotCopyset is nil unless the store is in the hot set.
 	hotCopyset *hotCopyset
+	// isIncumbent is set for a member that has over half of the load of a leader of hotCopyset.
+	isIncumbent bool
 	// acceptsColdRanges is set if the hot set has most disks of the cluster, which would otherwise stay empty.
 	acceptsColdRanges bool
 	// acceptsTails is set if the hot set spans the cluster, or the other nodes cannot hold all voters of a tail.
 	acceptsTails bool
 	// isAvoided is set while the loop delay of the store is too high or it is degraded, and for some time after either.
 	isOverloaded, isAvoided bool
+	// canKeepLeaders is set for a stable store that is not avoided, or only for its probation or a short delay.
+	canKeepLeaders bool
+	// hasGateway is set if a gateway of the cluster shares the store's machine, and hasReadyGateway while one is ready.
+	hasGateway, hasReadyGateway bool
 	// leaderRank orders stores by the preference for their racks. A lower one leads.
 	leaderRank int
 	// staysDegraded is set after degradedReplaceAfter.

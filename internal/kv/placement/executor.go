@@ -49,14 +49,14 @@ func (l *leader) planStep() []*move {
 	l.trackRepair(result.isRepairing)
 	l.recordOutages(state)
 	if state.isLivenessKnown {
-		l.ranking = state.buildRanking()
+		l.ranking, l.successors = state.buildRanking(), state.listSuccessors()
 	}
 	l.newTails, l.meanLoad, l.weightLimits = nil, result.meanLoad, state.getWeightLimits()
 	l.loadHistory, l.dataHistory, l.leaderHistory, l.cacheHistory = state.loadHistory, state.dataHistory, state.leaderHistory, state.cacheHistory
 	l.loadTrend, l.lostStores = state.loadTrend, state.listLostStores()
 	if next := state.hotSet; next.Revision != l.hotSet.Revision {
 		l.logger.Info("changing hot set", "copysets", next.Copysets, "copyset_count", next.CopysetCount, "load_copyset_count", next.LoadCopysetCount,
-			"all_members_lead", next.AllMembersLead, "spans_cluster", next.SpansCluster)
+			"all_members_lead", next.AllMembersLead, "leader_count", next.LeaderCount, "spans_cluster", next.SpansCluster)
 		l.host.Propose(protocol.EncodeJSON(request{Version: formatVersion, Action: actionSetHotSet, HotSet: &next}))
 	}
 	for storeID, observed := range l.observations {

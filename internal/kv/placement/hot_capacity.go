@@ -31,6 +31,13 @@ func (c hotCapacity) canFormHotSet(copysetCount int) bool {
 	return c.hasRoomFor(tripleCount + divideRoundingUp(tripleCount, 2))
 }
 
+func (c hotCapacity) getMaxCopysetCount() (count int) {
+	for c.canFormHotSet(count + 1) {
+		count++
+	}
+	return count
+}
+
 // canKeepHotSet needs less room than canFormHotSet, so that removing a few nodes does not scatter the ranges.
 func (c hotCapacity) canKeepHotSet(copysetCount int) bool {
 	tripleCount := c.countTriples(copysetCount)
@@ -59,4 +66,12 @@ func (c hotCapacity) getMinCopysetCount(configuredCount, tailCount int) int {
 		defaultCount--
 	}
 	return max(cmp.Or(configuredCount, defaultCount), countCopysetsForTails(tailCount))
+}
+
+// getColocatedCopysetLimit returns the most copysets of a hot set with colocated gateways, whose first needs no other node.
+func (c hotCapacity) getColocatedCopysetLimit() int {
+	if !c.hasRoomFor(c.countTriples(1)) {
+		return 0
+	}
+	return max(1, c.getMaxCopysetCount())
 }

@@ -31,6 +31,9 @@ type hotSet struct {
 	LoadCopysetCount int `json:"load_copyset_count"`
 	// AllMembersLead is set while one leader per copyset, which is faster, cannot carry the load.
 	AllMembersLead bool `json:"all_members_lead"`
+	// LeaderCount, unless it is zero, replaces AllMembersLead and SpansCluster in a cluster with colocated gateways: that
+	// many members of each copyset lead. It needs versions.ColocatedGateways.
+	LeaderCount int `json:"leader_count,omitempty"`
 	// ExceedsCaches is set from when the reads of accounts that do not fit the caches need all members to lead, until they have
 	// fitted for a whole Settings.ShrinkAfter. A restart or a quiet night thus does not return those reads to one disk.
 	ExceedsCaches bool `json:"exceeds_caches,omitempty"`
@@ -84,6 +87,8 @@ func (h *hotSet) hasMember(store protocol.StoreID) bool {
 type hotCopyset struct {
 	// stores lacks a member that has left the cluster.
 	stores []*storeState
+	// leaderOrder holds the same stores, from the one that should lead first to the last of its successors.
+	leaderOrder []*storeState
 	// weight is set by the scheduler: the getRangeWeight of all ranges that have a majority here.
 	weight int64
 }
@@ -92,7 +97,7 @@ type hotCopyset struct {
 func (s *clusterState) assignRoles() {
 	s.hotCopysets = nil
 	isMajority := 2*s.hotSet.getVoterCount()*len(s.hotSet.Copysets) > s.nodeCount
-	acceptsTails := s.hotSet.SpansCluster || s.hotSet.HasSixVoters && !s.canHoldSixVoters(func(store *storeState) bool {
+	acceptsTails := s.hotSet.SpansCluster || s.sharesTailWithHotSet() || s.hotSet.HasSixVoters && !s.canHoldSixVoters(func(store *storeState) bool {
 		return store.isMember() && !s.hotSet.hasMember(store.Store)
 	})
 	for _, store := range s.stores {
@@ -116,19 +121,38 @@ func (s *clusterState) assignRoles() {
 			}
 		}
 		if len(hot.stores) > 0 {
-			hot.chooseLeader(len(s.hotCopysets)).role = RoleHotLeader
+			leaderCount := s.countLeaders(hot)
+			hot.orderLeaders(len(s.hotCopysets), leaderCount)
+			for _, store := range hot.leaderOrder[:leaderCount] {
+				store.role = RoleHotLeader
+			}
 		}
 		s.hotCopysets = append(s.hotCopysets, hot)
 	}
 }
 
-// chooseLeader returns the member that should lead all hashed ranges of the copyset at index. It is the one
-// that leads most already, so the leaders do not move again when a failed member returns.
-func (h *hotCopyset) chooseLeader(index int) *storeState {
+// orderLeaders sets the leaderOrder of the copyset at index. The members that lead most already come first, also on
+// probation, so the leaders do not move again when a failed or degraded member returns.
+func (h *hotCopyset) orderLeaders(index, leaderCount int) {
+	totalLoad := sumHashedLoads(h.stores)
+	for _, store := range h.stores {
+		store.isIncumbent = 2*store.getHashedLoad()*float64(leaderCount) > totalLoad
+	}
+	isFit := func(store *storeState) bool {
+		return store.State == StateActive && (store.canTakeLeader() || store.isIncumbent && store.canKeepLeaders)
+	}
+	compareFitness := func(a, b *storeState) int {
+		return cmp.Or(compareBool(isFit(b), isFit(a)), a.leaderRank-b.leaderRank, compareBool(b.hasReadyGateway, a.hasReadyGateway))
+	}
 	// Members are in rack order, so the rotation spreads the leaders of new copysets over the racks.
-	return slices.MaxFunc(rotateSlice(h.stores, index), func(a, b *storeState) int {
-		return cmp.Or(compareBool(a.canTakeLeader() && a.State == StateActive, b.canTakeLeader() && b.State == StateActive),
-			b.leaderRank-a.leaderRank, cmp.Compare(a.getHashedLoad(), b.getHashedLoad()), a.report.LeaderCount-b.report.LeaderCount)
+	h.leaderOrder = rotateSlice(h.stores, index)
+	slices.SortStableFunc(h.leaderOrder, func(a, b *storeState) int {
+		return cmp.Or(compareFitness(a, b), cmp.Compare(b.getHashedLoad(), a.getHashedLoad()),
+			compareBool(b.leadsOracleBesideGateway(), a.leadsOracleBesideGateway()), b.report.LeaderCount-a.report.LeaderCount)
+	})
+	// Nodes campaign in this order, so that of the successors must not change with their load. The first can also take over the tail.
+	slices.SortFunc(h.leaderOrder[leaderCount:], func(a, b *storeState) int {
+		return cmp.Or(compareFitness(a, b), compareBool(b.replicaCounts[classTail] > 0, a.replicaCounts[classTail] > 0), cmp.Compare(a.Store, b.Store))
 	})
 }
 

@@ -73,6 +73,10 @@ type leader struct {
 	outageRecorder outageRecorder
 	// ranking is nil until the liveness of all stores is known.
 	ranking *siteRanking
+	// colocationTime, on the scale of clock, is when a gateway was last known to share the machine of a node.
+	colocationTime time.Duration
+	// successors is the result of listSuccessors.
+	successors map[protocol.StoreID][]protocol.StoreID
 	// lostStores is that of reportFeedback.
 	lostStores []protocol.StoreID
 
@@ -145,6 +149,9 @@ func (l *leader) handleReport(node Node, nodeReport *report, encodedDescriptors 
 		feedback.IsDraining = entry.State != StateActive
 	}
 	l.addRanking(feedback, node.Store)
+	if feedback.Sites.Successors = l.successors[node.Store]; l.hotSet.LeaderCount > 0 && l.hotSet.hasMember(node.Store) {
+		feedback.ActiveLeaderLimit = colocatedLeaderLimit
+	}
 	if nodeReport.IsUntrusted {
 		feedback.LostStores = l.lostStores
 	}
@@ -223,6 +230,7 @@ func (l *leader) getClusterState() *clusterState {
 		clock:             l.clock,
 		hotReplaceAfter:   l.timing.Apply(hotReplaceAfter),
 		leaderShrinkAfter: l.timing.Apply(leaderShrinkAfter),
+		rejoinUptime:      l.timing.Apply(rejoinUptime),
 		hotSet:            l.hotSet,
 		loadTrend:         l.loadTrend,
 		loadHistory:       l.loadHistory,
@@ -257,6 +265,7 @@ func (l *leader) getClusterState() *clusterState {
 	})
 	state.nodeCount = countFunc(state.stores, (*storeState).isMember)
 	l.addFailedCopies(state)
+	l.markColocatedStores(state)
 	state.findWaitingRanges()
 	state.assignRoles()
 	return state
@@ -284,6 +293,7 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 		store.loopDelay = max(observed.report.LoopDelay, l.timing.Apply(minSignificantDelay))
 		store.isOverloaded = observed.delayedRunCount >= imbalanceRunCount
 		store.isAvoided = observed.delayedRunCount > 0 || l.clock < observed.avoidDeadline || store.report.Health.Severity > health.SeverityNone
+		store.canKeepLeaders = store.isStable && l.clock >= observed.avoidDeadline && !store.report.Health.IsDegraded()
 		store.staysDegraded = store.report.Health.Duration >= l.timing.Apply(degradedReplaceAfter)
 	case observed != nil:
 		store.downtime -= observed.lastReportTime

@@ -215,13 +215,13 @@ func (r *localRanges) listActiveLeaders() (leaders []*localRange, load float64) 
 	return leaders, load
 }
 
-func (r *localRanges) buildReport(isSampleRequested bool) *report {
+func (r *localRanges) buildReport(isSampleRequested bool, activeLeaderLimit int) *report {
 	if r.isDegradedReportStale {
 		r.degradedReport, r.isDegradedReportStale = r.aggregateDegraded(), false
 	}
 	activeLeaders, load := r.listActiveLeaders()
 	result := &report{LeaderCount: r.leaders.Len(), VoterCount: r.voters.Len(), Load: math.Round(load), Degraded: r.degradedReport}
-	listed := append(r.systemLeaders.Values(), activeLeaders[:min(len(activeLeaders), hotRangeCount)]...)
+	listed := append(r.systemLeaders.Values(), activeLeaders[:min(len(activeLeaders), max(hotRangeCount, activeLeaderLimit))]...)
 	if isSampleRequested {
 		listed = append(listed, takeNext(&r.leaders, &r.sampleCursor, sampledLeaderCount)...)
 	}

@@ -177,6 +177,8 @@ type reportFeedback struct {
 	Revision               uint64  `json:"revision,omitempty"`
 	IsSampleRequested      bool    `json:"is_sample_requested,omitempty"`
 	MeanLoad               float64 `json:"mean_load,omitempty"`
+	// ActiveLeaderLimit, if it is higher, replaces hotRangeCount in the next report.
+	ActiveLeaderLimit int `json:"active_leader_limit,omitempty"`
 	// WeightLimits makes the node partition the ranges that it leads.
 	WeightLimits weightLimits `json:"weight_limits,omitzero"`
 	// HasSurplusVoters asks the node to check its replicas against the directory at every report.

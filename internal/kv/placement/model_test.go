@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
+	"github.com/kalden/kalden/internal/network/health"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
 	"github.com/kalden/kalden/internal/replication/multiraft"
@@ -53,6 +54,9 @@ type modelNode struct {
 	isDown         bool
 	availableBytes uint64
 	loopDelay      time.Duration
+	health         health.Status
+	// gateway, if set, is announced in each step.
+	gateway *Gateway
 	// leaders are the ranges that the node leads, if the test models leadership.
 	leaders []leaderReport
 }
@@ -199,10 +203,13 @@ func (m *model) runStep() bool {
 	m.flushIfFull()
 	state := leader.getClusterState()
 	for _, node := range m.nodes {
+		if node.gateway != nil {
+			leader.handleAnnouncement(*node.gateway)
+		}
 		if !node.isDown {
 			m.divideLoad(node)
 			nodeReport := &report{LeaderCount: len(node.leaders), Leaders: slices.Clone(node.leaders), AvailableBytes: node.availableBytes, TotalBytes: modelDiskBytes, LoopDelay: node.loopDelay}
-			nodeReport.VoterCount = state.storesByID[node.Store].voterCount
+			nodeReport.VoterCount, nodeReport.Health = state.storesByID[node.Store].voterCount, node.health
 			for _, led := range node.leaders {
 				nodeReport.Load += led.Load
 			}

@@ -18,12 +18,14 @@ import (
 const generationsVersion versions.Version = 4
 
 // Process is what a node or gateway states about itself. It is replicated, so it is known also while the process is down.
-// New facts belong in Attributes, because replicas of different versions must write equal rows.
+// New facts belong in Attributes or behind a gate, because replicas of different versions must write equal rows.
 type Process struct {
 	Name      string `json:"name"`
 	IsGateway bool   `json:"is_gateway,omitempty"`
 	// URL is that of a gateway's API, if the gateway knows it.
 	URL string `json:"url,omitempty"`
+	// Node is that of a Gateway. It needs versions.ColocatedGateways.
+	Node string `json:"node,omitempty"`
 	// Version is versions.Latest of its binary.
 	Version versions.Version `json:"version"`
 	// Seeds are the addresses that the process would use if it started now.

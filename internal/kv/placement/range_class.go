@@ -58,6 +58,9 @@ func getRangeClass(descriptor *protocol.Descriptor) rangeClass {
 	return classCold
 }
 
+// isFirstTail reports whether the evidence key is in the tail with index 0, which every cluster uses.
+func isFirstTail(key []byte) bool { return len(key) < tailPrefixSize || key[1] == 0 }
+
 // isFormerTail reports whether descriptor is an evidence range that has an end, and is not final yet.
 func isFormerTail(descriptor *protocol.Descriptor) bool {
 	return getRangeClass(descriptor) == classCold && isEvidenceKey(descriptor.StartKey)

@@ -94,6 +94,8 @@ type storePlan struct {
 	hotReceiveCount, hotSendCount int
 	// leaderWeight is the load of the store plus a constant for each leader.
 	leaderWeight float64
+	// hasMisplacedLeader is set if planColocatedLeaders has listed the store in imbalancedStores.
+	hasMisplacedLeader bool
 	// tailLoad is the part of the load that is on evidence ranges.
 	tailLoad float64
 }
@@ -167,6 +169,7 @@ func planMoves(state *clusterState) schedule {
 		s.planCopysetLimit()
 	}
 	s.planRackPreference()
+	s.planColocatedLeaders()
 	s.planLeaders()
 	return s.schedule
 }
@@ -212,7 +215,7 @@ func (s *scheduler) classifyStores() {
 		}
 		// A drained node is expected back, and so is one that went down together with its whole rack.
 		hasFailedAlone := memberCounts[store.Rack] <= 1 || 2*rackUptimes[store.Rack] > store.downtime && store.downtime-rackUptimes[store.Rack] < s.hotReplaceAfter
-		store.isLost = s.hasHotSet() && !s.hotSet.SpansCluster && store.downtime >= s.hotReplaceAfter && store.State == StateActive && hasFailedAlone
+		store.isLost = s.hasStandbys() && store.downtime >= s.hotReplaceAfter && store.State == StateActive && hasFailedAlone
 		s.remainingCount++
 		s.remainingRackSizes[store.Rack]++
 		s.hasAbsentStore = s.hasAbsentStore || !store.isLive

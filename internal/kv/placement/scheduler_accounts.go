@@ -52,7 +52,7 @@ func (s *scheduler) sumAccountShares(store *storeState) (weight int64) {
 // spreadAccounts moves one account leader of store if that lowers the sum of the squared shares. Shares
 // do not vary with the load, so the move needs no delay.
 func (s *scheduler) spreadAccounts(store *storeState) (isMoved bool) {
-	if !s.hotSet.ExceedsCaches || store.hotCopyset == nil || store.isHeld {
+	if !s.hotSet.ExceedsCaches || s.hotSet.LeaderCount > 0 || store.hotCopyset == nil || store.isHeld {
 		return false
 	}
 	ownWeight := s.sumAccountShares(store)

@@ -69,6 +69,7 @@ func (h *hotSelection) findStandby(others []*storeState) (best *storeState) {
 		if !h.isMember[store] && store.isPreferred() && store.isStable && !store.isUnreachableFrom(others) && hasRoomInRack(others, store.Rack, h.voterCount) && (best == nil || cmp.Or(
 			h.compareSpread(store, best, others),
 			compareBool(store.isAvoided, best.isAvoided),
+			compareBool(best.hasReadyGateway, store.hasReadyGateway),
 			best.replicaCounts[classHashed]-store.replicaCounts[classHashed],
 			store.replicaCounts[classTail]-best.replicaCounts[classTail],
 			store.replicaCounts[classPlacement]-best.replicaCounts[classPlacement],
@@ -140,6 +141,7 @@ func (s *scheduler) chooseHotCopysets(count int) (copysets [][]*storeState) {
 	copysets = append(copysets, make([][]*storeState, count-len(copysets))...)
 	for index, members := range copysets {
 		selection.replaceMembers(members)
+		s.admitColocatedStandby(&selection, members)
 		for range voterCount - len(members) {
 			if standby := selection.findStandby(members); standby != nil {
 				selection.setMember(standby, true)

@@ -77,22 +77,45 @@ func findLightestLeader(stores []*storeState, excluded protocol.StoreID) (best *
 	return best
 }
 
+// getRoleWithoutBalancing returns the role to which balancing gives no leader. With colocated gateways it moves only
+// those that transfers do not write, and spares the machines that run one.
+func (s *scheduler) getRoleWithoutBalancing() NodeRole {
+	if s.hotSet.LeaderCount > 0 {
+		return RoleHotLeader
+	}
+	return RoleHotFollower
+}
+
+// findBalanceTarget returns the store of set that should take a leader of source for balance, or nil.
+func (s *scheduler) findBalanceTarget(set *copysetState, source *storeState) *storeState {
+	switch {
+	case s.hotSet.LeaderCount == 0:
+		return findLightestLeader(set.stores, source.Store)
+	case set.class == classHashed || set.class == classTail && s.sharesTailWithHotSet():
+		return nil // planColocatedLeaders places it.
+	}
+	return findLightestLeader(slices.DeleteFunc(slices.Clone(set.stores), isHotLeader), source.Store)
+}
+
 // improvesBalance reports whether moving a leader with load from one store to another is worthwhile.
 // A tail keeps leaders from coming but makes none leave, because it moves on at its next split, unless all nodes lead one.
 func (s *scheduler) improvesBalance(from, to *storeState, load float64) bool {
+	if to == nil || !to.canTakeLeaderOf(from) || to.role == s.getRoleWithoutBalancing() {
+		return false
+	}
 	lastingWeight, marginFraction := from.leaderWeight-from.tailLoad, leaderMarginFraction
 	if s.hotSet.SpansCluster {
 		lastingWeight, marginFraction = from.leaderWeight, spanningMarginFraction
 	}
 	margin := max(minLeaderMargin, marginFraction*lastingWeight)
-	return to != nil && to.canTakeLeaderOf(from) && to.role != RoleHotFollower && lastingWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
+	return lastingWeight-to.leaderWeight > load+s.idleLeaderWeight+margin
 }
 
 // hasTooManyLeaders reports whether store has a much higher leader weight than a store that could take one of its leaders.
 func (s *scheduler) hasTooManyLeaders(store *storeState) bool {
 	return slices.ContainsFunc(store.copysets, func(set *copysetState) bool {
 		return slices.ContainsFunc([]rangeClass{classHashed, classCold, classArchive, classFinal}, set.holdsRanges) &&
-			s.improvesBalance(store, findLightestLeader(set.stores, store.Store), 0)
+			s.improvesBalance(store, s.findBalanceTarget(set, store), 0)
 	})
 }
 
@@ -108,7 +131,7 @@ func (s *scheduler) planLeaders() {
 			s.relieveOverload(store)
 		case store.isStable:
 			s.separateSystemLeaders(store)
-			if !s.spreadTails(store) && !s.relieveFollower(store) && !s.spreadAccounts(store) && s.hasTooManyLeaders(store) {
+			if !store.hasMisplacedLeader && !s.spreadTails(store) && !s.relieveFollower(store) && !s.spreadAccounts(store) && s.hasTooManyLeaders(store) {
 				s.sampledStores = append(s.sampledStores, store.Store)
 				s.balanceLeaders(store)
 			}
@@ -138,7 +161,7 @@ func (s *scheduler) moveLeader(planned *move, from, to *storeState, load float64
 func (s *scheduler) drainLeaders(store *storeState) {
 	for _, led := range store.report.Leaders {
 		if descriptor, set := s.findLedRange(led); set != nil {
-			if target := findLightestLeader(set.listVoters(), store.Store); target != nil {
+			if target := cmp.Or(s.findColocatedLeader(descriptor, set.listVoters()), findLightestLeader(set.listVoters(), store.Store)); target != nil {
 				s.moveLeader(&move{reason: reasonDrain, descriptor: descriptor}, store, target, led.Load)
 			}
 		}
@@ -192,7 +215,7 @@ func (s *scheduler) spreadTails(store *storeState) bool {
 // relieveFollower reports whether store is a hot follower that leads active hashed ranges, as after a
 // failover, and moves those leaders once this has lasted.
 func (s *scheduler) relieveFollower(store *storeState) (isLeading bool) {
-	if store.role != RoleHotFollower {
+	if store.role != RoleHotFollower || s.hotSet.LeaderCount > 0 {
 		return false
 	}
 	for _, led := range store.report.Leaders {
@@ -230,7 +253,7 @@ func (s *scheduler) balanceLeaders(store *storeState) {
 		if led.Load > s.idleLeaderWeight {
 			planned.reason = reasonLoad
 		}
-		target := findLightestLeader(set.stores, store.Store)
+		target := s.findBalanceTarget(set, store)
 		if !s.improvesBalance(store, target, led.Load) {
 			continue
 		}

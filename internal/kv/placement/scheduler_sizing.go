@@ -92,37 +92,51 @@ func (s *storeState) getHashedUsage() float64 {
 	return s.report.Usage.Load * (1 - s.tailLoad/max(1, s.report.Load))
 }
 
-// needsAllLeaders records the load of the busiest copyset, and reports whether it exceeds what its members carry
-// together. Below that, one leader is faster: every member applies each write anyway. Only a leader reads
-// accounts from storage, so more reads than one node carries need all members too.
-func (s *scheduler) needsAllLeaders() bool {
-	var demand float64
+// measureLeaderDemand returns the highest usage of a hot copyset by load, and by reads, as if one member led all its ranges.
+func (s *scheduler) measureLeaderDemand() (maxLoad, maxReads float64) {
 	for _, hot := range s.hotCopysets {
 		var load, reads float64
 		for _, store := range hot.stores {
 			load, reads = load+store.getHashedUsage(), reads+store.report.Usage.Reads
 		}
-		demand = max(demand, load/copysetCapacity, reads)
+		maxLoad, maxReads = max(maxLoad, load), max(maxReads, reads)
 	}
+	return maxLoad, maxReads
+}
+
+// needsAllLeaders records the load of the busiest copyset, and reports whether it exceeds what its members carry
+// together. Below that, one leader is faster: every member applies each write anyway. Only a leader reads
+// accounts from storage, so more reads than one node carries need all members too.
+func (s *scheduler) needsAllLeaders() bool {
+	load, reads := s.measureLeaderDemand()
 	leaderCount := 1
 	if s.hotSet.AllMembersLead {
 		leaderCount = copysetCapacity
 	}
-	return s.leaderHistory.adjustCount(leaderCount, demand, s.clock, s.leaderShrinkAfter) > 1
+	return s.leaderHistory.adjustCount(leaderCount, max(load/copysetCapacity, reads), s.clock, s.leaderShrinkAfter) > 1
+}
+
+func (s *scheduler) adjustCopysetCount(history *demandHistory, count, minCount int, demand float64) int {
+	return max(minCount, history.adjustCount(max(minCount, count), demand, s.clock, s.settings.ShrinkAfter))
+}
+
+// countTails returns the number of tails that take appends.
+func (s *scheduler) countTails() (count int) {
+	for _, set := range s.copysets {
+		if set.class == classTail {
+			count += set.rangeCount
+		}
+	}
+	return cmp.Or(s.hotSet.Tails.Count, count)
 }
 
 // sizeHotSet updates the counts of the hot set, and returns its number of copysets, which is 0 if the cluster is too small.
 func (s *scheduler) sizeHotSet() int {
-	tailCount, capacity := 0, hotCapacity{rackSizes: make(quorum.RackSizes), voterCount: s.hotSet.getVoterCount()}
-	for _, set := range s.copysets {
-		if set.class == classTail {
-			tailCount += set.rangeCount
-		}
-	}
+	capacity := hotCapacity{rackSizes: make(quorum.RackSizes), voterCount: s.hotSet.getVoterCount()}
 	if s.announcedTails.ChangeCount > s.hotSet.Tails.ChangeCount {
 		s.hotSet.Tails = s.announcedTails
 	}
-	tailCount = cmp.Or(s.hotSet.Tails.Count, tailCount)
+	tailCount := s.countTails()
 	// Nodes that are down count too, so that no outage ends the hot set.
 	for _, store := range s.stores {
 		if store.Name != "" && !store.IsSuperseded && store.State != StateDecommissioning {
@@ -132,17 +146,14 @@ func (s *scheduler) sizeHotSet() int {
 	loadDemand, diskDemand, memoryDemand := s.measureDemand()
 	loadDemand = s.loadTrend.forecastDemand(loadDemand)
 	// Memory never ends the hot set: the other nodes would add at most half to its caches, and a miss costs one read.
-	maxCount := 0
-	for capacity.canFormHotSet(maxCount + 1) {
-		maxCount++
-	}
-	dataDemand := max(diskDemand, min(memoryDemand, math.Floor(float64(maxCount)/growthSlack)))
-	adjustCount := func(history *demandHistory, count, minCount int, demand float64) int {
-		return max(minCount, history.adjustCount(max(minCount, count), demand, s.clock, s.settings.ShrinkAfter))
-	}
+	dataDemand := max(diskDemand, min(memoryDemand, math.Floor(float64(capacity.getMaxCopysetCount())/growthSlack)))
 	hot := &s.hotSet
-	hot.LoadCopysetCount = adjustCount(&s.loadHistory, hot.LoadCopysetCount, capacity.getMinCopysetCount(s.settings.MinHotCopysets, tailCount), loadDemand)
-	hot.CopysetCount = adjustCount(&s.dataHistory, hot.CopysetCount, hot.LoadCopysetCount, dataDemand)
+	if limit := s.getColocatedCopysetLimit(capacity, diskDemand); limit > 0 {
+		return s.sizeColocatedHotSet(limit, loadDemand, dataDemand)
+	}
+	hot.LeaderCount = 0
+	hot.LoadCopysetCount = s.adjustCopysetCount(&s.loadHistory, hot.LoadCopysetCount, capacity.getMinCopysetCount(s.settings.MinHotCopysets, tailCount), loadDemand)
+	hot.CopysetCount = s.adjustCopysetCount(&s.dataHistory, hot.CopysetCount, hot.LoadCopysetCount, dataDemand)
 	hot.ExceedsCaches = s.exceedsCaches()
 	hot.AllMembersLead = s.needsAllLeaders() || tailCount > 1 || hot.ExceedsCaches
 	fitsCluster := func(count int) bool {

@@ -48,7 +48,7 @@ func (s *scheduler) planNewTail(tail newTail) {
 		return
 	}
 	compare := s.newTailComparison(source)
-	voters := s.chooseTailVoters(source, compare)
+	voters := s.chooseTailVoters(source, compare, s.isSharedTail(tail.descriptor.StartKey))
 	if hot := s.findHotCopysetForTail(source, compare); hot != nil {
 		voters = hot
 	}
@@ -58,7 +58,11 @@ func (s *scheduler) planNewTail(tail newTail) {
 	} else {
 		planned.voters = getLocations(voters)
 	}
-	if newLeader := findTailLeader(voters, tail.leader); newLeader != nil {
+	if newLeader := s.findColocatedLeader(tail.descriptor, voters); newLeader != nil {
+		if newLeader.Store != tail.leader {
+			planned.newLeader = newLeader.GetLocation()
+		}
+	} else if newLeader := findTailLeader(voters, tail.leader); newLeader != nil {
 		planned.newLeader = newLeader.GetLocation()
 	}
 	if planned.newLeader.Store != 0 || len(planned.voters) > 0 {
@@ -67,11 +71,11 @@ func (s *scheduler) planNewTail(tail newTail) {
 }
 
 // chooseTailVoters returns the best new or existing copyset of classFinal, extended to the size of source, or nil.
-func (s *scheduler) chooseTailVoters(source *copysetState, compare func(a, b []*storeState) int) []*storeState {
+func (s *scheduler) chooseTailVoters(source *copysetState, compare func(a, b []*storeState) int, isShared bool) []*storeState {
 	finalCount := min(len(source.stores), quorum.MinVoterCount)
 	voters := findCheapestCopyset(source, classFinal, finalCount, s.copysets, compare)
 	created := s.addTailVoters(nil, finalCount, compare, func(store *storeState) bool {
-		return store.getCopysetCount(classFinal) < classFinal.getTargetCopysetCount()
+		return store.getCopysetCount(classFinal) < classFinal.getTargetCopysetCount() && (!s.sharesTailWithHotSet() || store.isSuitedTo(classFinal))
 	})
 	if len(created) == finalCount && isPartOfDestination(source, created) && (voters == nil || compare(created, voters) <= 0) {
 		voters = created
@@ -79,7 +83,10 @@ func (s *scheduler) chooseTailVoters(source *copysetState, compare func(a, b []*
 	if voters == nil {
 		return nil
 	}
-	if voters = s.addTailVoters(slices.Clone(voters), len(source.stores), compare, isStoreLive); !isDestination(source, voters) {
+	if voters = slices.Clone(voters); isShared {
+		voters = s.addHotLeadersToTail(voters, len(source.stores))
+	}
+	if voters = s.addTailVoters(voters, len(source.stores), compare, isStoreLive); !isDestination(source, voters) {
 		return nil
 	}
 	return voters

@@ -60,6 +60,8 @@ type stateMachine struct {
 	rackPreference rackPreference
 	// initialVersion is the cluster version at the creation of the cluster, or zero before storage format 4.
 	initialVersion versions.Version
+	// wasCreatedColocated is set if the cluster's first ranges were planned for colocated gateways.
+	wasCreatedColocated bool
 	// holdDeadlines suspends leader balancing per store. It is a hint that is not saved.
 	holdDeadlines map[protocol.StoreID]time.Duration
 	// isLoaded is set by loadRows, which runs outside the loop. Until then the Agent must not read the fields above.
@@ -93,10 +95,14 @@ func (m *stateMachine) loadRows(state []byte) {
 		if reader.Len() > 0 {
 			m.initialVersion = versions.Version(reader.ReadUvarint())
 		}
+		m.wasCreatedColocated = reader.Len() > 0 && reader.ReadBool()
 		assertRowDecoded(nil, reader.Finish())
 	}
 	m.registry, m.processes = openRegistry(rows), openProcessTable(rows, m.initialVersion)
 	m.directory, m.hotSet = openDirectory(rows, boundaryHash), readHotSet(rows)
+	if m.wasCreatedColocated && m.hotSet.Revision == 0 {
+		m.hotSet.LeaderCount = 1 // The gateways start after the nodes, and the hot set must not grow to its default size meanwhile.
+	}
 	m.outages, m.rackPreference = readOutages(rows), readRackPreference(rows)
 	m.isLoaded.Store(true)
 }
@@ -264,13 +270,16 @@ func (m *stateMachine) listRoutes(key []byte, limit int) (encoded []byte) {
 
 // Save implements multiraft.StateMachine.
 func (m *stateMachine) Save() []byte {
-	return encodeState(m.directory.boundaryHash, m.initialVersion)
+	return encodeState(m.directory.boundaryHash, m.initialVersion, m.wasCreatedColocated)
 }
 
-func encodeState(boundaryHash uint64, initialVersion versions.Version) []byte {
+func encodeState(boundaryHash uint64, initialVersion versions.Version, wasCreatedColocated bool) []byte {
 	state := codec.AppendUint64([]byte{stateVersion}, boundaryHash)
 	if initialVersion != 0 {
 		state = codec.AppendUvarint(state, uint64(initialVersion))
+	}
+	if wasCreatedColocated {
+		state = codec.AppendBool(state, true) // Such a cluster has begun at versions.ColocatedGateways or later.
 	}
 	return state
 }

@@ -28,6 +28,9 @@ const (
 	DefaultGatewayCount = 2
 )
 
+// minColocatedNodeCount is the size from which a cluster has six voters.
+const minColocatedNodeCount = 6
+
 var racks = []string{"a", "b", "c"}
 
 // Options configures a Cluster. A zero field selects its default, or when a directory is reopened,
@@ -45,6 +48,9 @@ type Options struct {
 	Archive   config.Archive
 	// EvidenceTailCount and RangesPerTable apply when the cluster is created.
 	EvidenceTailCount, RangesPerTable int
+	// ColocatesGateways makes each gateway name the node with its number, in a new cluster of at least minColocatedNodeCount
+	// nodes. A reopened cluster keeps its layout, and extends it to added gateways.
+	ColocatesGateways bool
 	// IsPinningDisabled is that of config.Process.
 	IsPinningDisabled bool
 	// RoundTrip is added to the round trip of every connection to a node or gateway. A reopened cluster
@@ -199,6 +205,8 @@ func (c *Cluster) resolveOptions(existing provision.Topology) error {
 		return fmt.Errorf("evidence tails=%d: directory=%q was created with %d; use `kalden evidence set-tails`", options.EvidenceTailCount, c.layout, tailCount)
 	}
 	options.NodeCount, options.GatewayCount = max(options.NodeCount, len(existing.Nodes)), max(options.GatewayCount, len(existing.Gateways))
+	options.ColocatesGateways = options.ColocatesGateways && len(existing.Nodes) == 0 && options.NodeCount >= minColocatedNodeCount ||
+		slices.ContainsFunc(existing.Gateways, func(gateway provision.Member) bool { return gateway.Node != "" })
 	if err := c.resolveRelay(existing); err != nil {
 		return err
 	}
@@ -223,6 +231,9 @@ func (c *Cluster) planMembers(nodeCount, gatewayCount int) (nodes, gateways []pr
 		member := provision.Member{Name: fmt.Sprint("gateway-", index+1)}
 		if c.options.RackRoundTrip > 0 {
 			member.Rack = racks[index%len(racks)]
+		}
+		if c.options.ColocatesGateways && index < nodeCount {
+			member.Node = fmt.Sprint("node-", index+1)
 		}
 		if err = c.assignAddresses(&member); err == nil {
 			member.GRPCListenAddress, err = c.ports.reserveFreeAddress()

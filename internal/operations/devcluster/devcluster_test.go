@@ -5,7 +5,28 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/kalden/kalden/internal/operations/provision"
 )
+
+func TestOnlyNewClusterOfSixNodesBeginsToColocateGateways(t *testing.T) {
+	sixNodes := make([]provision.Member, minColocatedNodeCount)
+	for name, test := range map[string]struct {
+		options    Options
+		existing   provision.Topology
+		isExpected bool
+	}{
+		"five nodes":         {Options{NodeCount: 5, ColocatesGateways: true}, provision.Topology{}, false},
+		"six nodes":          {Options{NodeCount: 6, ColocatesGateways: true}, provision.Topology{}, true},
+		"not requested":      {Options{NodeCount: 6}, provision.Topology{}, false},
+		"reopened separate":  {Options{ColocatesGateways: true}, provision.Topology{Nodes: sixNodes, Gateways: []provision.Member{{}}}, false},
+		"reopened colocated": {Options{}, provision.Topology{Nodes: sixNodes, Gateways: []provision.Member{{Node: "node-1"}}}, true},
+	} {
+		c := &Cluster{options: test.options}
+		require.NoError(t, c.resolveOptions(test.existing), name)
+		require.Equal(t, test.isExpected, c.options.ColocatesGateways, name)
+	}
+}
 
 func TestPlanResourcesFitsTheMachine(t *testing.T) {
 	for _, test := range []struct {

@@ -122,6 +122,9 @@ func PlanManifests(topology *Topology, splitKeys [][]byte, seed uint64) ([]multi
 		TailCount: topology.EvidenceTailCount, RangesPerTable: topology.RangesPerTable, SplitKeys: splitKeys,
 		MinHotCopysets: topology.Settings.Placement.MinHotCopysets, HotVoterCount: topology.Settings.Placement.HotVoterCount,
 	}
+	for _, gateway := range topology.Gateways {
+		options.ColocatedNodes = append(options.ColocatedNodes, gateway.Node)
+	}
 	manifests, err := placement.PlanBootstrap(nodes, options, random)
 	if err != nil {
 		return nil, err

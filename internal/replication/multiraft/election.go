@@ -153,7 +153,7 @@ func (e *election) getRank(isCounted func(protocol.Replica) bool) (rank int) {
 	r, isListedEarlier := e.replica, true
 	for _, listed := range r.descriptor.Replicas {
 		isListedEarlier = isListedEarlier && listed.ID != r.id
-		order := r.store.sites.compareStores(listed.Store, r.store.GetID())
+		order := r.compareAsLeaders(listed.Store, r.store.GetID())
 		if (order < 0 || order == 0 && isListedEarlier) && listed.Role.CanVote() && isCounted(listed) {
 			rank++
 		}

@@ -83,7 +83,7 @@ func (e *election) competesWith(m *member, message *raftpb.Message) bool {
 	if theirs.IsBefore(ours) && !hasCampaigned && e.isPreferred {
 		e.scheduleCampaign(0)
 	}
-	return theirs == ours && hasCampaigned && cmp.Or(r.store.sites.compareStores(r.store.GetID(), m.Store), cmp.Compare(r.id, m.ID)) < 0
+	return theirs == ours && hasCampaigned && cmp.Or(r.compareAsLeaders(r.store.GetID(), m.Store), cmp.Compare(r.id, m.ID)) < 0
 }
 
 // addWaiter makes the replica send its route to address if it learns of a leader soon.

@@ -57,7 +57,7 @@ func (s *Store) handOverAmong(replicas []*replica, rankSuccessor func(address st
 		for _, m := range r.membership.members {
 			rank, isEligible := rankSuccessor(m.Address)
 			if isEligible && m.Role == quorum.RoleVoter && r.replicator.isCaughtUp(m.ID) &&
-				(best == nil || cmp.Or(rank-bestRank, s.sites.compareStores(m.Store, best.Store), receivedCounts[m.Address]-receivedCounts[best.Address]) < 0) {
+				(best == nil || cmp.Or(rank-bestRank, r.compareAsLeaders(m.Store, best.Store), receivedCounts[m.Address]-receivedCounts[best.Address]) < 0) {
 				best, bestRank = m, rank
 			}
 		}

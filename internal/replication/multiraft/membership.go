@@ -158,7 +158,7 @@ func (ms *membership) leaveJointConfiguration() {
 		ms.proposeMembership(next, raftpb.ConfChangeTransitionAuto)
 		return
 	}
-	slices.SortStableFunc(next.Replicas, func(a, b protocol.Replica) int { return r.store.sites.compareStores(a.Store, b.Store) })
+	slices.SortStableFunc(next.Replicas, func(a, b protocol.Replica) int { return r.compareAsLeaders(a.Store, b.Store) })
 	if index := slices.IndexFunc(next.Replicas, func(member protocol.Replica) bool {
 		return member.Role == quorum.RoleVoter && r.replicator.isCaughtUp(member.ID)
 	}); index >= 0 && r.raft.BasicStatus().LeadTransferee == 0 {

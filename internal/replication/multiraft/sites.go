@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
@@ -17,6 +18,9 @@ type Sites struct {
 	RankedStores [][]protocol.StoreID `json:"ranked_stores"`
 	// LocalStores are those of them in the site of the store.
 	LocalStores []protocol.StoreID `json:"local_stores"`
+	// Successors, which does not depend on sites, orders the stores of one rank for the ranges that transfers write.
+	// All those of a failed or degraded leader then go to one store.
+	Successors []protocol.StoreID `json:"successors,omitempty"`
 }
 
 // SetSites replaces what the store knows of sites.
@@ -37,9 +41,15 @@ func (s Sites) getRank(store protocol.StoreID) int {
 	return len(s.RankedStores)
 }
 
-// compareStores is negative if a is preferred to b as a leader.
-func (s Sites) compareStores(a, b protocol.StoreID) int {
-	return cmp.Compare(s.getRank(a), s.getRank(b))
+// compareAsLeaders is negative if a is preferred to b as the leader of the range.
+func (r *replica) compareAsLeaders(a, b protocol.StoreID) int {
+	sites := &r.store.sites
+	order := cmp.Compare(sites.getRank(a), sites.getRank(b))
+	if table := keyspace.GetTable(r.descriptor.StartKey); order != 0 || table == keyspace.TablePlacement || table == keyspace.TableJournal || r.descriptor.IsHistory() {
+		return order
+	}
+	// As an unsigned number, the index -1 of an unlisted store is the highest.
+	return cmp.Compare(uint(slices.Index(sites.Successors, a)), uint(slices.Index(sites.Successors, b)))
 }
 
 func (s Sites) isLocal(store protocol.StoreID) bool { return slices.Contains(s.LocalStores, store) }

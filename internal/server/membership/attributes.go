@@ -87,7 +87,7 @@ func DescribeGateway(settings *config.Gateway, clusterTLS, apiTLS *tls.Config, c
 	return func() placement.Process {
 		attributes := d.readAttributes()
 		attributes["credentials"] = summarizeCredentials(credentials)
-		return placement.Process{IsGateway: true, URL: settings.GetURL(), Attributes: attributes}
+		return placement.Process{IsGateway: true, URL: settings.GetURL(), Node: settings.Node, Attributes: attributes}
 	}, err
 }
 

@@ -106,6 +106,9 @@ func (m *Member) Run(ctx context.Context, loop eventloop.Loop, sender protocol.S
 			process := describe()
 			process.Name, process.Version = m.settings.Name, versions.Latest
 			process.Seeds, process.HasFixedSeeds = m.listSeeds(), m.hasSaveFailed
+			if !m.Version.IsActive(versions.ColocatedGateways) {
+				process.Node = ""
+			}
 			loop.Post(func() {
 				eventloop.Spawn(loop, func(task *eventloop.Task) {
 					client := placement.Client{Loop: loop, Task: task, Sender: sender, Timing: timing, Deadline: loop.Now() + 2*interval}

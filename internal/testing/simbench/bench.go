@@ -36,6 +36,8 @@ type Options struct {
 	MemoryBytes             int64
 	Seed                    uint64
 	NodeCount, GatewayCount int
+	// ColocatesGateways runs each gateway on the machine of the node with its index, and sends each call to the one beside its leader.
+	ColocatesGateways bool
 	// MachineCount, a multiple of 3, is the number of machines that the nodes share. Zero gives each its own.
 	MachineCount int
 	Bootstrap    placement.BootstrapOptions
@@ -74,6 +76,9 @@ func Start(options Options) (*Bench, error) {
 	if b.driver, err = workload.NewDriver(b.client, traffic, world.GetRandom()); err != nil {
 		return nil, err
 	}
+	if options.ColocatesGateways {
+		options.Bootstrap.ColocatedNodes = simulation.ListNodeNames(options.GatewayCount)
+	}
 	b.Cluster, err = simulation.NewCluster(world, cmp.Or(options.Logger, slog.New(slog.DiscardHandler)), simulation.ClusterOptions{
 		NodeCount: options.NodeCount, MachineCount: options.MachineCount, Bootstrap: options.Bootstrap, Placement: options.Placement,
 		Archive: options.Archive, KeyIndexBytes: options.KeyIndexBytes, MaxTailRate: options.MaxTailRate, TailShrinkAfter: options.TailShrinkAfter,
@@ -83,8 +88,12 @@ func Start(options Options) (*Bench, error) {
 	if err != nil {
 		return nil, err
 	}
-	for range options.GatewayCount {
-		b.client.addGateway(b.AddGateway())
+	for index := range options.GatewayCount {
+		nodeAddress := ""
+		if options.ColocatesGateways {
+			nodeAddress = b.Nodes[index].Address
+		}
+		b.client.addGateway(b.AddGateway(), nodeAddress)
 	}
 	if err := b.prepareAccounts(); err != nil {
 		return nil, errors.Join(err, b.Close())

@@ -23,6 +23,7 @@ var (
 func TestMain(m *testing.M) {
 	flag.Uint64Var(&loadOptions.Seed, "seed", 0, "seed of TestLoad and of measurePeakLoad")
 	flag.IntVar(&loadOptions.GatewayCount, "gateways", 4, "number of gateways")
+	flag.BoolVar(&loadOptions.ColocatesGateways, "colocate-gateways", false, "run each gateway of TestLoad beside a node")
 	flag.IntVar(&loadOptions.MachineCount, "machines", 75, "most machines that the nodes share, a multiple of 3")
 	flag.IntVar(&loadOptions.Bootstrap.RangesPerTable, "ranges", 0, "initial account ranges, and request ranges (0: the default)")
 	flag.IntVar(&loadOptions.AccountCount, "accounts", 10_000, "number of funded accounts")

@@ -77,8 +77,13 @@ func newNetwork(world *simworld.World, hardware Hardware) *network {
 	return n
 }
 
-func (n *network) getMachine(peer string) *machine {
+func getHost(peer string) string {
 	host, _, _ := strings.Cut(peer, ":")
+	return host
+}
+
+func (n *network) getMachine(peer string) *machine {
+	host := getHost(peer)
 	if n.machines[host] == nil {
 		n.machines[host] = &machine{nextPauseTime: n.world.Now() + n.drawPauseInterval()}
 	}

@@ -50,9 +50,10 @@ var countedCalls = []struct {
 }
 
 // countSteps returns the sorted latencies of each of countedCalls in units of stepTime, rounded down to a half.
-func countSteps(t *testing.T, hardware Hardware) (counts [][]float64) {
+func countSteps(t *testing.T, options Options) (counts [][]float64) {
 	t.Helper()
-	bench := startBench(t, Options{Hardware: hardware, NodeCount: 9, GatewayCount: 1, AccountCount: 100})
+	options.NodeCount, options.GatewayCount, options.AccountCount = 9, 1, 100
+	bench := startBench(t, options)
 	for _, id := range []string{"bank", "alice"} {
 		_, _, err := bench.MeasureCall(&kaldenv1.OpenAccountRequest{Id: id, Currency: "EUR", AllowNegative: id == "bank"})
 		require.NoError(t, err)
@@ -76,16 +77,22 @@ func countSteps(t *testing.T, hardware Hardware) (counts [][]float64) {
 
 func TestSequentialRoundTrips(t *testing.T) {
 	t.Parallel()
-	for index, samples := range countSteps(t, Hardware{RoundTrip: stepTime}) {
+	for index, samples := range countSteps(t, Options{Hardware: Hardware{RoundTrip: stepTime}}) {
 		assert.InDelta(t, countedCalls[index].roundTripCount, samples[sampleCount/2], 0, countedCalls[index].name)
 	}
+}
+
+func TestColocatedGatewaySavesTwoRoundTripsPerTransfer(t *testing.T) {
+	t.Parallel()
+	samples := countSteps(t, Options{Hardware: Hardware{RoundTrip: stepTime}, ColocatesGateways: true})[0]
+	assert.InDelta(t, countedCalls[0].roundTripCount-2, samples[sampleCount/2], 0)
 }
 
 // An entry also waits for a sync that has already begun, which about half of the transfers meet in their own
 // prewrites. That only adds time, so the minimum is the protocol's count, and a call below it has skipped a sync.
 func TestSequentialSyncs(t *testing.T) {
 	t.Parallel()
-	for index, samples := range countSteps(t, Hardware{SyncTime: stepTime}) {
+	for index, samples := range countSteps(t, Options{Hardware: Hardware{SyncTime: stepTime}}) {
 		call := countedCalls[index]
 		assert.InDelta(t, call.syncCount, samples[0], 0, call.name)
 		assert.LessOrEqual(t, samples[sampleCount/2], math.Floor(1.5*call.syncCount), call.name)

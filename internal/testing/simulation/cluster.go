@@ -121,6 +121,8 @@ type Gateway struct {
 	Process      *simworld.Process
 	RecordSigner *evidence.Signer
 	Rack         string
+	// NodeName is the element of BootstrapOptions.ColocatedNodes at the gateway's index, or empty.
+	NodeName string
 
 	ActionRecorder *adminlog.Recorder
 	ActionStore    *ActionStore
@@ -267,6 +269,9 @@ func (n *Node) killProcess(closesConnections bool) (err error) {
 func (c *Cluster) AddGateway() *Gateway {
 	name := fmt.Sprintf("gateway-%d", len(c.Gateways)+1)
 	added := &Gateway{name: name, Rack: GetRackName(len(c.Gateways)), RecordSigner: evidence.CertifyKey(c.RootKey, evidence.DeriveKey(name), evidence.PurposeRecords, name)}
+	if names := c.options.Bootstrap.ColocatedNodes; len(c.Gateways) < len(names) {
+		added.NodeName = names[len(c.Gateways)]
+	}
 	c.Gateways = append(c.Gateways, added)
 	c.startGateway(added)
 	return added
@@ -286,6 +291,9 @@ func (c *Cluster) startGateway(g *Gateway) {
 	})
 	g.Process.Handler = g.Core
 	c.startActionRecorder(g)
+	if g.NodeName != "" {
+		g.Process.Post(g.startAnnouncements)
+	}
 	if !c.options.OmitsIndexer {
 		g.Process.Post(g.Search.StartIndexing)
 	}

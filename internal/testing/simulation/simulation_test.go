@@ -25,6 +25,7 @@ var (
 	replayCount  = flag.Uint64("replay-count", 2, "number of seeds of TestReplay")
 	failureLimit = flag.Int64("failure-limit", 20, "number of failed seeds after which TestSeeds starts no more")
 	faults       = flag.String("faults", "", "comma-separated faults that replace those of each seed")
+	isColocated  = flag.Bool("colocated", false, "put each gateway of TestSeeds and TestReplay beside a node")
 	printsLog    = flag.Bool("log", false, "print the faults and the logs of all processes")
 )
 
@@ -50,7 +51,7 @@ func resetPools(running *sync.RWMutex) {
 }
 
 func runSeed(seed uint64) (simulation.Result, error) {
-	var options simulation.Options
+	options := simulation.Options{ColocatesGateways: *isColocated}
 	if *printsLog {
 		options.LogOutput = os.Stdout
 	}
@@ -100,6 +101,16 @@ func TestSeeds(t *testing.T) {
 	workers.Wait()
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%s_count=%d", name, counts[name])
+	}
+}
+
+func TestColocatedGatewaysKeepThePromises(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			_, err := simulation.Run(seed, simulation.Options{ColocatesGateways: true})
+			require.NoError(t, err)
+		})
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 	replaceAfter = config.Duration(3 * time.Second)
 	// killedStallLimit and silentStallLimit are in milliseconds.
 	killedStallLimit, silentStallLimit = 60, 200
+	// jointStallLimit, in milliseconds, applies to a leader that fails together with its gateway.
+	jointStallLimit = 500
 	// deadlineLimit is the client's deadline, in milliseconds.
 	deadlineLimit = 5000
 	// recoveryLimit is the time after a fault from which p99 must meet its target, in milliseconds.
@@ -48,6 +50,8 @@ func ListScenarios() []Scenario {
 	growing := devcluster.Options{NodeCount: 6, RangesPerTable: 12, Placement: config.Placement{MinHotCopysets: 9}}
 	manyRanges := devcluster.Options{NodeCount: 3, RangesPerTable: 1500}
 	spareGateway := devcluster.Options{NodeCount: 5, GatewayCount: 3}
+	colocated := devcluster.Options{NodeCount: 6, GatewayCount: 3, ColocatesGateways: true}
+	joint := Metrics{metricStall: jointStallLimit, metricMerchantStall: jointStallLimit, metricErrors: 0}
 	smallRanges := devcluster.Options{NodeCount: 5, Placement: config.Placement{MaxRangeMiB: 16}}
 	recovery, split := Metrics{metricRecovery: recoveryLimit}, Metrics{metricStall: 100, metricErrors: 0}
 	deadline := Metrics{metricMaxLatency: deadlineLimit, metricMaxReadLatency: deadlineLimit}
@@ -76,6 +80,11 @@ func ListScenarios() []Scenario {
 		},
 		{Name: "tail-split-commanded", cluster: five, runTrial: splitTail, targets: split},
 		{Name: "tail-split-automatic", cluster: smallRanges, runTrial: waitForTailMove, targets: split},
+		{Name: "colocated-leader-killed", cluster: colocated, runTrial: failLeader(selectOracle, kill), targets: Metrics{metricStall: killedStallLimit, metricErrors: 0}},
+		{Name: "colocated-leader-silent", cluster: colocated, runTrial: failLeader(selectOracle, pause), targets: Metrics{metricStall: silentStallLimit, metricErrors: 0}},
+		{Name: "colocated-machine-killed", cluster: colocated, runTrial: failColocatedLeader(kill), targets: joint},
+		{Name: "colocated-machine-silent", cluster: colocated, runTrial: failColocatedLeader(pause), targets: joint},
+		{Name: "colocated-tail-split", cluster: colocated, runTrial: splitTail, targets: split},
 		{Name: "node-destroyed", cluster: nine, runTrial: destroyNode, targets: recovery},
 		{Name: "rack-cut-off", cluster: nine, runTrial: cutOffRack, targets: recovery},
 		{Name: "nodes-added", cluster: growing, needsNewCluster: true, runTrial: addNodes((*session).checkBalanced), targets: recovery},

@@ -16,6 +16,8 @@ const (
 	degradedTime = 4 * time.Second
 	// flushTime lets the buffers of a node fill, which a hung sync of its rows needs to have an effect.
 	flushTime = 20 * time.Second
+	// A node that pauses for pauseTime in each second hands over its leaders within pauseDetectionTime.
+	pauseTime, pauseDetectionTime = 100 * time.Millisecond, 7 * time.Second
 	// maxDegradedPercent limits p50 and p99, relative to those before the fault.
 	maxDegradedPercent = 125
 )
@@ -43,7 +45,33 @@ func listDegradationScenarios() (scenarios []Scenario) {
 			scenarios = append(scenarios, ofRole)
 		}
 	}
-	return scenarios
+	return append(scenarios, Scenario{
+		Name: "tail-pausing", cluster: devcluster.Options{NodeCount: 6}, needsNewCluster: true,
+		runTrial: pauseTailLeaderEachSecond, targets: Metrics{metricErrors: 0, metricP99Percent: maxDegradedPercent},
+	})
+}
+
+// pauseTailLeaderEachSecond compares the latency from pauseDetectionTime after the first pause with that before it.
+func pauseTailLeaderEachSecond(s *session) (result trial, err error) {
+	result.normal, _ = s.recordWindow(degradedTime, func() error { return nil })
+	_, leader, err := s.findLeader(selectTail)
+	if err != nil {
+		return result, err
+	}
+	pauseBriefly := func(i *faults.Injector, _ time.Duration, nodes ...string) bool {
+		return i.PauseProcesses(pauseTime, nodes...)
+	}
+	result.adaptationTime = int(pauseDetectionTime.Milliseconds())
+	result.faulted, err = s.recordWindow(0, func() (err error) {
+		for index := 0; index < int((pauseDetectionTime+degradedTime)/time.Second) && err == nil; index++ {
+			_, err = s.recordWindow(time.Second, func() error { return s.injectFault(pauseBriefly, leader.Name) })
+		}
+		return err
+	})
+	if err == nil {
+		result.returned, err = s.recordWindow(returnTime, s.endFaults)
+	}
+	return result, err
 }
 
 // degradeLeader compares the latency from recoveryLimit after the start of a degradation with that before it.

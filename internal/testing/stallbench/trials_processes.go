@@ -88,6 +88,23 @@ func failLeader(selector rangeSelector, failure fault) func(*session) (trial, er
 	}
 }
 
+// failColocatedLeader fails the node that leads the oracle, the tail and the accounts, and the gateway beside it, which holds most locks.
+func failColocatedLeader(failure fault) func(*session) (trial, error) {
+	return func(s *session) (trial, error) {
+		_, leader, leaderErr := s.findLeader(selectOracle)
+		listed, listErr := s.client.Admin.ListGateways(s.ctx, &kaldenv1.ListGatewaysRequest{})
+		if err := errors.Join(leaderErr, listErr); err != nil {
+			return trial{}, err
+		}
+		for _, gateway := range listed.Gateways {
+			if gateway.Node == leader.Name {
+				return s.failProcesses(failure, faultTime, leader.Name, gateway.Name)
+			}
+		}
+		return trial{}, fmt.Errorf("node=%s leads the oracle, expected one with a gateway", leader.Name)
+	}
+}
+
 func failGateway(failure fault) func(*session) (trial, error) {
 	return func(s *session) (trial, error) {
 		return s.failProcesses(failure, faultTime, s.cluster.Gateways[rand.IntN(len(s.cluster.Gateways))].Name)
