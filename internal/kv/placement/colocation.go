@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kalden/kalden/internal/base/keyspace"
-	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/network/quorum"
 )
 
@@ -143,34 +142,4 @@ func (s *scheduler) addHotLeadersToTail(voters []*storeState, voterCount int) []
 		}
 	}
 	return voters
-}
-
-// listSuccessors returns multiraft.Sites.Successors for each member of the hot set and voter of a shared tail, unless all members lead.
-func (s *clusterState) listSuccessors() map[protocol.StoreID][]protocol.StoreID {
-	successors := make(map[protocol.StoreID][]protocol.StoreID)
-	for _, hot := range s.hotCopysets {
-		if s.hotSet.AllMembersLead {
-			break
-		}
-		var order []protocol.StoreID
-		for _, store := range hot.listSuccessors() {
-			order = append(order, store.Store)
-		}
-		for _, store := range s.stores {
-			if store.hotCopyset == hot || s.sharesTailWithHotSet() && store.replicaCounts[classTail] > 0 {
-				successors[store.Store] = order
-			}
-		}
-	}
-	return successors
-}
-
-// listSuccessors prefers a follower to another leader, which would have twice the load.
-func (h *hotCopyset) listSuccessors() []*storeState {
-	if countFunc(h.stores, isHotLeader) == 1 {
-		return h.leaderOrder
-	}
-	return slices.SortedStableFunc(slices.Values(h.leaderOrder), func(a, b *storeState) int {
-		return cmp.Or(compareBool(b.canTakeLeader(), a.canTakeLeader()), compareBool(b.hasReadyGateway, a.hasReadyGateway), compareBool(isHotLeader(a), isHotLeader(b)))
-	})
 }

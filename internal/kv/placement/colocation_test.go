@@ -166,3 +166,21 @@ func TestRunningClusterAdoptsAndLeavesTheColocatedLayout(t *testing.T) {
 	m.runFor(2 * m.machine.timing.Apply(colocationTimeout))
 	require.Zero(t, m.machine.hotSet.LeaderCount)
 }
+
+func TestSharedTailIsNeverCopied(t *testing.T) {
+	m := newColocatedModel(t, 12, 3, 0)
+	m.startGateways(m.nodes[:3]...)
+	m.runUntilIdle()
+	former := *m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey())
+	tail := former
+	former.Generation, former.EndKey = former.Generation+1, keyspace.AppendEvidenceKey(nil, 0, 7)
+	tail.ID, tail.Generation, tail.StartKey = m.nextRangeID+1, former.Generation, former.EndKey
+	m.machine.directory.recordDescriptor(new(former))
+	m.machine.directory.recordDescriptor(&tail)
+	m.runUntilIdle()
+	former.Generation, former.IsFinal = former.Generation+1, true
+	m.machine.directory.recordDescriptor(&former)
+	m.runUntilIdle()
+	require.Len(t, m.machine.directory.findRange(former.StartKey).Replicas, quorum.MinVoterCount)
+	require.Zero(t, m.copyCount)
+}

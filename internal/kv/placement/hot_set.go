@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -129,31 +128,6 @@ func (s *clusterState) assignRoles() {
 		}
 		s.hotCopysets = append(s.hotCopysets, hot)
 	}
-}
-
-// orderLeaders sets the leaderOrder of the copyset at index. The members that lead most already come first, also on
-// probation, so the leaders do not move again when a failed or degraded member returns.
-func (h *hotCopyset) orderLeaders(index, leaderCount int) {
-	totalLoad := sumHashedLoads(h.stores)
-	for _, store := range h.stores {
-		store.isIncumbent = 2*store.getHashedLoad()*float64(leaderCount) > totalLoad
-	}
-	isFit := func(store *storeState) bool {
-		return store.State == StateActive && (store.canTakeLeader() || store.isIncumbent && store.canKeepLeaders)
-	}
-	compareFitness := func(a, b *storeState) int {
-		return cmp.Or(compareBool(isFit(b), isFit(a)), a.leaderRank-b.leaderRank, compareBool(b.hasReadyGateway, a.hasReadyGateway))
-	}
-	// Members are in rack order, so the rotation spreads the leaders of new copysets over the racks.
-	h.leaderOrder = rotateSlice(h.stores, index)
-	slices.SortStableFunc(h.leaderOrder, func(a, b *storeState) int {
-		return cmp.Or(compareFitness(a, b), cmp.Compare(b.getHashedLoad(), a.getHashedLoad()),
-			compareBool(b.leadsOracleBesideGateway(), a.leadsOracleBesideGateway()), b.report.LeaderCount-a.report.LeaderCount)
-	})
-	// Nodes campaign in this order, so that of the successors must not change with their load. The first can also take over the tail.
-	slices.SortFunc(h.leaderOrder[leaderCount:], func(a, b *storeState) int {
-		return cmp.Or(compareFitness(a, b), compareBool(b.replicaCounts[classTail] > 0, a.replicaCounts[classTail] > 0), cmp.Compare(a.Store, b.Store))
-	})
 }
 
 func rotateSlice[T any](values []T, count int) []T {

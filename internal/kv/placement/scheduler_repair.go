@@ -331,7 +331,10 @@ func (s *scheduler) planEvictions() {
 			case isOutOfSpace:
 				s.moveRange(reasonDiskSpace, set, voters, nil)
 			case isDestination(set, voters):
-				s.moveRange(reasonRole, set, voters, set.isAtRest)
+				s.moveRange(reasonRole, set, voters, func(descriptor *protocol.Descriptor) bool {
+					// A shared tail drops its hot voters when it is final, which copies nothing.
+					return set.isAtRest(descriptor) && (!s.sharesTailWithHotSet() || !isFormerTail(descriptor) || !set.hasSixVoters())
+				})
 			}
 		}
 	}

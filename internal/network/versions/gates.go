@@ -30,3 +30,6 @@ const OutcomeCopies Version = 6
 const BatchedLeafReads Version = 6
 // ColocatedGateways covers placement.Process.Node, and thereby the hot set's LeaderCount, which placement stores only for such gateways.
 const ColocatedGateways Version = 6
+
+// LeaderSuccessors covers multiraft.Sites.Successors. Voters that ignored it would campaign in another order, and split the vote.
+const LeaderSuccessors Version = 6
