@@ -82,6 +82,8 @@ type storeState struct {
 	staysDegraded bool
 	// loopDelay is that of the report, and at least minSignificantDelay.
 	loopDelay time.Duration
+	// delayFactor is the result of getDelayFactor, which the report's usage includes.
+	delayFactor float64
 	// imbalancedRunCount is that of the observation.
 	imbalancedRunCount int
 	copysets           []*copysetState

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -84,8 +85,12 @@ func (s *scheduler) sizeColocatedHotSet(limit int, loadDemand, dataDemand float6
 	hot.LoadCopysetCount = min(limit, s.adjustCopysetCount(&s.loadHistory, hot.LoadCopysetCount, max(1, s.settings.MinHotCopysets), loadDemand))
 	hot.CopysetCount = min(limit, s.adjustCopysetCount(&s.dataHistory, hot.CopysetCount, hot.LoadCopysetCount, dataDemand))
 	hot.ExceedsCaches, hot.AllMembersLead, hot.SpansCluster = s.exceedsCaches(), false, false
-	load, reads := s.measureLeaderDemand()
+	load, nominalLoad, reads := s.measureLeaderDemand()
 	leaderCount := s.leaderHistory.adjustCount(max(1, hot.LeaderCount), max(load, reads)/colocatedLeaderCapacity, s.clock, s.leaderShrinkAfter)
+	// The nodes have averaged their counts over seconds, and one leader does not survive a step in the load for long. Only late timers flap.
+	if demand := max(nominalLoad, reads) / colocatedLeaderCapacity; demand > float64(leaderCount) {
+		leaderCount = int(math.Ceil(growthSlack * demand))
+	}
 	hot.LeaderCount = min(max(1, leaderCount), quorum.MaxVoterCount)
 	return hot.CopysetCount
 }

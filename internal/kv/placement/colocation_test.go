@@ -184,3 +184,12 @@ func TestSharedTailIsNeverCopied(t *testing.T) {
 	require.Len(t, m.machine.directory.findRange(former.StartKey).Replicas, quorum.MinVoterCount)
 	require.Zero(t, m.copyCount)
 }
+
+func TestStepInTheLoadAddsColocatedLeadersAtOnce(t *testing.T) {
+	m := newColocatedModel(t, 6, 3, 0)
+	m.startGateways(m.nodes[:3]...)
+	m.runUntilIdle()
+	m.totalLoad = 4.5 * modelOperationRate
+	m.runFor(m.machine.timing.Apply(time.Second))
+	require.Equal(t, map[string]int{"node-1": 2, "node-2": 2, "node-3": 2}, m.countLeaders(keyspace.TableRequest))
+}

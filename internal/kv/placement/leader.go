@@ -35,6 +35,10 @@ type observation struct {
 	imbalancedRunCount int
 	// delayedRunCount counts the consecutive scheduler runs in which its loop delay was too high.
 	delayedRunCount int
+	isOverloaded    bool
+	// pastRunCount is the highest delayedRunCount of a brief delay. It counts until pastRunDeadline, on the scale of leader.clock.
+	pastRunCount    int
+	pastRunDeadline time.Duration
 	// avoidDeadline, on the scale of leader.clock, is when a store that was overloaded may take leaders again.
 	avoidDeadline time.Duration
 }
@@ -291,7 +295,8 @@ func (l *leader) addStore(state *clusterState, entry registration) {
 		store.isStable = store.uptime >= l.timing.Apply(stableUptime)
 		store.isProvingFences = observed.report.IsUntrusted && store.uptime < l.timing.Apply(fenceProofTimeout)
 		store.loopDelay = max(observed.report.LoopDelay, l.timing.Apply(minSignificantDelay))
-		store.isOverloaded = observed.delayedRunCount >= imbalanceRunCount
+		store.delayFactor = getDelayFactor(observed.report.LoopDelay, l.timing)
+		store.isOverloaded = observed.isOverloaded
 		store.isAvoided = observed.delayedRunCount > 0 || l.clock < observed.avoidDeadline || store.report.Health.Severity > health.SeverityNone
 		store.canKeepLeaders = store.isStable && l.clock >= observed.avoidDeadline && !store.report.Health.IsDegraded()
 		store.staysDegraded = store.report.Health.Duration >= l.timing.Apply(degradedReplaceAfter)

@@ -9,7 +9,7 @@ import (
 // busy machine. Operation counts reveal neither. Intervals are before protocol.Timing is applied.
 const (
 	// A store is overloaded once its delay has exceeded minOverloadDelay, and overloadDelayFactor
-	// times the median of the hot set, or else of all stores, for imbalanceRunCount scheduler runs.
+	// times the median of the hot set, or else of all stores, for at least imbalanceRunCount scheduler runs.
 	minOverloadDelay    = 2 * time.Millisecond
 	overloadDelayFactor = 3
 	// A new tail avoids a store whose delay is tailDelayFactor times that of another voter. Delays
@@ -21,6 +21,10 @@ const (
 	// overloadAvoidDuration is how long such a store takes no leaders. Its delay falls once they have
 	// left, and balancing would otherwise return them.
 	overloadAvoidDuration = 10 * time.Minute
+	// If two stores have had a delay of at most maxBriefRunCount runs within overloadAvoidDuration, another must last
+	// pastDelayFactor times as long as the shorter. Machines that are all late at times then keep their leaders.
+	pastDelayFactor  = 3
+	maxBriefRunCount = 2 * imbalanceRunCount
 )
 
 // measureLoopDelay adds the lateness of the current tick to the moving average.
@@ -44,13 +48,31 @@ func (l *leader) detectOverload() {
 	}
 	slices.Sort(delays)
 	limit := max(l.timing.Apply(minOverloadDelay), overloadDelayFactor*delays[(len(delays)-1)/2])
+	requiredRunCount, deadline := l.getOverloadRunCount(), l.clock+l.timing.Apply(overloadAvoidDuration)
 	for store, observed := range l.observations {
-		if !l.isLive(store) || observed.report.LoopDelay <= limit {
-			observed.delayedRunCount = 0
-		} else if observed.delayedRunCount++; observed.delayedRunCount >= imbalanceRunCount {
-			observed.avoidDeadline = l.clock + l.timing.Apply(overloadAvoidDuration)
+		if l.isLive(store) && observed.report.LoopDelay > limit {
+			observed.delayedRunCount++
+			if observed.isOverloaded = observed.isOverloaded || observed.delayedRunCount >= requiredRunCount; observed.isOverloaded {
+				observed.avoidDeadline = deadline
+			}
+			continue
+		}
+		if observed.delayedRunCount <= maxBriefRunCount && (observed.delayedRunCount >= observed.pastRunCount || l.clock >= observed.pastRunDeadline) {
+			observed.pastRunCount, observed.pastRunDeadline = observed.delayedRunCount, deadline
+		}
+		observed.delayedRunCount, observed.isOverloaded = 0, false
+	}
+}
+
+// getOverloadRunCount returns the number of scheduler runs after which a delay counts as an overload.
+func (l *leader) getOverloadRunCount() int {
+	var highest, secondHighest int
+	for _, observed := range l.observations {
+		if l.clock < observed.pastRunDeadline {
+			highest, secondHighest = max(highest, observed.pastRunCount), max(secondHighest, min(highest, observed.pastRunCount))
 		}
 	}
+	return max(imbalanceRunCount, pastDelayFactor*secondHighest)
 }
 
 // relieveOverload moves one leader off store: that of a system range, or else the hottest. If the

@@ -79,7 +79,7 @@ func (s *scheduler) planColocatedLeaders() {
 func getMoveDelay(source, target *storeState) int {
 	switch {
 	case isHotLeader(source) && source.hasReadyGateway == target.hasReadyGateway:
-		return 0 // The number of leaders has changed, which took imbalanceRunCount runs.
+		return 0 // The number of leaders has risen, or one has been replaced.
 	case target.isIncumbent && !source.isIncumbent:
 		return strayRunCount
 	}

@@ -93,22 +93,24 @@ func (s *storeState) getHashedUsage() float64 {
 }
 
 // measureLeaderDemand returns the highest usage of a hot copyset by load, and by reads, as if one member led all its ranges.
-func (s *scheduler) measureLeaderDemand() (maxLoad, maxReads float64) {
+// maxNominalLoad is maxLoad without the effect of late timers.
+func (s *scheduler) measureLeaderDemand() (maxLoad, maxNominalLoad, maxReads float64) {
 	for _, hot := range s.hotCopysets {
-		var load, reads float64
+		var load, nominalLoad, reads float64
 		for _, store := range hot.stores {
 			load, reads = load+store.getHashedUsage(), reads+store.report.Usage.Reads
+			nominalLoad += store.getHashedUsage() / max(1, store.delayFactor)
 		}
-		maxLoad, maxReads = max(maxLoad, load), max(maxReads, reads)
+		maxLoad, maxNominalLoad, maxReads = max(maxLoad, load), max(maxNominalLoad, nominalLoad), max(maxReads, reads)
 	}
-	return maxLoad, maxReads
+	return maxLoad, maxNominalLoad, maxReads
 }
 
 // needsAllLeaders records the load of the busiest copyset, and reports whether it exceeds what its members carry
 // together. Below that, one leader is faster: every member applies each write anyway. Only a leader reads
 // accounts from storage, so more reads than one node carries need all members too.
 func (s *scheduler) needsAllLeaders() bool {
-	load, reads := s.measureLeaderDemand()
+	load, _, reads := s.measureLeaderDemand()
 	leaderCount := 1
 	if s.hotSet.AllMembersLead {
 		leaderCount = copysetCapacity

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 const (
@@ -126,14 +127,18 @@ func (a *Agent) getOperationRate() float64 {
 	return cmp.Or(a.settings.NodeOperationRate, operationRatePerCPU*float64(min(a.options.CPUCount, maxUsefulCPUCount)))
 }
 
+// getDelayFactor returns how much slower a node is than its operation rate, if its timers are late by loopDelay.
+func getDelayFactor(loopDelay time.Duration, timing protocol.Timing) float64 {
+	return min(max(1, float64(loopDelay)/float64(timing.Apply(minOverloadDelay))), maxDelayFactor)
+}
+
 // computeUsage returns the usage of the node if it leads load operations per second. CPU time would not do
 // as a measure: the loop's batches shrink with the load, so it is busy even at a low one.
 func (a *Agent) computeUsage(load float64) usage {
-	delayFactor := min(max(1, float64(a.loopDelay)/float64(a.timing.Apply(minOverloadDelay))), maxDelayFactor)
 	filterUsage := float64(a.disk.requests) / requestBytesPerFilterByte / float64(max(1, a.options.BlockCacheBytes))
 	roundFraction := func(fraction float64) float64 { return math.Round(fraction*1e4) / 1e4 }
 	return usage{
-		Load:   roundFraction(delayFactor * load / a.getOperationRate()),
+		Load:   roundFraction(getDelayFactor(a.loopDelay, a.timing) * load / a.getOperationRate()),
 		Disk:   roundFraction(float64(a.disk.accounts+a.disk.requests) / hashedDiskFraction / float64(max(1, a.disk.stored+a.disk.available))),
 		Memory: roundFraction(max(a.cache.getUsage(), filterUsage)),
 		Reads:  roundFraction(a.cache.getReadUsage()),

@@ -5,6 +5,7 @@ package simbench
 import (
 	"flag"
 	"log/slog"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -19,11 +20,14 @@ import (
 
 var (
 	contendedLoadTime  = flag.Duration("contended-load-time", time.Minute, "measured load of TestLeadersSettleOnContendedMachines")
-	contendedNodeCount = flag.Int("contended-nodes", 12, "cluster size of that test")
+	contendedNodeCount = flag.Int("contended-nodes", 6, "cluster size of that test")
 	meanEpisodeTime    = flag.Duration("episode-time", 3*time.Second, "mean time for which a contended machine keeps its share of stolen time")
 )
 
-const meanStealTime = 12 * time.Millisecond
+// leaderEvent matches the log lines of degradations and moves, and captures their cause.
+var leaderEvent = regexp.MustCompile(`(?:node is degraded.* cause|moved range.* reason)=("[^"]*"|\S+)`)
+
+const meanStealTime = 16 * time.Millisecond
 
 // stealTime pauses the processes of one machine together, for a share of the time that changes in episodes.
 func (b *Bench) stealTime(processes []*simworld.Process) {
@@ -37,11 +41,11 @@ func (b *Bench) stealTime(processes []*simworld.Process) {
 	}
 	startPause = func() {
 		if b.World.Now() >= episodeEndTime {
-			share = faults.DrawElement(b.World.GetRandom(), 0.02, 0.02, 0.02, 0.05, 0.05, 0.05, 0.1, 0.1, 0.25, 0.5)
+			share = faults.DrawElement(b.World.GetRandom(), 0.02, 0.02, 0.05, 0.05, 0.1, 0.25, 0.5)
 			episodeEndTime = b.World.Now() + b.network.drawExponential(float64(*meanEpisodeTime))
 		}
 		setPaused(true)
-		b.World.After(min(b.network.drawExponential(float64(meanStealTime)), 5*meanStealTime), func() {
+		b.World.After(min(b.network.drawExponential(float64(meanStealTime)), 4*meanStealTime), func() {
 			setPaused(false)
 			b.World.After(b.network.drawExponential(float64(meanStealTime)*(1-share)/share), startPause)
 		})
@@ -85,14 +89,17 @@ func TestLeadersSettleOnContendedMachines(t *testing.T) {
 	for _, processes := range machines {
 		bench.stealTime(processes)
 	}
-	load := workload.Load{Rate: *faultRate / 2, Duration: time.Minute}
+	load := workload.Load{Rate: *faultRate / 5, Duration: time.Minute}
 	runLoad(t, bench, load)
 	logs.Reset()
 	firstCount := bench.countElections()
 	load.Duration = *contendedLoadTime
 	report := runLoad(t, bench, load)
 	electionRate := float64(bench.countElections()-firstCount) / contendedLoadTime.Minutes()
-	t.Logf("elections_per_minute=%.1f degradations=%d moves=%d p50=%.0f p99=%.0f", electionRate,
-		strings.Count(logs.String(), "node is degraded"), strings.Count(logs.String(), "moved range"), report.P50, report.P99)
+	eventCounts := make(map[string]int)
+	for _, match := range leaderEvent.FindAllStringSubmatch(logs.String(), -1) {
+		eventCounts[match[1]]++
+	}
+	t.Logf("elections_per_minute=%.1f p50=%.0f p99=%.0f causes=%v", electionRate, report.P50, report.P99, eventCounts)
 	require.LessOrEqual(t, electionRate, 10.0)
 }

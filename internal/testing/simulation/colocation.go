@@ -26,7 +26,8 @@ func (g *Gateway) startAnnouncements() {
 		}
 		eventloop.Spawn(loop, func(task *eventloop.Task) {
 			client := placement.Client{Loop: loop, Task: task, Sender: logic.Router, Deadline: loop.Now() + placement.AnnouncementInterval}
-			_, _ = client.AnnounceGateway(gateway)
+			answer, _ := client.AnnounceGateway(gateway)
+			logic.ObserveColocations(g.name, answer.Colocations)
 			_, _ = client.CheckIn(placement.Process{Name: g.name, IsGateway: true, Node: g.NodeName, Version: versions.Latest})
 		})
 	})
