@@ -288,8 +288,12 @@ func (p *bootstrapPlan) takeCopyset(bounds *protocol.Descriptor) []*bootstrapNod
 	return cycle.copysets[(cycle.slotCount-1)/slotsPerCopyset%len(cycle.copysets)]
 }
 
-// drawSharedTailCopyset returns the voters that planNewTail would choose: a copyset for history, and the first members of the hot one that fit its racks.
+// drawSharedTailCopyset returns the voters that planNewTail would choose: the hot copyset in a small cluster, or else a copyset for history
+// and the first members of the hot one that fit its racks.
 func (p *bootstrapPlan) drawSharedTailCopyset() []*bootstrapNode {
+	if 2*p.hotVoterCount > len(p.nodes) {
+		return p.hotCopysets[0]
+	}
 	members := slices.Clone(p.historyCopysets.copysets[p.rangeCount%len(p.historyCopysets.copysets)])
 	for _, node := range p.hotCopysets[0] {
 		if len(members) < p.hotVoterCount && !slices.Contains(members, node) && countFunc(members, func(member *bootstrapNode) bool { return member.Rack == node.Rack }) < quorum.MaxVotersPerRack {

@@ -73,6 +73,10 @@ func TestNewColocatedClusterMovesNothingWhileItsGatewaysStart(t *testing.T) {
 			require.Equal(t, map[string]int{m.requireColocatedLeader().Name: 1}, m.countLeaders(keyspace.TableEvidence))
 			require.Empty(t, m.moveCounts)
 			require.Len(t, m.machine.hotSet.Copysets, 1)
+			tail := m.rotateTail(m.machine.directory.findRange(keyspace.TableEvidence.GetStartKey()))
+			_, isLeaderAVoter := tail.FindStore(m.requireColocatedLeader().Store)
+			require.True(t, isLeaderAVoter)
+			require.Equal(t, nodeCount > quorum.MaxVoterCount, len(m.listRole(RoleCold)) > 0, "a node is outside the hot set and the tail")
 			m.requireHealthy(3)
 		})
 	}

@@ -72,6 +72,12 @@ func (s *scheduler) planNewTail(tail newTail) {
 
 // chooseTailVoters returns the best new or existing copyset of classFinal, extended to the size of source, or nil.
 func (s *scheduler) chooseTailVoters(source *copysetState, compare func(a, b []*storeState) int, isShared bool) []*storeState {
+	// Where the hot nodes keep history too, the few others stay outside the tail. They hold the copies of the gateways' outcomes.
+	if isShared {
+		if hot := s.hotCopysets[0].stores; isDestination(source, hot) && hot[0].acceptsColdRanges {
+			return hot
+		}
+	}
 	finalCount := min(len(source.stores), quorum.MinVoterCount)
 	voters := findCheapestCopyset(source, classFinal, finalCount, s.copysets, compare)
 	created := s.addTailVoters(nil, finalCount, compare, func(store *storeState) bool {

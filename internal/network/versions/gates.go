@@ -28,6 +28,7 @@ const OutcomeCopies Version = 6
 
 // BatchedLeafReads covers mvcc.AppendReadLeaves.
 const BatchedLeafReads Version = 6
+
 // ColocatedGateways covers placement.Process.Node, and thereby the hot set's LeaderCount, which placement stores only for such gateways.
 const ColocatedGateways Version = 6
 
