@@ -10,12 +10,14 @@
 
 **Cost.** While it lasts, an intact ledger refuses 0.01% of the new keys per year of the bank's history, and the continuation of an import whose last rows are archived. A range that has lost all its indexes accepts no new key.
 
-**What remains.** The review posts before it has checked the indexes. Waiting for the check would stop every direct upgrade for 20 minutes per day of history, and
+**What remained.** The review posted before it had checked the indexes. Waiting for the check stops every direct upgrade for 20 minutes per day of history, and
 [stop an upgraded gateway](recovery-lost-archive-repair-head.md) until the last node is upgraded, because earlier releases cannot be checked. The earlier release pays such a key again too.
+
+The first attempt below is now the rule. Those releases upgrade after a full stop, so no gateway waits for another node's upgrade, and `trust_archive` lets an operator who knows the history skip the wait.
 
 | Failed attempt | Result |
 |---|---|
 | Treat a review before its check as an unchecked repair | No gateway of a direct upgrade is ready until the check has ended (`TestOnlyATrustedOrUnexposedIndexServesBeforeItsCheck` fails). |
 | Suspend each unverified index, so that a new key must also be absent from every cold replica | After a rolling upgrade from 9867983 with the check held back, batches posted 8,700 instead of 15,400 transfers/s (medians of three, on four shared vCPUs). New keys then need their cold range, and a key that all its replicas have lost would still pay. |
 
-**Test.** `TestReviewRefusesALostKeyWhileNoReplicaHasAnIndex`, `TestReviewRefusesALostKeyWhosePrefixAnotherRowHas`, `TestTrustedReviewPostsWithoutAnIndexAndChecksTheNewOnesOnceItFindsDamage`, `TestOnlyAReviewTrustsTheArchive`, and the expected failure `TestKnownBugReviewTrustsAKeyIndexBeforeItsCheck`.
+**Test.** `TestReviewRefusesALostKeyWhileNoReplicaHasAnIndex`, `TestReviewRefusesALostKeyWhosePrefixAnotherRowHas`, `TestTrustedReviewPostsWithoutAnIndexAndChecksTheNewOnesOnceItFindsDamage`, `TestOnlyAReviewTrustsTheArchive`, and `TestReviewTrustsNoKeyIndexBeforeItsCheck`.

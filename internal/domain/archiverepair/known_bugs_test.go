@@ -9,7 +9,6 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/internal/domain/archiverepair"
-	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/testing/knownbug"
 )
 
@@ -25,20 +24,6 @@ func TestKnownBugCancellationOfTheFirstReleaseThatNoIndexHasIsNew(t *testing.T) 
 		f.isLogUnavailable = false
 		f.awaitCompletion()
 		require.NotEqual(t, kaldenv1.Outcome_COMMITTED, f.postTransfer("old").Outcome, "the cancelled key has paid")
-	})
-}
-
-func TestKnownBugReviewTrustsAKeyIndexBeforeItsCheck(t *testing.T) {
-	knownbug.ExpectFailure(t, "a review posts before it has checked the key indexes", `the key has paid again`, func(t *testing.T) {
-		f := startFixture(t, func(*fixture) {})
-		for index := range f.Nodes {
-			f.buildIndexFromArchive(index)
-		}
-		// The node of b2df62df that has damaged the archive was erased, and the check waits for the upgrade of another.
-		f.processes = newProcessList(newDirectNode(), placement.Process{})
-		f.startRepair(f.gateway, false)
-		retry := f.postTransfer("committed")
-		require.False(t, retry.Outcome == kaldenv1.Outcome_COMMITTED && retry.TransferId != f.outcomes["committed"].TransferId, "the key has paid again")
 	})
 }
 

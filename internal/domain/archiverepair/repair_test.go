@@ -231,12 +231,25 @@ func TestNewKeysPostWhileLostRowsAreRestoredFromTheEvidence(t *testing.T) {
 	}
 }
 
-func TestOnlyATrustedOrUnexposedIndexServesBeforeItsCheck(t *testing.T) {
+func TestReviewTrustsNoKeyIndexBeforeItsCheck(t *testing.T) {
+	f := startFixture(t, func(*fixture) {})
+	for index := range f.Nodes {
+		f.buildIndexFromArchive(index)
+	}
+	// The node of b2df62df that has damaged the archive was erased, and the check waits for the upgrade of another.
+	f.processes = newProcessList(newDirectNode(), placement.Process{})
+	f.startRepair(f.gateway, false)
+	retry := f.postTransfer("committed")
+	require.False(t, retry.Outcome == kaldenv1.Outcome_COMMITTED && retry.TransferId != f.outcomes["committed"].TransferId, "the key has paid again")
+}
+
+func TestOnlyATrustedIndexServesBeforeItsCheck(t *testing.T) {
 	for name, test := range map[string]struct {
 		node                    placement.Process
 		trustsKeyIndex, isReady bool
 	}{
-		"Exposed": {newNode(placement.ClipsMasksAttribute), false, false}, "Trusted": {newNode(placement.ClipsMasksAttribute), true, true}, "Unexposed": {newDirectNode(), false, true},
+		"Exposed": {newNode(placement.ClipsMasksAttribute), false, false}, "Trusted": {newNode(placement.ClipsMasksAttribute), true, true},
+		"Review": {newDirectNode(), false, false}, "TrustedInReview": {newDirectNode(), true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

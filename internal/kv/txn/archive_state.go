@@ -63,7 +63,7 @@ func (s *ArchiveRepairStatus) GetArchiveState(trustsKeyIndex bool) ArchiveState 
 		return ArchiveUnderTrustedReview
 	case s.IsPrecautionary && s.AreIndexesVerified:
 		return ArchiveUnderVerifiedReview
-	case s.IsPrecautionary:
+	case s.IsPrecautionary && trustsKeyIndex:
 		return ArchiveUnderReview
 	// An index lacks a key only if two cold replicas have lacked its row, so the stages are a slower proof that needs no upgraded node.
 	case s.AreIndexesVerified || trustsKeyIndex || s.IsProvisional && s.IsIndexChecked && !s.MayIndexesLackKeys:
