@@ -249,7 +249,7 @@ func (r *repairer) runStep(current head, readErr error) (isIdle bool, _ error) {
 }
 
 func runsEarlierRelease(process placement.ProcessStatus) bool {
-	return !process.IsGateway && process.Attributes[placement.ClipsMasksAttribute] != placement.AttributeIsSet
+	return !process.IsGateway && !process.IsExcluded && process.Attributes[placement.ClipsMasksAttribute] != placement.AttributeIsSet
 }
 
 func (r *repairer) chooseState(current head) txn.ArchiveState {

@@ -38,6 +38,8 @@ type ProcessStatus struct {
 	Process
 	IsLive   bool   `json:"is_live"`
 	Revision uint64 `json:"revision"`
+	// IsExcluded marks a node whose store a range recovery has given up.
+	IsExcluded bool `json:"is_excluded,omitempty"`
 }
 
 // ProcessList holds the nodes that are not decommissioned, and then the gateways that are not removed.
@@ -196,12 +198,11 @@ func (l *leader) raiseVersion() {
 	if header.Version >= versions.Latest || !l.directory.isComplete() {
 		return
 	}
-	version, state := versions.Latest, *l.getClusterState()
-	if l.listAbandonedStores != nil {
-		state.stores = slices.DeleteFunc(slices.Clone(state.stores), func(store *storeState) bool { return slices.Contains(l.listAbandonedStores(), store.Store) })
-	}
-	for _, process := range l.listProcesses(&state) {
-		version = min(version, process.Version)
+	version := versions.Latest
+	for _, process := range l.listProcesses(l.getClusterState()) {
+		if !process.IsExcluded {
+			version = min(version, process.Version)
+		}
 	}
 	if version = max(version, versions.Oldest); version > header.Version {
 		l.logger.Info("raising the cluster version", "version", version)
@@ -217,7 +218,8 @@ func (l *leader) listProcesses(state *clusterState) (processes []ProcessStatus) 
 				entry = processEntry{} // The node has taken the name of a gateway, and not yet checked in.
 			}
 			entry.Name = cmp.Or(store.Name, store.Address)
-			processes = append(processes, ProcessStatus{Process: entry.Process, IsLive: store.isLive, Revision: entry.Revision})
+			isExcluded := l.listAbandonedStores != nil && slices.Contains(l.listAbandonedStores(), store.Store)
+			processes = append(processes, ProcessStatus{Process: entry.Process, IsLive: store.isLive, Revision: entry.Revision, IsExcluded: isExcluded})
 		}
 	}
 	for _, entry := range l.processes.entries.Values() {
