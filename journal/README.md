@@ -80,6 +80,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [An empty or null field moved the whole amount](empty-fields-widen-calls.md)
 - [An escaped slash in an ID selected another account](escaped-slash.md)
 - [Sharing a gateway between identities](fair-admission.md)
+- [Where the time goes at full size](full-size-time.md)
 - [Bounding a gateway's memory](gateway-memory.md)
 - [A build with Go 1.27 deadlocked gRPC streams](go-1-27-deadlock.md)
 - [Standard gRPC tools and the OpenAPI document](grpc-conventions.md)
