@@ -55,7 +55,7 @@ func (f *fixture) testHTTPCalls(t *testing.T) {
 		"next_page_token": "",
 		"entries": []any{object{
 			"sequence_number": "1", "transfer_id": first["transfer_id"], "commit_timestamp": first["commit_timestamp"], "amount": "-100", "balance": "-100",
-			"commit_time": first["commit_time"], "counterparty_account_ids": []any{"http-alice"}, "reference": "", "value_date": "", "external_id": "",
+			"commit_time": first["commit_time"], "counterparty_account_ids": []any{"http-alice"}, "reference": "", "value_date": "", "external_id": "", "source_id": "",
 			"reverses": "0", "hold_id": "0", "original_time": "",
 		}},
 	})
