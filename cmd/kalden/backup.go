@@ -1,14 +1,17 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"os/signal"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +19,7 @@ import (
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/client"
 	"github.com/kalden/kalden/evidence"
+	"github.com/kalden/kalden/internal/base/scratchdb"
 	"github.com/kalden/kalden/internal/operations/backup"
 	"github.com/kalden/kalden/internal/operations/backupformat"
 	"github.com/kalden/kalden/internal/operations/objectstore"
@@ -101,13 +105,21 @@ func newBackupRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		cluster.Close() // The follower replaces it.
 		storeOptions.ReturnsRejections = !*isOnce
+		logger := slog.New(slog.NewJSONHandler(standardError, nil))
+		timeout, _ := command.Flags().GetDuration("timeout")
+		follower, err := newClusterFollower(command.Flag("cluster").Value.String(), timeout, logger)
+		if err != nil {
+			return err
+		}
+		defer follower.Close()
 		return runAsOnlyWriter(openStore, args[0], func(store objectstore.Store) error {
 			writer := backup.NewWriter(backup.Options{
-				Store: store, Service: kaldenv1.NewBackupClient(cluster), RootKey: rootKey, NeverAttaches: *isCopy, WorkerCount: backupWorkerCount,
+				Store: store, Service: kaldenv1.NewBackupClient(follower), RootKey: rootKey, NeverAttaches: *isCopy, WorkerCount: backupWorkerCount,
 				ExportWorkerCount: backupExportWorkerCount, FetchBundleCount: backupFetchBundleCount,
-				Logger: slog.New(slog.NewJSONHandler(standardError, nil)), GetWallTime: time.Now, DrawRandom: rand.Uint64,
-				ReadGatewayURLs: func() ([]string, error) { return readGatewayURLs(command) },
+				Logger: logger, GetWallTime: time.Now, DrawRandom: rand.Uint64,
+				ReadGatewayURLs: follower.ReadGatewayURLs,
 			})
 			if !*isOnce {
 				return writer.Run(command.Context(), *interval, float64(*scanMiB)*(1<<20))
@@ -126,15 +138,6 @@ func newBackupRunCommand() *cobra.Command {
 			})
 		})
 	})
-}
-
-func readGatewayURLs(command *cobra.Command) ([]string, error) {
-	path, err := getClusterPath(command)
-	if err != nil {
-		return nil, err
-	}
-	options, err := client.LoadOptions(path)
-	return options.URLs, err
 }
 
 // addVerifyFlags adds the flags that select and check a backup. The function that it returns sets
@@ -200,12 +203,18 @@ func newBackupVerifyCommand() *cobra.Command {
 		if options.RootKey, err = evidence.ReadPublicKey(*keyPath); err != nil {
 			return err
 		}
-		workDirectory, err := os.MkdirTemp("", "kalden-backup-")
+		ctx := command.Context()
+		if !signal.Ignored(syscall.SIGHUP) {
+			var stop context.CancelFunc
+			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer stop()
+		}
+		workDirectory, err := scratchdb.CreateDirectory("", "kalden-backup-verify-")
 		if err != nil {
 			return err
 		}
-		defer os.RemoveAll(workDirectory)
-		report, err := restore.Verify(command.Context(), options, workDirectory)
+		defer func() { _ = workDirectory.Remove() }()
+		report, err := restore.Verify(ctx, options, workDirectory.Path)
 		progress.finishStage()
 		if err != nil {
 			return err

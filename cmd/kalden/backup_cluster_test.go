@@ -46,9 +46,9 @@ func TestDetachedBackupDelaysNothingAndNeedsAllowFork(t *testing.T) {
 	require.Subset(t, runKaldenJSON(t, "backup", "run", "--once", secondCopy), map[string]any{"tree_size": "4", "is_attached": false})
 	require.NotEqual(t, "4", runKaldenJSON(t, "evidence", "checkpoint", "--no-wait")["tree_size"])
 	requireKaldenFailure(t, "but the attached backup has", "backup", "detach", secondCopy)
-	require.Contains(t, runKalden(t, "status"), "Backup")
+	require.Regexp(t, `Backup +\d+ ms behind`, runKalden(t, "status"))
 	runKalden(t, "backup", "detach", attached)
-	require.NotContains(t, runKalden(t, "status"), "Backup")
+	require.Regexp(t, `Backup +WARNING: none is attached`, runKalden(t, "status"))
 	require.Equal(t, "4", runKaldenJSON(t, "evidence", "checkpoint", "--no-wait")["tree_size"])
 
 	restoreArgs := []string{

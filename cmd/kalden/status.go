@@ -80,6 +80,9 @@ func runStatus(command *cobra.Command, _ []string, cluster *client.Client) error
 			fmt.Fprintf(output, ", a pass running for %d s", status.ArchivePassAgeMs/1000)
 		}
 		fmt.Fprintln(output)
+		if status.IsBackupAttached != nil && !*status.IsBackupAttached {
+			fmt.Fprintln(output, "Backup\tWARNING: none is attached, so a loss of the cluster can lose transfers that have receipts; start `kalden backup run`")
+		}
 		if status.BackupLagMs > 0 {
 			fmt.Fprintf(output, "Backup\t%d ms behind\n", status.BackupLagMs)
 			scan := "no complete pass yet"

@@ -1,4 +1,4 @@
-// Package scratchdb opens the temporary Pebble databases of commands.
+// Package scratchdb creates the temporary directories and Pebble databases of commands.
 package scratchdb
 
 import (

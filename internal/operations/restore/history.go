@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,7 +19,7 @@ import (
 
 	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
-	"github.com/kalden/kalden/evidence/tiles"
+	"github.com/kalden/kalden/internal/base/scratchdb"
 	"github.com/kalden/kalden/internal/domain/logapply"
 	"github.com/kalden/kalden/internal/domain/sealer"
 	"github.com/kalden/kalden/internal/kv/mvcc"
@@ -98,11 +97,12 @@ func AttachHistory(ctx context.Context, options HistoryOptions) (_ *kaldenv1.His
 	if err != nil {
 		return nil, err
 	}
-	lock, err := a.createWorkDirectory()
+	workDirectory, err := scratchdb.CreateDirectory(a.TemporaryDirectory, fmt.Sprintf("kalden-history-%d-%d-", a.origin.End.Timestamp, a.ShardIndex))
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(a.workDirectory), lock.Close()) }()
+	a.workDirectory = workDirectory.Path
+	defer func() { err = errors.Join(err, workDirectory.Remove()) }()
 	a.reportStatus(described.Status)
 	// A further pass finds the pages that a range has lost meanwhile, and avoids the damaged files that the previous one has found.
 	for hasAttached := true; hasAttached; {
@@ -112,26 +112,6 @@ func AttachHistory(ctx context.Context, options HistoryOptions) (_ *kaldenv1.His
 	}
 	described, err = callWithRetries(ctx, a.sender, a.Service.GetHistory, &kaldenv1.GetHistoryRequest{})
 	return described.GetStatus(), err
-}
-
-// createWorkDirectory first removes those of killed calls, which are not locked.
-func (a *historyAttacher) createWorkDirectory() (*tiles.Lock, error) {
-	prefix := fmt.Sprintf("kalden-history-%d-%d-", a.origin.End.Timestamp, a.ShardIndex)
-	entries, err := os.ReadDir(a.TemporaryDirectory)
-	for _, entry := range entries {
-		if path := filepath.Join(a.TemporaryDirectory, entry.Name()); entry.IsDir() && strings.HasPrefix(entry.Name(), prefix) {
-			if lock, lockErr := tiles.Directory(path).AcquireLock(); lockErr == nil {
-				err = errors.Join(err, os.RemoveAll(path), lock.Close())
-			}
-		}
-	}
-	if err == nil {
-		a.workDirectory, err = os.MkdirTemp(a.TemporaryDirectory, prefix)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("temporary directory: %w", err)
-	}
-	return lockWorkDirectory(a.workDirectory)
 }
 
 func (a *historyAttacher) reportStatus(status *kaldenv1.HistoryStatus) {

@@ -292,7 +292,7 @@ func (d *diagnosis) checkBackgroundWork() {
 	}
 	if lagMs := d.status.IndexLagMs; lagMs > maxIndexLagMs {
 		d.addProblem("index_behind", warning, "The search index is "+formatAge(lagMs)+" behind, so searches and trial balances wait or fail.",
-			"After `kalden search rebuild`, wait until it has caught up. Otherwise correct any delay of sealing or the backup, and look for `indexing failed` in the gateways' logs.")
+			"After `kalden search rebuild`, wait until it has caught up. Otherwise correct any delay of sealing or the backup, and look for `indexing failed` and `the search index is behind` in the gateways' logs.")
 	}
 	if lagMs := d.status.BackupLagMs; lagMs > maxBackupLagMs {
 		d.addProblem("backup_behind", warning, "The backup is "+formatAge(lagMs)+" behind.", "Read the log of `kalden backup run`, and restart or detach it.")
