@@ -22,7 +22,7 @@ Rollbacks need no token. The resolvers remove the locks after the release, as th
 A leader's reads use commits that are only queued, so it stops using those of old attempts once it has queued a fence.
 
 **Cost.** One write per hot range and replay. An attempt on an intact range that is still running one second after the replay's bound retries, or leaves its secondaries to a resolver, which takes up to 2 s.
-The transfer path has one more comparison per commit and primary prewrite. The four files of the recovery's own rollback, 396 lines, became about 230.
+The transfer path has one more comparison per commit and primary prewrite. The four files of the recovery's own rollback, 396 lines, became 208.
 
 **Upgrades.** The fence needs cluster version 6. Below it, a replay that must roll an attempt back stops, and asks for the end of the upgrade. Excluded stores therefore no longer hold the cluster version down.
 A refusal of every such recovery would be simpler, but an idle cluster needs no fence. The replay still refuses a commit of an attempt that a release of d6ad2008 has begun to roll back.
