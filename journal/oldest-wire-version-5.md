@@ -33,6 +33,7 @@ A starting process lists the processes over a temporary network, before it chang
 refusal also needs a hello of version 5 from that node's address. Without that, the nodes of a full stop would refuse each other.
 
 If placement does not answer, the process starts. A refusal would keep a cluster of d6ad2008 down for good if two of its three nodes reboot after the package was installed.
+That wait prolongs such an outage by 2 s, once per node: `node-dies-during-upgrade` served again after 3.2 and 3.3 s.
 No attribute distinguishes a gateway of b2df62df. Both gaps are in the [manual](../docs/operations/upgrade.md#processes-that-cannot-run-together).
 
 ## What went wrong
