@@ -7,7 +7,7 @@
 ## Attempts
 
 Three nodes on four shared vCPUs had 6 million accounts, under `uniform` at 15,000/s. All were killed and restarted at once. A model in the file system, which is not in the repository, gave each a disk of
-5,000 operations/s of up to 128 KiB, shared with the log, behind an empty page cache. The length of the replay varies with the time since the last flush.
+5,000 operations/s of up to 128 KiB, shared with the log, behind an empty page cache. The length of the replay varies with the time since the last flush. The runs of the last row followed the others, instead of alternating with them.
 
 | Seconds below half the rate | Runs |
 |---|---|

@@ -22,4 +22,7 @@
 - **A cache of the archived part of each page** was calculated, and not built. Accounts that are read often have their whole page in the [leader's cache](../docs/internals/reads.md#cached-pages). At 180 million accounts and
   60,000 pages/s, 256 MiB keep a page for 3 s, and would answer under 0.1% of the archive's reads. The same memory for small runs saves a read of most pages. Such a cache would also outlive a range recovery.
 
+On three real nodes, `bank` with 100,000 aged accounts at 3,000 transfers/s took 7.9 to 8.7 file reads per page, hot ones included, in three runs of 10 s. After a restart with this policy
+the same ledger took **7.6, 1.2 and 1.1:** the first run paid for the merges.
+
 The counters of extra reads are not stored. After an upgrade or a restart, the first merge needs about one page for every 25 KB of the runs that it merges.

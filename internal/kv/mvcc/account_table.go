@@ -22,6 +22,7 @@ type accountTable struct {
 	prepared hashIndex[account]
 	// storageMissCount counts the accounts that the replica has found neither in the cache nor in an outcome.
 	storageMissCount int
+	isWarmed         bool
 	// overtakenAdds is indexed by account key.
 	overtakenAdds map[string]overtakenAdd
 	cellClaims    map[string]cellClaim

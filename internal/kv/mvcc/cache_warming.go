@@ -23,8 +23,10 @@ func (t *accountTable) recordAccountLookup(isHit, needsStorage bool) {
 	if t.recordLookup(isHit); isHit || !needsStorage {
 		return
 	}
-	// The entries of period 0 lack the profile of their account.
-	if t.storageMissCount++; t.storageMissCount == warmingMissCount && t.periods.PurgedCount > 0 && t.cache.hasRoomToWarm() {
+	// The entries of period 0 lack the profile of their account. A range that cannot start tries again after twice the misses.
+	t.storageMissCount++
+	if count := t.storageMissCount; !t.isWarmed && count >= warmingMissCount && count&(count-1) == 0 && t.periods.PurgedCount > 0 && t.cache.hasRoomToWarm() {
+		t.isWarmed = true
 		t.rows.ScanColumnsInBackground(t.newCacheWarmer())
 	}
 }

@@ -28,7 +28,7 @@ func (c *Cache) evictStripes(stripeCount uint32) {
 // PrepareWarming takes the snapshot of a warming scan, and returns the function that runs it. The range starts no other.
 func (m *Machine) PrepareWarming() (warm func()) {
 	t := m.table.(*accountTable)
-	t.storageMissCount = warmingMissCount
+	t.isWarmed = true
 	columns, visit := t.newCacheWarmer()
 	var visits []func()
 	t.rows.ScanColumnsInBackground(columns, func(column storage.Column, key, value []byte) bool {

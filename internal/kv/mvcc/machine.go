@@ -84,7 +84,8 @@ type Machine struct {
 	// predecessor is Cache.closed as of Open, until restoreLocks has run.
 	predecessor closedLocks
 	// estimatedBytes is the size that GetPeriods measured at estimateOperationCount.
-	estimatedBytes, estimateOperationCount uint64
+	estimatedBytes         atomic.Int64
+	estimateOperationCount uint64
 	// wait belongs to the current call of Read. A local variable would escape through table.
 	wait lockWait
 

@@ -170,9 +170,9 @@ func (m *Machine) GetPeriods() (Periods, bool) {
 		// An estimate can read from disk, so an idle range keeps its last one.
 		if count := m.load.operationCount + 1; count != m.estimateOperationCount {
 			m.estimateOperationCount = count
-			m.host.RunOffLoop(func() { m.estimatedBytes = uint64(m.rows.EstimateBytes()) })
+			m.host.RunOffLoop(func() { m.rows.EstimateBytesInBackground(&m.estimatedBytes) })
 		}
-		periods.ActiveBytes = m.estimatedBytes
+		periods.ActiveBytes = uint64(m.estimatedBytes.Load())
 	}
 	return periods, isArchived
 }

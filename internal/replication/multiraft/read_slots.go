@@ -9,8 +9,8 @@ const (
 	minReadSlotCount, maxReadSlotCount = 3, 16
 	// The limit changes once per slotInterval.
 	slotInterval = 100 * time.Millisecond
-	// A log write is late if it takes twice its normal duration, and lateWriteMargin more.
-	lateWriteMargin = 500 * time.Microsecond
+	// A log write is late if it exceeds its normal duration by half, and by lateWriteMargin more.
+	lateWriteMargin = 250 * time.Microsecond
 	// Reads whose mean duration is below diskReadDuration do not wait for the disk, and so do not delay the log.
 	diskReadDuration = 300 * time.Microsecond
 	// meanDivisor is the inverse weight of a sample in a mean duration.
@@ -43,7 +43,7 @@ func (s *readSlots) recordLogWrite(now, duration time.Duration) {
 		s.normalWriteDuration = duration
 	case s.usedCount <= minReadSlotCount:
 		s.normalWriteDuration += min(duration-s.normalWriteDuration, s.normalWriteDuration) / meanDivisor // A stall must not become normal.
-	case duration > 2*s.normalWriteDuration+lateWriteMargin:
+	case duration > s.normalWriteDuration*3/2+lateWriteMargin:
 		s.lateWriteCount++
 	}
 	s.updateLimit(now)

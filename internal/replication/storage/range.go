@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kalden/kalden/internal/base/invariant"
 )
@@ -206,6 +207,16 @@ func (r *Range) EstimateBytes() (byteCount int64) {
 		byteCount += r.EstimateColumnBytes(column)
 	}
 	return byteCount
+}
+
+// EstimateBytesInBackground stores the result of EstimateBytes later, because that reads an index block of each run.
+func (r *Range) EstimateBytesInBackground(result *atomic.Int64) {
+	bufferedBytes := int64(r.GetBufferedBytes() - r.columns[ColumnLock].getActiveBytes())
+	stored := &Range{engine: r.engine, startKey: r.startKey, endKey: r.endKey}
+	for _, column := range dataColumns {
+		stored.columns[column].hidesStored = r.columns[column].hidesStored
+	}
+	r.engine.runInBackground(func() { result.Store(bufferedBytes + stored.EstimateBytes()) })
 }
 
 // EstimateColumnBytes is EstimateBytes of one column. The result differs between replicas.
