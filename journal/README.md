@@ -456,6 +456,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [The baseline](baseline.md)
 - [Larger batches at high load](batch-intervals.md)
 - [Copying a gateway's outcomes to another machine](outcome-copies.md)
+- [The fixed costs of six voters](six-voter-costs.md)
 - [Routing calls to the gateway beside their leader](routing-hints.md)
 - [Starting calls in cohorts](cohorts.md)
 - [What the fixes after 0ed8e51 cost in speed](cost-of-fixes.md)

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	kaldenv1 "github.com/kalden/kalden/api/kalden/v1"
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/domain/adminlog"
 	"github.com/kalden/kalden/internal/kv/archive"
@@ -307,7 +308,8 @@ func (c *Cluster) startGateway(g *Gateway) {
 
 // StartCall runs an API request on the gateway's loop.
 func (g *Gateway) StartCall(caller string, request proto.Message, timeout time.Duration, done func(proto.Message, error)) {
-	g.cohorts.ScheduleCalls(1, func() {
+	_, isWrite := request.(kaldenv1.Operation)
+	g.cohorts.ScheduleCalls(1, isWrite, func() {
 		g.runningCallCount++
 		g.Coordinators.SetShardCount(g.shardCount * min(int(g.Process.Now()/time.Second%3), 1))
 		startCall(g, caller, request, g.Process.Now()+timeout, func(response proto.Message, err error) {

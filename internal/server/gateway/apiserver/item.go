@@ -266,7 +266,7 @@ func (s *Server) executeItems(ctx context.Context, items []item) {
 		cost += items[index].cost
 	}
 	submitted.Class = admission.Class{Identity: authentication.GetCaller(ctx).Identity, Kind: getKind(items[0].kind, cost)}
-	s.cohorts.ScheduleCalls(cost, func() { s.scheduler.SubmitJob(submitted) })
+	s.cohorts.ScheduleCalls(cost, submitted.Class.Kind.IsWrite(), func() { s.scheduler.SubmitJob(submitted) })
 	select {
 	case <-finished:
 		for index := range items {

@@ -139,7 +139,7 @@ func (t *itemStream) submitJob(submitted *admission.Job[*item]) {
 	isEnding := t.isEnding
 	t.mutex.Unlock()
 	if hasCall && !isEnding {
-		t.server.cohorts.ScheduleCalls(cost, func() { t.server.scheduler.SubmitJob(submitted) })
+		t.server.cohorts.ScheduleCalls(cost, submitted.Class.Kind.IsWrite(), func() { t.server.scheduler.SubmitJob(submitted) })
 		return
 	}
 	// An ending stream answers at once, so that its client can use another gateway while

@@ -15,8 +15,15 @@ const (
 	delayPerCost   = 25 * time.Microsecond
 	minCohortDelay = 500 * time.Microsecond
 	maxCohortDelay = 5 * time.Millisecond
-	// A cohort of fullCohortCost starts at once. A larger one would save little, and occupy one stage after the other.
-	fullCohortCost = 512
+	// From a cost of 50,000 per second on, that limit is busyDelayPerRate for each, up to maxBusyCohortDelay. The fixed costs of
+	// frames and syncs then take whole cores (journal/six-voter-costs.md).
+	busyDelayPerRate   = 100 * time.Nanosecond
+	maxBusyCohortDelay = 10 * time.Millisecond
+	// rateWindow is the least time over which that rate is measured.
+	rateWindow = 100 * time.Millisecond
+	// A cohort whose writes have fullCohortCost starts at once. A larger one would save little, and occupy one stage after the other.
+	// Reads take no Raft entry or sync, so they only count toward maxCohortCost.
+	fullCohortCost, maxCohortCost = 512, 4 * fullCohortCost
 	// meanSampleCount is about the number of cohorts that cohortPolicy.meanCost covers.
 	meanSampleCount = 8
 	// A delay is useful if its second half adds at least 1/usefulCostDivisor of the cohort.
@@ -40,8 +47,13 @@ type CohortScheduler struct {
 
 	mutex       sync.Mutex
 	jobs        []waitingJob
-	waitingCost int
+	waitingCost cohortCost
 }
+
+// cohortCost is that of all calls of a cohort, and of its writes.
+type cohortCost struct{ total, writes int }
+
+func (c cohortCost) isFull() bool { return c.writes >= fullCohortCost || c.total >= maxCohortCost }
 
 // waitingJob holds the arguments and the time of one call of ScheduleCalls.
 type waitingJob struct {
@@ -57,11 +69,15 @@ func NewCohortScheduler(loop eventloop.Loop, getActiveCost func() int) *CohortSc
 
 // ScheduleCalls runs start on the loop with the next cohort. cost is that of all the calls that start begins.
 // Any goroutine may call it, and the order of calls is kept.
-func (s *CohortScheduler) ScheduleCalls(cost int, start func()) {
+func (s *CohortScheduler) ScheduleCalls(cost int, areWrites bool, start func()) {
 	job := waitingJob{start, cost, s.loop.Now()}
 	s.mutex.Lock()
-	isFirst, isFilling := len(s.jobs) == 0, s.waitingCost < fullCohortCost && s.waitingCost+cost >= fullCohortCost
-	s.jobs, s.waitingCost = append(s.jobs, job), s.waitingCost+cost
+	isFirst, wasFull := len(s.jobs) == 0, s.waitingCost.isFull()
+	s.jobs = append(s.jobs, job)
+	if s.waitingCost.total += cost; areWrites {
+		s.waitingCost.writes += cost
+	}
+	isFilling := !wasFull && s.waitingCost.isFull()
 	s.mutex.Unlock()
 	if isFirst || isFilling {
 		s.loop.Post(s.checkCohort)
@@ -71,7 +87,7 @@ func (s *CohortScheduler) ScheduleCalls(cost int, start func()) {
 // checkCohort starts the waiting cohort if it is full or its delay has passed, and otherwise sets a timer.
 func (s *CohortScheduler) checkCohort() {
 	s.mutex.Lock()
-	jobs, isFull := s.jobs, s.waitingCost >= fullCohortCost
+	jobs, isFull := s.jobs, s.waitingCost.isFull()
 	s.mutex.Unlock()
 	if len(jobs) == 0 {
 		return
@@ -92,10 +108,11 @@ func (s *CohortScheduler) checkCohort() {
 // startCohort takes the delay whose timer has expired, or zero.
 func (s *CohortScheduler) startCohort(expiredDelay time.Duration) {
 	s.mutex.Lock()
-	jobs, cost := s.jobs, s.waitingCost
-	s.jobs, s.waitingCost = s.spareJobs, 0
+	jobs, cost := s.jobs, s.waitingCost.total
+	s.jobs, s.waitingCost = s.spareJobs, cohortCost{}
 	s.mutex.Unlock()
 	s.startedCount++
+	s.policy.recordCohort(cost, s.loop.Now())
 	if s.policy.recordConcurrency(s.getActiveCost()+cost-jobs[0].cost, s.loop.Now()); expiredDelay > 0 {
 		s.policy.recordDelay(sumCostsAfter(jobs, jobs[0].arrivalTime+expiredDelay/2)*usefulCostDivisor >= cost, s.loop.Now())
 	}
@@ -123,6 +140,9 @@ type cohortPolicy struct {
 	sampleTime        time.Duration
 	creditCount       int
 	suspensionEndTime time.Duration
+	// costRate is the cost per second of the previous window. windowCost has started since windowStartTime.
+	costRate, windowCost int
+	windowStartTime      time.Duration
 }
 
 func (p *cohortPolicy) getDelay(now time.Duration) time.Duration {
@@ -130,7 +150,13 @@ func (p *cohortPolicy) getDelay(now time.Duration) time.Duration {
 	if delay < minCohortDelay || now < p.suspensionEndTime {
 		return 0
 	}
-	return min(delay, maxCohortDelay)
+	return min(delay, max(maxCohortDelay, time.Duration(p.costRate)*busyDelayPerRate), maxBusyCohortDelay)
+}
+
+func (p *cohortPolicy) recordCohort(cost int, now time.Duration) {
+	if p.windowCost += cost; now-p.windowStartTime >= rateWindow {
+		p.costRate, p.windowCost, p.windowStartTime = int(float64(p.windowCost)/(now-p.windowStartTime).Seconds()), 0, now
+	}
 }
 
 // getMeanCost returns zero after an idle period.

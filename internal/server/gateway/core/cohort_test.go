@@ -15,10 +15,11 @@ const loopDelay = 150 * time.Microsecond
 
 // cohortFixture runs calls that take latency each.
 type cohortFixture struct {
-	world      *simworld.World
-	scheduler  *CohortScheduler
-	latency    time.Duration
-	activeCost int
+	world        *simworld.World
+	scheduler    *CohortScheduler
+	latency      time.Duration
+	activeCost   int
+	submitsReads bool
 	// waits has the time for which each job has waited, and costsByCohort the cost of each cohort.
 	waits         []time.Duration
 	costsByCohort map[uint64]int
@@ -33,7 +34,7 @@ func newCohortFixture(t *testing.T, latency time.Duration) *cohortFixture {
 
 func (f *cohortFixture) submitJob(cost int, done func()) {
 	arrivalTime := f.world.Now()
-	f.scheduler.ScheduleCalls(cost, func() {
+	f.scheduler.ScheduleCalls(cost, !f.submitsReads, func() {
 		f.activeCost, f.waits = f.activeCost+cost, append(f.waits, f.world.Now()-arrivalTime)
 		f.costsByCohort[f.scheduler.startedCount] += cost
 		f.world.After(f.latency+f.world.DrawDuration(0, f.latency/10), func() {
@@ -66,14 +67,19 @@ func TestCohortsGrowWithTheLoad(t *testing.T) {
 	for _, test := range []struct {
 		callsPerSecond, expectedCost int
 		maxWait                      time.Duration
+		areReads                     bool
 	}{
-		{1000, 1, 0},
-		{10_000, 13, 1500 * time.Microsecond},
-		{75_000, 375, maxCohortDelay},
-		{400_000, fullCohortCost, fullCohortCost * time.Second / 400_000},
+		{1000, 1, 0, false},
+		{10_000, 13, 1500 * time.Microsecond, false},
+		{45_000, 225, maxCohortDelay, false},
+		{75_000, fullCohortCost, fullCohortCost * time.Second / 75_000, false},
+		{125_000, 1250, maxBusyCohortDelay, true},
+		{400_000, fullCohortCost, fullCohortCost * time.Second / 400_000, false},
+		{400_000, maxCohortCost, maxCohortCost * time.Second / 400_000, true},
 	} {
 		f := newCohortFixture(t, 4*time.Millisecond)
-		f.runOpenLoop(test.callsPerSecond, 100*time.Millisecond)
+		f.submitsReads = test.areReads
+		f.runOpenLoop(test.callsPerSecond, 300*time.Millisecond)
 		f.runOpenLoop(test.callsPerSecond, 200*time.Millisecond)
 		require.InEpsilon(t, test.expectedCost, len(f.waits)/len(f.costsByCohort), 0.3, "calls_per_second=%d", test.callsPerSecond)
 		require.LessOrEqual(t, slices.Max(f.waits), test.maxWait+2*loopDelay, "calls_per_second=%d", test.callsPerSecond)
@@ -97,7 +103,7 @@ func TestFirstCallAfterAnIdlePeriodDoesNotWait(t *testing.T) {
 	f := newCohortFixture(t, 4*time.Millisecond)
 	f.runOpenLoop(75_000, 200*time.Millisecond)
 	require.Greater(t, slices.Max(f.waits), maxCohortDelay/2)
-	f.world.RunFor(suspensionDuration + 2*maxCohortDelay)
+	f.world.RunFor(suspensionDuration + 2*maxBusyCohortDelay)
 	f.runOpenLoop(100, 100*time.Millisecond)
 	require.Less(t, slices.Max(f.waits), loopDelay)
 }
