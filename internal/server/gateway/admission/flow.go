@@ -10,7 +10,7 @@ const (
 	// A job may wait long enough to outlast a failover, and longer if it is bulk or its limit is still growing, but only briefly under overload.
 	maxWaitTickCount, maxGrowingWaitTickCount, maxOverloadedWaitTickCount = 20, 40, 2
 	// A flow is dropping for droppingTickCount ticks after a job has waited too long. It is overloaded if, meanwhile, it
-	// has not been empty for overloadTickCount ticks.
+	// has not been empty for overloadTickCount ticks, or for twice the timeout of its calls.
 	droppingTickCount, overloadTickCount = 10, 40
 	// Under overload, jobs are refused on arrival while more than this fraction of the limit waits.
 	overloadedQueueDivisor = 6
@@ -200,7 +200,8 @@ func (f *flow[I]) beginTick(now time.Duration) {
 	s := f.scheduler
 	f.active.beginTick(s.tick)
 	f.updateRefusal()
-	f.isOverloaded = f.isDropping() && (f.isOverloaded || s.tick-f.lastEmptyTick > overloadTickCount)
+	backlogTickCount := s.tick - f.lastEmptyTick
+	f.isOverloaded = f.isDropping() && (f.isOverloaded || backlogTickCount > overloadTickCount || time.Duration(backlogTickCount)*s.tickInterval > 2*f.meanTimeout)
 	if f.probeCost = 0; s.tick-f.lastServedTick >= stallTickCount {
 		f.probeCost = stallProbeCost
 	}
