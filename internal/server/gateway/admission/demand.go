@@ -50,6 +50,10 @@ func (f *flow[I]) getArrivalRate() float64 {
 	return float64(f.demand.arrived.total) / (arrivalTickCount * f.scheduler.tickInterval.Seconds())
 }
 
+func (f *flow[I]) getServedRate() float64 {
+	return float64(f.demand.served.total) / (servedTickCount * f.scheduler.tickInterval.Seconds())
+}
+
 func (f *flow[I]) hasRecentBacklog() bool {
 	return f.scheduler.tick-f.lastBacklogTick < droppingTickCount
 }
@@ -72,7 +76,7 @@ func (f *flow[I]) updateDemand() {
 	} else if isSaturated {
 		d.capacity *= 1 - capacityDecay
 	}
-	d.capacity = max(d.capacity, float64(d.served.total)/(servedTickCount*f.scheduler.tickInterval.Seconds()))
+	d.capacity = max(d.capacity, f.getServedRate())
 	d.served.beginTick(tick)
 	switch {
 	case !f.hasRecentBacklog():

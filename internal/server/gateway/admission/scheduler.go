@@ -110,7 +110,8 @@ type Scheduler[I Item] struct {
 	// peerRate is the latest result of Peers.GetPeerTransferRate.
 	peerRate int
 
-	yield yieldWindow
+	yield      yieldWindow
+	bulkWrites bulkWriteLimit
 	// isExcessiveByIdentity has the identities with a present protected flow.
 	isExcessiveByIdentity map[string]bool
 	// yieldingCount flows with work yield. heavyCost is the active work of the flows with isHeavy.
@@ -245,6 +246,9 @@ func (s *Scheduler[I]) canStartItem(starting *flow[I], now time.Duration) bool {
 		starting.Kind.IsBulk() && s.batchBulkCost >= maxBatchBulkCost {
 		return false
 	}
+	if starting.Kind == KindBulkWrite && s.bulkWrites.rate > 0 && now < s.bulkWrites.nextStartTime {
+		return false
+	}
 	if !starting.isYielding {
 		return true
 	}
@@ -300,6 +304,9 @@ func (s *Scheduler[I]) startItem(owner *flow[I], job *Job[I], next I, now time.D
 			s.loop.Post(s.endBulkBatch)
 		}
 		s.batchBulkCost += cost
+	}
+	if owner.Kind == KindBulkWrite {
+		s.bulkWrites.recordStart(cost, now, s.tickInterval)
 	}
 	if owner.isYielding {
 		s.yield.recordStart(cost, owner.meter.meanLatency, now)

@@ -116,6 +116,7 @@ func New(options Options) *Server {
 	s.cohorts = core.NewCohortScheduler(s.core.Loop, s.scheduler.GetOnlineCost)
 	core.AdaptBatchInterval(options.Loop, s.scheduler.GetOnlineCost)
 	eventloop.Repeat(options.Loop, admission.TickInterval, func() { options.Loop.ShareProcessor(s.pacer.SampleLoad(admission.TickInterval)) })
+	options.Loop.Post(func() { eventloop.Spawn(options.Loop, s.sampleLogLag) })
 	s.startTracing(options.Loop)
 	options.Registry.MustRegister(profileCollector{s})
 	s.publishReadiness(options.Registry)
