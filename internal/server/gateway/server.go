@@ -75,6 +75,7 @@ func Run(ctx context.Context, settings *config.Gateway) error {
 	}
 	debug.SetGCPercent(gcPercent)
 	defer runtime.KeepAlive(ballast.AllocateUntouched(ballastBytes))
+	go limitHeap(ctx)
 
 	network, logic := newCore(settings, clusterTLS, core.Options{
 		Loop: loop, Logger: slog.Default(), Version: member.Version, RecordSigner: recordSigner, CheckpointSigner: checkpointSigner, ClusterID: string(clusterID),
