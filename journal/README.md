@@ -81,6 +81,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [An escaped slash in an ID selected another account](escaped-slash.md)
 - [Sharing a gateway between identities](fair-admission.md)
 - [Where the time goes at full size](full-size-time.md)
+- [One scheduler for admission](admission-scheduler.md)
 - [Bounding a gateway's memory](gateway-memory.md)
 - [A build with Go 1.27 deadlocked gRPC streams](go-1-27-deadlock.md)
 - [Standard gRPC tools and the OpenAPI document](grpc-conventions.md)

@@ -77,6 +77,11 @@ func prepareCluster(b testing.TB, gatewayCount, gatewayCPUCount int, roundTrip t
 		resources := devcluster.Resources{GatewayCPUCount: gatewayCPUCount, NodeCPUCount: 4, MemoryMiB: 2048, TimeoutScale: 1}
 		layout = devclustertest.Start(b, devcluster.Options{GatewayCount: gatewayCount, Resources: resources, RoundTrip: roundTrip}).GetLayout()
 	}
+	prepareLedger(b, layout)
+	return layout
+}
+
+func prepareLedger(b testing.TB, layout provision.Layout) {
 	if _, err := layout.ReadGrant(otherIdentity); err != nil {
 		require.NoError(b, layout.Update(func(directory *provision.Directory) error {
 			return directory.CreateCredential(otherIdentity, otherIdentity, []config.Role{config.RolePost, config.RoleRead}, false)
@@ -92,7 +97,6 @@ func prepareCluster(b testing.TB, gatewayCount, gatewayCPUCount int, roundTrip t
 			accounts.Accounts = nil
 		}
 	}
-	return layout
 }
 
 func findGateway(b testing.TB, layout provision.Layout, gatewayIndex int, identity string) *gateway {
