@@ -4,10 +4,10 @@ import "time"
 
 const (
 	// Bulk writes are slowed once a new record would reach the backup or the index after minLagTickCount ticks,
-	// and run at MinBulkWriteRate from maxLagTickCount on.
+	// and run at minBulkWriteRate from maxLagTickCount on.
 	minLagTickCount, maxLagTickCount = 70, 150
-	// MinBulkWriteRate, in postings per second and gateway, lets a full batch finish within the default deadline.
-	MinBulkWriteRate = 2_500
+	// minBulkWriteRate, in postings per second and gateway, lets a full batch finish within the default deadline.
+	minBulkWriteRate = 2_500
 	// A reader's rate is measured over progressSampleCount samples, which cover several rounds of the backup.
 	progressSampleCount = 6
 	// A reader's backlog predicts at most maxLagGrowth times its present lag, because its rate is still unknown when a job begins.
@@ -72,7 +72,7 @@ func (s *Scheduler[I]) SetLogLag(lag time.Duration) {
 		limit.fullRate = max(servedRate, limit.fullRate/2)
 	}
 	share := (maxLagTickCount - float64(lag)/float64(s.tickInterval)) / (maxLagTickCount - minLagTickCount)
-	if limit.rate = max(share*limit.fullRate, MinBulkWriteRate); share >= 1 {
+	if limit.rate = max(share*limit.fullRate, minBulkWriteRate); share >= 1 {
 		limit.rate = 0
 	}
 }

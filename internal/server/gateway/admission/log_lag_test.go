@@ -39,7 +39,7 @@ func TestBulkWritesSlowDownForALateReaderOfTheLog(t *testing.T) {
 		require.Greater(t, bulkRate, readerRate*9/10)
 	}
 	_, bulkRate := runBatchesBesideReader(t, 500)
-	require.InEpsilon(t, MinBulkWriteRate, bulkRate, 0.05)
+	require.InEpsilon(t, minBulkWriteRate, bulkRate, 0.05)
 }
 
 func TestBulkWritesKeepTheirRateBesideACurrentOrStoppedReader(t *testing.T) {
