@@ -22,8 +22,9 @@ const (
 )
 
 type feedResult struct {
-	page *kaldenv1.FeedPage
-	err  error
+	page     *kaldenv1.FeedPage
+	err      error
+	duration time.Duration
 }
 
 // feedRead is a pending read of up to pageSize records from startIndex on.
@@ -55,17 +56,20 @@ func (c *Client) FollowFeed(ctx context.Context, request *kaldenv1.FeedRequest) 
 				result = <-c.startFeedRead(ctx, &kaldenv1.FeedRequest{Cursor: next.Cursor, PageSize: requestedSize})
 			} else if len(ahead) > 0 {
 				result, requestedSize, ahead = <-ahead[0].result, ahead[0].pageSize, ahead[1:]
+				// The read that set the limit may have waited for a release. A reader that stays behind makes no other.
+				if result.duration < c.options.Timeout/4 {
+					maxAheadCount = min(maxAheadCount+1, maxReadAheadCount)
+				}
 			}
 			if result.err != nil || result.page == nil || result.page.StartCursor != next.Cursor || len(result.page.Records) == 0 {
-				startTime := time.Now()
 				result, requestedSize, ahead = <-c.startFeedRead(ctx, next), next.PageSize, nil
 				// Concurrent pages share the link, and must arrive within half of their timeout.
-				maxAheadCount = int(min(maxReadAheadCount, c.options.Timeout/(2*time.Since(startTime)+1)))
+				maxAheadCount = int(min(maxReadAheadCount, c.options.Timeout/(2*result.duration+1)))
 				// On a slow link, a full page can outlast its timeout.
 				if status.Code(result.err) == codes.DeadlineExceeded {
 					next.PageSize = max(next.PageSize/4, 1)
 				} else if result.err == nil && next.PageSize < maxPageSize {
-					if maxAheadCount = 0; time.Since(startTime) < c.options.Timeout/3 {
+					if maxAheadCount = 0; result.duration < c.options.Timeout/3 {
 						next.PageSize = min(2*next.PageSize, maxPageSize)
 					}
 				}
@@ -105,8 +109,9 @@ func (c *Client) startFeedRead(ctx context.Context, request *kaldenv1.FeedReques
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 		defer cancel()
+		startTime := time.Now()
 		page, err := c.Feed.ReadFeed(ctx, request)
-		result <- feedResult{page, err}
+		result <- feedResult{page, err, time.Since(startTime)}
 	}()
 	return result
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -157,4 +158,26 @@ func TestFollowFeedReadsAheadAmongLargeRecords(t *testing.T) {
 	require.EqualValues(t, 10_000, nextIndex)
 	require.EqualValues(t, 10_000, feed.recordCount.Load(), "no record is read twice")
 	require.Less(t, feed.cursorReadCount.Load(), pageCount/2, "most pages are read ahead")
+}
+
+// waitingFeed takes 2 s for its first page, as if it had waited for a release, and 100 ms for each other.
+type waitingFeed struct{ largeFeed }
+
+func (f *waitingFeed) ReadFeed(ctx context.Context, request *kaldenv1.FeedRequest, _ ...grpc.CallOption) (*kaldenv1.FeedPage, error) {
+	if time.Sleep(100 * time.Millisecond); request.Cursor == "" && request.StartIndex == 0 {
+		time.Sleep(1900 * time.Millisecond)
+	}
+	return f.largeFeed.ReadFeed(ctx, request)
+}
+
+func TestFollowFeedReadsFullyAheadAfterOneSlowPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		for page, err := range (&Client{Feed: &waitingFeed{}, options: Options{Timeout: 5 * time.Second}}).FollowFeed(t.Context(), &kaldenv1.FeedRequest{PageSize: 100}) {
+			if require.NoError(t, err); page.RemainingCount == 0 {
+				break
+			}
+		}
+		require.Less(t, time.Since(startTime), 2*time.Second+(100/maxReadAheadCount+4)*100*time.Millisecond)
+	})
 }
