@@ -16,8 +16,8 @@ const (
 	maxExcerptSize   = 64 * evidence.BundleSize
 )
 
-// Stream reads the released log in order, and ahead of its one caller. Its excerpts are verified
-// against a released checkpoint, so none becomes stale.
+// Stream reads the released log in order, and ahead of its one caller. Each excerpt is verified
+// against the release of the call that has started its read.
 type Stream struct {
 	sealer *Sealer
 	// reads is ascending and disjoint.

@@ -23,8 +23,9 @@ const (
 	// A standby takes over once the head has not changed for takeoverDelay, before scaling.
 	takeoverDelay = 1500 * time.Millisecond
 	stepTimeout   = 10 * time.Second
-	// A step takes no further excerpt after maxStepDuration, so that the head advances well within takeoverDelay.
-	maxStepDuration = 250 * time.Millisecond
+	// A batch takes no further excerpt after maxBatchDuration or maxBatchChangeCount, so that the head advances well within takeoverDelay.
+	maxBatchDuration    = 250 * time.Millisecond
+	maxBatchChangeCount = 16384
 	// maxWriteBytes bounds the names and values of one write, except for those of its last record.
 	maxWriteBytes = 512 << 10
 )
@@ -37,8 +38,10 @@ type indexer struct {
 	observedTime    time.Duration
 	// ranges has the states that the last step has left, or is nil. A write detects a wrong one.
 	ranges []mvcc.IndexRange
-	stream *sealer.Stream
-	report lagReport
+	// stream has read ahead for the build with streamGeneration.
+	stream           *sealer.Stream
+	streamGeneration uint64
+	report           lagReport
 }
 
 // StartIndexing makes the gateway extend the index whenever no other does.
@@ -64,6 +67,11 @@ func (i *indexer) runStep(rows *store) (time.Duration, error) {
 	head, err := rows.readHead()
 	if !i.options.Sealer.IsReady() {
 		return pollInterval, nil
+	}
+	// A range recovery that changes the log begins a new generation.
+	if head.Generation != i.streamGeneration {
+		i.streamGeneration = head.Generation
+		i.stream.Discard()
 	}
 	now := i.options.Loop.Now()
 	if head.version != i.observedVersion {
@@ -143,7 +151,7 @@ func (h *Head) countRecords(state *mvcc.IndexRange) uint64 {
 
 // extendIndex derives one batch from the lowest position on, and stores the head. It updates i.ranges.
 func (i *indexer) extendIndex(s *store, head Head, release sealer.Release) (err error) {
-	ranges, loop := i.ranges, s.options.Loop
+	ranges := i.ranges
 	batch := derivation{storedTotals: storedTotals{head.RecordCount, head.Totals.Clone()}, imports: head.Imports.cloneSpans()}
 	for index := range ranges {
 		batch.RecordCount = min(batch.RecordCount, head.countRecords(&ranges[index]))
@@ -155,21 +163,15 @@ func (i *indexer) extendIndex(s *store, head Head, release sealer.Release) (err 
 	}
 	// A build yields to transfers until it has the records that existed at its start. From then on, it has to keep up with them.
 	pacing := sealer.Pacing(head.Timestamp < head.Generation)
-	for endTime := loop.Now() + maxStepDuration; batch.RecordCount < release.TreeSize && loop.Now() < endTime; {
-		startTime := loop.Now()
-		excerpt, err := i.stream.ReadExcerpt(s.task, pacing, release, batch.RecordCount, s.options.Timing.Apply(stepTimeout))
-		if err != nil {
+	if batch.RecordCount < release.TreeSize {
+		if err := i.deriveBatch(s.task, &batch, release, pacing); err != nil {
 			return err
 		}
-		readTime := loop.Now()
-		if s.task.RunBlocking(func() { err = excerpt.VisitRecords(batch.addRecord) }); err != nil {
-			return err
-		}
-		derivedTime := loop.Now()
+		startTime := i.options.Loop.Now()
 		if err := s.writeBatch(&head, ranges, &batch); err != nil {
 			return err
 		}
-		i.report.addExcerpt(readTime-startTime, derivedTime-readTime, loop.Now()-derivedTime)
+		i.report.writeDuration += i.options.Loop.Now() - startTime
 	}
 	i.report.logIfBehind(s.options, &batch, release, pacing)
 	if batch.RecordCount > head.RecordCount {
@@ -181,7 +183,26 @@ func (i *indexer) extendIndex(s *store, head Head, release sealer.Release) (err 
 	return s.writeHead(head)
 }
 
-// writeBatch brings all ranges to the end of batch, and empties its changes.
+// deriveBatch adds at least one excerpt of release to batch.
+func (i *indexer) deriveBatch(task *eventloop.Task, batch *derivation, release sealer.Release, pacing sealer.Pacing) error {
+	loop := i.options.Loop
+	for endTime := loop.Now() + maxBatchDuration; batch.RecordCount < release.TreeSize && len(batch.changes) < maxBatchChangeCount && loop.Now() < endTime; {
+		startTime := loop.Now()
+		excerpt, err := i.stream.ReadExcerpt(task, pacing, release, batch.RecordCount, i.options.Timing.Apply(stepTimeout))
+		if err != nil {
+			return err
+		}
+		readTime := loop.Now()
+		if task.RunBlocking(func() { err = excerpt.VisitRecords(batch.addRecord) }); err != nil {
+			return err
+		}
+		i.report.readDuration += readTime - startTime
+		i.report.deriveDuration += loop.Now() - readTime
+	}
+	return nil
+}
+
+// writeBatch brings all ranges to the end of batch.
 func (s *store) writeBatch(head *Head, ranges []mvcc.IndexRange, batch *derivation) (err error) {
 	for changes, recordCount := batch.changes, uint64(0); err == nil && recordCount < batch.RecordCount; {
 		count := countChangesOfWrite(changes)
@@ -190,7 +211,6 @@ func (s *store) writeBatch(head *Head, ranges []mvcc.IndexRange, batch *derivati
 		}
 		err, changes = s.writeChanges(head, ranges, changes[:count], recordCount), changes[count:]
 	}
-	batch.changes = batch.changes[:0]
 	return err
 }
 

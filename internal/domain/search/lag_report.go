@@ -16,10 +16,6 @@ type lagReport struct {
 	readDuration, deriveDuration, writeDuration time.Duration
 }
 
-func (r *lagReport) addExcerpt(readDuration, deriveDuration, writeDuration time.Duration) {
-	r.readDuration, r.deriveDuration, r.writeDuration = r.readDuration+readDuration, r.deriveDuration+deriveDuration, r.writeDuration+writeDuration
-}
-
 func (r *lagReport) logIfBehind(options Options, batch *derivation, release sealer.Release, pacing sealer.Pacing) {
 	now, lag := options.Loop.Now(), time.Duration(release.Timestamp-batch.lastTimestamp)
 	switch elapsed := now - r.startTime; {
