@@ -694,6 +694,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [A proof without an end lacked history that was imported after its root](proof-omits-history-imported-after-cutoff.md)
 - [A revoked credential received later records](revoked-feed-stream.md)
 - [Hashes of a lost state secret were used again](rows-of-a-lost-state-secret.md)
+- [The readers of the log stalled on a large ledger](log-readers.md)
 - [Searches and totals from the released log](search-index.md)
 - [Searches failed while the first archive range had no leader](searches-fail-while-archive-waits.md)
 - [A statement from the signed log dated an imported payment at its import](signed-statement-hides-original-time.md)
