@@ -1,9 +1,24 @@
 package main
 
-// Each of these bugs removes one rule of the storage's runs, or of the encoding of entries.
+// Each of these bugs removes one rule of the storage's runs, of the cache that is filled from them, or of the encoding of entries.
 func init() {
 	const storage, mvcc = "internal/replication/storage", "internal/kv/mvcc"
 	for _, bug := range []struct{ name, directory, pattern, original, replacement string }{
+		{
+			"detached_load_fills_outdated_account", mvcc, "^TestDetachedLoadFillsTheCacheOnlyWithACurrentAccount$",
+			"shard.lossCounts[id.getStripe()] == lossCount && ",
+			"",
+		},
+		{
+			"warming_adds_outdated_account", mvcc, "^TestWarmingAddsNoOutdatedAccount$",
+			"case shard.lossCounts[id.getStripe()] != *expected:",
+			"",
+		},
+		{
+			"warming_omits_frozen_period", mvcc, "^TestMissesWarmTheCache$",
+			"{columns[0], frozenColumn, storage.ColumnRetained}",
+			"{columns[0], storage.ColumnRetained, frozenColumn}",
+		},
 		{
 			"run_is_not_masked_by_clearing", storage, "^TestEngineMatchesModel$",
 			"if frozen.isCleared && list.maskSpan(",
