@@ -11,6 +11,8 @@ The gateway sends its stored outcomes every 20 ms to one node outside its node's
 each gateway's step of a recovery supplies them as it would a backup's. The copy adds no coverage: its last batch can be missing, and nothing shows whether it is.
 So the command refuses and asks exactly as before, and what the operator accepts shrinks from seconds to milliseconds.
 
+A step reads only the copies of processes that have not answered the command themselves, so its work does not grow with the number of gateways.
+
 Unanswered commits are not copied. The copy could miss their later rollback, and would then report a possible loss that the gateway's own memory refutes.
 
 ## Rejected

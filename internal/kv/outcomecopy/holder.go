@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
 )
 
 const (
@@ -23,9 +24,10 @@ type Holder struct {
 	byteCount  int
 }
 
-// chunk has consecutive batches of one gateway.
+// chunk has consecutive batches of one process of a gateway.
 type chunk struct {
 	number      uint64
+	owner       protocol.OwnerID
 	gatewayName string
 	outcomes    []byte
 }
@@ -33,14 +35,14 @@ type chunk struct {
 // HandleFrame takes the protocol.FrameOutcomeCopy of a gateway, and returns the answer.
 func (h *Holder) HandleFrame(frame []byte) (answer []byte, _ error) {
 	reader := codec.NewReader(frame[1:])
-	batchNumber, gatewayName, outcomes := reader.ReadUint64(), string(reader.ReadBytes()), reader.ReadRest()
+	batchNumber, owner, gatewayName, outcomes := reader.ReadUint64(), protocol.OwnerID(reader.ReadUint64()), string(reader.ReadBytes()), reader.ReadRest()
 	if err := cmp.Or(reader.Err(), txn.CheckCopiedOutcomes(outcomes)); err != nil {
 		return nil, err
 	}
-	last := h.findLastChunk(gatewayName)
+	last := h.findLastChunk(owner)
 	if last == nil || len(last.outcomes)+len(outcomes) > cap(last.outcomes) {
 		h.lastNumber++
-		last = &chunk{h.lastNumber, gatewayName, make([]byte, 0, max(chunkBytes, len(outcomes)))}
+		last = &chunk{h.lastNumber, owner, gatewayName, make([]byte, 0, max(chunkBytes, len(outcomes)))}
 		h.chunks, h.byteCount = append(h.chunks, last), h.byteCount+cap(last.outcomes)
 	}
 	last.outcomes = append(last.outcomes, outcomes...)
@@ -50,9 +52,9 @@ func (h *Holder) HandleFrame(frame []byte) (answer []byte, _ error) {
 	return encodeAnswer(batchNumber), nil
 }
 
-func (h *Holder) findLastChunk(gatewayName string) *chunk {
+func (h *Holder) findLastChunk(owner protocol.OwnerID) *chunk {
 	for _, held := range slices.Backward(h.chunks) {
-		if held.gatewayName == gatewayName {
+		if held.owner == owner {
 			return held
 		}
 	}
@@ -74,10 +76,12 @@ func (h *Holder) evictChunk() {
 // GetLastNumber returns the number of the newest chunk, or 0 if there has been none.
 func (h *Holder) GetLastNumber() uint64 { return h.lastNumber }
 
-// ReadChunk returns the first chunk whose number is at least minNumber. number is 0 if there is none.
-func (h *Holder) ReadChunk(minNumber uint64) (number uint64, outcomes []byte) {
-	if index := slices.IndexFunc(h.chunks, func(held *chunk) bool { return held.number >= minNumber }); index >= 0 {
-		return h.chunks[index].number, h.chunks[index].outcomes
+// ReadChunk returns the first chunk whose number is at least minNumber, and which is of none of omittedOwners. number is 0 if there is none.
+func (h *Holder) ReadChunk(minNumber uint64, omittedOwners []protocol.OwnerID) (number uint64, outcomes []byte) {
+	for _, held := range h.chunks {
+		if held.number >= minNumber && !slices.Contains(omittedOwners, held.owner) {
+			return held.number, held.outcomes
+		}
 	}
 	return 0, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalden/kalden/internal/base/codec"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/simworld"
 )
 
@@ -16,12 +17,13 @@ func encodeCommit(startTimestamp uint64, recordBytes int) []byte {
 	return codec.AppendBytes(codec.AppendUint64(codec.AppendUint64([]byte{0}, startTimestamp), startTimestamp+1), make([]byte, recordBytes))
 }
 
+// encodeBatch uses the length of gatewayName as the owner.
 func encodeBatch(gatewayName string, outcomes []byte) []byte {
-	return append(codec.AppendBytes(encodeAnswer(1), gatewayName), outcomes...)
+	return append(codec.AppendBytes(codec.AppendUint64(encodeAnswer(1), uint64(len(gatewayName))), gatewayName), outcomes...)
 }
 
-func listStartTimestamps(h *Holder) (timestamps []uint64) {
-	for number, outcomes := h.ReadChunk(1); number != 0; number, outcomes = h.ReadChunk(number + 1) {
+func listStartTimestamps(h *Holder, omittedOwners ...protocol.OwnerID) (timestamps []uint64) {
+	for number, outcomes := h.ReadChunk(1, omittedOwners); number != 0; number, outcomes = h.ReadChunk(number+1, omittedOwners) {
 		for _, row := range txn.DecodeCopiedOutcomes(outcomes).Committed {
 			timestamps = append(timestamps, row.StartTimestamp)
 		}
@@ -39,6 +41,7 @@ func TestHolderIsBoundedAndAStoppedGatewayKeepsItsCopy(t *testing.T) {
 		require.NoError(t, err)
 		require.LessOrEqual(t, h.byteCount, MaxHeldBytes)
 	}
+	require.Equal(t, []uint64{1}, listStartTimestamps(&h, protocol.OwnerID(len("busy"))))
 	held := listStartTimestamps(&h)
 	require.Greater(t, len(held), MaxHeldBytes/recordBytes/2)
 	require.EqualValues(t, 1, held[0])

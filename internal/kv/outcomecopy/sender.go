@@ -1,7 +1,7 @@
 // Package outcomecopy keeps the newest outcomes of a gateway in the memory of a node on another machine, for a range recovery
 // after the gateway has failed together with the node beside it (docs/operations/range-recovery.md). No call waits for a copy.
 //
-// A protocol.FrameOutcomeCopy of a gateway has a batch number, the gateway's name and whole outcomes in the encoding of package txn.
+// A protocol.FrameOutcomeCopy of a gateway has a batch number, the gateway's owner ID and name, and whole outcomes in the encoding of package txn.
 // The node answers with the number. One batch is in flight at a time, so the copy at one node has no gap unless its sender has fallen behind.
 package outcomecopy
 
@@ -29,6 +29,7 @@ type SenderOptions struct {
 	Network     transport.Network
 	Timing      protocol.Timing
 	GatewayName string
+	Owner       protocol.OwnerID
 	// TakeOutcomes returns those since its previous call.
 	TakeOutcomes func() []byte
 }
@@ -75,7 +76,7 @@ func (s *Sender) sendBatch() {
 			return
 		}
 		s.batchNumber++
-		s.frame = append(codec.AppendBytes(encodeAnswer(s.batchNumber), s.options.GatewayName), outcomes...)
+		s.frame = append(codec.AppendBytes(codec.AppendUint64(encodeAnswer(s.batchNumber), uint64(s.options.Owner)), s.options.GatewayName), outcomes...)
 	case now >= s.resendTime:
 		s.holders = slices.Concat(s.holders[1:], s.holders[:1])
 	default:

@@ -54,8 +54,9 @@ type RecoveryQuery struct {
 	ForceCommands []ForceCommand `json:"force_commands,omitempty"`
 	// EmptyRanges are created after AbandonedStores, each by its only member. They must be incomplete.
 	EmptyRanges []*Descriptor `json:"empty_ranges,omitempty"`
-	// MinOutcomeChunk, unless it is zero, asks for RecoveryAnswer.CopiedOutcomes.
-	MinOutcomeChunk uint64 `json:"min_outcome_chunk,omitempty"`
+	// MinOutcomeChunk, unless it is zero, asks for RecoveryAnswer.CopiedOutcomes of a gateway that is not in OmittedOwners.
+	MinOutcomeChunk uint64    `json:"min_outcome_chunk,omitempty"`
+	OmittedOwners   []OwnerID `json:"omitted_owners,omitempty"`
 	// Survey asks for the fields of RecoveryAnswer from Store on.
 	Survey *ReplicaSurvey `json:"survey,omitempty"`
 }

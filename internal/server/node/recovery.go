@@ -19,7 +19,7 @@ func (n *Node) answerRecoveryQuery(peer string, frame []byte) {
 		answer.Registry = n.agent.EncodeRegistry()
 	}
 	if answer.LastOutcomeChunk = n.outcomeCopies.GetLastNumber(); query.MinOutcomeChunk != 0 {
-		answer.OutcomeChunk, answer.CopiedOutcomes = n.outcomeCopies.ReadChunk(query.MinOutcomeChunk)
+		answer.OutcomeChunk, answer.CopiedOutcomes = n.outcomeCopies.ReadChunk(query.MinOutcomeChunk, query.OmittedOwners)
 	}
 	answerFrame := append([]byte{protocol.FrameRecovery}, protocol.EncodeJSON(answer)...)
 	n.Store.RunAfterExclusionSync(func() { n.network.Send(peer, answerFrame) })

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/outcomecopy"
 	"github.com/kalden/kalden/internal/kv/placement"
+	"github.com/kalden/kalden/internal/network/protocol"
+	"github.com/kalden/kalden/internal/network/transport"
 )
 
 // startColocatedLossTest has the first gateway beside a victim, and a survivor of the ranges with keys that has missed all later calls.
@@ -70,4 +73,30 @@ func TestRecordIsMissingOnceTheHolderOfItsCopyHasRestarted(t *testing.T) {
 	report, err := c.runCommand()
 	require.ErrorContains(t, err, "lack their signed record")
 	require.Equal(t, paid.TransferId, report.MissingRecords[0].TransferId)
+}
+
+// chunkFilter drops the first answer of a node with copied outcomes.
+type chunkFilter struct {
+	transport.Handler
+	hasDropped *bool
+}
+
+func (f chunkFilter) HandleFrame(peer string, frame []byte) {
+	if !*f.hasDropped && frame[0] == protocol.FrameRecovery && bytes.Contains(frame, []byte(`"copied_outcomes"`)) {
+		*f.hasDropped = true
+		return
+	}
+	f.Handler.HandleFrame(peer, frame)
+}
+
+func TestCopyIsReadAgainAfterALostAnswer(t *testing.T) {
+	c := startColocatedLossTest(t, keyspace.TableEvidence.GetStartKey())
+	c.postTransfer("lost", 7)
+	c.loseDisksAndGateway()
+	hasDropped := make([]bool, len(c.Gateways))
+	for index, g := range c.Gateways {
+		g.Process.Handler = chunkFilter{g.Process.Handler, &hasDropped[index]}
+	}
+	c.requireRecoveryWithoutFlag(8)
+	require.NotContains(t, hasDropped, false)
 }

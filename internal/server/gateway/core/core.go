@@ -140,7 +140,8 @@ func New(options Options) *Core {
 		},
 	})
 	core.outcomeSender = outcomecopy.NewSender(outcomecopy.SenderOptions{
-		Loop: loop, Network: options.Network, Timing: timing, GatewayName: options.RecordSigner.GetCertificate().Name, TakeOutcomes: core.Transactions.TakeUncopiedOutcomes,
+		Loop: loop, Network: options.Network, Timing: timing, GatewayName: options.RecordSigner.GetCertificate().Name,
+		Owner: core.Router.GetOwner(), TakeOutcomes: core.Transactions.TakeUncopiedOutcomes,
 	})
 	core.Sealer = sealer.Start(sealer.Options{
 		Loop: loop, Timing: timing, Logger: options.Logger, Transactions: core.Transactions, Oracle: core.Oracle,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kalden/kalden/evidence"
 	"github.com/kalden/kalden/internal/kv/txn"
@@ -13,33 +14,48 @@ import (
 // A gateway beside a node copies its outcomes to another node (package outcomecopy). Like a backup, a copy supplies outcomes.
 // It covers no attempt, because it can lack the last ones.
 
-// visitCopiedOutcomes reads the copies of the nodes that have answered survey, one chunk at a time.
-func (s *nodeSurveyor) visitCopiedOutcomes(survey *clusterSurvey, visit func(*txn.RecentOutcomes) error) error {
+// visitCopiedOutcomes reads the copies of the nodes that have answered survey, one chunk at a time. It omits those
+// of the processes that have described themselves, which supply their own memory.
+func (r *recoveryRequest) visitCopiedOutcomes(survey *clusterSurvey, visit func(*txn.RecentOutcomes) error) error {
+	var query protocol.RecoveryQuery
+	for _, state := range r.sources.Gateways {
+		query.OmittedOwners = append(query.OmittedOwners, state.Owner)
+	}
 	for _, address := range slices.Sorted(maps.Keys(survey.answers)) {
-		for number := uint64(1); number <= survey.answers[address].LastOutcomeChunk; {
-			query := protocol.RecoveryQuery{MinOutcomeChunk: number}
-			answer, isAnswered := s.gateway.Recovery.CollectAnswers(s.task, []string{address}, query, s.gateway.Timing.Apply(surveyTimeout))[address]
-			if !isAnswered {
-				return fmt.Errorf("%w: %s has not sent its copy of the gateways' outcomes; repeat the command", errIncompleteSurvey, survey.getName(address))
+		for query.MinOutcomeChunk = 1; query.MinOutcomeChunk <= survey.answers[address].LastOutcomeChunk; {
+			answer, err := r.client.queryNode(address, query)
+			if err != nil {
+				return fmt.Errorf("read the copy of the gateways' outcomes from %s: %w", survey.getName(address), err)
 			} else if answer.OutcomeChunk == 0 {
-				break // The node has restarted.
+				break
 			}
 			if err := visit(txn.DecodeCopiedOutcomes(answer.CopiedOutcomes)); err != nil {
 				return err
 			}
-			number = answer.OutcomeChunk + 1
+			query.MinOutcomeChunk = answer.OutcomeChunk + 1
 		}
 	}
 	return nil
 }
 
-// findCopiedRecords adds those of soughtTransferIDs, which are in order, to state.FoundTransferIDs.
-func (s *nodeSurveyor) findCopiedRecords(state *gatewayState, soughtTransferIDs []uint64) error {
-	if len(soughtTransferIDs) == 0 {
+func (c *rangeClient) queryNode(address string, query protocol.RecoveryQuery) (answer protocol.RecoveryAnswer, err error) {
+	err = c.completeCall(func(deadline time.Duration) error {
+		var isAnswered bool
+		if answer, isAnswered = c.gateway.Recovery.CollectAnswers(c.task, []string{address}, query, deadline-c.gateway.Loop.Now())[address]; !isAnswered {
+			return protocol.ErrDeadlineExceeded
+		}
+		return nil
+	})
+	return answer, err
+}
+
+// findCopiedRecords adds those of sources.SoughtTransferIDs to state.FoundTransferIDs.
+func (r *recoveryRequest) findCopiedRecords(state *gatewayState) error {
+	if len(r.sources.SoughtTransferIDs) == 0 {
 		return nil
 	}
-	return s.visitCopiedOutcomes(s.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}}), func(copied *txn.RecentOutcomes) error {
-		state.addFoundRecords(copied.Committed, soughtTransferIDs)
+	return r.visitCopiedOutcomes(r.surveyor.surveyNodes(protocol.RecoveryQuery{Survey: &protocol.ReplicaSurvey{}}), func(copied *txn.RecentOutcomes) error {
+		state.addFoundRecords(copied.Committed, r.sources.SoughtTransferIDs)
 		return nil
 	})
 }

@@ -39,7 +39,7 @@ func RunStep(logic *core.Core, task *eventloop.Task, deadline time.Duration, req
 		return r.planRecovery(request.LostNodes)
 	case kaldenv1.RecoverRangesRequest_DESCRIBE_GATEWAY:
 		state := describeMemory(logic, r.sources.SoughtTransferIDs)
-		err := r.surveyor.findCopiedRecords(state, r.sources.SoughtTransferIDs)
+		err := r.findCopiedRecords(state)
 		return &kaldenv1.RecoverRangesResponse{GatewayState: protocol.EncodeJSON(state)}, err
 	case kaldenv1.RecoverRangesRequest_START:
 		return r.startRecovery(request.LostNodes)

@@ -13,6 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/kv/txn"
+	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/server/gateway/core"
 )
 
@@ -45,6 +46,7 @@ type sources struct {
 // gatewayState is the memory of one gateway process.
 type gatewayState struct {
 	Name                         string
+	Owner                        protocol.OwnerID
 	RecordKeyID, CheckpointKeyID evidence.KeyID
 	Journal                      sealer.JournalState
 	// TailChanges has every change up to KnownTimestamp. EstimatedTimestamp adds the time since that was issued.
@@ -105,7 +107,7 @@ type BackupState struct {
 
 func describeGateway(gateway *core.Core) *gatewayState {
 	records, checkpoints := gateway.Sealer.GetCertificates()
-	state := &gatewayState{Name: records.Name, RecordKeyID: records.GetKeyID(), CheckpointKeyID: checkpoints.GetKeyID(), Journal: gateway.Sealer.GetJournalState()}
+	state := &gatewayState{Name: records.Name, Owner: gateway.Router.GetOwner(), RecordKeyID: records.GetKeyID(), CheckpointKeyID: checkpoints.GetKeyID(), Journal: gateway.Sealer.GetJournalState()}
 	state.TailChanges, state.KnownTimestamp = gateway.Oracle.GetTailChanges()
 	state.EstimatedTimestamp, state.InheritedTailChanges = gateway.Transactions.GetInheritedTimestamp(), gateway.Transactions.GetInheritedTailChanges()
 	if sample, arrivalTime := gateway.Sealer.GetNewestSample(); sample > 0 {

@@ -107,7 +107,7 @@ func (r *recoveryRequest) supplyRecentOutcomes() (*gatewayState, error) {
 	if err := supplier.supplyGatewayMemory(state, recent); err != nil {
 		return state, err
 	}
-	return state, r.surveyor.visitCopiedOutcomes(r.survey, supplier.supplyCopiedOutcomes)
+	return state, r.visitCopiedOutcomes(r.survey, supplier.supplyCopiedOutcomes)
 }
 
 // distrustArchiveRepair keeps this gateway from relying on the key indexes if the survivor of the journal may have missed a part of that repair.
