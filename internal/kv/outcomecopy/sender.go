@@ -19,7 +19,7 @@ import (
 const (
 	// SendInterval and one round trip bound the age of an outcome without a copy. It is not scaled.
 	SendInterval = 20 * time.Millisecond
-	// AnswerTimeout, before scaling, is the time after which a batch goes to the next holder.
+	// AnswerTimeout is the time, before scaling, after which a batch goes to the next holder.
 	AnswerTimeout = 500 * time.Millisecond
 )
 
