@@ -24,7 +24,11 @@ Unanswered commits are not copied. The copy could miss their later rollback, and
 | A holder inside the copyset, with six nodes | A voter that is up already has each entry sooner than the copy. One that lags because it is down has neither. |
 | Adding the copies to a gateway's own memory | They would evict its outcomes, and so end the coverage of a gateway that has never failed. |
 
-## Wrong guess
+## Wrong guesses
 
 The first version took the copysets from the router's cache. That learns of new members only from a redirect, and in the first test it still had a joint configuration
 of all six nodes, so the gateway found no holder. It now reads the directory every 5 s.
+
+That listing began at the request table, although the evidence table precedes it, so a holder could be a member of the tail. Three staged tests passed, because their holder was
+drawn from the right nodes by chance. `TestLostTailRecoversFromTheCopiesOfFailedGateways` lost records in four of the seven seeds that we examined.
+After the fix, one of 20 seeds lacked a record: a hold had expired 19 ms before the failure, within the window that remains. The recovery names it and asks for the backup.

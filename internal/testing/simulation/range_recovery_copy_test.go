@@ -16,16 +16,20 @@ import (
 	"github.com/kalden/kalden/internal/network/transport"
 )
 
+// observeLocalNode makes g copy its outcomes as if it ran beside local. Placement does not learn of that, so it moves no leader.
+func (g *Gateway) observeLocalNode(local *Node) {
+	g.Process.Post(func() {
+		g.ObserveColocations(g.name, []placement.Colocation{{Gateway: g.name, Node: placement.Node{Address: local.Address, Store: local.Store}}})
+	})
+}
+
 // startColocatedLossTest has the first gateway beside a victim, and a survivor of the ranges with keys that has missed all later calls.
 func startColocatedLossTest(t *testing.T, keys ...[]byte) *rangeLossTest {
 	c := startIdleLossTest(t, ClusterOptions{NodeCount: 6}, 2)
 	c.separateRanges(keys...)
 	c.postTransfer("kept", 1)
 	c.World.RunFor(2 * time.Second) // The moves reach the directory.
-	local, g := c.victims[0], c.Gateways[0]
-	g.Process.Post(func() {
-		g.ObserveColocations(g.name, []placement.Colocation{{Gateway: g.name, Node: placement.Node{Address: local.Address, Store: local.GetLocation().Store}}})
-	})
+	c.Gateways[0].observeLocalNode(c.victims[0])
 	c.World.RunFor(time.Second)
 	c.killNode(c.survivor, true)
 	return c

@@ -16,6 +16,7 @@ import (
 	"github.com/kalden/kalden/internal/base/keyspace"
 	"github.com/kalden/kalden/internal/kv/archive"
 	"github.com/kalden/kalden/internal/kv/mvcc"
+	"github.com/kalden/kalden/internal/kv/outcomecopy"
 	"github.com/kalden/kalden/internal/network/protocol"
 	"github.com/kalden/kalden/internal/testing/faults"
 	"github.com/kalden/kalden/internal/testing/simworld"
@@ -48,6 +49,44 @@ func TestLostRangesRecoverOrNameRecordsAfterTheBackup(t *testing.T) {
 			require.True(t, slices.ContainsFunc(c.Gateways, func(g *Gateway) bool { return g.startCount > 1 }), "every gateway has its memory")
 			for _, missing := range report.MissingRecords {
 				require.True(t, missing.TransferId > c.command.Backup.RecoveryPoint || slices.Contains(c.command.Backup.UndecidedTimestamps, missing.TransferId), "missing=%v", missing)
+			}
+			c.requireNoRelease()
+		})
+	}
+}
+
+// The tail's survivor lags, no backup has the records that it lacks, and every gateway fails with a victim. No rows are archived: a copy
+// covers no attempt, so the recovery refuses if a lost cold range may have had later ones.
+func TestLostTailRecoversFromTheCopiesOfFailedGateways(t *testing.T) {
+	for seed := range *recoverySeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := startRangeLossTest(t, seed, func(scenario *Scenario) {
+				scenario.Cluster.NodeCount, scenario.Cluster.Bootstrap.TailCount, scenario.Cluster.Archive = 9, 1, archive.Settings{}
+			})
+			c.chooseVictims(keyspace.AppendEvidenceKey(nil, 0, 1<<63), false)
+			for index, g := range c.Gateways {
+				g.observeLocalNode(c.victims[index%len(c.victims)])
+			}
+			c.runLoad(time.Second, callInterval)
+			c.takeBackup()
+			c.killNode(c.survivor, true)
+			c.runLoad(c.World.DrawDuration(time.Second, 3*time.Second), callInterval)
+			c.World.RunFor(time.Second)
+			sample, arrivalTime := c.Gateways[0].Sealer.GetNewestSample()
+			copiedTimestamp := sample + uint64(c.Gateways[0].Process.Now()-arrivalTime-2*outcomecopy.SendInterval)
+			c.killVictims()
+			c.restartGateways()
+			c.startNode(c.survivor)
+			c.runLoad(time.Second, 5*callInterval)
+			c.replaceDisk(c.victims[0])
+			report, err := c.recoverRanges()
+			if report.GetMissingRecordCount() == 0 {
+				c.requireRecoveredCluster(report, err)
+				return
+			}
+			for _, missing := range report.MissingRecords { // A hold can expire just before the failure.
+				require.Greater(t, missing.CommitTimestamp, copiedTimestamp)
 			}
 			c.requireNoRelease()
 		})

@@ -37,12 +37,12 @@ func (c *Core) maintainOutcomeHolders(task *eventloop.Task) {
 	}
 }
 
-// listOutcomeRanges returns the request ranges and the evidence ranges that still change. The router's cache can have former members.
+// listOutcomeRanges returns the evidence ranges that still change, and the request ranges, which follow them. The router's cache can have former members.
 func listOutcomeRanges(client placement.Client) (descriptors []*protocol.Descriptor, _ error) {
-	for key := keyspace.TableRequest.GetStartKey(); ; {
+	for key := keyspace.TableEvidence.GetStartKey(); ; {
 		routes, err := client.ListRoutes(key, routePageCount)
 		for _, route := range routes {
-			if keyspace.GetTable(route.Descriptor.StartKey) > keyspace.TableEvidence {
+			if keyspace.GetTable(route.Descriptor.StartKey) > keyspace.TableRequest {
 				return descriptors, nil
 			}
 			if key = route.Descriptor.EndKey; !route.Descriptor.IsFinal {
