@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -81,14 +82,29 @@ func readCounters(o *options, local host) (counters, error) {
 			return values, fmt.Errorf("the %s of host=%s is not running", role, local.Name)
 		}
 		usage, usageErr := process.Stat()
-		io, ioErr := process.IO()
-		values[role+"_cpu_s"], values[role+"_written_bytes"], values[role+"_read_bytes"] = usage.CPUTime(), float64(io.WriteBytes), float64(io.ReadBytes)
-		err = errors.Join(err, usageErr, ioErr)
+		values[role+"_cpu_s"], err = usage.CPUTime(), errors.Join(err, usageErr)
 	}
 	if local.hasRole(roleNode) {
-		err = errors.Join(err, addMetrics(values, "http://"+local.Name+monitoringPort+"/metrics"))
+		err = errors.Join(err, addDiskCounters(values), addMetrics(values, "http://"+local.Name+monitoringPort+"/metrics"))
 	}
 	return values, err
+}
+
+// addDiskCounters sums the machine's physical disks. A process's own count of written bytes has a whole folio of the page cache for each small write.
+func addDiskCounters(values counters) error {
+	const sectorBytes = 512
+	filesystem, err := blockdevice.NewDefaultFS()
+	if err != nil {
+		return err
+	}
+	disks, err := filesystem.ProcDiskstats()
+	for _, disk := range disks {
+		if _, err := os.Stat("/sys/block/" + disk.DeviceName + "/device"); err == nil {
+			values["disk_written_bytes"] += float64(disk.WriteSectors * sectorBytes)
+			values["disk_read_count"] += float64(disk.ReadIOs)
+		}
+	}
+	return err
 }
 
 func addMetrics(values counters, url string) error {

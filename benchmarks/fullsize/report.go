@@ -47,9 +47,9 @@ func printReport(output io.Writer, directory, label string) error {
 	for _, roles := range slices.Sorted(maps.Keys(groups)) {
 		printMachines(output, roles, groups[roles])
 	}
-	_, err = fmt.Fprintf(output, "\nPer transfer: %.0f µs in nodes, %.0f µs in gateways, %.1f KB written and %.1f KB read by nodes. Elections: %.0f.\n",
+	_, err = fmt.Fprintf(output, "\nPer transfer: %.0f µs in nodes, %.0f µs in gateways, %.1f KB written and %.1f disk reads on the nodes' machines. Elections: %.0f.\n",
 		totals["node_cpu_s"]*1e6/transferCount, totals["gateway_cpu_s"]*1e6/transferCount,
-		totals["node_written_bytes"]/1e3/transferCount, totals["node_read_bytes"]/1e3/transferCount, totals["kalden_node_elections_total"])
+		totals["disk_written_bytes"]/1e3/transferCount, totals["disk_read_count"]/transferCount, totals["kalden_node_elections_total"])
 	return err
 }
 
