@@ -15,6 +15,9 @@ Otherwise the file needs one waiver. The rules on amounts, references, value dat
 | Store the `id` as it is spelled | A file that a spreadsheet has saved again would not resume. |
 | Let the waiver also cover rows in the second of another import's entry | Two overlapping daily files without IDs share exactly that time, and the flag's earlier meaning refused them. |
 
+The independent test, a model, found a copy that passed: it had the same `external_id` and a corrected payee. Any two external IDs had counted as comparable, but were compared only for equal pairs of accounts.
+An equal one in a single account now needs the waiver, unless both rows have an `id`.
+
 **What remains.** An export that generates new IDs for old rows defeats the check; the earlier rules caught some of those by their content. An ID is compared only within the accounts of the file.
 A file reads the whole statements of its accounts, now also the longer one of each row, so many small files take quadratic time. An index of source IDs would end both limits.
 

@@ -40,7 +40,11 @@ func TestImportAcceptsOnlyARowThatAPermanentIDShowsToBeNew(t *testing.T) {
 
 		{files: ":5:E1::shop | :5:E2::shop"},
 		{files: ":5:E1::shop | 2:5:E2::shop"},
-		{files: "1:5:E1::shop | :5:E1::other"},
+		{files: "1:5:E1::shop | 2:5:E1::other"},
+		{files: ":5:E1::shop | :5:E1::other", expectedFault: needsWaiver},
+		{files: "1:5:E1::shop | :5:E1::other", expectedFault: needsWaiver},
+		{files: ":5:E1::shop | 1:5:E1::other", expectedFault: needsWaiver},
+		{files: ":5:E1::shop | :5:E1::other", options: waiver},
 		{files: "1:5:E1::shop | 2:6:E1::shop", expectedFault: repeatedExternalID},
 		{files: ":5:E1::shop | :5:E1::shop", options: waiver, expectedFault: repeatedExternalID},
 		{files: "1:5:E1::shop | 2:5:E1::shop", options: importer.Options{AllowRepeatedExternalIDs: true}},

@@ -66,11 +66,17 @@ func (a *account) hasIncomparableEntry(rowKinds idKinds) bool {
 	return false
 }
 
-// idHash is that of a source ID, or of an external ID and two accounts.
+// idHash is that of a source ID, or of an external ID with one account or two.
 type idHash [16]byte
 
 func hashSourceID(sourceID string) idHash {
 	hash := sha256.Sum256([]byte(normalizeText(sourceID)))
+	return idHash(hash[:])
+}
+
+// hashAccountExternalID stands for an entry of accountID with externalID that has a source ID, or that has none.
+func hashAccountExternalID(accountID, externalID string, entryHasSourceID bool) idHash {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%t %q %q", entryHasSourceID, accountID, normalizeExternalID(externalID)))
 	return idHash(hash[:])
 }
 
@@ -165,7 +171,10 @@ func (i *importer) collectStoredIDs(ctx context.Context, checked *account, store
 			if kindCounts[kinds]++; kinds&hasSourceID != 0 && stored.newRows.mayHaveKey(normalizeText(entry.SourceId)) {
 				stored.addTransfer(entry.TransferId, hashSourceID(entry.SourceId))
 			}
-			return kinds&hasExternalID != 0 && stored.newRows.mayHaveKey(checked.id, normalizeExternalID(entry.ExternalId)), hasMore || i.hasIDs
+			if isSelected = kinds&hasExternalID != 0 && stored.newRows.mayHaveKey(checked.id, normalizeExternalID(entry.ExternalId)); isSelected {
+				stored.addTransfer(entry.TransferId, hashAccountExternalID(checked.id, entry.ExternalId, kinds&hasSourceID != 0))
+			}
+			return isSelected, hasMore || i.hasIDs
 		},
 		visitTransfer: func(transferID uint64, transfer *kaldenv1.ImportedTransfer) {
 			stored.addTransfer(transferID, listExternalIDHashes(transfer)...)
@@ -190,7 +199,11 @@ func (i *importer) compareIDs(ctx context.Context, transferIDs map[idHash][]uint
 			fault := i.checkNewRow(next, transferIDs)
 			return fault == nil || i.addFault(fault)
 		}
-		for _, hash := range listExternalIDHashes(next.transfer) {
+		hashes := listExternalIDHashes(next.transfer)
+		for _, accountID := range ledger.ListImportAccounts(&kaldenv1.ImportTransfersRequest{Transfers: []*kaldenv1.ImportedTransfer{next.transfer}}) {
+			hashes = append(hashes, hashAccountExternalID(accountID, next.transfer.ExternalId, next.transfer.SourceId != ""))
+		}
+		for _, hash := range hashes {
 			if matches := transferIDs[hash]; len(matches) > 0 {
 				transferIDs[hash] = matches[:len(matches)-1]
 			}
@@ -214,9 +227,16 @@ func (i *importer) checkNewRow(next record, transferIDs map[idHash][]uint64) *Li
 	if i.AllowEqualRows {
 		return nil
 	}
+	sharesOnlyID := func(accountID string) bool {
+		return len(transferIDs[hashAccountExternalID(accountID, next.transfer.ExternalId, false)]) > 0 ||
+			kinds&hasSourceID == 0 && len(transferIDs[hashAccountExternalID(accountID, next.transfer.ExternalId, true)]) > 0
+	}
 	for _, posting := range next.transfer.Postings {
 		for _, changed := range [...]*account{i.accounts[posting.DebitAccountId], i.accounts[posting.CreditAccountId]} {
 			switch {
+			case !i.AllowRecurringRows && kinds&hasExternalID != 0 && sharesOnlyID(changed.id):
+				return newLineError(next.line, "account %q has an entry of another import with external_id=%.60q, and no id tells the two apart; it may be this row with a corrected account; "+
+					"remove this row or, if it is not a copy, set --allow-recurring-rows and --import-id=%s", changed.id, next.transfer.ExternalId, i.report.ImportID)
 			case !changed.hasIncomparableEntry(kinds):
 			case !i.AllowRecurringRows:
 				return newLineError(next.line, "account %q has entries of another import, and %s; an edited copy, or one in another --time-zone or --date-order, would pass for a new row; "+
