@@ -482,6 +482,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 
 ## Placement
 
+- [Gateways beside the leaders](colocated-gateways.md)
 - [Status and drain ignored a cut link between two voters](cut-link-reported-safe.md)
 - [The dead server of a power cut could not be decommissioned](decommission-refused-after-power-cut.md)
 - [A decommissioning made placement forget the drain](decommissioning-forgot-the-drain.md)
@@ -502,6 +503,7 @@ An entry describes the code at the time of writing. The [manual](../docs/README.
 - [Orphan locks stayed for seconds while placement was down](routes-without-placement.md)
 - [When may an operator stop a node?](safe-to-stop.md)
 - [Scaling to a thousand nodes](scale.md)
+- [Leaders that settle, and leave a pausing node](settled-leaders.md)
 - [A system range could shrink onto two drained nodes](shrinking-kept-drained-voters.md)
 - [One cluster in three sites](sites.md)
 - [Six voters in placement, final ranges, and history that resumes](six-voter-placement.md)

@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	contendedLoadTime  = flag.Duration("contended-load-time", time.Minute, "measured load of TestLeadersSettleOnContendedMachines")
+	contendedLoadTime  = flag.Duration("contended-load-time", 15*time.Minute, "measured load of TestLeadersSettleOnContendedMachines")
 	contendedNodeCount = flag.Int("contended-nodes", 6, "cluster size of that test")
 	meanEpisodeTime    = flag.Duration("episode-time", 3*time.Second, "mean time for which a contended machine keeps its share of stolen time")
 )
@@ -101,5 +101,6 @@ func TestLeadersSettleOnContendedMachines(t *testing.T) {
 		eventCounts[match[1]]++
 	}
 	t.Logf("elections_per_minute=%.1f p50=%.0f p99=%.0f causes=%v", electionRate, report.P50, report.P99, eventCounts)
-	require.LessOrEqual(t, electionRate, 10.0)
+	// Without the memory of false alarms, the rate is 1 to 1.6 (journal/settled-leaders.md).
+	require.LessOrEqual(t, float64(strings.Count(logs.String(), "node is degraded"))/contendedLoadTime.Minutes(), 0.6, "degradations per minute")
 }
