@@ -26,9 +26,8 @@ const (
 	// The period doubles with each changesPerDoubling changes, so that daily peaks cannot reach oracle.MaxTailChangeCount.
 	changesPerDoubling = 16
 	// The first peaks of a cluster are mostly bulk loads, which do not recur. By default the period therefore begins at
-	// firstTailShrinkAfter, and doubles with each changesPerFirstDoubling changes until it meets the other.
-	firstTailShrinkAfter    = time.Minute
-	changesPerFirstDoubling = 4
+	// firstTailShrinkAfter, and doubles with each automatic decrease until it meets the other.
+	firstTailShrinkAfter = time.Minute
 )
 
 // tailPolicy chooses the number of evidence tails from the record rates of consecutive windows.
@@ -81,8 +80,17 @@ func (p *tailPolicy) getCountForRate(excessRate float64, tailCount int) int {
 
 // shouldShrink reports whether schedule should return to its configured count.
 func (p *tailPolicy) shouldShrink(schedule keyspace.TailSchedule, now time.Duration) bool {
-	lowDuration, changeCount := now-p.lowRateTime, len(schedule.Changes)
-	isDue := lowDuration>>(changeCount/changesPerDoubling) >= cmp.Or(p.shrinkAfter, defaultTailShrinkAfter) ||
-		p.shrinkAfter == 0 && lowDuration>>(changeCount/changesPerFirstDoubling) >= firstTailShrinkAfter
+	lowDuration := now - p.lowRateTime
+	isDue := lowDuration>>(len(schedule.Changes)/changesPerDoubling) >= cmp.Or(p.shrinkAfter, defaultTailShrinkAfter) ||
+		p.shrinkAfter == 0 && lowDuration>>countAutomaticDecreases(schedule) >= firstTailShrinkAfter
 	return isDue && schedule.GetLatestCount() > schedule.GetConfiguredCount()
+}
+
+func countAutomaticDecreases(schedule keyspace.TailSchedule) (count int) {
+	for index, change := range schedule.Changes {
+		if index > 0 && change.IsAutomatic && change.TailCount < schedule.Changes[index-1].TailCount {
+			count++
+		}
+	}
+	return count
 }

@@ -44,7 +44,10 @@ func TestBurstsAndStepsBelowTheLimitAddNoTail(t *testing.T) {
 }
 
 func TestTailsOfABulkLoadAreRemovedAfterAMinuteByDefault(t *testing.T) {
-	schedule := keyspace.TailSchedule{InitialCount: 1, Changes: []keyspace.TailChange{{TailCount: 6, IsAutomatic: true}, {TailCount: 15, IsAutomatic: true}}}
+	schedule := keyspace.TailSchedule{InitialCount: 1}
+	for _, tailCount := range []int{4, 6, 8, 10, 15} {
+		schedule.Changes = append(schedule.Changes, keyspace.TailChange{TailCount: tailCount, IsAutomatic: true})
+	}
 	for shrinkAfter, expected := range map[time.Duration]time.Duration{0: time.Minute, time.Hour: time.Hour} {
 		policy := tailPolicy{maxRate: defaultMaxTailRate, shrinkAfter: shrinkAfter}
 		policy.recordRate(500_000, 0)
