@@ -29,3 +29,5 @@ These were considered, and not built:
 - **A commit timestamp after the prewrites' results** shortens the doubt by one sync, but adds a round trip to each of those transfers, and the oracle's highest queue number would still cover the slow ones.
 
 The second cause shrinks only with the tail of the transfers.
+
+At full size on separate machines, one run of `bank` at 60,000/s (7,200 on the merchant) then had a median of 86 ms for the merchant's pages, 38 for the others and 55 for transfers. 30,000/s on one account has run only in the simulation.

@@ -38,3 +38,11 @@ The detached runs kept the rate of transfers, and their first error was always a
 - **Still in the round:** lookups of request keys and cells, spilled entries, and one search of the base for accounts after each flush.
 
 `TestKnownBugWritesWaitForSlowReads` modelled reads inside the round, which no longer exist. `TestReadsOfAccountsReadNoFileInTheRoundAndIgnoreLaterWrites` and `TestSlowReadsDelayNoWriteAndTheirExcessIsRefusedEarly` replace it.
+
+## Open: full size with little memory
+
+On 27 nodes with 180 million accounts, `bank` held 60,000/s without a failed call, at 0.5 file reads per page. With `memory_mib` 1024 and the page cache dropped every 2 s, one run **failed 72% of the reads and 23% of the transfers.**
+The machines made 7.1 disk reads per transfer, of which a page took 3.1 file reads, and held 168 elections in 45 s. The slowest transfers waited for their account locks, with a p99 of 1.5 s.
+
+The cause is not established. Transfers load their own accounts, which no slot bounds. The filters and indexes may not have fitted, each election moves a range to a cache that lacks its accounts,
+and merges of the recent run and the warming's prefetch do not yield to a saturated disk. The next step is to count file reads by their cause on such a cluster.
