@@ -14,6 +14,8 @@ Each gateway describes only itself: on each stream, it lists the hashes of the k
 - The gateway narrows its hint when its loop is busy. Only it sees the load of all clients, and the three client libraries need no controller. Reads go first: their
   confirmation takes a round trip to the voters wherever the gateway runs.
 
+[The fixed costs of six voters](six-voter-costs.md) has the gain on one machine. Shedding at 95% instead of 80% made no difference at 25,000/s.
+
 ## Rejected without a measurement
 
 - A lower `gateway_rank` for the leader's gateway cannot separate two copysets, and sends all load to one loop.

@@ -21,11 +21,40 @@ Latencies are the medians of the seconds. *Large* is a machine of 32 vCPUs (AMD 
 | The same | Large; 25,000/s | 469, 414, 408 | 475, 462, 365 | 13.1; 24 | 12.5; 22 |
 | Cohorts of up to 2,048 calls instead of 512 | Large; 25,000/s | 475, 462, 365 | 458, 511, 357 | 12.5; 22 | 13.3; 24 |
 | And of up to 10 ms instead of 5 | Large; 25,000/s | 458, 511, 357 | 314, 398, 296 | 13.3; 24 | 18.4; 30 |
+| The final rule, which needs 50,000 calls/s for more than 5 ms; both parts | Large; 25,000/s | 546, 546, 516 | 521, 462, 472 | 10.0; 18 | 11.1; 19 |
 
-Delayed outcomes gain 5% on the small machine, and nothing measurable at 25,000/s. Routing gains on loopback because one gateway forms fewer and larger cohorts; there is no round trip to save.
+In the last row the busiest gateway had only half of the calls, so it stayed near 5 ms. Delayed outcomes gain 5% on the small machine, and nothing measurable at 25,000/s. Routing gains on loopback because one gateway forms fewer and larger cohorts; there is no round trip to save.
 
 The client's decoder of pages takes 6.6 to 9.0 µs and 15 allocations for a response with 25 entries, against 9.7 to 10.8 µs and 167 (`go test ./api/kalden/v1 -bench PageDecoding`).
 In the cluster its gain was within the noise: the client took 51 µs per transfer with it, and 49 without.
+
+## At 60,000/s
+
+These are separate runs on the large machine, without switches. *Withheld* is the mean number of vCPUs that waited for the host during a run or its group of runs.
+
+| Build; layout | Seconds | Withheld | CPU, µs | Disk, KB | p50; p99, ms | Failed calls |
+|---|---|---|---|---|---|---|
+| `d6ad2008` | 10 | 0.5, 0.5, 0 | 369, 374, 384 | 4.0, 4.3, 4.4 | 20; 50, 18; 42, 17; 36 | 0 |
+| New, with gateways beside nodes | 10 | 0.5, 0 | 333, 325 | 4.1, 4.1 | 26; **431**, 20; 42 | 0 |
+| New, `--colocate-gateways=false` | 10 | 0.5 | 356 | 4.2 | 18; 39 | 0 |
+| New, with six gateways beside nodes | 39 | 0 | 321 | 4.6 | 24; 52 | 0 |
+| New, beside nodes, with switches | 45 | 0.8 | 364 | 4.3 | 55; **510** | 143,000 |
+| The same, before the larger cohorts | 95 | 3.4 | 345 | 4.6 | Timeouts | 2.4 million |
+| New, `--colocate-gateways=false` | 39 | 6.5 | 318 | 4.3 | 79; 696 | 0 |
+| `d6ad2008` | 39 | 12 | 277 | 4.3 | 521; 1,387 | 2.8 million |
+| New, beside nodes | 39 | 16 | 330 | 4.0 | Timeouts | 6.7 million |
+
+**The targets are missed.** CPU time fell by about 13%, to 325 µs, but p99 is 42 to 52 ms on a quiet host, and no better than before. The disk writes are unchanged at this rate; at 25,000/s, routing cut them from 8.2 to 5.4 KB.
+With gateways beside nodes, one run had failed calls although less than one vCPU was withheld. Its turns without routing had a p99 of 156 ms too. We have no run of `d6ad2008` under the same conditions, and the cause is open.
+
+## What stands in the way
+
+| Target | Measurement |
+|---|---|
+| 300 µs | Six nodes take 187 µs, the gateways 92 and the generator 41. The profile is flat. Of 26 µs of a node with few leaders, applying takes 6.6, reads of the archive 2.8, the Go scheduler 2.6, flushes 1.8, sending 1.8 and the log 1.7. At this rate rows outweigh frames and syncs. |
+| p99 of 30 ms | In the gateway, a transfer has a p99 of 45 ms: 12 in its cohort, 23 for its locks and 15 for its commit. Smaller cohorts shorten the first, and cost the CPU time back. |
+| 4 KB | Three replicas write 2.0 to 2.6 KB [with archiving](disk-writes.md), so six need 4 to 5 without any padding. Only a smaller row format lowers that. |
+| 25,000/s through one gateway | Its loop takes 37 µs per transfer at 7,000/s: 10 for sockets, about 13 for the three reads, and the rest for the transfer. We did not shorten it. At 25,000/s the busiest of four gateways did 60% of their work, and 76% with cohorts of 10 ms. The others took the rest, so no call queued. |
 
 ## No gain
 
