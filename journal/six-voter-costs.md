@@ -37,6 +37,7 @@ These are separate runs on the large machine, without switches. *Withheld* is th
 | `d6ad2008` | 10 | 0.5, 0.5, 0 | 369, 374, 384 | 4.0, 4.3, 4.4 | 20; 50, 18; 42, 17; 36 | 0 |
 | New, with gateways beside nodes | 10 | 0.5, 0 | 333, 325 | 4.1, 4.1 | 26; **431**, 20; 42 | 0 |
 | New, `--colocate-gateways=false` | 10 | 0.5 | 356 | 4.2 | 18; 39 | 0 |
+| The same, before the larger cohorts | 10 | 0.9 | 376 | 4.3 | 20; 56 | 0 |
 | New, with six gateways beside nodes | 39 | 0 | 321 | 4.6 | 24; 52 | 0 |
 | New, beside nodes, with switches | 45 | 0.8 | 364 | 4.3 | 55; **510** | 143,000 |
 | The same, before the larger cohorts | 95 | 3.4 | 345 | 4.6 | Timeouts | 2.4 million |
@@ -54,7 +55,7 @@ With gateways beside nodes, one run had failed calls although less than one vCPU
 | 300 µs | Six nodes take 187 µs, the gateways 92 and the generator 41. The profile is flat. Of 26 µs of a node with few leaders, applying takes 6.6, reads of the archive 2.8, the Go scheduler 2.6, flushes 1.8, sending 1.8 and the log 1.7. At this rate rows outweigh frames and syncs. |
 | p99 of 30 ms | In the gateway, a transfer has a p99 of 45 ms: 12 in its cohort, 23 for its locks and 15 for its commit. Smaller cohorts shorten the first, and cost the CPU time back. |
 | 4 KB | Three replicas write 2.0 to 2.6 KB [with archiving](disk-writes.md), so six need 4 to 5 without any padding. Only a smaller row format lowers that. |
-| 25,000/s through one gateway | Its loop takes 37 µs per transfer at 7,000/s: 10 for sockets, about 13 for the three reads, and the rest for the transfer. We did not shorten it. At 25,000/s the busiest of four gateways did 60% of their work, and 76% with cohorts of 10 ms. The others took the rest, so no call queued. |
+| 25,000/s through one gateway | Its loop takes 37 µs per transfer at 7,000/s: 10 for sockets, about 13 for the three reads, and the rest for the transfer. We did not shorten it. At 25,000/s the busiest of four gateways did 60% of their work, and 76% with cohorts of 10 ms. The others took the rest, and p99 was 22 to 30 ms. |
 
 ## No gain
 
