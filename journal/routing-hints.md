@@ -16,6 +16,9 @@ Each gateway describes only itself: on each stream, it lists the hashes of the k
 
 [The fixed costs of six voters](six-voter-costs.md) has the gain on one machine. Shedding at 95% instead of 80% made no difference at 25,000/s.
 
+With many leaders, routing may cost CPU time: a client then feeds every gateway at once, instead of one per 10 ms, so cohorts shrink. At 60,000/s on 180 million accounts, nine routed gateways took 198 µs per transfer,
+with the readers of the log and the copies of outcomes. Six separate ones had taken 110 to 128 without those. No run has separated these causes.
+
 ## Rejected without a measurement
 
 - A lower `gateway_rank` for the leader's gateway cannot separate two copysets, and sends all load to one loop.
