@@ -196,4 +196,5 @@ func TestStepInTheLoadAddsColocatedLeadersAtOnce(t *testing.T) {
 	m.totalLoad = 4.5 * modelOperationRate
 	m.runFor(m.machine.timing.Apply(time.Second))
 	require.Equal(t, map[string]int{"node-1": 2, "node-2": 2, "node-3": 2}, m.countLeaders(keyspace.TableRequest))
+	require.Zero(t, m.machine.leader.weightLimits)
 }

@@ -29,7 +29,8 @@ type weightLimits struct {
 
 // getWeightLimits limits nothing at a load that single leaders and one tail carry, because ranges never merge.
 func (s *clusterState) getWeightLimits() (limits weightLimits) {
-	if !s.hotSet.AllMembersLead && s.hotSet.LeaderCount <= 1 || s.nodeCount < 2*quorum.MinVoterCount {
+	// Without standbys, a second colocated leader is needed far earlier than a larger hot set would be.
+	if !s.hotSet.AllMembersLead && (s.hotSet.LeaderCount <= 1 || !s.hasStandbys()) || s.nodeCount < 2*quorum.MinVoterCount {
 		return limits
 	}
 	limits.Archive = totalWeight / int64(archiveRangesPerNode*min(s.nodeCount, maxArchiveNodeCount))
