@@ -18,7 +18,8 @@ On real machines, a gateway beside the only leader had halved p50.
 | Growth | Up to two thirds of the cluster, and never for tails | Opening 180 million accounts added 14 tails, for which the hot set would span the cluster for a week. |
 
 Added tails used to stay for an hour. A period of a minute for all changes would have used about 100 more of the 1,024 that a cluster has, so it doubles with each peak.
-At first it doubled with every four changes, but a bulk load adds its tails in several steps. At full size, ten tails were still there after a minute.
+At first it doubled with every four changes, although one bulk load can add its tails in several steps.
+At full size, ten tails were still there after an idle minute, and went soon afterwards. That doubling was a wrong guess at the cause, because the load had made only two changes.
 
 ## Results
 
@@ -38,6 +39,14 @@ One machine has no round trips to save. `kalden bench --nodes 6 --workload app` 
 | 60,000 | 62/123, 50/162, 113/234 | **306/1,048**, 56/186, 43/93 |
 
 The noise exceeds the difference. The run in bold may have had too few leaders, which was not recorded. Leaders are now added as soon as the counted load needs them.
+With that, and on a quiet host, three alternating pairs of 15 s at 60,000/s had no failed call:
+
+| `--colocate-gateways` | p50/p99, ms | CPU time per transfer, µs |
+|---|---|---|
+| `false` | 25/66, 25/75, 28/57 | 375, 380, 397 |
+| `true` | 23/48, 21/43, 23/48 | 360, 353, 354 |
+
+The targets of 30 ms and 300 µs are missed.
 
 At full size (27 nodes, nine with a gateway, `bank` at 60,000/s), one run had a p50 of 55 ms and a p99 of 128, beside a floor of 37 and 71, and 12 elections.
 All 18 members led, the nine without a gateway only accounts. The colocated machines used 4.5 of their 8 cores even so, and the others 2.7.

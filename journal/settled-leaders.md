@@ -38,8 +38,10 @@ Each machine loses 2 to 50% of its time, and draws that share anew about every 3
 Elections fell to 24% with separate gateways, which misses the target of a fifth, and to 8% with colocated ones. Most remaining moves balance the load of six leading nodes.
 **With separate gateways, latency became worse.** Probably the long probations used to gather the leaders on fewer machines; that was not checked. The model has far fewer ranges than the real cluster.
 
-**At full size the target is open.** With nine colocated gateways, runs had 12 to 75 elections a minute, against 20 to 80 before, and an overloaded one with cold caches 168 in 45 s. Their causes were not analysed.
-They ran within minutes of a bulk load, so they include its splits and the first false alarms.
+**At full size the target is open.** With nine colocated gateways, runs had 12 to 75 elections a minute, against 20 to 80 before, and an overloaded one with cold caches 168 in 45 s.
+The logs of 21 minutes, with bulk loads and changing rates, have 77 degradations (61 for `starved_cpu`) and about 750 moves: 345 for a node's role, 176 for leader balance and 106 for replica balance.
+The moves for roles peak when the number of leaders changes, which it did 11 times, as the runs began and ended. The two minutes after the start at 60,000/s had 20 and 3 moves.
+A longer period before that number falls is the next thing to try.
 
 With a tail leader that pauses each second, `stallbench tail-pausing` had a p99 of 87 and 106% of normal from 7 s on, at 2,000 transfers/s on three busy vCPUs.
 
