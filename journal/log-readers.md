@@ -52,11 +52,24 @@ which may have waited 2 s for a release, and a consumer that stays behind makes 
 In the simulation, a stream of 10,000 records takes 4.3 round trips with 1 or 15 tails, with or without fundings. With 30 ms per S3 request, a round takes 10 requests in sequence instead of about 30.
 A restarted writer of 70,000 records takes 42. It still rereads up to 1,024 bundles, now concurrently: that is what keeps a restart from hiding a loss which the store refused to record.
 
+### At full size
+
+`bank` on 180 million accounts and 27 nodes, without an attached backup. One run each; lag in s, p50 and p99.
+
+| Load | Searches | Feed |
+|---|---|---|
+| 25,000/s | 1.4; 1.6 | 1.3; 1.5 |
+| 60,000/s | 1.5; 2.3 | 1.5; 2.4 |
+| 60,000/s, with faults | 1.6; **6.9** | 1.6; **7.8** |
+| 60,000/s with cold caches, which overloaded the cluster | 3.2; 7.2 | **23; 27** |
+| 120,000/s | 2.6; 3.6 | **17; 23** |
+
 ## What remains
 
+- One feed consumer does not follow 120,000/s. It needs partitions. The lag in the run with faults was not divided among sealing and the readers.
+- The indexer now writes once per batch instead of once per excerpt. That followed the benchmarks, and its gain is not measured.
 - **500,000 records/s is missed.** One task parses the records for the index in order. The backup writes two files per 256 records. The feed's gateway and client convert each record to a message and to JSON.
 - A feed consumer that is over 10 s behind is paced. Beside 60,000 transfers/s on one tail, only the pacer's learned rate lets it catch up.
-- Bulk transfers are not slowed for a reader.
 
 ## Packs, and the versions of the manifest
 

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,7 +21,10 @@ func TestIdleBackupWritesTwoFilesPerMinute(t *testing.T) {
 	cluster := backuptest.NewCluster(300)
 	store := cluster.WriteBackup(t)
 	var paths []string
+	var pathsMutex sync.Mutex
 	writer := cluster.NewWriter(backuptest.HookedStore{Store: store, BeforeWrite: func(path string) error {
+		pathsMutex.Lock()
+		defer pathsMutex.Unlock()
 		paths = append(paths, path)
 		return nil
 	}})
