@@ -39,7 +39,11 @@ func (s *Staging) ArchiveHistory(ctx context.Context, rangeBytes int, bound uint
 // ArchiveTables runs one archive pass on each hot table that isSelected.
 func (s *Staging) ArchiveTables(ctx context.Context, bound uint64, isSelected func(startKey []byte, activeBytes uint64) bool) error {
 	for _, table := range s.tables {
-		if periods, isHot := table.machine.GetPeriods(); isHot && isSelected(table.descriptor.StartKey, periods.ActiveBytes) {
+		periods, isHot := table.machine.GetPeriods()
+		if isHot && periods.Active == 0 {
+			periods.ActiveBytes = uint64(table.rows.EstimateBytes()) // The machine has only started its estimate.
+		}
+		if isHot && isSelected(table.descriptor.StartKey, periods.ActiveBytes) {
 			if err := s.archiveTable(ctx, table, bound); err != nil {
 				return fmt.Errorf("archive table=%s: %w", table.getTable(), err)
 			}
