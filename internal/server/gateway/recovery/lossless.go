@@ -50,6 +50,8 @@ func (f *survivorForcer) forceLosslessRanges(p *planner) (isBusy bool) {
 	if len(query.ForceCommands) == 0 {
 		return f.client.gateway.Loop.Now() < f.lossyStartTime
 	}
+	// A survivor that has restarted takes a command only once it has joined, for which each lost host of the oracle must be excluded.
+	query.AbandonedStores = slices.Clone(p.lostStores)
 	for _, command := range query.ForceCommands {
 		query.AbandonedStores = append(query.AbandonedStores, command.Lossless.LostStores...)
 		f.sources.RangeKeys = append(f.sources.RangeKeys, command.Newest.StartKey)
