@@ -59,10 +59,17 @@ type flow[I Item] struct {
 	isBusy, isOverloaded bool
 	maxGapTickCount      int
 
-	lastArrivalTick, lastServedTick, lastEmptyTick, lastBacklogTick, droppingEndTick, lateEndTick int
+	lastArrivalTick, lastServedTick, lastEmptyTick, lastBacklogTick, droppingEndTick, lateEndTick, responsiveEndTick int
 }
 
 func (f *flow[I]) hasJobs() bool { return f.queuedCost > 0 }
+
+func (f *flow[I]) isAtLimit() bool {
+	if f.scheduler.tick < f.responsiveEndTick {
+		return f.active.total >= f.limitCost
+	}
+	return f.inFlightCost >= f.limitCost && f.probeCost <= 0
+}
 
 func (f *flow[I]) isDropping() bool { return f.scheduler.tick < f.droppingEndTick }
 
@@ -202,8 +209,8 @@ func (f *flow[I]) beginTick(now time.Duration) {
 	f.updateRefusal()
 	backlogTickCount := s.tick - f.lastEmptyTick
 	f.isOverloaded = f.isDropping() && (f.isOverloaded || backlogTickCount > overloadTickCount || time.Duration(backlogTickCount)*s.tickInterval > 2*f.meanTimeout)
-	if f.probeCost = 0; s.tick-f.lastServedTick >= stallTickCount {
-		f.probeCost = stallProbeCost
+	if f.probeCost = min(f.probeCost, 0) + stallProbeCost; s.tick-f.lastServedTick < stallTickCount {
+		f.probeCost = 0
 	}
 	if f.updateDemand(); s.tick%gapDecayTickCount == 0 {
 		f.maxGapTickCount = max(f.maxGapTickCount-1, 0)

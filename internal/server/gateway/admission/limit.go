@@ -12,8 +12,8 @@ const (
 	// More than deepCost in flight lowers throughput (journal/gateway-speed.md), so beyond it the target is that of deepTargetTickCounts.
 	deepCost = 8192
 	// Quick results say nothing about the backlog of one busy range, whose results come late. So deepCost is not exceeded
-	// for lateTickCount ticks after the target was missed.
-	lateTickCount = 30
+	// for lateTickCount ticks after the headroom was below lateHeadroom.
+	lateTickCount, lateHeadroom = 30, 1.5
 	// A standby gateway gets the clients of a failed one at once, with their backlog. So a flow with at least
 	// standbyHeadroom may have in flight what the busiest other gateway serves within the target.
 	standbyHeadroom = 4
@@ -110,9 +110,10 @@ type contention struct {
 func (f *flow[I]) getHeadroom() float64 {
 	s := f.scheduler
 	headroom := f.meter.getHeadroom(targetTickCount * s.tickInterval)
-	if headroom < 1 {
+	if headroom < lateHeadroom {
 		f.lateEndTick = s.tick + lateTickCount
-	} else if f.meter.isUnqueued() {
+	}
+	if headroom > 1 && f.meter.isUnqueued() {
 		// A degraded cluster is near the target at any load, and its limit would otherwise take seconds to grow.
 		headroom = max(headroom, 2)
 	}

@@ -24,6 +24,8 @@ const (
 	// An item that has run for stallTickCount ticks is stalled. If none of a flow's items has been served for
 	// that long, stallProbeCost more start in each tick, to learn whether the cluster serves others.
 	stallTickCount, stallProbeCost = 10, 32
+	// Stalled items do not count against the limit of a flow whose other items end within responsiveTickCount ticks.
+	responsiveTickCount = 3
 	// flowTurnCost is how much a flow starts before the flows are compared again.
 	flowTurnCost = 16
 	// maxBatchBulkCost is the bulk work that one batch of the loop starts. A large job then passes the
@@ -241,7 +243,7 @@ func (s *Scheduler[I]) SubmitJob(submitted *Job[I]) {
 }
 
 func (s *Scheduler[I]) canStartItem(starting *flow[I], now time.Duration) bool {
-	if !starting.hasJobs() || starting.inFlightCost >= starting.limitCost && starting.probeCost <= 0 ||
+	if !starting.hasJobs() || starting.isAtLimit() ||
 		exceedsShare(starting.inFlightCost+starting.blockedCost, starting.pool.maxInFlightCost-starting.pool.inFlightCost) ||
 		starting.Kind.IsBulk() && s.batchBulkCost >= maxBatchBulkCost {
 		return false
@@ -362,10 +364,13 @@ func (s *Scheduler[I]) recordCompletion(owner *flow[I], ended I, started started
 		return
 	}
 	latency := s.completionTime - started.startTime
-	if owner.meter.addSample(cost, int(started.inFlightCost), latency); !isServed {
+	// The calls of one slow range must not lower the limit for all others, unless they are the majority.
+	if owner.meter.addSample(cost, int(started.inFlightCost), min(latency, stallTickCount*s.tickInterval)); !isServed {
 		return
 	}
-	owner.demand.served.addValue(s.tick, cost)
+	if owner.demand.served.addValue(s.tick, cost); s.tick-startTick < responsiveTickCount {
+		owner.responsiveEndTick = s.tick + targetTickCount
+	}
 	if owner.lastServedTick = s.tick; cost <= maxSampleCost && owner.Kind != KindLog && s.tick-startTick < stallTickCount {
 		s.yield.addSample(&owner.pool.latency, latencySample{
 			startTime: started.startTime, latency: latency, startHeavyCost: int(started.heavyCost), endHeavyCost: s.heavyCost,

@@ -26,6 +26,30 @@ func TestBacklogOfABusyRangeStillFillsTheWindow(t *testing.T) {
 	}
 }
 
+func TestSlowRangeDoesNotCollapseTheLimit(t *testing.T) {
+	for _, stuckInterval := range []int{2, 5} {
+		m := newAdmissionModel(t, 100_000)
+		m.stuckInterval, m.lateLatency = stuckInterval, 2*time.Second
+		m.offerLoad(6_000, 12*time.Second)
+		require.Zero(t, len(m.refusalDelays), "stuckInterval=%d", stuckInterval)
+	}
+}
+
+func TestStalledFlowProbesWithFewLargeItems(t *testing.T) {
+	m := newAdmissionModel(t, 100_000)
+	m.stuckInterval = 1
+	for range 8 {
+		m.loop.Post(func() {
+			m.queue.SubmitJob(&Job[*item]{
+				Class: Class{Kind: KindBulkWrite}, Items: []*item{{cost: 10_000, deadline: m.loop.Now() + defaultTimeout}}, ArrivalTime: m.loop.Now(),
+				Start: m.startItem, Finish: func(*item, error) {}, IsAbandoned: func() bool { return false },
+			})
+		})
+	}
+	m.world.RunFor(1500 * time.Millisecond)
+	require.Equal(t, 2, m.startedCount)
+}
+
 func TestOverloadOfASlowClusterEndsWithItsCause(t *testing.T) {
 	const capacity = 400
 	m := newAdmissionModel(t, capacity)
