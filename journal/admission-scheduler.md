@@ -15,7 +15,7 @@ capacity, so that window refused a load that fits, and each refusal renewed the 
 | Part | Rule | Rejected on paper |
 |---|---|---|
 | Limit | Each identity and kind of call measures its latency L beside its work in flight W, and may have W × target / L. A quarter of all work is divided anew by weight in each round trip. | One window for all: slow pages would shrink that of transfers. An additive term per weight, as in FAST TCP: it converges in 25 round trips. |
-| Stalled calls | They raise W but not L, so they displace nothing. That replaces the estimates of congestion and of newly stalled work. | |
+| Stalled calls | They raise W, but L only up to 500 ms and only once they are served, so they displace nothing. That replaces the estimates of congestion and of newly stalled work. | |
 | Yielding | A flow yields while its arrivals exceed the rate that it was served at the full limit. Arrivals do not depend on the limit, so the state cannot sustain itself. | Never yielding: a polite identity's p50 then rose from 19 to 223 ms. |
 | Queue | In order for up to 1 s. After a drop the newest goes first, and a call that has waited starts only with 1.5 times the mean latency left. | Always the newest first, which would refuse the oldest calls of each failover |
 | Streams | A small page reserves its result when it starts, so waiting pages take little memory, and the stream is always read. | Refusing after the stream was paused for 500 ms, which refuses closed loops |
@@ -43,6 +43,14 @@ Six nodes and two gateways shared four CPUs of a busy machine. Each figure is on
 | `app` at 40,000/s with a round trip of 6 ms: the same | 75, 70, 76; 83, 84, 86 | 75, 86, 70; 85, 86, 81 |
 | `peak` at 600,000/s: transfers/s | 245,000, 254,000, 261,000 | 268,000, 251,000, 265,000 |
 
+Batches beside 12,500 online transfers/s on another gateway, at a round trip of 2 ms and a usual p99 of 25 to 28 ms, **miss** the target of a quarter more:
+
+| Scheduler | Online p99, ms | Transfers/s of the batches |
+|---|---|---|
+| Before | 64, 41, 45 | 90,000, 86,000, 98,000 |
+| With the change | 43, 61, 38 | 83,000, 97,000, 60,000 |
+| The same with a target of 1.2 times the baseline instead of 1.6 | 51, 54, 72 | 47,000, 64,000, 93,000 |
+
 A soft limit of the heap took a gateway with 9,900 HTTP/2 connections from 1,358 MiB to between 940 and 1,000. The bound of 922 is **missed**: the connections' own
 TLS records, frames and stacks take 720 MiB. Deducting 20 KiB for each from the memory budget refused half as many calls again and gained nothing.
 
@@ -53,6 +61,7 @@ TLS records, frames and stacks take 720 MiB. Deducting 20 KiB for each from the 
 - **Probes of the baseline on each gateway's own schedule.** Each measured beside the other's work, and a polite identity's p50 stayed at 100 ms. At multiples of 5 s of the system clock it is 45 ms, against 15 ms without the overload.
 - **Pacing by the target latency.** Reads take a fraction of the transfers' latency, so they never filled their window, and it never grew: 10,000 reads/s of 70,000 in the model.
   Pacing large pages by their own latency in turn tripled the p99 of transfers, because their encoding follows their completion.
+- **Counting the whole latency of late results.** With half of the calls 2 s late, they lowered the limit, which removed the quick results that would have raised it. A sample now counts up to 500 ms, and stalled calls do not count while others are quick.
 - **Receipts as ordinary online calls.** On a saturated gateway their excess stays in the sockets, so they never yielded, and the p99 of transfers was 160 to 187 ms against 58.
 
 ## What remains
