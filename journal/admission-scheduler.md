@@ -51,6 +51,9 @@ Batches beside 12,500 online transfers/s on another gateway, at a round trip of 
 | With the change | 43, 61, 38 | 83,000, 97,000, 60,000 |
 | The same with a target of 1.2 times the baseline instead of 1.6 | 51, 54, 72 | 47,000, 64,000, 93,000 |
 
+In `BenchmarkIsolation`, another identity's batches ran at 72,000 to 98,000/s with the change alone, and at 58,000 to 92,000/s before it, in six runs each.
+A later commit, which also had an index that no longer yields, reached only 56,000 to 63,000/s in three runs. That cause is not confirmed.
+
 A soft limit of the heap took a gateway with 9,900 HTTP/2 connections from 1,358 MiB to between 940 and 1,000. The bound of 922 is **missed**: the connections' own
 TLS records, frames and stacks take 720 MiB. Deducting 20 KiB for each from the memory budget refused half as many calls again and gained nothing.
 
@@ -69,4 +72,5 @@ TLS records, frames and stacks take 720 MiB. Deducting 20 KiB for each from the 
 - A flow yields only once it has measured the capacity, so others are slow for the first 0.4 to 1.5 s of an overload. The surges of the earlier design took 0.2 to 0.3 s in the model, for reads alone.
   Each later measurement costs another second: once after about 2 s if the excess is small, and then about once a minute.
 - Where latency rises long before capacity, an identity that yields gets a third of the capacity or less, and one that runs at 70% without an excess triples the latency of the others. Only priorities inside the nodes could separate them.
+- With a cold cache and 1 GiB per node, 60,000 transfers/s on separate machines failed 23% of the transfers and 72% of the reads. The nodes refused those reads, and such a quick refusal counts as a result here, so it lowers no limit.
 - A timeout counts from a call's arrival at the gateway. Unary calls that exhaust its CPUs still age unread in their sockets.
