@@ -13,9 +13,10 @@ import (
 	"github.com/kalden/kalden/internal/network/inbound"
 )
 
-func TestConnectionClosesWhenPeerCertificateExpires(t *testing.T) {
+// newExpiringPair returns a node, and a gateway whose certificate expires at expiryTime. Neither is started.
+func newExpiringPair(t *testing.T) (node, gateway *endpoint, expiryTime time.Time) {
 	issuer := newAuthority(t)
-	node, gateway := issuer.newNode(t, listenLoopback(t)), issuer.newGateway(t)
+	node, gateway = issuer.newNode(t, listenLoopback(t)), issuer.newGateway(t)
 	certificate := &gateway.tlsConfig.Certificates[0]
 	handshakeTime := time.Now()
 	certificate.Leaf.NotAfter = handshakeTime.Add(2 * time.Second)
@@ -23,12 +24,31 @@ func TestConnectionClosesWhenPeerCertificateExpires(t *testing.T) {
 	certificate.Certificate[0], err = x509.CreateCertificate(rand.Reader, certificate.Leaf, issuer.certificate, certificate.Leaf.PublicKey, issuer.key)
 	require.NoError(t, err)
 	node.tlsConfig.Time = func() time.Time { return handshakeTime }
+	return node, gateway, certificate.Leaf.NotAfter.Truncate(time.Second)
+}
+
+func TestProbeConnectionClosesWhenPeerCertificateExpires(t *testing.T) {
+	node, gateway, expiryTime := newExpiringPair(t)
+	gateway.options.IsGateway = true
+	node.SetProbeServer(func(socket net.Conn) { _, _ = io.Copy(io.Discard, socket) })
+	node.startNetwork(t)
+	socket, err := gateway.startNetwork(t).DialProbe(t.Context(), node.name)
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, socket.SetDeadline(expiryTime.Add(eventTimeout)))
+	_, err = socket.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	require.False(t, time.Now().Before(expiryTime))
+}
+
+func TestConnectionClosesWhenPeerCertificateExpires(t *testing.T) {
+	node, gateway, expiryTime := newExpiringPair(t)
 	node.startNetwork(t)
 	gateway.startNetwork(t).Send(node.name, []byte("request"))
 	for receiveValue(t, node.events).frame != nil {
 		t.Log("the connection carried a frame")
 	}
-	require.False(t, time.Now().Before(certificate.Leaf.NotAfter.Truncate(time.Second)))
+	require.False(t, time.Now().Before(expiryTime))
 }
 
 func TestLeakedSocketsDoNotDisplacePeers(t *testing.T) {

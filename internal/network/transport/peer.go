@@ -111,6 +111,7 @@ func (n *TLSNetwork) serveInbound(accepted *inbound.Connection) {
 		return
 	}
 	if accepted.RecordUse(link.identity); link.isProbe() {
+		defer link.closeAtExpiry().Stop()
 		n.serveProbe(link.secured)
 		return
 	}
@@ -150,9 +151,13 @@ func (n *TLSNetwork) attachLocked(remote *peer, link *connection) {
 	link.wakeWriter()
 }
 
+// closeAtExpiry closes c when the peer's certificate expires. The next handshake checks the one that the peer has by then.
+func (c *connection) closeAtExpiry() *time.Timer {
+	return time.AfterFunc(time.Until(GetChainExpiry(c.secured.ConnectionState().VerifiedChains[0])), c.close)
+}
+
 func (n *TLSNetwork) serveConnection(remote *peer, link *connection) {
-	// The next handshake checks the certificate that the peer has by then.
-	defer time.AfterFunc(time.Until(GetChainExpiry(link.secured.ConnectionState().VerifiedChains[0])), link.close).Stop()
+	defer link.closeAtExpiry().Stop()
 	n.goroutines.Go(func() { n.writeFrames(remote, link) })
 	if link.polled != nil {
 		n.pollFrames(remote.name, link)

@@ -72,7 +72,6 @@ func TestLostTailRecoversFromTheCopiesOfFailedGateways(t *testing.T) {
 			c.takeBackup()
 			c.killNode(c.survivor, true)
 			c.runLoad(c.World.DrawDuration(time.Second, 3*time.Second), callInterval)
-			c.World.RunFor(time.Second)
 			sample, arrivalTime := c.Gateways[0].Sealer.GetNewestSample()
 			copiedTimestamp := sample + uint64(c.Gateways[0].Process.Now()-arrivalTime-2*outcomecopy.SendInterval)
 			c.killVictims()
