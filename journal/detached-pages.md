@@ -39,6 +39,8 @@ The detached runs kept the rate of transfers, and their first error was always a
 
 `TestKnownBugWritesWaitForSlowReads` modelled reads inside the round, which no longer exist. `TestReadsOfAccountsReadNoFileInTheRoundAndIgnoreLaterWrites` and `TestSlowReadsDelayNoWriteAndTheirExcessIsRefusedEarly` replace it.
 
+The script `manual/slow-reads-fail-transfers`, which delays each file read by 2 ms, now passes: two runs had a p99 of 38 and 46 ms, at 6,000 reads/s.
+
 ## Open: full size with little memory
 
 On 27 nodes with 180 million accounts, `bank` held 60,000/s without a failed call, at 0.5 file reads per page. With `memory_mib` 1024 and the page cache dropped every 2 s, one run **failed 72% of the reads and 23% of the transfers.**
