@@ -18,7 +18,7 @@ The gateway also gave that commit up after 5 s, so after a longer outage of the 
 
 Those retries were in memory, and ended if the gateway stopped during that outage.
 
-**Final fix.** From cluster version 6 on, the commit of the next version keeps the timestamps of the replaced one in a row beside the cell. No message has to reach the tail, and the queue of retries is deleted.
+**Final fix.** From cluster version 6 on, the commit of the next version keeps the timestamps of the replaced one in a row beside the cell. No message has to reach the tail. Deleting the queue of retries was a mistake that a second reader, a model, found: without it, sealing waits for the unreadable primary. It stays.
 The row is archived, because an outage can outlast a period. It takes about 45 bytes before compression, and only a hold that changes twice has one. The gateway passes the timestamp, so no replica reads the cell again.
 A list inside the cell would have grown without a bound, and a field in the next record would have changed the evidence format.
 

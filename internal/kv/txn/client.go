@@ -30,6 +30,8 @@ type Coordinator struct {
 	// writes is the buffer of attempt.requestTimestamp.
 	writes         []oracle.Write
 	triggerSigning func()
+	// unconfirmedCommits has the commits of forwardReplacedCommit that await a retry.
+	unconfirmedCommits commitRetryQueue
 }
 
 // Reader reads snapshots, request rows, cells and evidence from the hot ranges and the archive.

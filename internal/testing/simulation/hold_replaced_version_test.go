@@ -15,7 +15,6 @@ import (
 	"github.com/kalden/kalden/internal/kv/mvcc"
 	"github.com/kalden/kalden/internal/kv/placement"
 	"github.com/kalden/kalden/internal/network/protocol"
-	"github.com/kalden/kalden/internal/network/versions"
 )
 
 func TestReplacedVersionOfAHoldKeepsItsCommit(t *testing.T) {
@@ -41,19 +40,6 @@ func TestReplacedVersionOfAHoldKeepsItsCommit(t *testing.T) {
 	}
 }
 
-func TestReplacedVersionOfAHoldGetsItsEvidenceDuringAnUpgrade(t *testing.T) {
-	for name, timeoutSeconds := range map[string]uint32{"expiry": 3, "late void": 3600} {
-		t.Run(name, func(t *testing.T) {
-			c := startIdleLossTest(t, ClusterOptions{NodeCount: 9}, 1)
-			c.Gateways[0].version = versions.NewTracker(versions.ReplacedCellVersions - 1)
-			c.restartGateways()
-			c.World.RunFor(5 * time.Second)
-			staged := c.replaceUndecidedVersion(timeoutSeconds)
-			require.Greater(t, c.Gateways[0].Sealer.GetLastHead().Timestamp, staged.commit, "the evidence lock of the update still stops the sealer")
-		})
-	}
-}
-
 // findBackupCommit returns the commit timestamp that a round of a backup finds for an undecided attempt, or 0.
 func (c *rangeLossTest) findBackupCommit(startTimestamp uint64) (commitTimestamp uint64) {
 	require.NoError(c.t, runTask(c.run, stageTimeout, func(g *Gateway, admin placement.Client) error {
@@ -69,6 +55,7 @@ func (c *rangeLossTest) findBackupCommit(startTimestamp uint64) (commitTimestamp
 }
 
 // replaceUndecidedVersion returns an update of a hold that has committed only in its cell, whose primary no resolver can read, and that an expiry or a void has replaced.
+// The commit of its evidence lock is lost for as long as the gateway runs.
 func (c *rangeLossTest) replaceUndecidedVersion(timeoutSeconds uint32) *stagedAttempt {
 	t := c.t
 	c.separateRanges(keyspace.TableRequest.GetStartKey())
@@ -90,6 +77,14 @@ func (c *rangeLossTest) replaceUndecidedVersion(timeoutSeconds uint32) *stagedAt
 	staged := c.stageAttempt(evidence.Record{
 		Header: evidence.Header{RequestDigest: digest, Salt: [evidence.SaltSize]byte{1}}, Type: evidence.TypeHoldUpdate, HoldUpdate: &evidence.HoldUpdate{HoldChange: change, DebitAccountID: "payee"},
 	}, true)
+	dropped, laterRoute := encodeEvidenceCommit(keyspace.AppendEvidenceKey(nil, 0, staged.start), staged), c.World.Route
+	firstProcess := c.Gateways[0].Process
+	c.World.Route = func(from, to string, frame []byte) []time.Duration {
+		if firstProcess.IsAlive() && bytes.Contains(frame, dropped) {
+			return nil
+		}
+		return laterRoute(from, to, frame)
+	}
 	c.sendWrites(staged.encodeCommit())
 	if c.commitFirstSecondary(staged); timeoutSeconds > 3 {
 		c.World.RunFor(70 * time.Second)

@@ -89,6 +89,30 @@ func TestCommitDuringItsRollbackAppliesNoPartOfATransfer(t *testing.T) {
 	}
 }
 
+// The command ends before its release, and only the rollback of the second account arrives.
+func TestRepetitionCompletesAnInterruptedRollback(t *testing.T) {
+	for name, isCommitEarly := range map[string]bool{"commit after the repetition": false, "commit before the repetition": true} {
+		t.Run(name, func(t *testing.T) {
+			c, staged, _ := startRolledBackTest(t, ClusterOptions{}, false)
+			c.stopBefore = func(step kaldenv1.RecoverRangesRequest_Step) bool {
+				return step == kaldenv1.RecoverRangesRequest_RELEASE
+			}
+			_, err := c.runCommand()
+			require.ErrorIs(t, err, errInterrupted)
+			c.stopBefore = nil
+			c.restartGateways()
+			c.World.RunFor(time.Second)
+			if c.sendWrites(mvcc.AppendResolveLock(nil, staged.secondaryKeys[1], staged.start, 0)); isCommitEarly {
+				c.commitFirstSecondary(staged)
+			}
+			_, err = c.runCommand()
+			require.NoError(t, err)
+			c.commitFirstSecondary(staged)
+			c.requireRollback()
+		})
+	}
+}
+
 func TestDelayedPrewriteAndCommitApplyNoPartOfATransfer(t *testing.T) {
 	for name, options := range map[string]ClusterOptions{"new ledger": {}, "archived ledger": {Archive: frequentPasses}} {
 		t.Run(name, func(t *testing.T) {

@@ -57,6 +57,8 @@ def run_recovery(cluster, *arguments, timeout=90):
     result = subprocess.run([cluster.binary, "range", "recover", *arguments, "--no-audit", "--json", "--cluster", cluster.cluster_file],
                             capture_output=True, text=True, timeout=timeout)
     if "erase the disks of those nodes and add --disks-erased" in result.stderr and result.returncode != 0:
+        planned = run_recovery(cluster, *arguments, "--dry-run", timeout=timeout)[1].get("ranges", [])
+        assert any(info["table"] == "oracle" and not info["is_lossless"] for info in planned), f"the oracle has its majority in ranges={planned}: {result.stderr}"
         return run_recovery(cluster, *arguments, "--disks-erased", timeout=timeout)
     report = {}
     with contextlib.suppress(ValueError):
