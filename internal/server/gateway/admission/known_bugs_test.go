@@ -60,3 +60,30 @@ func TestKnownBugBackupFallsBehindInAnOverload(t *testing.T) {
 		require.Less(t, measureBackupLag(t, transferCapacity), 2*transferCapacity, "the backup lags by over 2 s of transfers")
 	})
 }
+
+func TestKnownBugOnsetOfReadsDelaysTransfersTooLong(t *testing.T) {
+	knownbug.ExpectFailure(t, "the onset of an overload of reads delays transfers for over a third of a second", `the slow transfers`, func(t *testing.T) {
+		const capacity = 100_000
+		for _, latency := range []time.Duration{10 * time.Millisecond, 30 * time.Millisecond} {
+			for _, rates := range [][2]int{{2_000, 0}, {2_000, 4_000}, {20_000, 40_000}} {
+				m := newAdmissionModel(t, capacity)
+				m.latency = latency
+				slowCount, _ := m.offerSuddenReads(rates[0], rates[1], capacity)
+				require.Less(t, slowCount, rates[0]/3, "the slow transfers at latency=%s rates=%v", latency, rates)
+			}
+		}
+	})
+}
+
+func TestKnownBugOnsetOfRemoteReadsDelaysTransfersTooLong(t *testing.T) {
+	knownbug.ExpectFailure(t, "an overload of reads on another gateway delays transfers for over half a second", `the p99 after the onset`, func(t *testing.T) {
+		checkRemoteOverload(t, time.Second/2)
+	})
+}
+
+func TestKnownBugMeasurementOfCapacityDelaysTransfers(t *testing.T) {
+	knownbug.ExpectFailure(t, "in a lasting overload of reads, the scheduler's measurement of the capacity delays over 1% of the transfers", `the p99 of the overload`, func(t *testing.T) {
+		m, usualP99 := runGradualOverload(t)
+		require.LessOrEqual(t, m.getP99(), 2*usualP99, "the p99 of the overload")
+	})
+}

@@ -20,6 +20,17 @@ func (m *admissionModel) countSlowCalls(maxLatency time.Duration) int {
 	return len(slices.DeleteFunc(slices.Clone(m.latencies), func(latency time.Duration) bool { return latency <= maxLatency }))
 }
 
+// offerSuddenReads returns the number of transfers that take over twice usualP99 in the first 3 s of reads at three times capacity.
+func (m *admissionModel) offerSuddenReads(writeRate, readRate, capacity int) (slowCount int, usualP99 time.Duration) {
+	m.offerMixedLoad(writeRate, readRate, 3*time.Second)
+	m.resetAllResults()
+	m.offerMixedLoad(writeRate, readRate, time.Second)
+	usualP99 = m.getP99()
+	m.resetAllResults()
+	m.offerMixedLoad(writeRate, 3*capacity, 3*time.Second)
+	return m.countSlowCalls(2 * usualP99), usualP99
+}
+
 func TestReadsAtThreeTimesCapacitySpareTransfers(t *testing.T) {
 	const capacity = 100_000
 	for _, latency := range []time.Duration{10 * time.Millisecond, 30 * time.Millisecond} {
@@ -27,13 +38,7 @@ func TestReadsAtThreeTimesCapacitySpareTransfers(t *testing.T) {
 			t.Run(fmt.Sprint(latency, rates), func(t *testing.T) {
 				m, writeRate, readRate := newAdmissionModel(t, capacity), rates[0], rates[1]
 				m.latency = latency
-				m.offerMixedLoad(writeRate, readRate, 3*time.Second)
-				m.resetAllResults()
-				m.offerMixedLoad(writeRate, readRate, time.Second)
-				usualP99 := m.getP99()
-				m.resetAllResults()
-				m.offerMixedLoad(writeRate, 3*capacity, 3*time.Second)
-				slowCount := m.countSlowCalls(2 * usualP99)
+				slowCount, usualP99 := m.offerSuddenReads(writeRate, readRate, capacity)
 				require.Less(t, slowCount, writeRate/2, "only the transfers of half a second may be slow")
 				require.Empty(t, m.refusalDelays)
 
@@ -55,21 +60,29 @@ func TestReadsAtThreeTimesCapacitySpareTransfers(t *testing.T) {
 	}
 }
 
-func TestGradualOverloadByReadsSparesTransfers(t *testing.T) {
-	m := newAdmissionModel(t, 20_000)
+// runGradualOverload leaves the results of 65 s of the overload in m.
+func runGradualOverload(t *testing.T) (m *admissionModel, usualP99 time.Duration) {
+	m = newAdmissionModel(t, 20_000)
 	m.latency = 20 * time.Millisecond
 	m.offerMixedLoad(2_000, 10_000, time.Second)
-	usualP99 := m.getP99()
+	usualP99 = m.getP99()
 	for readRate := 10_000; readRate < 30_000; readRate += 2_000 {
 		m.offerMixedLoad(2_000, readRate, time.Second)
 	}
 	m.offerMixedLoad(2_000, 30_000, 2*time.Second)
 	m.resetAllResults()
 	m.offerMixedLoad(2_000, 30_000, 65*time.Second)
+	return m, usualP99
+}
+
+func TestGradualOverloadByReadsSparesTransfers(t *testing.T) {
+	m, usualP99 := runGradualOverload(t)
 	require.Less(t, m.countSlowCalls(2*usualP99), 2_000*3/2, "only the transfers of one measurement of the capacity may be slow")
 }
 
-func TestReadsOnAnotherGatewaySpareTransfers(t *testing.T) {
+func TestReadsOnAnotherGatewaySpareTransfers(t *testing.T) { checkRemoteOverload(t, time.Second) }
+
+func checkRemoteOverload(t *testing.T, onsetDuration time.Duration) {
 	m := newAdmissionModel(t, 20_000)
 	m.latency = 20 * time.Millisecond
 	remote := m.addGateway(m.reads.class)
@@ -77,10 +90,10 @@ func TestReadsOnAnotherGatewaySpareTransfers(t *testing.T) {
 	remote.queue = NewScheduler[*item](m.loop, protocol.Timing{}, m.peer)
 	m.offerLoadBeside(2_000, time.Second, func() { remote.submitItems(10) })
 	usualP99 := m.getP99()
-	m.offerLoadBeside(2_000, time.Second, func() { remote.submitItems(300) })
+	m.offerLoadBeside(2_000, onsetDuration, func() { remote.submitItems(300) })
 	m.resetResults()
 	m.offerLoadBeside(2_000, 6*time.Second, func() { remote.submitItems(300) })
-	require.LessOrEqual(t, m.getP99(), 2*usualP99)
+	require.LessOrEqual(t, m.getP99(), 2*usualP99, "the p99 after the onset")
 	require.NotEmpty(t, remote.refusalDelays)
 }
 
