@@ -74,3 +74,19 @@ TLS records, frames and stacks take 720 MiB. Deducting 20 KiB for each from the 
 - Where latency rises long before capacity, an identity that yields gets a third of the capacity or less, and one that runs at 70% without an excess triples the latency of the others. Only priorities inside the nodes could separate them.
 - With a cold cache and 1 GiB per node, 60,000 transfers/s on separate machines failed 23% of the transfers and 72% of the reads. The nodes refused those reads, and such a quick refusal counts as a result here, so it lowers no limit.
 - A timeout counts from a call's arrival at the gateway. Unary calls that exhaust its CPUs still age unread in their sockets.
+
+## Large feed pages in JSON
+
+After the batched read of the log, `TestReadsAtThreeTimesCapacitySpareTransfers/feeds` failed: the p99 of transfers was 251 and 274 ms, against a limit of about 220 and a usual 58.
+A page had become cheaper for the pacer, so the test's gateway of one CPU now served 58 pages a second instead of 35, and the scheduler's target for the mean did not bound the p99. Each option ran twice:
+
+| Option | p99 beside feed pages, ms | Beside a stream of statement pages, ms |
+|---|---|---|
+| d6ad2008 | 75, 71 | 92, 90 |
+| The scheduler alone | 82, 73 | 168, 165 |
+| A sample above the target weighs 4 times; 12 times | 179, 123; 199, 185 | 157, 147; 146, 146 |
+| A target of 1.3 times the baseline; it fails two model tests | 162, 170 | 147, 167 |
+| **A large page runs alone,** at 19 pages a second | 76, 74 | 159, 140 |
+
+The last is used for JSON only. A gRPC consumer at 60,000 records/s needs several pages in flight, and an overload by such pages was not measured.
+The stream of statement pages remains a regression of the scheduler: its onset has a p99 of 230 to 340 ms instead of 110.

@@ -98,7 +98,11 @@ func (f *feedService) readPage(ctx context.Context, request *kaldenv1.FeedReques
 	}
 	call, startIndex := getUnaryCall(ctx), request.StartIndex
 	count := int(min(cmp.Or(uint64(request.PageSize), evidence.BundleSize), max(release.TreeSize-min(max(startIndex, cursor.TreeSize), release.TreeSize), 1)))
-	return runLogTask(ctx, f.Server, min(pageCost+count/rowsPerCost, maxFeedPageCost), func(task *eventloop.Task, deadline time.Duration) (result releasedFeedPage, err error) {
+	cost := pageCost + count/rowsPerCost
+	if !call.isJSON { // Concurrent encodings of large JSON pages would take the processors from transfers.
+		cost = min(cost, maxFeedPageCost)
+	}
+	return runLogTask(ctx, f.Server, cost, func(task *eventloop.Task, deadline time.Duration) (result releasedFeedPage, err error) {
 		if err := call.reservation.ReserveBytes(min(count*evidenceBytes, scanPageBytes)); err != nil {
 			return result, err
 		}
