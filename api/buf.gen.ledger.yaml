@@ -1,4 +1,4 @@
-# Only the messages of transfers and reads get a generated codec (journal/api-encoding.md).
+# Only the messages of transfers and reads get a generated codec (journal/decisions/api-encoding.md).
 version: v2
 inputs:
   - directory: .

@@ -3,7 +3,7 @@ package client
 import "time"
 
 // At a moderate rate, all online transfers and reads of one tick go to one gateway. They then share its frames, the
-// nodes' Raft entries and signatures, which lowers latency and CPU time (journal/latency-account.md).
+// nodes' Raft entries and signatures, which lowers latency and CPU time (journal/measurements/latency-account.md).
 const (
 	// Below minPreferringCallCount calls per tick, a run already outlasts a tick.
 	minPreferringCallCount = runLength

@@ -13,7 +13,7 @@ import (
 )
 
 // A gateway that shares its machine with a leader names the hashes of that leader's keys in a hint. The first attempt of an
-// online call goes to such a gateway, unless that is overloaded or silent (journal/routing-hints.md).
+// online call goes to such a gateway, unless that is overloaded or silent (journal/decisions/routing-hints.md).
 const (
 	// A stream takes routed calls while it has fewer unanswered ones than maxRoutedTickCount ticks of the preferred stream.
 	maxRoutedTickCount = 2

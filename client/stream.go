@@ -23,7 +23,7 @@ const (
 	// openPollInterval is how often the first large batch checks whether its streams are open.
 	openPollInterval = 200 * time.Microsecond
 	// From lingerCallCount calls in flight on, the sender waits lingerPerCall for each of them after a partial
-	// batch, so that the cost of a message is shared by more calls (journal/batch-intervals.md).
+	// batch, so that the cost of a message is shared by more calls (journal/decisions/batch-intervals.md).
 	lingerCallCount = 128
 	lingerPerCall   = 2 * time.Microsecond
 	maxLingerDelay  = 1500 * time.Microsecond

@@ -57,7 +57,7 @@ func addIncrementalFlags(command *cobra.Command) auditFunction {
 func addAuditFlags(command *cobra.Command, runAudit auditFunction, allowsUncheckedIndex *bool) func(*client.Client) error {
 	addKeyFlag(addNoWaitFlag(command))
 	rowsPerSecond := command.Flags().Int("rate", 200_000, "rows to read per second, at most")
-	// The default disturbs transfers least. Raise it, with --rate, on many nodes: journal/scale.md has the gain.
+	// The default disturbs transfers least. Raise it, with --rate, on many nodes: journal/measurements/scale.md has the gain.
 	concurrency := command.Flags().Int("concurrency", 1, "pages to read at one time, up to 256")
 	var acceptsRepeatedKeys bool
 	addRepeatedKeysFlag(command, &acceptsRepeatedKeys)

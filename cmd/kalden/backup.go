@@ -32,7 +32,7 @@ const backupLocationHelp = "LOCATION is a directory or s3://BUCKET/PREFIX. S3 ne
 const (
 	backupWorkerCount     = 8
 	defaultBackupInterval = 500 * time.Millisecond
-	// A bundle takes several round trips and syncs, so the records in flight bound the rate (journal/backup-throughput.md).
+	// A bundle takes several round trips and syncs, so the records in flight bound the rate (journal/measurements/backup-throughput.md).
 	backupExportWorkerCount, backupFetchBundleCount = 128, 8
 )
 

@@ -27,7 +27,7 @@ const (
 	// benchGCPercent spends memory to keep the load generator's collections rare.
 	benchGCPercent    = 400
 	maxNamespaceCount = 1024
-	// With more than coresPerGateway, the gateways' loops saturate before the nodes (journal/gateway-shards.md).
+	// With more than coresPerGateway, the gateways' loops saturate before the nodes (journal/decisions/gateway-shards.md).
 	coresPerGateway = 8
 )
 

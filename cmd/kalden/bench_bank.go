@@ -14,7 +14,7 @@ import (
 	"github.com/kalden/kalden/internal/testing/workload"
 )
 
-// These scale a bank's ledger down to one machine. journal/bank-workload.md has the measurements.
+// These scale a bank's ledger down to one machine. journal/decisions/bank-workload.md has the measurements.
 const (
 	bankAgingDuration = 150 * time.Second
 	// A node starts one archive pass a second, so with more ranges the periods would be longer.

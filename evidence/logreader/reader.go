@@ -42,7 +42,7 @@ type Reader struct {
 	// Pages end at multiples of PageSize, and WorkerCount of them are read at once. Zero selects the default.
 	PageSize, WorkerCount int
 	// DefersVerification verifies all pages with the last one, which saves a proof for each of the others. Set it only
-	// if an error discards the cursor and everything that was consumed. See journal/log-reader.md.
+	// if an error discards the cursor and everything that was consumed. See journal/decisions/log-reader.md.
 	DefersVerification bool
 }
 

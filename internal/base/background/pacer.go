@@ -2,7 +2,7 @@
 //
 // Each process has one Pacer. Background work is divided into steps, whose cost is in bytes. The Pacer
 // starts them at a rate that is unlimited while the process serves no transfers, and otherwise follows
-// the latency of its online work (journal/background-work.md).
+// the latency of its online work (journal/decisions/background-work.md).
 package background
 
 import (

@@ -37,7 +37,7 @@ type cpuScheduler interface {
 
 // cpuReservation gives a busy loop a CPU of its own, and keeps the other threads of its process off the
 // CPUs of all such loops. Some kernels queue a woken thread behind a running one although other CPUs
-// are idle (journal/cpu-affinity.md).
+// are idle (journal/decisions/cpu-affinity.md).
 type cpuReservation struct {
 	scheduler   cpuScheduler
 	allowedCPUs []int

@@ -14,7 +14,7 @@ const (
 )
 
 // waitPolicy decides whether the loop waits in a system call or in the Go scheduler, which takes up to
-// three thread wake-ups to resume it instead of one (journal/cpu-affinity.md).
+// three thread wake-ups to resume it instead of one (journal/decisions/cpu-affinity.md).
 type waitPolicy struct {
 	canKeepProcessor bool
 	// isPinned means that the loop has a CPU of its own.

@@ -11,7 +11,7 @@ import (
 	"github.com/kalden/kalden/internal/kv/txn"
 )
 
-// The details of an entry are what a statement shows of its record (journal/details-in-entries.md). They are:
+// The details of an entry are what a statement shows of its record (journal/decisions/details-in-entries.md). They are:
 //
 //  1. If the transfer has any optional field, a byte with detailsHasFlags and the flag of each, and then those fields in flag order.
 //  2. Up to the end, each counterparty: the length of the prefix that it shares with the entry's account as one byte, and the rest as a text.

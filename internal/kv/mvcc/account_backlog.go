@@ -8,7 +8,7 @@ import (
 
 // maxShiftedEntryCount is the most elements of account.entries that an insertion shifts. Commits
 // arrive out of order by a number of entries that grows with the rate and with the queues, so
-// shifting without a limit takes quadratic time (journal/scale.md).
+// shifting without a limit takes quadratic time (journal/measurements/scale.md).
 const maxShiftedEntryCount = 128
 
 // maxUnnumberedCount bounds the entries that wait in memory behind a lock whose primary is unreachable.

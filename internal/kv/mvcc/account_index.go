@@ -7,7 +7,7 @@ import (
 )
 
 // maxLinearSearchCount is the most locks or entries that a read of an account passes one by one. A backlog
-// brings both more reads and more locks, so linear searches would take quadratic time (journal/sustained-rate.md).
+// brings both more reads and more locks, so linear searches would take quadratic time (journal/measurements/sustained-rate.md).
 const maxLinearSearchCount = 32
 
 // accountIndex speeds up the reads of an account with many locks or unnumbered entries. Reads build it, and it is not replicated.

@@ -11,7 +11,7 @@ import (
 // reads count its entry. Nothing that is replicated depends on this.
 
 // maxDecidedCount bounds the work of each read of an account. Further locks block until they are removed, which
-// takes a Raft round longer. It covers a round of 270 ms at 30,000 commits a second (journal/busy-account-reads.md).
+// takes a Raft round longer. It covers a round of 270 ms at 30,000 commits a second (journal/decisions/busy-account-reads.md).
 const maxDecidedCount = 8192
 
 func (t *accountTable) observeWrite(w *write) {

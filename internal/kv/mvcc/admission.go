@@ -11,7 +11,7 @@ import (
 // maxClaimFactor bounds the queue of an account: a credit waits while the debits before it claim more than
 // this multiple of all the money. That money stays in the account for some round trips, so steady credits
 // would keep every waiting debit from being refused. A lower factor shortens the queue, but refuses debits
-// that the delayed credits would have covered (journal/contention.md).
+// that the delayed credits would have covered (journal/decisions/contention.md).
 const maxClaimFactor = 8
 
 // funds is an account as one Add finds it. All fields are magnitudes; the difference of two int64 values

@@ -3,7 +3,7 @@ package mvcc
 import "github.com/kalden/kalden/internal/base/codec"
 
 // A range recovery can roll back an attempt that has committed on the lost replicas. The writes of that history can still be on the network,
-// so the recovery first raises the fence of every range that can hold a lock (journal/attempt-fence.md). For an attempt that started by the fence:
+// so the recovery first raises the fence of every range that can hold a lock (journal/decisions/attempt-fence.md). For an attempt that started by the fence:
 //
 //   - A request range takes no new primary lock and no cancellation.
 //   - An account or evidence range stores no outcome, unless the write has a fencing token that is at least the fence.

@@ -9,7 +9,7 @@ import (
 )
 
 // After a restart, the replay of the log and then each transfer would read their accounts at random. A replica that misses a cache
-// with free slots therefore scans its range once, in the background, which reads hundreds of accounts per block (journal/cache-warming.md).
+// with free slots therefore scans its range once, in the background, which reads hundreds of accounts per block (journal/decisions/cache-warming.md).
 
 const (
 	// warmingMissCount misses that need storage start the scan, so that an idle or a cached range has none.

@@ -65,7 +65,7 @@ func (m *Machine) listClosedLocks() closedLocks {
 }
 
 // scanLockRows reads only the known keys after a split. A scan also steps over the tombstones of all
-// locks that were ever flushed, which took 400 ms (journal/healing-under-load.md).
+// locks that were ever flushed, which took 400 ms (journal/decisions/healing-under-load.md).
 func (m *Machine) scanLockRows(visit func(key, row []byte) bool) {
 	if m.predecessor.lineage != m.id {
 		m.rows.Scan(storage.ColumnLock, m.span.StartKey, m.span.EndKey, visit)

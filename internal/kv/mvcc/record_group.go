@@ -18,7 +18,7 @@ import (
 
 // A record group is one subtree of a signed batch: records with ascending start timestamps that share a prewrite
 // and a stored row. It has the signature and the path above the subtree once, and a read computes the rest of each
-// proof. Every record keeps its own lock and its own outcome (journal/record-groups.md).
+// proof. Every record keeps its own lock and its own outcome (journal/decisions/record-groups.md).
 
 const (
 	// MaxGroupSize is a power of two. A read of one record hashes its whole group.

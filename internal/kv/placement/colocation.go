@@ -11,7 +11,7 @@ import (
 )
 
 // A gateway is colocated if it shares the machine of a node. A transfer that it coordinates for a range which that node
-// leads crosses the network less often, and waits for fewer machines (journal/colocated-gateways.md). Once one gateway
+// leads crosses the network less often, and waits for fewer machines (journal/decisions/colocated-gateways.md). Once one gateway
 // is colocated, the hot set therefore has as few copysets and leaders as the load allows, and prefers such nodes.
 
 const (

@@ -11,7 +11,7 @@ import (
 )
 
 // Frames and syncs per transfer grow with the number of nodes that transfers write to. A large cluster
-// therefore keeps its hashed ranges and the oracle on a few nodes, the hot set (journal/hot-set.md).
+// therefore keeps its hashed ranges and the oracle on a few nodes, the hot set (journal/decisions/hot-set.md).
 // A tail is placed on other nodes while it is empty and stays there. Evidence is copied only if the hot set has most disks.
 
 var hashedTables = []keyspace.Table{keyspace.TableAccount, keyspace.TableRequest}

@@ -7,7 +7,7 @@ import (
 )
 
 // Only the leader of an account range reads from its disk, and a full cache keeps the accounts that its node leads.
-// Equal shares of the account leaders thus give a copyset three disks and three caches (journal/old-ledger.md).
+// Equal shares of the account leaders thus give a copyset three disks and three caches (journal/measurements/old-ledger.md).
 
 // exceedsCaches records the reads of the copysets whose accounts do not fit one cache, and returns the new hotSet.ExceedsCaches.
 func (s *scheduler) exceedsCaches() bool {

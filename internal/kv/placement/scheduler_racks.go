@@ -8,7 +8,7 @@ import (
 
 // A rack that holds the majority of a range acknowledges writes alone, and its loss then loses them.
 // In a cluster of at least three racks, no move therefore gives a rack the majority of a range in which none has it.
-// A rack counts, also while it is down, until all its nodes are decommissioned (journal/one-rack-gets-majority.md).
+// A rack counts, also while it is down, until all its nodes are decommissioned (journal/bugs/one-rack-gets-majority.md).
 
 // rackTable maps each rack of the cluster to whether one of its remaining nodes is live.
 // The stores that have never reported count as one rack with the empty name.

@@ -8,7 +8,7 @@ import (
 	"github.com/kalden/kalden/internal/network/quorum"
 )
 
-// Ranges that still change have six voters where the racks allow it, and history has three (journal/six-voter-placement.md).
+// Ranges that still change have six voters where the racks allow it, and history has three (journal/decisions/six-voter-placement.md).
 //
 // Invariants:
 //

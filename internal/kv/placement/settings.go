@@ -60,7 +60,7 @@ func (s Settings) applyDefaults() Settings {
 }
 
 const (
-	// defaultMaxRangeBytes gives a node with 2 TB about a thousand replicas (journal/cold-ranges.md).
+	// defaultMaxRangeBytes gives a node with 2 TB about a thousand replicas (journal/decisions/cold-ranges.md).
 	defaultMaxRangeBytes = 2 << 30
 	// defaultMinHotCopysets carry a step from idle to 100,000 transfers/s, which no move could follow in time.
 	defaultMinHotCopysets = 3

@@ -11,7 +11,7 @@ import (
 )
 
 // While some racks are preferred, all racks count as sites: leaders gather in the first one that can lead, a distance between
-// two racks is no fault, and the history of a lost one is copied only by a decommissioning (journal/sites.md).
+// two racks is no fault, and the history of a lost one is copied only by a decommissioning (journal/decisions/sites.md).
 
 // MaxPreferredRackCount bounds the list of preferred racks.
 const MaxPreferredRackCount = 16

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// randomOperationCostBytes stands for the storage block that a node reads for a random key (journal/statement-proofs.md).
+	// randomOperationCostBytes stands for the storage block that a node reads for a random key (journal/decisions/statement-proofs.md).
 	randomOperationCostBytes = 2 << 10
 	randomStepOperationCount = 16
 )

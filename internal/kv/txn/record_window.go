@@ -10,7 +10,7 @@ import (
 
 const (
 	// recordWindowSize bounds the reads that a gateway's statements queue at the evidence ranges. Most go to the
-	// tail, where sealing and receipts wait behind them (journal/statement-details.md).
+	// tail, where sealing and receipts wait behind them (journal/decisions/statement-details.md).
 	recordWindowSize = 1024
 	// recordHoldDuration ends the hold of unanswered reads on the window, so that a silent range blocks no other.
 	recordHoldDuration = 500 * time.Millisecond

@@ -10,7 +10,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/multiraft"
 )
 
-// Unscaled intervals of the resolver. See journal/lock-resolution.md.
+// Unscaled intervals of the resolver. See journal/decisions/lock-resolution.md.
 const (
 	resolverTickInterval = 25 * time.Millisecond
 	electionGrace        = 250 * time.Millisecond

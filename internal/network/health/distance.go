@@ -6,7 +6,7 @@ import (
 )
 
 // Where racks are sites, a link is compared only with the links between the same two sites. The least round trip among
-// those is their distance, and all round trips of a link count without it (journal/sites.md).
+// those is their distance, and all round trips of a link count without it (journal/decisions/sites.md).
 
 // maxSiteDistance, before scaling, covers sites that are 10 ms apart. The rest of a round trip counts as a delay,
 // so a slow node is found also if it is the only one of its site.

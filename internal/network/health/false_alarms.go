@@ -9,7 +9,7 @@ import (
 
 // On machines that are all slow at times, or under a load that slows whichever node leads, a handover gains nothing.
 // Each node therefore publishes the cost of its worst false alarm, and once two peers have had one, a node is
-// degraded only for a far higher cost (journal/settled-leaders.md). Durations are before protocol.Timing is applied.
+// degraded only for a far higher cost (journal/decisions/settled-leaders.md). Durations are before protocol.Timing is applied.
 const (
 	// An alarm is false if its cause ends without a degradation, or within maxFalseAlarmTime of it.
 	maxFalseAlarmTime = 8 * time.Second

@@ -1,6 +1,6 @@
 // Package health finds a node, gateway or link that is alive but worse than its peers: in delay, packet
 // loss, disk or CPU, or because it is cut. Each process judges itself from what its peers measure and relay, so the
-// result needs no coordinator (journal/degraded-nodes.md). It affects only where leaders and clients are.
+// result needs no coordinator (journal/decisions/degraded-nodes.md). It affects only where leaders and clients are.
 package health
 
 import (

@@ -8,7 +8,7 @@ import (
 )
 
 // A pause in every second affects too few periods for hysteresis, and yet sets the p99 of every transfer that its node
-// leads. The mean lateness of the node's ticks is about the delay that its pauses add to each message (journal/settled-leaders.md).
+// leads. The mean lateness of the node's ticks is about the delay that its pauses add to each message (journal/decisions/settled-leaders.md).
 // Durations are before protocol.Timing is applied.
 const (
 	pauseBucketTime, pauseBucketCount = time.Second, 10

@@ -5,7 +5,7 @@ package health
 const maxStarvationScore = 40
 
 // peerStarvation detects that the peers lack CPU time too. The busiest node is then always an outlier, and its handover
-// only adds hundreds of elections to the overload (journal/overload-outlasts-restart.md).
+// only adds hundreds of elections to the overload (journal/bugs/overload-outlasts-restart.md).
 type peerStarvation struct{ score int }
 
 // addPeriod counts a period in which half of the peers have paused. Of two peers both must have, or the

@@ -24,7 +24,7 @@ const (
 )
 
 // poller moves the data of many connections on one thread, for the life of the process. A goroutine
-// per direction costs more CPU time, and its wake-ups add to the delay (journal/simulated-load.md).
+// per direction costs more CPU time, and its wake-ups add to the delay (journal/decisions/simulated-load.md).
 type poller struct {
 	epoll int
 	// mutex guards flows, which is keyed by source descriptor.

@@ -7,7 +7,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// The online detached reads of a store are bounded, because the loop and all rounds wait for a processor behind them (journal/overload.md).
+// The online detached reads of a store are bounded, because the loop and all rounds wait for a processor behind them (journal/decisions/overload.md).
 // A read that cannot wait gets its Refusal. Without one, a replica read moves to another replica. Any other read shares its
 // request with operations that have run, so it is dropped without an answer, and its sender repeats it.
 const (

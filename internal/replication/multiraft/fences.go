@@ -17,7 +17,7 @@ import (
 
 // A store that has fenced a member (see liveness.Fencer) keeps this invariant: whatever it acknowledges from then on
 // is durable on a member that it has not fenced before it counts. After a reboot, the answers of those members
-// therefore cover all that the disk can have forgotten. journal/machine-image-is-trusted.md has the proof.
+// therefore cover all that the disk can have forgotten. journal/bugs/machine-image-is-trusted.md has the proof.
 
 // fenceOwnerName is the file in storeName that holds a liveness.FenceOwner after its CRC-32.
 const fenceOwnerName = "fence-owner"

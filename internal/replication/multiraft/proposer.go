@@ -82,7 +82,7 @@ func (p *proposer) proposeWrites() {
 
 // canPropose reports whether the queued writes are worth an entry. By Little's law, proposedBytes is
 // what arrives during one replication. An entry of 1/pipelineDepth of that therefore gathers for that
-// fraction of a replication at any rate and round trip, and grows with both (journal/pipelining.md).
+// fraction of a replication at any rate and round trip, and grows with both (journal/decisions/pipelining.md).
 // No timer is needed: a write that waits is reconsidered whenever a proposal ends.
 func (p *proposer) canPropose() bool {
 	if len(p.proposals) < minProposalCount {

@@ -3,7 +3,7 @@ package multiraft
 import "time"
 
 // The jobs of online reads share the disk with the Raft log, and with the accounts that transfers load. Each job has one
-// file read in flight, so their number bounds the disk's queue in front of a transfer (journal/detached-pages.md).
+// file read in flight, so their number bounds the disk's queue in front of a transfer (journal/decisions/detached-pages.md).
 const (
 	// maxReadSlotCount exceeds the number of processors, because these reads often wait for the disk.
 	minReadSlotCount, maxReadSlotCount = 3, 16

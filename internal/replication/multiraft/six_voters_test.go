@@ -15,7 +15,7 @@ import (
 	"github.com/kalden/kalden/internal/replication/rejoin"
 )
 
-// sixVoterTest replays the counterexamples of journal/six-voter-rules.md. Its nodes are A to F, and A and B are the restored rack.
+// sixVoterTest replays the counterexamples of journal/decisions/six-voter-rules.md. Its nodes are A to F, and A and B are the restored rack.
 type sixVoterTest struct {
 	*partitionedCluster
 	images map[*testNode]*vfs.MemFS

@@ -9,7 +9,7 @@ import (
 // The rows of a history range are final, or are recorded by the hot ranges. A check outside the range can therefore show that
 // a member is complete: it has applied placement's newest descriptor, and every row that anything relies on. Untrusted
 // replicas then resume beside a lost voter. An old copy among them can still have forgotten other entries, such as the
-// first of a term, so they skip a whole era. That marks the lost voter's log as superseded (journal/six-voter-placement.md).
+// first of a term, so they skip a whole era. That marks the lost voter's log as superseded (journal/decisions/six-voter-placement.md).
 
 // historyCheck is one such check. Like a round, it is void once a member goes down or comes up, or the descriptor changes.
 type historyCheck struct {

@@ -8,7 +8,7 @@ import (
 
 // With six voters, an untrusted replica does without the absent ones once the answers cover every quorum. An absent leader or
 // candidate may still hold a forgotten acknowledgement or vote, and complete its quorum later. So an answer counts only if its
-// sender has durably left every term that the replica can have forgotten. journal/six-voter-rules.md has the counterexamples.
+// sender has durably left every term that the replica can have forgotten. journal/decisions/six-voter-rules.md has the counterexamples.
 //
 // No answer need reveal those terms, so eras bound them. A replica enters a new era only once a quorum has reached the
 // previous one. No term is thus more than one era above the highest of the answers that cover every quorum.

@@ -37,7 +37,7 @@ func (allVotersRule) acceptsAnswer(Answer) bool { return true }
 func (allVotersRule) isSatisfied(ms members, r *round) bool { return !ms.lacksVoter(r) }
 
 // unfencedMembersRule lets an untrusted store do without the members that it had fenced before it stopped, because whatever
-// it acknowledged from then on is durable on another member (journal/machine-image-is-trusted.md). It needs the learners
+// it acknowledged from then on is durable on another member (journal/bugs/machine-image-is-trusted.md). It needs the learners
 // too: one of them may have been promoted, and have led, without the knowledge of any voter that is up.
 // It allows for no second image, so six voters do not use it.
 type unfencedMembersRule struct{}

@@ -13,7 +13,7 @@ import (
 const maxReadBlockCount, minReadAheadBlockCount, maxReadAheadBlockCount = 8, 16, 128
 
 // blockCursor reads the Pebble values of an sstable in ascending order, from its resident index into reused buffers. A Pebble iterator
-// would also load an index block, and fill the block cache with blocks that are read once (journal/sustained-rate.md).
+// would also load an index block, and fill the block cache with blocks that are read once (journal/measurements/sustained-rate.md).
 type blockCursor struct {
 	table         *residentTable
 	fileReadCount *uint64

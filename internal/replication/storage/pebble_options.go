@@ -14,7 +14,7 @@ import (
 // targetFileBytes is the size at which flushes, snapshots and compactions start a new sstable.
 const targetFileBytes = 16 << 20
 
-// newPebbleOptions returns the tuning that journal/storage-engine.md explains.
+// newPebbleOptions returns the tuning that journal/decisions/storage-engine.md explains.
 func (e *Engine) newPebbleOptions() *pebble.Options {
 	isDeterministic := e.options.IsDeterministic
 	options := &pebble.Options{
@@ -79,7 +79,7 @@ func (e *Engine) newPebbleOptions() *pebble.Options {
 		return policy, endKey, nil
 	}
 	// Columnar blocks are 3% smaller and cost 13% more CPU, so they suit only a store that is short
-	// of disk space (journal/storage-engine.md).
+	// of disk space (journal/decisions/storage-engine.md).
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = targetFileBytes

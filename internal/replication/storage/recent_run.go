@@ -9,7 +9,7 @@ import (
 
 // A statement page reads each run of the archive that has one of its entries. The newest runs therefore merge into one
 // recent run, once the reads that this would have saved have moved as many bytes as the merge writes. A ledger
-// whose pages nobody reads pays nothing. Until then the smallest runs stay in memory (journal/recent-run.md).
+// whose pages nobody reads pays nothing. Until then the smallest runs stay in memory (journal/decisions/recent-run.md).
 
 var archivedAccounts = familyID{ColumnData, archivedAccountRegion}
 

@@ -12,7 +12,7 @@ import (
 )
 
 // residentTable is the immutable part of an sstable that stays in memory. Testing a filter through
-// Pebble opens its sstable, which takes 20 times as long (journal/account-misses.md).
+// Pebble opens its sstable, which takes 20 times as long (journal/decisions/account-misses.md).
 type residentTable struct {
 	reader *sharedReader
 	index  []indexEntry

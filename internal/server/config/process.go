@@ -31,7 +31,7 @@ type Process struct {
 	TimeoutScale float64 `json:"timeout_scale"`
 	// CPUCount sets GOMAXPROCS. Zero means all cores.
 	CPUCount int `json:"cpu_count"`
-	// CPUAffinity replaces the automatic choice of a CPU for the event loop (journal/cpu-affinity.md). It is nil by
+	// CPUAffinity replaces the automatic choice of a CPU for the event loop (journal/decisions/cpu-affinity.md). It is nil by
 	// default, and gains nothing over that choice. Set it where other programs have fixed CPUs.
 	CPUAffinity *CPUAffinity `json:"cpu_affinity,omitempty"`
 	// IsPinningDisabled turns the automatic choice off, for a machine on which another tool sets the affinity of threads.
@@ -85,13 +85,13 @@ type Gateway struct {
 	TailShrinkAfter Duration `json:"tail_shrink_after,omitempty"`
 	// SignatureBatchSize is the most records under one signature. Zero selects the default. 1 signs
 	// each record, for consumers that cannot check a batch proof, at about 23 µs more CPU per
-	// transfer (journal/batch-signatures.md).
+	// transfer (journal/decisions/batch-signatures.md).
 	SignatureBatchSize int `json:"signature_batch_size,omitempty"`
 	// TrustKeyIndex lets the gateway post before the archive repair has checked the key indexes. It ends that outage, but
-	// a key can pay again if b2df62df has built an index from replicas that lacked it (journal/upgrade-deleted-archived-requests.md).
+	// a key can pay again if b2df62df has built an index from replicas that lacked it (journal/bugs/upgrade-deleted-archived-requests.md).
 	TrustKeyIndex bool `json:"trust_key_index,omitempty"`
 	// TrustArchive states that no process of b2df62df has ever run in the cluster. A review of the archive then accepts the keys that no
-	// index decides. If that is wrong, such a key can pay again (journal/review-accepted-undecided-keys.md).
+	// index decides. If that is wrong, such a key can pay again (journal/bugs/review-accepted-undecided-keys.md).
 	TrustArchive bool `json:"trust_archive,omitempty"`
 	// APITLS holds the server certificate of the API and the CA of client certificates.
 	APITLS          TLSFiles `json:"api_tls"`

@@ -50,7 +50,7 @@ func formatAnchor(heading string) string {
 
 func TestMarkdownLinksHaveTargets(t *testing.T) {
 	t.Parallel()
-	for _, page := range listPages(t, "README.md", "CHANGELOG.md", "examples/*.md", "journal/*.md", "docs/*.md", "docs/*/*.md") {
+	for _, page := range listPages(t, "README.md", "CHANGELOG.md", "examples/*.md", "journal/*.md", "journal/*/*.md", "docs/*.md", "docs/*/*.md") {
 		for _, link := range findSubmatches(t, page, linkPattern) {
 			relativePath, anchor, _ := strings.Cut(link, "#")
 			target := page

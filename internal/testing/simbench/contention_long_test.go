@@ -101,6 +101,6 @@ func TestLeadersSettleOnContendedMachines(t *testing.T) {
 		eventCounts[match[1]]++
 	}
 	t.Logf("elections_per_minute=%.1f p50=%.0f p99=%.0f causes=%v", electionRate, report.P50, report.P99, eventCounts)
-	// Without the memory of false alarms, the rate is 1 to 1.6 (journal/settled-leaders.md).
+	// Without the memory of false alarms, the rate is 1 to 1.6 (journal/decisions/settled-leaders.md).
 	require.LessOrEqual(t, float64(strings.Count(logs.String(), "node is degraded"))/contendedLoadTime.Minutes(), 0.6, "degradations per minute")
 }

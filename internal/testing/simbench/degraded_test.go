@@ -19,7 +19,7 @@ const (
 	recoveryTime     = 2 * time.Second
 	maxLatencyFactor = 1.25
 	// One pause of a network interface delays 1% of the calls of 2 s, so it would decide their p99. The window
-	// after recoveryTime therefore has no pauses, and the one with pauses is longer (journal/degraded-nodes.md).
+	// after recoveryTime therefore has no pauses, and the one with pauses is longer (journal/decisions/degraded-nodes.md).
 	windowWithoutPauses = 2 * time.Second
 	windowWithPauses    = 8 * time.Second
 )

@@ -34,7 +34,7 @@ type Hardware struct {
 	SeparatesFrames bool
 }
 
-// VirtualMachines is fitted to clusters of separate virtual machines (journal/simulated-load.md).
+// VirtualMachines is fitted to clusters of separate virtual machines (journal/decisions/simulated-load.md).
 var VirtualMachines = Hardware{
 	RoundTrip: 2200 * time.Microsecond, JitterShare: 0.2, SyncTime: 1500 * time.Microsecond, PacketCost: 30 * time.Microsecond, PauseShare: 0.03,
 }

@@ -79,7 +79,7 @@ type Options struct {
 	// BalanceSampleSize is the most customers whose balances Verify checks. Zero selects DefaultBalanceSampleSize.
 	BalanceSampleSize int
 	// IsAmountsOnly sets amounts_only on statement pages, which makes them smaller. It is off because an app needs counterparties
-	// and references; turn it on to repeat a measurement or a fault test that has it (journal/app-workload.md).
+	// and references; turn it on to repeat a measurement or a fault test that has it (journal/decisions/app-workload.md).
 	IsAmountsOnly bool
 	// ShouldLimitThreads lowers GOMAXPROCS during each run to what its rate needs.
 	ShouldLimitThreads bool

@@ -9,7 +9,7 @@ const (
 	// The mean latency of a flow may reach targetTickCount ticks. That must exceed the latency of a degraded cluster, and
 	// stay below the timeout of an attempt.
 	targetTickCount = 6
-	// More than deepCost in flight lowers throughput (journal/gateway-speed.md), so beyond it the target is that of deepTargetTickCounts.
+	// More than deepCost in flight lowers throughput (journal/decisions/gateway-speed.md), so beyond it the target is that of deepTargetTickCounts.
 	deepCost = 8192
 	// Quick results say nothing about the backlog of one busy range, whose results come late. So deepCost is not exceeded
 	// for lateTickCount ticks after the headroom was below lateHeadroom.

@@ -17,7 +17,7 @@ import (
 	"github.com/kalden/kalden/internal/network/protocol"
 )
 
-// Admission settings; journal/admission-scheduler.md derives them. A simple
+// Admission settings; journal/decisions/admission-scheduler.md derives them. A simple
 // transfer or read costs 1. Durations are counted in ticks, which follow the cluster's timeout scale.
 const (
 	TickInterval = 50 * time.Millisecond

@@ -13,7 +13,7 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/authentication"
 )
 
-// The memory that calls reserve; journal/gateway-memory.md compares it with measurements.
+// The memory that calls reserve; journal/measurements/gateway-memory.md compares it with measurements.
 const (
 	memoryBudgetBytes = 512 << 20
 	// maxRequestBytes limits an HTTP body or a gRPC message. It leaves 3,300 bytes for each item of

@@ -7,7 +7,7 @@ import (
 )
 
 // Full cohorts start at once and disperse after their first round trip. Beyond fullCohortCost of concurrent calls, the batches of
-// the loop are therefore batchIntervalPerCost apart for each further one (journal/batch-intervals.md).
+// the loop are therefore batchIntervalPerCost apart for each further one (journal/decisions/batch-intervals.md).
 const (
 	batchIntervalPerCost = time.Microsecond
 	maxBatchInterval     = 600 * time.Microsecond

@@ -7,7 +7,7 @@ import (
 	"github.com/kalden/kalden/internal/base/eventloop"
 )
 
-// journal/cohorts.md derives these settings. A cost is that of admission control: 1 for a simple transfer or read.
+// journal/decisions/cohorts.md derives these settings. A cost is that of admission control: 1 for a simple transfer or read.
 // The durations describe processors, not failures, so they are not scaled.
 const (
 	// The delay of a cohort is delayPerCost times the concurrent cost, up to maxCohortDelay. Below minCohortDelay,
@@ -16,7 +16,7 @@ const (
 	minCohortDelay = 500 * time.Microsecond
 	maxCohortDelay = 5 * time.Millisecond
 	// From a cost of 50,000 per second on, that limit is busyDelayPerRate for each, up to maxBusyCohortDelay. The fixed costs of
-	// frames and syncs then take whole cores (journal/six-voter-costs.md).
+	// frames and syncs then take whole cores (journal/decisions/six-voter-costs.md).
 	busyDelayPerRate   = 100 * time.Nanosecond
 	maxBusyCohortDelay = 10 * time.Millisecond
 	// rateWindow is the least time over which that rate is measured.

@@ -30,7 +30,7 @@ import (
 	"github.com/kalden/kalden/internal/server/gateway/sharding"
 )
 
-// defaultSignatureBatchSize balances signing time against proof bytes (journal/batch-signatures.md).
+// defaultSignatureBatchSize balances signing time against proof bytes (journal/decisions/batch-signatures.md).
 const defaultSignatureBatchSize = evidence.MaxBatchSize
 
 // defaultCPUCount is that of the simulated gateways.

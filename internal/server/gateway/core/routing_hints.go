@@ -12,7 +12,7 @@ import (
 )
 
 // A gateway asks its clients for the calls whose leader shares its machine. While its loop is too busy, it asks for a part of them
-// only, and gives up reads first, which gain less (journal/routing-hints.md).
+// only, and gives up reads first, which gain less (journal/decisions/routing-hints.md).
 const (
 	maxHintIntervalCount = 1024
 	// The claim is the sum of two percentages: of the local request keys and, beyond fullShare, of the local accounts.

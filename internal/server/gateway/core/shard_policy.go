@@ -7,7 +7,7 @@ import (
 )
 
 // Shards take about 40% more CPU time than the loop alone, so a gateway uses them only while its loop
-// would be saturated (journal/gateway-shards.md).
+// would be saturated (journal/decisions/gateway-shards.md).
 const (
 	loadSampleInterval = 50 * time.Millisecond
 	// The load is the time of the loop and its shards, in percent of the elapsed time. Sharding starts at

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// defaultMaxTailRate is 60% of the records per second that one tail can take. Above it, p99 rises (journal/scale-out.md).
+	// defaultMaxTailRate is 60% of the records per second that one tail can take. Above it, p99 rises (journal/measurements/scale-out.md).
 	defaultMaxTailRate = 150_000
 	// tailGrowthSlack is the ratio of the capacity after an automatic increase to the expected rate.
 	tailGrowthSlack = 3

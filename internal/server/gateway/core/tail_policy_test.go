@@ -14,7 +14,7 @@ func newDefaultTailPolicy() *tailPolicy {
 	return &tailPolicy{maxRate: defaultMaxTailRate}
 }
 
-// The delays and the capacity are those measured in journal/scale-out.md.
+// The delays and the capacity are those measured in journal/measurements/scale-out.md.
 func TestTailsAreAddedBeforeARampSaturatesTheFirst(t *testing.T) {
 	const sealingLag, changeTime, tailCapacity = 1200 * time.Millisecond, 3 * time.Second, 190_000
 	for _, slope := range []float64{1000, 3000, 7000, 11_000} {

@@ -1,6 +1,6 @@
 // Package pacing schedules the socket reads and writes of a gateway that receives many unary calls.
 //
-// It serves two purposes (journal/unary-calls.md). The calls that arrive within one tick share their
+// It serves two purposes (journal/decisions/unary-calls.md). The calls that arrive within one tick share their
 // system calls and thread wake-ups. And input is read only as fast as the processors work it off:
 // refusing a unary call takes nearly as much CPU time as executing it, so the excess must stay unread.
 // TLS handshakes rank below those calls.

@@ -9,7 +9,7 @@
 //   - The shards share frames, timestamp requests, routes and failure detection, and nodes see one coordinator.
 //   - A step is one call of Loop.RunParallel, which the simulation executes deterministically.
 //
-// journal/gateway-shards.md compares the alternatives.
+// journal/decisions/gateway-shards.md compares the alternatives.
 package sharding
 
 import (

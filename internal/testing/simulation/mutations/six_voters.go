@@ -10,7 +10,7 @@ func addTestedBugs(testDirectory string, bugs []testedBug) {
 	}
 }
 
-// Each bug removes one safeguard of journal/six-voter-rules.md or journal/trusted-disks.md.
+// Each bug removes one safeguard of journal/decisions/six-voter-rules.md or journal/decisions/trusted-disks.md.
 func init() {
 	const rejoin, multiraft, quorum = "internal/replication/rejoin", "internal/replication/multiraft", "internal/network/quorum"
 	addTestedBugs(multiraft, []testedBug{
