@@ -69,7 +69,7 @@ func (c *rangeLossTest) readPayee() *kaldenv1.Account {
 
 func (c *rangeLossTest) hasQuorumWithoutVictims(descriptor *protocol.Descriptor) bool {
 	return descriptor.HasQuorum(func(member protocol.Replica) bool {
-		return member.Store != c.victims[0].Store && member.Store != c.victims[1].Store
+		return !slices.ContainsFunc(c.victims, func(victim *Node) bool { return victim.Store == member.Store })
 	})
 }
 
