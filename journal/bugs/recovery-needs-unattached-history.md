@@ -17,6 +17,9 @@ A node of the previous release describes none, so during an upgrade that refusal
 **A cold survivor that has missed `restore-history`** was still refused, also if the evidence table had all records. The replay now derives its entries from the first record on, at the cost of one scan of the whole table.
 The range's reads of that time stay unavailable until `restore-history` is repeated (`TestArchiveRegainsPeriodsWithoutItsOwnHistory`). If the evidence lacks the history too, only a backup has those records, and the supply of them was not built.
 
+**An uncommitted cursor** made that refusal late again, in one seed of `TestRecoveryFromSurvivorWithoutHistory`. The survey describes a hot survivor's applied state, and the force then committed an entry that moved its pass beyond what the cold survivor had.
+The early check now assumes that such a survivor completes its pass. That also refuses some recoveries that would have succeeded, but before any exclusion. A pass whose first step is uncommitted is still missed.
+
 **Rejected.** Refusing every such recovery early is simpler, but forces a restore for the weeks in which the history is attached. Letting `restore-history` write to incomplete ranges needs the old backup, which may be deleted by then.
 
 **Remains.** Deciding an unanswered commit of [some imports](recovery-after-import-needs-history.md), or one whose entries the archive has lost, reads older rows, and is refused late if they are missing.

@@ -48,6 +48,13 @@ func DecodePeriodState(encoded []byte, descriptor *protocol.Descriptor) PeriodSt
 	return PeriodState{LacksHistory: reader.ReadBool(), span: span, periods: readCoverage(&reader, span)}
 }
 
+// CompletePass makes s, that of a hot range, the state after its archive pass in progress, if that has moved its cursor.
+func (s *PeriodState) CompletePass() {
+	if len(s.periods) > 0 {
+		s.periods = s.periods.raiseID(s.span.StartKey, s.span.EndKey, s.periods[0].periodID)
+	}
+}
+
 // LacksPeriodOf reports whether s, that of a cold range, lacks a period that the hot range has archived.
 func (s *PeriodState) LacksPeriodOf(hot *PeriodState) bool {
 	return s.LacksPeriodUpTo(hot, math.MaxUint64)

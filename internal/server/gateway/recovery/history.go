@@ -109,7 +109,7 @@ func (p *planner) listColdSurvivors() (states []mvcc.PeriodState) {
 
 // findUnarchivedRange returns a hot replica of whose periods lacksPeriod finds one missing, or nil. all must have all replicas.
 // It asks the replica of each range that has the highest commit index.
-func (s *nodeSurveyor) findUnarchivedRange(all *clusterSurvey, lacksPeriod func(hot *mvcc.PeriodState) bool) (*surveyedReplica, error) {
+func (s *nodeSurveyor) findUnarchivedRange(all *clusterSurvey, lacksPeriod func(replica *surveyedReplica, hot *mvcc.PeriodState) bool) (*surveyedReplica, error) {
 	var newest []*surveyedReplica
 	indexes := map[protocol.RangeID]int{}
 	for index := range all.replicas {
@@ -127,7 +127,7 @@ func (s *nodeSurveyor) findUnarchivedRange(all *clusterSurvey, lacksPeriod func(
 		return nil, err
 	}
 	for _, replica := range newest {
-		if hot := mvcc.DecodePeriodState(replica.State, replica.Descriptor); lacksPeriod(&hot) {
+		if hot := mvcc.DecodePeriodState(replica.State, replica.Descriptor); lacksPeriod(replica, &hot) {
 			return replica, nil
 		}
 	}
@@ -136,7 +136,12 @@ func (s *nodeSurveyor) findUnarchivedRange(all *clusterSurvey, lacksPeriod func(
 
 // requireNoGap is requireEvidenceHistory before the force. all must have all replicas.
 func (s *nodeSurveyor) requireNoGap(p *planner, all *clusterSurvey, coldStates []mvcc.PeriodState) error {
-	replica, err := s.findUnarchivedRange(all, func(hot *mvcc.PeriodState) bool {
+	replica, err := s.findUnarchivedRange(all, func(replica *surveyedReplica, hot *mvcc.PeriodState) bool {
+		// The force can commit an entry that moves the cursor past rows which the cold survivor has not received.
+		isForced := slices.ContainsFunc(p.commands, func(command protocol.ForceCommand) bool { return command.RangeID == replica.Descriptor.ID })
+		if isForced && replica.LastIndex > replica.CommitIndex {
+			hot.CompletePass()
+		}
 		return slices.ContainsFunc(coldStates, func(cold mvcc.PeriodState) bool { return cold.LacksPeriodOf(hot) })
 	})
 	if replica == nil {

@@ -169,7 +169,7 @@ func (v *replayPreview) checkFormat1Outcomes() error {
 		all.replicas = slices.DeleteFunc(all.replicas, func(replica surveyedReplica) bool {
 			return keyspace.GetTable(replica.Descriptor.StartKey) != keyspace.TableRequest
 		})
-		hot, err := v.surveyor.findUnarchivedRange(all, func(hot *mvcc.PeriodState) bool {
+		hot, err := v.surveyor.findUnarchivedRange(all, func(_ *surveyedReplica, hot *mvcc.PeriodState) bool {
 			return slices.ContainsFunc(coldStates, func(cold mvcc.PeriodState) bool { return cold.LacksPeriodUpTo(hot, v.journal.uncommittedFrom) })
 		})
 		if lacksRows = hot != nil || slices.ContainsFunc(all.replicas, func(replica surveyedReplica) bool { return all.runsEarlierRelease(&replica) }); err != nil {
